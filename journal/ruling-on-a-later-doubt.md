@@ -8,10 +8,12 @@ under the same key, the crane lifted, and its answer was lost. The saved file th
 **Cause.** A ruling [named a key](ruling-on-another-key.md), but a hand-back and a repeat both keep that.
 
 **Fix.** A ruling may name the position of the release that was looked into. The dry run, the gateway and the shard refuse it if there is a later one. A saved file and the console always name it.
+A ruling that names none stands for the first doubt under its key, as one that names no key stands for the first key. So a commitment notes that it was handed back from a doubt.
 A ruling that the work was done still passes after a repeat, which cannot undo that.
 
-**Cost.** A deduplicated action that keeps failing is repeated every 30 s, so a file that cancels it soon goes out of date. Cancel the commitment first, which stops the repeats.
+**Cost.** A script that rules by id alone is refused after a hand-back, or if it cancels after a repeat, and must name the release. A harmless action is exempt, since it may be cancelled after calls anyway.
+A deduplicated action that keeps failing is repeated every 30 s, so a file that cancels it soon goes out of date. Cancel the commitment first, which stops the repeats.
 
-**Test.** `TestASavedRulingDoesNotCancelALaterCallUnderTheSameKey`.
+**Test.** `TestASavedRulingDoesNotCancelALaterCallUnderTheSameKey`, `TestConsoleDoesNotCancelACallThatCameAfterItsForm`, `shard.TestARulingOnOneDoubtDoesNotLandOnTheNext`.
 
-A ruling that names no release is taken as before, since nothing says what its author saw.
+The first fix took a ruling that named no release as before, which left a plain `commitment resolve` as it was. A hand-back before format 4 is not noted, since old logs must replay as they did.

@@ -134,6 +134,32 @@ func TestConsoleRulesOnlyOnTheDoubtThatItShowed(t *testing.T) {
 	b.awaitText("#notice", "Your ruling was not recorded", "lookup")
 }
 
+func TestConsoleDoesNotCancelACallThatCameAfterItsForm(t *testing.T) {
+	const subject = "yard/log/a"
+	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGatewayTimeout) }))
+	defer target.Close()
+	s, b := startSiteWith(t, map[string]config.Target{"crane": {URL: target.URL, Repeat: "deduplicated"}}), startBrowser(t)
+	id := s.append(subject, `{"commitments":[{"target":"crane"}]}`).Commitments[0]
+	b.open(s.Servers[0].API, subjectPage(subject))
+	rule := func() {
+		b.rule(card("What it owes"), "I looked", "kim")
+		b.eval(`document.querySelector('dialog form').elements.state.value = 'CANCELLED'`)
+	}
+	rule()
+	seen := s.awaitCommitment(subject, id, inDoubt).Release.Position
+	await(t, "it is in doubt after another call", func() bool { return s.awaitCommitment(subject, id, inDoubt).Release.Position > seen })
+	s.run(t, "commitment", "cancel", subject, id, "--reason", "to end the repeats")
+	s.awaitCommitment(subject, id, inDoubt)
+	b.confirmRuling()
+	b.awaitText("dialog", "Your ruling was not saved", "released again")
+
+	b.open(s.Servers[0].API, "commitments")
+	b.open(s.Servers[0].API, subjectPage(subject))
+	rule()
+	b.confirmRuling()
+	b.awaitText("#notice", "The commitment is cancelled")
+}
+
 func TestConsoleKeepsListsFreshOrMarksThem(t *testing.T) {
 	s, b := startSite(t), startBrowser(t)
 	api, results := s.Servers[0].API, card("Results")

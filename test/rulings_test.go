@@ -179,4 +179,12 @@ func TestASavedRulingDoesNotCancelALaterCallUnderTheSameKey(t *testing.T) {
 
 	require.Contains(t, tessel(3, "resolve-many", "--file", plan, "--yes"), "released again")
 	require.Contains(t, tessel(3, "resolve", subject, id, "cancelled", "--released-at", fmt.Sprint(seen)), "released again")
+
+	tessel(0, "cancel", subject, id) // That ends the repeats.
+	last := s.awaitCommitment(subject, id, inDoubt).Release.Position
+	require.Contains(t, tessel(3, "resolve", subject, id, "cancelled"), fmt.Sprint("released again at position ", last))
+	require.NoError(t, os.WriteFile(plan, []byte("subject,id\n"+subject+","+id), 0o600))
+	require.Contains(t, tessel(3, "resolve-many", "cancelled", "--file", plan, "--dry-run"), "released again")
+	require.Contains(t, tessel(0, "resolve-many", "cancelled", "--all", "--dry-run"), "1 planned")
+	tessel(0, "resolve", subject, id, "cancelled", "--released-at", fmt.Sprint(last))
 }

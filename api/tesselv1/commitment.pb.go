@@ -300,6 +300,8 @@ type Commitment struct {
 	FreshKeys uint32 `protobuf:"varint,20,opt,name=fresh_keys,json=freshKeys,proto3" json:"fresh_keys,omitempty"`
 	// How many times it was released under its present key although it may have run. See Repeat.
 	Repeats uint32 `protobuf:"varint,21,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	// It has left a doubt under its present key, since that release was proved never to have started.
+	HandedBack bool `protobuf:"varint,24,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
 	// Why it has not started, if it is open and not released. It is worked out for each read, and is in no journal.
 	Wait *Wait `protobuf:"bytes,22,opt,name=wait,proto3" json:"wait,omitempty"`
 	// If not 0, the action may have run between a backup and its restore, so only a harmless one is started. See Entry.
@@ -462,6 +464,13 @@ func (x *Commitment) GetRepeats() uint32 {
 		return x.Repeats
 	}
 	return 0
+}
+
+func (x *Commitment) GetHandedBack() bool {
+	if x != nil {
+		return x.HandedBack
+	}
+	return false
 }
 
 func (x *Commitment) GetWait() *Wait {
@@ -1155,7 +1164,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\a\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xab\a\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -1178,7 +1187,9 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x10handler_failures\x18\x0f \x01(\rR\x0fhandlerFailures\x12\x1d\n" +
 	"\n" +
 	"fresh_keys\x18\x14 \x01(\rR\tfreshKeys\x12\x18\n" +
-	"\arepeats\x18\x15 \x01(\rR\arepeats\x12#\n" +
+	"\arepeats\x18\x15 \x01(\rR\arepeats\x12\x1f\n" +
+	"\vhanded_back\x18\x18 \x01(\bR\n" +
+	"handedBack\x12#\n" +
 	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12\x1a\n" +

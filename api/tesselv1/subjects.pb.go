@@ -1341,7 +1341,7 @@ type ResolveCommitmentRequest struct {
 	// The key whose fate was looked into. If it is set, the ruling is refused once the commitment has gone on under a fresh one.
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The commitment's release.position when it was looked into, or its opened_at if it had no release.
-	// If it is set, the ruling is refused once the action has been released again.
+	// The ruling is refused once the action has been released again. If it is not set, it stands for the key's first doubt.
 	ReleasedAt    uint64 `protobuf:"varint,7,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -79,7 +79,7 @@ func resolveCommand() *cobra.Command {
 	}
 	by, reason := signatureFlags(cmd)
 	key := cmd.Flags().String("key", "", "the idempotency key that you looked into; the ruling is refused if the commitment has another by now (default: its first)")
-	releasedAt := cmd.Flags().Uint64("released-at", 0, "the position of the release that you looked into; the ruling is refused if there is a later one")
+	releasedAt := cmd.Flags().Uint64("released-at", 0, "the position of the release that you looked into; the ruling is refused if there is a later one (default: that of its first doubt)")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		request := &tesselv1.ResolveCommitmentRequest{Subject: args[0], Id: args[1], State: parseState(args[2]), By: *by, Reason: *reason, IdempotencyKey: *key}
 		request.ReleasedAt = *releasedAt

@@ -135,7 +135,7 @@ func (r *remote) planByFilter(ctx context.Context, filter *tesselv1.ListCommitme
 			return nil, err
 		}
 		next := &ruling{rulingRow: row}
-		next.key = c.IdempotencyKey
+		next.key, next.releasedAt = c.IdempotencyKey, shard.RuledRelease(c)
 		next.plan(c)
 		plan = append(plan, next)
 	}

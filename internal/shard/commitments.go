@@ -105,6 +105,9 @@ func (m *Machine) draftCommitments(d *draft) *tesselv1.Refusal {
 			return wrongState("change %d, to commitment %s, is not allowed: %s", i, change.Id, reason)
 		}
 		fold(m.editable(e).Commitment, m.spare.releases.take(), d.head.subject, change, d.entry)
+		if m.format < 4 {
+			e.after.Commitment.HandedBack = false
+		}
 		if change.GetRelease() || e.after.Commitment.Release == nil {
 			e.after.Orphaned = ""
 		}

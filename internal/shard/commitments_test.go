@@ -234,7 +234,7 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	require.Equal(t, "site/c/d", shard.Fold(nil, job, plain("d"), at).IdempotencyKey)
 	unhandled := st.Settle("c", fulfilled, byRuling)
 	unhandled.HandlerFailure, unhandled.NotBefore = "it panicked", timestamppb.Now()
-	for _, change := range (changes{freshKey(1), st.Release("c"), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
+	for _, change := range (changes{freshKey(1), st.Doubt("c"), st.HandBack("c"), st.Release("c"), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
 		unhandled, st.Contradict("c", cancelled, byLookup), st.Overdue("c")}) {
 		input, before := c, c.String()
 		c = shard.Fold(input, job, change, at)

@@ -55,9 +55,10 @@ func fold(c *tesselv1.Commitment, release *tesselv1.Release, owner string, chang
 		}
 		release.Run, release.Epoch, release.Position, c.Release = entry.Run, entry.Epoch, entry.Position, release
 	case *tesselv1.CommitmentChange_HandBack:
+		c.HandedBack = c.HandedBack || c.State == tesselv1.CommitmentState_IN_DOUBT
 		c.State, c.Release = tesselv1.CommitmentState_OPEN, nil
 	case *tesselv1.CommitmentChange_FreshKey:
-		c.State, c.Release, c.Repeats = tesselv1.CommitmentState_OPEN, nil, 0
+		c.State, c.Release, c.Repeats, c.HandedBack = tesselv1.CommitmentState_OPEN, nil, 0, false
 		c.IdempotencyKey, c.FreshKeys = change.FreshKey.GetNewKey(), c.FreshKeys+1
 	case *tesselv1.CommitmentChange_Doubt:
 		c.State, c.Doubt = tesselv1.CommitmentState_IN_DOUBT, change.Doubt
@@ -97,6 +98,7 @@ func copyCommitment(to, c *tesselv1.Commitment) {
 		HandlerFailures: c.HandlerFailures,
 		FreshKeys:       c.FreshKeys,
 		Repeats:         c.Repeats,
+		HandedBack:      c.HandedBack,
 		EchoMs:          c.EchoMs,
 		EchoUntilUnixMs: c.EchoUntilUnixMs,
 		Reopened:        c.Reopened,

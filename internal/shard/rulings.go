@@ -50,16 +50,17 @@ func CheckRuledKey(c *tesselv1.Commitment, key string) *tesselv1.Refusal {
 // RuledRelease is what a ruling names, so that it lands only on the doubt that c is in now.
 func RuledRelease(c *tesselv1.Commitment) uint64 { return max(c.Release.GetPosition(), c.OpenedAt) }
 
-// CheckRuledRelease refuses a ruling that was made before the action's latest release, if it says when it was made.
+// CheckRuledRelease refuses a ruling that was made before the action's latest release. No position stands for the key's first doubt.
 // A repeat cannot undo work that was found done. A commitment that has a ruling passes, as in CheckRuledKey.
 func CheckRuledRelease(c *tesselv1.Commitment, state tesselv1.CommitmentState, releasedAt uint64) *tesselv1.Refusal {
+	laterDoubt := c.State == tesselv1.CommitmentState_IN_DOUBT && (c.HandedBack || c.Repeats > 0) && c.Promise.GetRepeat() != tesselv1.Repeat_HARMLESS
 	switch {
-	case releasedAt == 0, c.Release.GetPosition() <= releasedAt, state == tesselv1.CommitmentState_FULFILLED && c.Repeats > 0:
+	case releasedAt == 0 && !laterDoubt, c.Release.GetPosition() <= releasedAt, state == tesselv1.CommitmentState_FULFILLED && c.Repeats > 0:
 		return nil
 	case c.PendingRuling != nil, c.Settlement.GetBasis() == tesselv1.Basis_RULING:
 		return nil
 	}
-	return wrongState("commitment %s was released again at position %d, after it was looked into; find out what became of that call", c.Id, c.Release.Position)
+	return wrongState("commitment %s was released again at position %d; find out what became of that call, and name that position in the ruling", c.Id, c.Release.Position)
 }
 
 // judgeRuling says whether a ruling is new.
@@ -77,6 +78,8 @@ func (m *Machine) judgeRuling(h *head, row *pb.CommitmentRow, posted *tesselv1.R
 		return false, wrongState("commitment %s is in doubt under the key %q, and the ruling is on another", c.Id, c.IdempotencyKey)
 	case c.PendingRuling != nil && c.PendingRuling.State != ruling.State:
 		return false, second
+	case posted.ReleasedAt == 0: // An earlier release posted it.
+		return true, nil
 	default:
 		later := CheckRuledRelease(c, ruling.GetState(), posted.ReleasedAt)
 		return later == nil, later

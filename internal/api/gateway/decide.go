@@ -58,7 +58,7 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
 		item: func(seen *tesselv1.Commitment) *tesselv1.InboxItem {
 			// The shard checks the key and the release again, since they may change while the ruling is on its way.
-			ruling := &tesselv1.Ruling{Commitment: req.Id, IdempotencyKey: seen.IdempotencyKey, ReleasedAt: req.ReleasedAt, Settlement: settlement}
+			ruling := &tesselv1.Ruling{Commitment: req.Id, IdempotencyKey: seen.IdempotencyKey, ReleasedAt: rules.RuledRelease(seen), Settlement: settlement}
 			return &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}}
 		},
 		applied: func(c *tesselv1.Commitment) (bool, error) {

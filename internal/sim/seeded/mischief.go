@@ -221,7 +221,9 @@ func (m *meddler) overrule(ctx context.Context, d dice) {
 		ruling := pick(d, tesselv1.CommitmentState_FULFILLED, tesselv1.CommitmentState_CANCELLED)
 		asking.Go(func() {
 			if owed.State == tesselv1.CommitmentState_IN_DOUBT {
-				_, _ = api.ResolveCommitment(ctx, &tesselv1.ResolveCommitmentRequest{Subject: id, Id: owed.Id, State: ruling, By: operator, Reason: "a guess", IdempotencyKey: owed.IdempotencyKey})
+				_, _ = api.ResolveCommitment(ctx, &tesselv1.ResolveCommitmentRequest{
+					Subject: id, Id: owed.Id, State: ruling, By: operator, Reason: "a guess", IdempotencyKey: owed.IdempotencyKey, ReleasedAt: owed.Release.GetPosition(),
+				})
 			} else {
 				_, _ = api.CancelCommitment(ctx, &tesselv1.CancelCommitmentRequest{Subject: id, Id: owed.Id, By: operator, Reason: "a whim"})
 			}
