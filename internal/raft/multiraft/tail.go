@@ -108,14 +108,18 @@ func (f *flushes) told() uint64 {
 }
 
 // useTails gives the witnesses' tails to the replicas that they continue. This one may be too far behind
-// for that, and then the replica that must lead is another, which may not have restarted.
+// for that, and then the replica that must lead is another, which may not have restarted, or was shut out and is back.
 func (g *Group) useTails() {
 	r := &g.restart
 	if g.node == nil || g.leadership.Leader != 0 {
 		return
 	}
+	peers := r.vouchers
+	if r.answers[r.absent] != nil {
+		peers = union(peers, []NodeID{r.absent})
+	}
 	for _, witness := range r.attested {
-		for _, id := range r.vouchers {
+		for _, id := range peers {
 			// Its lowest answer is what is kept, and its log may since have grown to meet the tail.
 			if rest := witness.tail.past(later(r.answers[id].end, witness.tail.after)); len(rest.entries) > 0 {
 				g.engine.outbox.addReport(id, g.log.id, kindTail, &report{tail: rest})

@@ -116,6 +116,28 @@ func TestSurvivorsGetASavedEntryFromTheWitnesses(t *testing.T) {
 	}
 }
 
+// The witnesses' tail continues only the log of c, which a and b have done without.
+func TestAVoterThatWasShutOutGetsTheTailWhenItIsBack(t *testing.T) {
+	simulate(t, witnessed, func(cl *cluster) {
+		time.Sleep(tickInterval + tickInterval/4)
+		cl.only(func(to NodeID, m message) bool { return to != b || len(m.raft.GetEntries()) == 0 })
+		cl.timeOfWrite(100)
+		time.Sleep(2 * tickInterval)
+		cl.only(func(_ NodeID, m message) bool { return len(m.raft.GetEntries()) == 0 })
+		cl.node(a).propose(0, cl.nextValue(100))
+		time.Sleep(4 * hop)
+		cl.crash(a, b)
+		cl.heal()
+		cl.isolate(c)
+		cl.images[a] = emptyImage()
+		cl.start(a, b)
+		time.Sleep(3 * sealAfter)
+		require.Equal(t, []NodeID{c}, cl.status(b).WaitingFor)
+		cl.heal()
+		cl.converge()
+	})
+}
+
 func TestATailOutlastsTrimmingAndARestart(t *testing.T) {
 	simulate(t, options{groups: 2, budget: smallBudget, witnesses: witnessed.witnesses}, func(cl *cluster) {
 		cl.only(func(_ NodeID, m message) bool { return m.group != 0 || m.raft.GetType() != raftpb.MsgApp })
