@@ -1,6 +1,9 @@
 package edge_test
 
 import (
+	"bytes"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/edge"
 )
 
-// deadly is a kind whose every handler lasts until the test has killed its tractor.
+// deadly is a kind whose handler for a request of that name lasts until the test has killed its tractor.
 type deadly struct {
 	kind.Kind
 	entered chan struct{}
@@ -25,12 +28,28 @@ type deadlyState struct {
 func (k deadly) New() kind.State { return deadlyState{k.Kind.New(), k.entered} }
 
 func (s deadlyState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
-	s.entered <- struct{}{}
-	time.Sleep(time.Second)
+	if bytes.Contains(in.Data, []byte("deadly")) {
+		s.entered <- struct{}{}
+		time.Sleep(time.Second)
+	}
 	return s.State.Decide(in, out)
 }
 
 func TestATractorSetsAsideARequestThatKeepsKillingIt(t *testing.T) {
+	setsAsideDeadly(t, func(*tractor) {})
+}
+
+func TestATractorCountsItsDeathsThoughItWorksBeforeItsInboxComes(t *testing.T) {
+	setsAsideDeadly(t, func(tr *tractor) {
+		tr.goOffline()
+		_, err := tr.Send(tr.ctx, tr.request(fmt.Sprint("sound ", time.Now().UnixNano())))
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		tr.heal()
+	})
+}
+
+func setsAsideDeadly(t *testing.T, afterStart func(*tractor)) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		tr.kill()
@@ -44,6 +63,7 @@ func TestATractorSetsAsideARequestThatKeepsKillingIt(t *testing.T) {
 			cfg.Kinds[0].Kind = deadly{cfg.Kinds[0].Kind, entered}
 			tr.Tractor, err = edge.Start(cfg)
 			require.NoError(t, err)
+			afterStart(tr)
 			select {
 			case <-entered:
 				deaths++
@@ -54,9 +74,9 @@ func TestATractorSetsAsideARequestThatKeepsKillingIt(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		require.Less(t, deaths, 12, "it is still tried")
-		require.Empty(t, tr.events())
+		require.NotContains(t, tr.events(), "deadly")
 
 		// It was kept, for a release that can run it.
-		tr.start().await("it has run", func() bool { return len(tr.events()) == 1 })
+		tr.start().await("it has run", func() bool { return slices.Contains(tr.events(), "deadly") })
 	})
 }
