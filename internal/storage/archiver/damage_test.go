@@ -133,6 +133,34 @@ func TestASiteThatHasLostASegmentCanStillBeBackedUp(t *testing.T) {
 	})
 }
 
+func TestABackupInAnArchiveThatHasLostASegmentIsRestoredToAnotherOrToNone(t *testing.T) {
+	for _, test := range []struct {
+		name    string
+		damaged bool
+		to      archive.Store
+	}{{"missing", false, fault.NewArchive(2)}, {"damaged", true, fault.NewArchive(2)}, {"no archive", false, nil}} {
+		t.Run(test.name, func(t *testing.T) {
+			onSite(t, limit, func(t *testing.T, s *site) {
+				name := s.dropOldest()
+				_, err := backup.TakeToArchive(t.Context(), s.client.Admin(), time.Minute, 0)
+				require.NoError(t, err)
+				s.Kill(s.Servers()...)
+				if test.damaged {
+					archivetest.Damage(t, s.archive, name)
+				} else {
+					require.NoError(t, s.archive.Delete(t.Context(), name))
+				}
+				from, err := backup.Catalog{Store: s.archive, Cluster: "test", Site: s.Name}.Open(t.Context(), "")
+				require.NoError(t, err)
+				defer from.Close()
+				adjust := s.Adjust
+				s.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Archive, cfg.LocalHistoryBytes = test.to, 0 }
+				s.restoreWithout(name, from)
+			})
+		})
+	}
+}
+
 func TestABackupLeavesOutNoSegmentThatAnAbsentServerMayHave(t *testing.T) {
 	onSite(t, limit, func(t *testing.T, s *site) {
 		require.NoError(t, s.archive.Delete(t.Context(), s.dropOldest()))

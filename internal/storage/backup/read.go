@@ -27,6 +27,8 @@ type Reader struct {
 	archive archive.Store
 	point   *pb.BackupProgress
 	stop    func()
+
+	restoring bool
 }
 
 // Open reads the start of a backup. Reading ends early if ctx does.
@@ -123,6 +125,18 @@ func (r *Reader) nextSegment() (info segment.Info, data []byte, _ error) {
 	return info, data, nil
 }
 
+// fetchSegment is nextSegment for an archive. A restore goes on without one that is bad there, as it does if the site keeps that archive.
+func (r *Reader) fetchSegment(ctx context.Context, info segment.Info) ([]byte, error) {
+	from, data := archiver.Segments{Store: r.archive, Site: r.Summary.Site}, make([]byte, info.Bytes)
+	err := patiently(ctx, func() error { return from.ReadAt(ctx, info, data, 0) })
+	bad := archive.IsBad(err) || err == nil && info.Check(data) != nil
+	if bad && r.restoring {
+		addMissing(r.Summary, from.Name(info))
+		return nil, nil
+	}
+	return data, err
+}
+
 // eachSegment gives the files of the segments that a shard lists. A file may hold a few more, from just after its cut.
 func (r *Reader) eachSegment(ctx context.Context, listed []segment.Info, inFile uint64, use func(segment.Info, []byte) error) error {
 	if r.point != nil {
@@ -136,10 +150,7 @@ func (r *Reader) eachSegment(ctx context.Context, listed []segment.Info, inFile 
 			info, data, err = r.nextSegment()
 		} else {
 			info = listed[i]
-			err = patiently(ctx, func() (err error) {
-				data = make([]byte, info.Bytes)
-				return archiver.Segments{Store: r.archive, Site: r.Summary.Site}.ReadAt(ctx, info, data, 0)
-			})
+			data, err = r.fetchSegment(ctx, info)
 		}
 		switch {
 		case err != nil, i >= uint64(len(listed)):

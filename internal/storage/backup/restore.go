@@ -21,6 +21,7 @@ func (r *Reader) Restore(ctx context.Context, into *store.Store, to archive.Stor
 	if err := r.checkClock(now()); err != nil {
 		return err
 	}
+	r.restoring = true
 	if err := r.unpack(ctx, into, to, func(uint32) error { return nil }); err != nil {
 		return err
 	}
