@@ -3,6 +3,8 @@ package node
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -73,6 +75,11 @@ func (n *lifetime) wayTo(receiver, key string) (via *lifetime, shard uint32, _ *
 		return nil, 0, refusal.New(refusal.Unavailable, "shard %d of %s has no leader that %s can reach", shard, via.cfg.Site, n.cfg.Name)
 	}
 	return via, shard, nil
+}
+
+// otherSites leaves out this one, since one list of sites may serve a whole cluster.
+func (n *lifetime) otherSites() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.cfg.Others)), func(site string) bool { return site == n.cfg.Site })
 }
 
 // eraOf returns another site's era, or 0 if that is not known.

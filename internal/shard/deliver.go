@@ -27,7 +27,9 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 		return refuse(wrongState("the site has been restored, and the sender has yet to hear of that"))
 	}
 	if asks {
-		return &pb.Result{Marks: m.receiverOf(q).marks}
+		marks := m.receiverOf(q).marks
+		marks.AfterUpgrade = m.restored.GetAfterUpgrade()
+		return &pb.Result{Marks: marks}
 	}
 	receipt := &pb.Delivered{From: strings.Clone(q.from), ToEra: front.ToEra}
 	taken := front.Parcels

@@ -11,11 +11,12 @@ import (
 type table byte
 
 const (
-	clockTable   table = 'T' // → the shard's clock
-	outageTable  table = 'O' // → that clock at the last outage that no server timed
-	rulesTable   table = 'V' // → the newest format of batch that was applied, if above the first
-	segmentTable table = 'S' // → the number of the last sealed entry; and ordinal → Segment
-	restoreTable table = 'F' // → the latest Restoration
+	clockTable    table = 'T' // → the shard's clock
+	outageTable   table = 'O' // → that clock at the last outage that no server timed
+	rulesTable    table = 'V' // → the newest format of batch that was applied, if above the first
+	upgradedTable table = 'B' // →, if the shard had subjects before format 4
+	segmentTable  table = 'S' // → the number of the last sealed entry; and ordinal → Segment
+	restoreTable  table = 'F' // → the latest Restoration
 
 	liveRunTable    table = 'L' // run → RunRow
 	endedRunTable   table = 'E' // run → RunRow
@@ -59,6 +60,7 @@ const (
 	siteTable   table = 'U' // another site → SiteRow
 	keptTable   table = 'X' // another site, number → Parcels that it has taken
 	unkeptTable table = 'G' // subject, receiver in another site → UnkeptRow
+	unreadTable table = 'Q' // another site, subject whose journal the search could not read →
 
 	archivedTable table = 'Z' // → how many of the first segments are in the archive; site id → 1, once that site has marked its archive
 

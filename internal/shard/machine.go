@@ -128,6 +128,7 @@ func (m *Machine) HeadBytes() int {
 }
 
 func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
+	earlierRules := m.rules
 	m.adoptRules(batch.GetFormat())
 	m.advanceClock(batch.GetClockMs())
 	if outage := batch.GetOutageMs(); outage > 0 {
@@ -136,7 +137,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	m.wallUnixMS, m.term = batch.GetWallUnixMs(), batch.GetTerm()
 	m.beginBatch(batch)
 	if batch.GetRestore() != nil {
-		m.restore(batch.Restore)
+		m.restore(batch.Restore, earlierRules)
 	}
 	m.recallRestoration(batch)
 	results := make([]*pb.Result, len(batch.GetCommands()))

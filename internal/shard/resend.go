@@ -48,15 +48,16 @@ func (m *Machine) sending(s *pb.Sending) *tesselv1.Refusal {
 	if s.To != "" && (q.check() != nil || SiteOf(s.To) != s.Site) {
 		return cmp.Or(q.check(), invalid("%s is not in the site %s", s.To, s.Site))
 	}
+	if s.Search != nil && m.format >= 4 {
+		return m.noteSearch(s)
+	}
 	if s.GapClosed && s.Era != m.site(s.Site).GetEra() {
 		return nil // It comes late.
 	}
 	// An era goes back if a restore is given up, or this command comes late. Sending again is harmless then too.
 	if row := cmp.Or(m.site(s.Site), new(pb.SiteRow)); s.Era != row.Era {
 		for ; row.First < row.Next; row.First++ {
-			kept := read[pb.Parcels](m.view, keptKey(s.Site, row.First))
-			m.noteUnlisted(kept, row.Era)
-			m.requeue(kept)
+			m.requeue(read[pb.Parcels](m.view, keptKey(s.Site, row.First)))
 			m.remove(keptKey(s.Site, row.First))
 		}
 		row.Era, row.Bytes = s.Era, 0
@@ -117,9 +118,6 @@ func (v *view) isStale(d *pb.Delivered) bool {
 func (m *Machine) keepDelivery(q queue, parcels []*pb.Parcel) {
 	site, kept := SiteOf(q.to), &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}, Parcels: parcels}
 	row := m.site(site)
-	if m.format >= 4 {
-		kept.ToEra = row.Era
-	}
 	for row.Bytes += uint64(kept.SizeVT()); row.Bytes > keptBytes && row.First < row.Next; row.First++ {
 		oldest, _ := m.get(keptKey(site, row.First))
 		if row.Bytes -= uint64(len(oldest)); m.format >= 4 {
@@ -132,11 +130,11 @@ func (m *Machine) keepDelivery(q queue, parcels []*pb.Parcel) {
 	m.write(siteKey(site), row)
 }
 
-// firstEra is that of a site which was never restored.
-const firstEra = 1
+// FirstEra is the era of a site which was never restored.
+const FirstEra = 1
 
 // era is as in tesselv1.Routes.
-func (m *Machine) era() uint64 { return m.restored.GetEpochFloor() + firstEra }
+func (m *Machine) era() uint64 { return m.restored.GetEpochFloor() + FirstEra }
 
 // echoOfParcel makes an echo of a message that the site may have handled before one of its restores. It may also have handled
 // the message of which a parcel is the echo, and then have run on for longer than the sender's earlier site did.
@@ -156,7 +154,7 @@ func (m *Machine) echoOfParcel(parcel *pb.Parcel) Echo {
 		echo = echo.Join(cmp.Or(echoOfRestore(m.restored), Echo{MS: 1}))
 	}
 	for _, r := range m.restores() {
-		if resent && parcel.FirstSentIn < r.EpochFloor+firstEra {
+		if resent && parcel.FirstSentIn < r.EpochFloor+FirstEra {
 			echo = echo.Join(echoOfRestore(r))
 		} else if r.TakenUnixMs < echo.UntilUnixMS && echo.UntilUnixMS < r.UntilUnixMs {
 			echo = echo.Join(Echo{1, r.UntilUnixMs})

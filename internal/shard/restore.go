@@ -67,11 +67,12 @@ func (r reecho) of(work echoing) (ms uint64, untilUnixMS int64) {
 	return had.Join(r.echo).Fields()
 }
 
-// restore ends every run, and marks all pending work as an echo.
-func (m *Machine) restore(r *pb.Restoration) {
+// restore ends every run, and marks all pending work as an echo. backupRules is the newest format that the backup had applied.
+func (m *Machine) restore(r *pb.Restoration, backupRules uint32) {
 	again := reecho{echo: Echo{MS: echoOfRestore(r).MS}}
 	if r = r.CloneVT(); m.format >= 4 {
 		again, r.Earlier = reecho{echoOfRestore(r), m.restored.GetUntilUnixMs()}, m.restores()
+		r.AfterUpgrade = backupRules >= 4 && (m.restored == nil || m.restored.AfterUpgrade)
 	}
 	if len(r.Earlier) > mostEarlierRestores {
 		merged := r.Earlier[1].CloneVT()
@@ -160,7 +161,7 @@ func (m *Machine) echoOutbox(h *head, again reecho) {
 		case !q.abroad():
 			parcel.EchoMs, parcel.EchoUntilUnixMs = again.of(parcel)
 		case m.format >= 4:
-			parcel.FirstSentIn = cmp.Or(parcel.FirstSentIn, m.site(SiteOf(q.to)).GetEra(), firstEra)
+			parcel.FirstSentIn = cmp.Or(parcel.FirstSentIn, m.site(SiteOf(q.to)).GetEra(), FirstEra)
 		}
 		h.OutboxBytes += int64(parcel.SizeVT())
 		m.write(rowKey(key), parcel)

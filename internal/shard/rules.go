@@ -84,6 +84,9 @@ func (m *Machine) adoptRules(format uint32) {
 	}
 	m.format, m.firstRules = format, format == FirstFormat
 	if format > m.rules {
+		if m.rules < 4 && format >= 4 && m.upgraded() {
+			m.put(upgradedTable.key(), nil)
+		}
 		m.rules = format
 		m.put(rulesTable.key(), encodeNumber(uint64(format)))
 	}

@@ -9,36 +9,30 @@ import (
 
 // A delivery to another site that is no longer kept is still in its sender's journal. One row for each queue says where.
 // When that site's era changes, the queue has a gap: it waits until the shard's leader has asked for the receiver's marks,
-// and sent from the journal what the receiver lacks.
+// and sent from the journal what the receiver lacks. For deliveries from before format 4, see search.go.
 
 func (v *view) unkept(q queue) *pb.UnkeptRow { return read[pb.UnkeptRow](v, q.key(unkeptTable)) }
 
 // noteUnkept adds a delivery to its queue's row. era is the site's.
 func (m *Machine) noteUnkept(delivery *pb.Parcels, era uint64) {
-	m.noteUnlisted(delivery, era)
 	q := queueOf(delivery)
 	row := m.unkept(q)
 	if row == nil {
 		row = &pb.UnkeptRow{Era: era}
 	}
 	for _, parcel := range delivery.Parcels {
-		if n := len(row.Stretches); n > 0 && sameStretch(row.Stretches[n-1].Last, parcel) {
-			row.Stretches[n-1].Last = bare(parcel)
-		} else {
-			row.Stretches = append(row.Stretches, &pb.Unkept{FirstPosition: parcel.Position, Last: bare(parcel)})
-		}
+		row.Stretches = stretchTo(row.Stretches, parcel)
 	}
 	m.write(q.key(unkeptTable), row)
 }
 
-// noteUnlisted begins a queue's row at the start of its journal, if its oldest kept delivery is from before format 4, and so has no era.
-// Those releases did not list what they no longer kept. The parcels of a sender that was restored cannot be told from its journal.
-func (m *Machine) noteUnlisted(oldest *pb.Parcels, era uint64) {
-	q, first := queueOf(oldest), oldest.Parcels[0]
-	if m.format < 4 || oldest.ToEra != 0 || first.Era != 0 || m.unkept(q) != nil {
-		return
+// stretchTo adds a queue's next parcel to its stretches.
+func stretchTo(stretches []*pb.Unkept, parcel *pb.Parcel) []*pb.Unkept {
+	if n := len(stretches); n > 0 && sameStretch(stretches[n-1].Last, parcel) {
+		stretches[n-1].Last = bare(parcel)
+		return stretches
 	}
-	m.write(q.key(unkeptTable), &pb.UnkeptRow{Era: era, Stretches: []*pb.Unkept{{FirstPosition: 1, Last: bare(first)}}})
+	return append(stretches, &pb.Unkept{FirstPosition: parcel.Position, Last: bare(parcel)})
 }
 
 func (m *Machine) closeGap(q queue, era uint64) {
@@ -50,8 +44,9 @@ func (m *Machine) closeGap(q queue, era uint64) {
 
 // envelope is all but the parcels of a delivery to another site. unkept may be nil.
 func (v *view) envelope(q queue, unkept *pb.UnkeptRow) *pb.Parcels {
-	e := &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}, ToEra: v.site(SiteOf(q.to)).GetEra()}
-	e.Gap = unkept != nil && unkept.Era != e.ToEra
+	site := v.site(SiteOf(q.to))
+	e := &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}, ToEra: site.GetEra()}
+	e.Gap = unkept != nil && unkept.Era != e.ToEra || v.unsearched(SiteOf(q.to), site, q.from)
 	if e.FromFloor = v.restoration().GetEpochFloor(); e.FromFloor > 0 {
 		e.FromEras = erasOf(v.subjectRow(q.from), e.FromFloor)
 	}
@@ -80,7 +75,7 @@ func Gaps(tables Reader, after Queue) (gaps []Gap, last Queue, err error) {
 			return len(rows) < pageRows
 		})
 		for q, row := range rows {
-			if row.Era != v.site(SiteOf(q.to)).GetEra() {
+			if site := v.site(SiteOf(q.to)); row.Era != site.GetEra() && !v.unsearched(SiteOf(q.to), site, q.from) {
 				gaps = append(gaps, Gap{v.envelope(q, row), row})
 			}
 		}

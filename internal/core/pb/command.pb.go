@@ -260,7 +260,9 @@ type Restoration struct {
 	// How many of the shard's first segments are in the restored site's archive.
 	Archived uint64 `protobuf:"varint,170,opt,name=archived,proto3" json:"archived,omitempty"`
 	// In a shard's row: the restores that its backup descends from, oldest first. The first also stands for any before it.
-	Earlier       []*Restoration `protobuf:"bytes,240,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*Restoration `protobuf:"bytes,240,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// In a shard's row: this restore and all before it were of backups from format 4 on, which hold all that earlier releases delivered.
+	AfterUpgrade  bool `protobuf:"varint,340,opt,name=after_upgrade,json=afterUpgrade,proto3" json:"after_upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *Restoration) GetEarlier() []*Restoration {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *Restoration) GetAfterUpgrade() bool {
+	if x != nil {
+		return x.AfterUpgrade
+	}
+	return false
 }
 
 // Command changes a shard. Senders repeat whatever goes unanswered, so each may be applied
@@ -1908,7 +1917,9 @@ type Marks struct {
 	// The highest from_floor that it has met. No earlier site of the sender's delivers any more.
 	FromFloor uint64 `protobuf:"varint,2,opt,name=from_floor,json=fromFloor,proto3" json:"from_floor,omitempty"`
 	// Eras below this one count as taken whole, since a version that kept one mark has forgotten theirs.
-	OldestEra     uint64 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"`
+	OldestEra uint64 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"`
+	// Only in an answer: as in Restoration.
+	AfterUpgrade  bool `protobuf:"varint,4,opt,name=after_upgrade,json=afterUpgrade,proto3" json:"after_upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1962,6 +1973,13 @@ func (x *Marks) GetOldestEra() uint64 {
 		return x.OldestEra
 	}
 	return 0
+}
+
+func (x *Marks) GetAfterUpgrade() bool {
+	if x != nil {
+		return x.AfterUpgrade
+	}
+	return false
 }
 
 type Parcel struct {
@@ -2504,7 +2522,9 @@ type Sending struct {
 	Position uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
 	Index    uint32 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	// In place of parcels: the site has, in this era, all that has left that queue and is no longer kept.
-	GapClosed     bool `protobuf:"varint,220,opt,name=gap_closed,json=gapClosed,proto3" json:"gap_closed,omitempty"`
+	GapClosed bool `protobuf:"varint,220,opt,name=gap_closed,json=gapClosed,proto3" json:"gap_closed,omitempty"`
+	// In place of parcels.
+	Search        *Search `protobuf:"bytes,340,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2588,6 +2608,208 @@ func (x *Sending) GetGapClosed() bool {
 	return false
 }
 
+func (x *Sending) GetSearch() *Search {
+	if x != nil {
+		return x.Search
+	}
+	return nil
+}
+
+// Search reports on the search of a shard's journals for what releases before format 4 delivered to a site.
+type Search struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The site lacks none of that in this era.
+	Needless bool          `protobuf:"varint,1,opt,name=needless,proto3" json:"needless,omitempty"`
+	Found    []*FoundQueue `protobuf:"bytes,2,rep,name=found,proto3" json:"found,omitempty"`
+	// The subjects whose queues have all been reported, and those whose journals could not be read. None before them is left out.
+	Read   []string `protobuf:"bytes,3,rep,name=read,proto3" json:"read,omitempty"`
+	Unread []string `protobuf:"bytes,4,rep,name=unread,proto3" json:"unread,omitempty"`
+	// No subject is left, but for the unread.
+	Ended         bool `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Search) Reset() {
+	*x = Search{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Search) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Search) ProtoMessage() {}
+
+func (x *Search) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Search.ProtoReflect.Descriptor instead.
+func (*Search) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Search) GetNeedless() bool {
+	if x != nil {
+		return x.Needless
+	}
+	return false
+}
+
+func (x *Search) GetFound() []*FoundQueue {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *Search) GetRead() []string {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+func (x *Search) GetUnread() []string {
+	if x != nil {
+		return x.Unread
+	}
+	return nil
+}
+
+func (x *Search) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+// FoundQueue says where a journal has messages to one receiver.
+type FoundQueue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Stretches     []*Unkept              `protobuf:"bytes,3,rep,name=stretches,proto3" json:"stretches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundQueue) Reset() {
+	*x = FoundQueue{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundQueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundQueue) ProtoMessage() {}
+
+func (x *FoundQueue) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundQueue.ProtoReflect.Descriptor instead.
+func (*FoundQueue) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *FoundQueue) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *FoundQueue) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *FoundQueue) GetStretches() []*Unkept {
+	if x != nil {
+		return x.Stretches
+	}
+	return nil
+}
+
+// Unkept is a stretch of the messages to one receiver, whose parcels have one era and one count of leaps.
+type Unkept struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	// Without its content.
+	Last          *Parcel `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unkept) Reset() {
+	*x = Unkept{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unkept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unkept) ProtoMessage() {}
+
+func (x *Unkept) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unkept.ProtoReflect.Descriptor instead.
+func (*Unkept) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Unkept) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *Unkept) GetLast() *Parcel {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
 var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
@@ -2611,14 +2833,15 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x12,\n" +
 	"\x04seal\x18\xa0\x01 \x01(\v2\x17.tessel.cluster.SegmentR\x04seal\x124\n" +
 	"\bexcerpts\x18\xa1\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\bexcerptsB\x0e\n" +
-	"\f_most_alarms\"\xcb\x01\n" +
+	"\f_most_alarms\"\xf1\x01\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
 	"epochFloor\x12\"\n" +
 	"\rtaken_unix_ms\x18\x02 \x01(\x03R\vtakenUnixMs\x12\"\n" +
 	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\x12\x1b\n" +
 	"\barchived\x18\xaa\x01 \x01(\x04R\barchived\x126\n" +
-	"\aearlier\x18\xf0\x01 \x03(\v2\x1b.tessel.cluster.RestorationR\aearlier\"\x91\a\n" +
+	"\aearlier\x18\xf0\x01 \x03(\v2\x1b.tessel.cluster.RestorationR\aearlier\x12$\n" +
+	"\rafter_upgrade\x18\xd4\x02 \x01(\bR\fafterUpgrade\"\x91\a\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -2741,13 +2964,14 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bEraStart\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05leaps\x18\x03 \x01(\x04R\x05leaps\"q\n" +
+	"\x05leaps\x18\x03 \x01(\x04R\x05leaps\"\x96\x01\n" +
 	"\x05Marks\x12*\n" +
 	"\x04last\x18\x01 \x03(\v2\x16.tessel.cluster.ParcelR\x04last\x12\x1d\n" +
 	"\n" +
 	"from_floor\x18\x02 \x01(\x04R\tfromFloor\x12\x1d\n" +
 	"\n" +
-	"oldest_era\x18\x03 \x01(\x04R\toldestEra\"\xbe\x02\n" +
+	"oldest_era\x18\x03 \x01(\x04R\toldestEra\x12#\n" +
+	"\rafter_upgrade\x18\x04 \x01(\bR\fafterUpgrade\"\xbe\x02\n" +
 	"\x06Parcel\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12.\n" +
@@ -2794,7 +3018,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\brebooted\x18\xca\x02 \x01(\bR\brebooted\x12 \n" +
 	"\vepoch_floor\x18\xcb\x02 \x01(\x04R\n" +
 	"epochFloor\x12\x1a\n" +
-	"\btook_ids\x18\xcc\x02 \x03(\x04R\atookIds\"\xa5\x01\n" +
+	"\btook_ids\x18\xcc\x02 \x03(\x04R\atookIds\"\xd6\x01\n" +
 	"\aSending\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x12\n" +
@@ -2803,7 +3027,22 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\rR\x05index\x12\x1e\n" +
 	"\n" +
-	"gap_closed\x18\xdc\x01 \x01(\bR\tgapClosed*`\n" +
+	"gap_closed\x18\xdc\x01 \x01(\bR\tgapClosed\x12/\n" +
+	"\x06search\x18\xd4\x02 \x01(\v2\x16.tessel.cluster.SearchR\x06search\"\x98\x01\n" +
+	"\x06Search\x12\x1a\n" +
+	"\bneedless\x18\x01 \x01(\bR\bneedless\x120\n" +
+	"\x05found\x18\x02 \x03(\v2\x1a.tessel.cluster.FoundQueueR\x05found\x12\x12\n" +
+	"\x04read\x18\x03 \x03(\tR\x04read\x12\x16\n" +
+	"\x06unread\x18\x04 \x03(\tR\x06unread\x12\x14\n" +
+	"\x05ended\x18\x05 \x01(\bR\x05ended\"f\n" +
+	"\n" +
+	"FoundQueue\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x124\n" +
+	"\tstretches\x18\x03 \x03(\v2\x16.tessel.cluster.UnkeptR\tstretches\"[\n" +
+	"\x06Unkept\x12%\n" +
+	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12*\n" +
+	"\x04last\x18\x02 \x01(\v2\x16.tessel.cluster.ParcelR\x04last*`\n" +
 	"\aVerdict\x12\f\n" +
 	"\bACCEPTED\x10\x00\x12\n" +
 	"\n" +
@@ -2826,7 +3065,7 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tessel_cluster_command_proto_goTypes = []any{
 	(Verdict)(0),                          // 0: tessel.cluster.Verdict
 	(*Batch)(nil),                         // 1: tessel.cluster.Batch
@@ -2852,27 +3091,30 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Delivered)(nil),                     // 21: tessel.cluster.Delivered
 	(*Result)(nil),                        // 22: tessel.cluster.Result
 	(*Sending)(nil),                       // 23: tessel.cluster.Sending
-	(*Slice)(nil),                         // 24: tessel.cluster.Slice
-	(*Segment)(nil),                       // 25: tessel.cluster.Segment
-	(*Excerpt)(nil),                       // 26: tessel.cluster.Excerpt
-	(*SetServerState)(nil),                // 27: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 28: tessel.v1.BeginDecisionRequest
-	(*Trial)(nil),                         // 29: tessel.cluster.Trial
-	(*tesselv1.Refusal)(nil),              // 30: tessel.v1.Refusal
-	(*tesselv1.Snapshot)(nil),             // 31: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 32: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 33: tessel.v1.InboxItem
-	(*tesselv1.FiredTimer)(nil),           // 34: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 35: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 36: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 37: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 38: tessel.v1.DecisionToken
+	(*Search)(nil),                        // 24: tessel.cluster.Search
+	(*FoundQueue)(nil),                    // 25: tessel.cluster.FoundQueue
+	(*Unkept)(nil),                        // 26: tessel.cluster.Unkept
+	(*Slice)(nil),                         // 27: tessel.cluster.Slice
+	(*Segment)(nil),                       // 28: tessel.cluster.Segment
+	(*Excerpt)(nil),                       // 29: tessel.cluster.Excerpt
+	(*SetServerState)(nil),                // 30: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil), // 31: tessel.v1.BeginDecisionRequest
+	(*Trial)(nil),                         // 32: tessel.cluster.Trial
+	(*tesselv1.Refusal)(nil),              // 33: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),             // 34: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 35: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 36: tessel.v1.InboxItem
+	(*tesselv1.FiredTimer)(nil),           // 37: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 38: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 39: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 40: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 41: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	24, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	27, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
-	25, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
-	26, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
+	28, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
+	29, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
 	2,  // 4: tessel.cluster.Restoration.earlier:type_name -> tessel.cluster.Restoration
 	4,  // 5: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
 	6,  // 6: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
@@ -2882,45 +3124,49 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	14, // 10: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
 	15, // 11: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
 	21, // 12: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	27, // 13: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	30, // 13: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
 	5,  // 14: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	28, // 15: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	31, // 15: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
 	9,  // 16: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	29, // 17: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	32, // 17: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
 	13, // 18: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
 	23, // 19: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
 	10, // 20: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	30, // 21: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
-	31, // 22: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	32, // 23: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	31, // 24: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	33, // 25: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	33, // 21: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
+	34, // 22: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	35, // 23: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	34, // 24: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	36, // 25: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
 	10, // 26: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
 	8,  // 27: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	30, // 28: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	33, // 28: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
 	10, // 29: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	34, // 30: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	37, // 30: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
 	8,  // 31: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
 	20, // 32: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
 	18, // 33: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
 	17, // 34: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
 	16, // 35: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
 	20, // 36: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	35, // 37: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	36, // 38: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	38, // 37: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	39, // 38: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
 	0,  // 39: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	30, // 40: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	37, // 41: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	33, // 40: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	40, // 41: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
 	21, // 42: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
 	16, // 43: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	38, // 44: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	26, // 45: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	41, // 44: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	29, // 45: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
 	19, // 46: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	24, // 47: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	25, // 48: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	26, // 49: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	20, // 50: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -2971,7 +3217,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

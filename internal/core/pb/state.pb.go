@@ -865,11 +865,15 @@ type SiteRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Era   uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
 	// The deliveries that are kept have the numbers from first to before next.
-	First         uint64 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
-	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
-	Bytes         uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	First uint64 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Next  uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	Bytes uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The search of the journals has passed this subject, or has ended, or was needless in an era.
+	SearchedThrough  string `protobuf:"bytes,5,opt,name=searched_through,json=searchedThrough,proto3" json:"searched_through,omitempty"`
+	Searched         bool   `protobuf:"varint,6,opt,name=searched,proto3" json:"searched,omitempty"`
+	SearchNeedlessIn uint64 `protobuf:"varint,7,opt,name=search_needless_in,json=searchNeedlessIn,proto3" json:"search_needless_in,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SiteRow) Reset() {
@@ -930,6 +934,27 @@ func (x *SiteRow) GetBytes() uint64 {
 	return 0
 }
 
+func (x *SiteRow) GetSearchedThrough() string {
+	if x != nil {
+		return x.SearchedThrough
+	}
+	return ""
+}
+
+func (x *SiteRow) GetSearched() bool {
+	if x != nil {
+		return x.Searched
+	}
+	return false
+}
+
+func (x *SiteRow) GetSearchNeedlessIn() uint64 {
+	if x != nil {
+		return x.SearchNeedlessIn
+	}
+	return 0
+}
+
 // UnkeptRow says where a journal has the messages to one receiver in another site that were delivered, and are no longer kept.
 type UnkeptRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -980,60 +1005,6 @@ func (x *UnkeptRow) GetEra() uint64 {
 func (x *UnkeptRow) GetStretches() []*Unkept {
 	if x != nil {
 		return x.Stretches
-	}
-	return nil
-}
-
-// Unkept is a stretch of those messages, whose parcels have one era and one count of leaps.
-type Unkept struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
-	// Without its content.
-	Last          *Parcel `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Unkept) Reset() {
-	*x = Unkept{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Unkept) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Unkept) ProtoMessage() {}
-
-func (x *Unkept) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Unkept.ProtoReflect.Descriptor instead.
-func (*Unkept) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Unkept) GetFirstPosition() uint64 {
-	if x != nil {
-		return x.FirstPosition
-	}
-	return 0
-}
-
-func (x *Unkept) GetLast() *Parcel {
-	if x != nil {
-		return x.Last
 	}
 	return nil
 }
@@ -1131,18 +1102,18 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tcontested\x18( \x01(\bR\tcontested\"1\n" +
 	"\bFormsRow\x12%\n" +
-	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\"[\n" +
+	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\"\xd0\x01\n" +
 	"\aSiteRow\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"S\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12)\n" +
+	"\x10searched_through\x18\x05 \x01(\tR\x0fsearchedThrough\x12\x1a\n" +
+	"\bsearched\x18\x06 \x01(\bR\bsearched\x12,\n" +
+	"\x12search_needless_in\x18\a \x01(\x04R\x10searchNeedlessIn\"S\n" +
 	"\tUnkeptRow\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x124\n" +
-	"\tstretches\x18\x02 \x03(\v2\x16.tessel.cluster.UnkeptR\tstretches\"[\n" +
-	"\x06Unkept\x12%\n" +
-	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12*\n" +
-	"\x04last\x18\x02 \x01(\v2\x16.tessel.cluster.ParcelR\x04lastB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\tstretches\x18\x02 \x03(\v2\x16.tessel.cluster.UnkeptR\tstretchesB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_state_proto_rawDescOnce sync.Once
@@ -1156,7 +1127,7 @@ func file_tessel_cluster_state_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_state_proto_rawDescData
 }
 
-var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tessel_cluster_state_proto_goTypes = []any{
 	(*SubjectRow)(nil),          // 0: tessel.cluster.SubjectRow
 	(*Ouster)(nil),              // 1: tessel.cluster.Ouster
@@ -1168,29 +1139,27 @@ var file_tessel_cluster_state_proto_goTypes = []any{
 	(*FormsRow)(nil),            // 7: tessel.cluster.FormsRow
 	(*SiteRow)(nil),             // 8: tessel.cluster.SiteRow
 	(*UnkeptRow)(nil),           // 9: tessel.cluster.UnkeptRow
-	(*Unkept)(nil),              // 10: tessel.cluster.Unkept
-	(*EraStart)(nil),            // 11: tessel.cluster.EraStart
-	(*Tokens)(nil),              // 12: tessel.cluster.Tokens
-	(*tesselv1.Host)(nil),       // 13: tessel.v1.Host
-	(*tesselv1.Commitment)(nil), // 14: tessel.v1.Commitment
-	(*tesselv1.Form)(nil),       // 15: tessel.v1.Form
-	(*Parcel)(nil),              // 16: tessel.cluster.Parcel
+	(*EraStart)(nil),            // 10: tessel.cluster.EraStart
+	(*Tokens)(nil),              // 11: tessel.cluster.Tokens
+	(*tesselv1.Host)(nil),       // 12: tessel.v1.Host
+	(*tesselv1.Commitment)(nil), // 13: tessel.v1.Commitment
+	(*tesselv1.Form)(nil),       // 14: tessel.v1.Form
+	(*Unkept)(nil),              // 15: tessel.cluster.Unkept
 }
 var file_tessel_cluster_state_proto_depIdxs = []int32{
-	11, // 0: tessel.cluster.SubjectRow.eras:type_name -> tessel.cluster.EraStart
+	10, // 0: tessel.cluster.SubjectRow.eras:type_name -> tessel.cluster.EraStart
 	1,  // 1: tessel.cluster.SubjectRow.ouster:type_name -> tessel.cluster.Ouster
 	3,  // 2: tessel.cluster.SubjectRow.barriers:type_name -> tessel.cluster.Barrier
-	12, // 3: tessel.cluster.DecisionRow.tokens:type_name -> tessel.cluster.Tokens
-	13, // 4: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
-	14, // 5: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
-	15, // 6: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
-	10, // 7: tessel.cluster.UnkeptRow.stretches:type_name -> tessel.cluster.Unkept
-	16, // 8: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 3: tessel.cluster.DecisionRow.tokens:type_name -> tessel.cluster.Tokens
+	12, // 4: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
+	13, // 5: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
+	14, // 6: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
+	15, // 7: tessel.cluster.UnkeptRow.stretches:type_name -> tessel.cluster.Unkept
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_state_proto_init() }
@@ -1207,7 +1176,7 @@ func file_tessel_cluster_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_state_proto_rawDesc), len(file_tessel_cluster_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,7 +41,8 @@ func (c *courier) recordSending(s *pb.Sending, done func(recorded bool)) {
 		if recorded {
 			c.mu.Lock()
 			if c.eras[s.Site] != s.Era {
-				c.eraChanged.Ring()
+				c.gapsOpened.Ring()
+				c.searchDue[s.Site].Ring()
 			}
 			c.eras[s.Site] = s.Era
 			c.mu.Unlock()

@@ -34,8 +34,9 @@ type courier struct {
 	*Replica
 	tenure *tenure
 	asking chan struct{}
-	// eraChanged rings when the log has a new era for another site.
-	eraChanged syncx.Bell
+	// These ring when the log has a new era for another site, and gapsOpened also as a search goes on.
+	gapsOpened syncx.Bell
+	searchDue  map[string]syncx.Bell
 
 	mu sync.Mutex
 	// Each of the queues is ready, on a trip or resting.
@@ -65,7 +66,14 @@ type outgoing struct {
 }
 
 func newCourier(r *Replica, t *tenure) *courier {
-	return &courier{Replica: r, tenure: t, eraChanged: syncx.NewBell(), asking: make(chan struct{}, maxAsking), queues: map[shard.Queue]*outgoing{}, routes: map[string]*route{}, eras: map[string]uint64{}}
+	searchDue := map[string]syncx.Bell{}
+	for _, site := range r.otherSites {
+		searchDue[site] = syncx.NewBell()
+	}
+	return &courier{
+		Replica: r, tenure: t, gapsOpened: syncx.NewBell(), searchDue: searchDue,
+		asking: make(chan struct{}, maxAsking), queues: map[shard.Queue]*outgoing{}, routes: map[string]*route{}, eras: map[string]uint64{},
+	}
 }
 
 func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
@@ -80,7 +88,10 @@ func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
 	c.add(queues)
 	var gaps sync.WaitGroup
 	defer gaps.Wait()
-	gaps.Go(func() { c.closeGaps(ctx) })
+	gaps.Go(func() { finishAtEachRing(ctx, c.gapsOpened, c.closeGaps) })
+	for site := range c.searchDue {
+		gaps.Go(func() { c.searchWhenDue(ctx, site) })
+	}
 	retry := time.NewTicker(courierRetry)
 	defer retry.Stop()
 	for {

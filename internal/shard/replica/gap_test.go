@@ -41,7 +41,7 @@ func (f follower) take(index, term, clock uint64) {
 
 // offer reports whether a leader takes this replica's reading.
 func (f follower) offer(leader follower) bool {
-	set := NewSet(1)
+	set := NewSet(1, nil)
 	set.replicas[0].Store(f.Replica)
 	var report clockReport
 	_, err := binary.Decode(set.HearClock(report.encode()), binary.LittleEndian, &report)

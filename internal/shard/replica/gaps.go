@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -26,24 +27,24 @@ const (
 
 var errGap = refusal.New(refusal.Unavailable, "its site was restored, and is first sent the earlier messages that it lost")
 
-// closeGaps sends restored sites, from the senders' journals, what they have lost and this shard no longer keeps.
-func (c *courier) closeGaps(ctx context.Context) {
+// finishAtEachRing repeats some work until it reports that none is left, now and after each ring.
+func finishAtEachRing(ctx context.Context, bell syncx.Bell, work func(context.Context) bool) {
 	for {
 		var again <-chan time.Time
-		if !c.closeEachGap(ctx) {
+		if !work(ctx) {
 			again = time.After(gapRetry)
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-c.eraChanged:
+		case <-bell:
 		case <-again:
 		}
 	}
 }
 
-// closeEachGap reports whether none is left.
-func (c *courier) closeEachGap(ctx context.Context) bool {
+// closeGaps sends restored sites, from the senders' journals, what they have lost and this shard no longer keeps. It reports whether no gap is left.
+func (c *courier) closeGaps(ctx context.Context) bool {
 	var left atomic.Bool
 	var closing sync.WaitGroup
 	turns := make(chan struct{}, gapsAtOnce)
@@ -85,9 +86,12 @@ func (c *courier) closeGap(ctx context.Context, gap shard.Gap) error {
 			return err
 		}
 	}
-	closed := &pb.Sending{Site: shard.SiteOf(e.GetTo()), Era: e.ToEra, From: e.From, To: e.GetTo(), GapClosed: true}
-	_, err = await(ctx, func(done func(*pb.Result)) {
-		if !c.submit(pb.Encode(&pb.Command{Command: &pb.Command_Sending{Sending: closed}}), done) {
+	return c.recordNow(ctx, &pb.Sending{Site: shard.SiteOf(e.GetTo()), Era: e.ToEra, From: e.From, To: e.GetTo(), GapClosed: true})
+}
+
+func (c *courier) recordNow(ctx context.Context, s *pb.Sending) error {
+	_, err := await(ctx, func(done func(*pb.Result)) {
+		if !c.submit(pb.Encode(&pb.Command{Command: &pb.Command_Sending{Sending: s}}), done) {
 			done(nil)
 		}
 	})

@@ -15,11 +15,12 @@ import (
 // Replica is one copy of one shard.
 type Replica struct {
 	*Config
-	shard   uint32
-	state   *store.Shard
-	group   *multiraft.Group
-	saves   *saves
-	readers *readers
+	shard      uint32
+	state      *store.Shard
+	group      *multiraft.Group
+	saves      *saves
+	readers    *readers
+	otherSites []string
 
 	// elected rings when Raft makes this replica the leader, and ready when it
 	// has also applied everything from earlier terms.

@@ -67,17 +67,18 @@ type Config struct {
 
 // Set is a server's replicas. A worker's is empty.
 type Set struct {
-	replicas  []atomic.Pointer[Replica]
-	feedReads chan struct{}
-	looks     chan struct{}
-	readers   *readers
-	saves     saves
+	replicas   []atomic.Pointer[Replica]
+	feedReads  chan struct{}
+	looks      chan struct{}
+	readers    *readers
+	saves      saves
+	otherSites []string
 }
 
-// NewSet returns an empty set for a site with this many shards.
-func NewSet(shards int) *Set {
+// NewSet returns an empty set for a site with this many shards, whose config names these other sites.
+func NewSet(shards int, otherSites []string) *Set {
 	return &Set{
-		replicas: make([]atomic.Pointer[Replica], shards), readers: newReaders(),
+		replicas: make([]atomic.Pointer[Replica], shards), readers: newReaders(), otherSites: otherSites,
 		feedReads: make(chan struct{}, feedReadsAtOnce), looks: make(chan struct{}, looksAtOnce),
 	}
 }
@@ -89,7 +90,7 @@ func (s *Set) Add(cfg *Config, shard uint32, founders []multiraft.NodeID) error 
 		return err
 	}
 	r := newReplica(cfg, shard, state)
-	r.saves, r.readers = &s.saves, s.readers
+	r.saves, r.readers, r.otherSites = &s.saves, s.readers, s.otherSites
 	if r.group, err = cfg.Engine.Add(multiraft.GroupID(shard), founders, machine{r}); err != nil {
 		return err
 	}

@@ -10,3 +10,11 @@ func (s *Shard) Gaps(after shard.Queue) (gaps []shard.Gap, last shard.Queue, err
 	})
 	return gaps, last, err
 }
+
+// Unsearched is shard.Unsearched.
+func (s *Shard) Unsearched(site, after string) (shard.SearchPage, error) {
+	return read(s, func(r shard.Reader) (shard.SearchPage, error) { return shard.Unsearched(r, site, after) })
+}
+
+// Upgraded is shard.Upgraded.
+func (s *Shard) Upgraded() (bool, error) { return read(s, shard.Upgraded) }
