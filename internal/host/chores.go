@@ -131,4 +131,11 @@ func (a *incarnation) SiteTime(own time.Time) time.Time {
 }
 
 // OutboxFull implements decide.Host.
-func (a *incarnation) OutboxFull() bool { return a.before(a.outboxFullUntil) && !a.answering }
+func (a *incarnation) OutboxFull() bool { return a.outboxFullFor(a.answering) }
+
+func (a *incarnation) outboxFullFor(answer bool) bool {
+	if answer {
+		return a.before(a.answersFullUntil)
+	}
+	return a.before(a.outboxFullUntil)
+}

@@ -33,7 +33,9 @@ type flight struct {
 	// leaseMS is as in pb.Step.
 	leaseMS   uint32
 	handsOver bool
-	receipt   *tesselv1.Receipt
+	// answers says that it takes a message.
+	answers bool
+	receipt *tesselv1.Receipt
 }
 
 // flightList is a subject's flights, in the order of their steps.
@@ -71,8 +73,8 @@ type setbacks struct {
 	broken bool
 	// refusals is keyed by the cause of a step that the shard refused.
 	refusals map[any]refusals
-	// Until outboxFullUntil, steps that send are not tried.
-	outboxFullUntil time.Duration
+	// Until outboxFullUntil, steps that send are not tried. Those that take a message have more room, and so a time of their own.
+	outboxFullUntil, answersFullUntil time.Duration
 }
 
 type refusals struct {
@@ -232,8 +234,10 @@ func (a *incarnation) judge(f *flight, result *pb.Result) {
 			a.refusals = map[any]refusals{}
 		}
 		a.refusals[f.cause] = refusals{a.refusals[f.cause].count + 1, why}
-		if why.Retryable() && !a.OutboxFull() {
-			a.outboxFullUntil = a.uptime() + outboxWait
+		if why.Retryable() && !a.outboxFullFor(f.answers) {
+			if a.outboxFullUntil = a.uptime() + outboxWait; f.answers {
+				a.answersFullUntil = a.outboxFullUntil
+			}
 			return
 		}
 		a.table.host.log.Warn("the shard refused a step", "subject", a.id, "position", f.position, "reason", why)

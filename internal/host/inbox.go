@@ -140,7 +140,8 @@ func (a *incarnation) stepInbox() bool {
 		a.endingRuns, a.choresDue = a.endingRuns[1:], true
 	}
 	f := a.draftStep(item.Sequence)
-	a.answering = item.GetMessage() != nil
+	f.answers = item.GetMessage() != nil
+	a.answering = f.answers
 	a.draft.Take(item, needed)
 	a.answering = false
 	if entry := &a.draft.Step().Entry; entry.Parked != nil {
