@@ -19,6 +19,9 @@ import (
 // rebuildSpread keeps servers that are outvoted at one time from giving up their stores at one time.
 const rebuildSpread = 3 * time.Second
 
+// rebuildNotice comes first, so that the status can say why the server is about to restart.
+const rebuildNotice = time.Second
+
 // dissentFile names a shard in which this server was outvoted. It is there until the store has been set aside.
 const dissentFile = "outvoted"
 
@@ -76,7 +79,7 @@ func (g *groups) digested(digest *pb.Digest, lap uint64) {
 
 // rebuildWhenSpared gives up the whole store, once each of its shards has two other sound copies.
 func (g *groups) rebuildWhenSpared(ctx context.Context) {
-	for syncx.Sleep(ctx, rand.N(rebuildSpread)) {
+	for syncx.Sleep(ctx, rebuildNotice+rand.N(rebuildSpread)) {
 		if g.spared() {
 			g.node.failed.Report(fmt.Errorf("%w: %s", errDamagedStore, *g.dissent.Load()))
 			return
