@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
@@ -201,4 +202,104 @@ func TestAServerWhoseJoiningWasAbandonedDoesNotHaltTheSite(t *testing.T) {
 		s.Kill("s4")
 		save(t, s.Client(), "afterwards", precious)
 	})
+}
+
+// outliveTheUpToDate stops all of a site, the survivors so long before the others that those take over their replicas.
+func outliveTheUpToDate(s *nodetest.Site, survivors ...string) (others []string) {
+	time.Sleep(time.Second)
+	for _, name := range survivors {
+		s.Kill(name)
+		time.Sleep(2 * placement.RepairAfter)
+	}
+	others = s.Servers()
+	s.Kill(others...)
+	s.Start(survivors...)
+	awaitProblem(s, "no leader")
+	return others
+}
+
+// Some pairs of survivors have no replica of the control group.
+func TestAnAbandonedServersMapErasesNothingThatWasSavedSince(t *testing.T) {
+	oneReturnsFirst := func(s *nodetest.Site, survivors, abandoned []string) {
+		s.Start(abandoned[0])
+		time.Sleep(5 * time.Second)
+		s.Kill(survivors...)
+		s.Start(survivors...)
+		time.Sleep(5 * time.Second)
+		s.Start(abandoned[1:]...)
+	}
+	allReturnUnheard := func(s *nodetest.Site, survivors, abandoned []string) {
+		s.Kill(survivors...)
+		s.Start(abandoned...)
+		time.Sleep(10 * time.Second)
+		s.Start(survivors...)
+	}
+	for how, bringBack := range map[string]func(*nodetest.Site, []string, []string){"one first": oneReturnsFirst, "all unheard": allReturnUnheard} {
+		for _, survivors := range [][]string{{"s1", "s2"}, {"s2", "s3"}, {"s3", "s4"}, {"s4", "s5"}, {"s5", "s1"}} {
+			t.Run(fmt.Sprint(how, survivors), func(t *testing.T) {
+				inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+					abandoned := outliveTheUpToDate(s, survivors...)
+					losses, err := abandon(t, s, true, abandoned...)
+					require.NoError(t, err)
+					var saved []string
+					for i := range 30 {
+						id := fmt.Sprint("s/log/", i)
+						if slices.ContainsFunc(losses, func(l *tesselv1.ShardLoss) bool { return l.Forced && l.Shard == subject.Shard(id, nodetest.Shards) }) {
+							saved = append(saved, id)
+						}
+					}
+					require.NotEmpty(t, saved)
+					save(t, s.Client(), "since", saved...)
+
+					bringBack(s, survivors, abandoned)
+					s.AwaitHealth()
+					time.Sleep(time.Minute)
+					s.AwaitHealth()
+					for _, id := range saved {
+						require.Equal(t, 1, count(nodetest.Events(t, s.Client(), id), "since"), id)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAShardOfWhichNoSurvivorHadACopyComesBackWithItsServers(t *testing.T) {
+	for _, survivor := range []string{"s1", "s3", "s5", "s7"} {
+		t.Run(survivor, func(t *testing.T) {
+			inSite(t, 7, func(t *testing.T, s *nodetest.Site) {
+				var ids []string
+				for i := range 30 {
+					ids = append(ids, fmt.Sprint("s/log/", i))
+				}
+				save(t, s.Client(), "before", ids...)
+				time.Sleep(time.Second)
+				s.Kill(survivor)
+				for _, name := range s.Servers()[:2] {
+					time.Sleep(2 * placement.RepairAfter)
+					remove(t, s, name)
+					awaitRemoved(s, name)
+					s.Kill(name)
+				}
+				others := s.Servers()
+				s.Kill(others...)
+				s.Start(survivor)
+				awaitProblem(s, "no leader")
+				var all []string
+				for i := range 7 {
+					if name := s.Server(i + 1); name != survivor {
+						all = append(all, name)
+					}
+				}
+				_, err := abandon(t, s, true, all...)
+				require.NoError(t, err)
+				time.Sleep(time.Second)
+				s.Start(others...)
+				time.Sleep(3 * time.Minute)
+				for _, id := range ids {
+					require.Equal(t, 1, count(nodetest.Events(t, s.Client(), id), "before"), id)
+				}
+			})
+		})
+	}
 }

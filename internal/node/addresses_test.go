@@ -41,3 +41,12 @@ func TestAnOutdatedContactKeepsNoCopyFromItsServer(t *testing.T) {
 		require.NotZero(t, nodetest.Host(s.AwaitHealth(), "s4").Replicas)
 	})
 }
+
+func TestALaterServerDoesNotAdvertiseItsOwnOutdatedContact(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		s.Adjust = func(cfg *node.Config) { cfg.Contacts = []node.Member{{Name: "s4", Address: "s4:7"}} }
+		s.Start("s4")
+		s.Await("it to be given replicas", func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, "s4").GetReplicas() > 0 })
+		require.NotZero(t, nodetest.Host(s.AwaitHealth(), "s4").Replicas)
+	})
+}

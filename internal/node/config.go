@@ -151,6 +151,14 @@ func (c *Config) addresses() map[string]string {
 	return addresses
 }
 
+// foundingAddress is empty for a later server. Its entry among the contacts is others' guess, and may be outdated.
+func (c *Config) foundingAddress() string {
+	if i := slices.IndexFunc(c.Servers, func(m Member) bool { return m.Name == c.Name }); i >= 0 {
+		return c.Servers[i].Address
+	}
+	return ""
+}
+
 func (c *Config) owner() datadir.Owner {
 	return datadir.Owner{Cluster: c.Cluster, Site: c.Site, Name: c.Name, Layout: c.layoutOf(c.Shards)}
 }

@@ -126,3 +126,65 @@ func TestAStopDoesNotWaitForShardsThatLackRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestADrainDoesNotCountOnAServerThatIsStopping(t *testing.T) {
+	withBusyGuestHost(t, func(east, _ *nodetest.Site, act func(*nodetest.Site)) {
+		act(east)
+		left, server := make(chan error, 1), east.Running["east1"]
+		go func() { left <- server.Leave(east.T.Context()) }()
+		status := drainFor(east, "east2", 5*time.Second)
+		require.Empty(east.T, left)
+		require.NoError(east.T, <-left)
+		require.False(east.T, nodetest.Host(status, "east2").SafeToStop)
+		require.Contains(east.T, status.Problems, "east1 is stopping")
+	})
+}
+
+func TestAnotherSitesLeaderlessShardHoldsUpNoDrain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		net := nodetest.NewNetwork(1)
+		east, west := nodetest.NewSite(t, net, "east", 3), nodetest.NewSite(t, net, "west", 5).Found()
+		east.Adjust = func(cfg *node.Config) {
+			cfg.Others = map[string]node.OtherSite{"west": {Servers: west.Founders, Shards: nodetest.Shards, Host: true}}
+		}
+		east.Found()
+		west.Kill("west1", "west2")
+		awaitProblem(west, "no leader")
+		require.True(t, nodetest.Host(drainFor(east, "east1", 10*time.Second), "east1").SafeToStop)
+	})
+}
+
+func TestTheOnlyServerWithTheHistoryIsNotSafeToStop(t *testing.T) {
+	inAgedSite(t, 3, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+		load.Verify()
+		for _, name := range []string{"s2", "s3"} {
+			s.Kill(name)
+			for _, info := range segmentsOn(t, s, name) {
+				require.NoError(t, s.Disks[name].Remove("/data/segments/"+info.Name()))
+			}
+			s.Start(name)
+			time.Sleep(2 * time.Second)
+		}
+		require.False(t, nodetest.Host(drainFor(s, "s1", 3*time.Second), "s1").SafeToStop)
+		time.Sleep(2 * aged / repairRate * time.Second)
+		awaitSafeToStop(s, "s1")
+		s.Kill("s1")
+		requireNoise(t, s)
+	})
+}
+
+func TestAPowerCutDuringTheRemovalOfADeadServerDoesNotWaitForIt(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		time.Sleep(time.Second)
+		s.Kill("s1")
+		time.Sleep(2 * time.Second)
+		remove(t, s, "s1")
+		time.Sleep(10 * time.Second)
+		others := s.Servers()
+		s.Kill(others...)
+		s.Start(others...)
+		awaitRemoved(s, "s1")
+		s.AwaitHealth()
+	})
+}

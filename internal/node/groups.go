@@ -58,6 +58,7 @@ type groups struct {
 func (g *groups) attach(files vfs.FS, data *datadir.Folder, state *store.Store) {
 	g.files, g.data, g.state = files, data, state
 	g.health.Store(new(diskhealth.Health))
+	g.node.maps.Protect(g.forcings)
 	g.guardAgainstTwins()
 	g.compareReplicas()
 	g.archiver = g.newArchiver()
@@ -85,6 +86,7 @@ func (g *groups) open() error {
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
 		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
 		Met: func(id multiraft.NodeID) bool { return g.twins.Met(g.transport().name(id)) }, HidesFork: g.hidesFork,
+		Forcings: func(group multiraft.GroupID) uint64 { return n.maps.Map().Groups[group].Forcings },
 	})
 	if err != nil {
 		return err
@@ -122,6 +124,22 @@ func (g *groups) hidesFork(group multiraft.GroupID) bool {
 		}
 	}
 	return !g.isControl(uint32(group))
+}
+
+// forcings counts the forced recoveries in a replica's history, even before it runs.
+func (g *groups) forcings(group uint32) (uint64, error) {
+	if raft := g.Raft(group); raft != nil && raft.Status().Applied > 0 {
+		return multiraft.Forcings(raft.Status().Applied), nil
+	}
+	if g.isControl(group) {
+		state, err := controller.Stored(g.data)
+		return multiraft.Forcings(state.GetIndex()), err
+	}
+	stored, err := g.state.Shard(group)
+	if err != nil {
+		return 0, err
+	}
+	return multiraft.Forcings(stored.Mark().Index), nil
 }
 
 func (g *groups) close() error {

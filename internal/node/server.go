@@ -34,7 +34,7 @@ func (n *lifetime) startServer() error {
 	err = n.assemble(peers, data, &pb.Presence{
 		Class: tesselv1.HostClass_SERVER, Rack: cfg.Rack, StoppedBoots: data.StoppedBoots,
 		ApiAddress:  cmp.Or(cfg.APIAdvertise, api.Addr().String()),
-		PeerAddress: cmp.Or(cfg.PeerAdvertise, cfg.addresses()[cfg.Name], peers.Addr().String()),
+		PeerAddress: cmp.Or(cfg.PeerAdvertise, cfg.foundingAddress(), peers.Addr().String()),
 	})
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 )
 
 const (
@@ -104,10 +105,12 @@ func (r *Replica) boot() uint64 { return r.Roster.View().Link(r.Roster.Name()).B
 func (r *Replica) current() (_ *pb.SiteMap, leads bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if spread := r.Maps.Map(); spread.GetVersion() > r.state.Map.GetVersion() {
-		return spread, r.term != 0
+	m := r.state.Map
+	if spread := r.Maps.Map(); spread.GetVersion() > m.GetVersion() {
+		m = spread
 	}
-	return r.state.Map, r.term != 0
+	// Servers that were abandoned may still be a majority of the group as it was.
+	return m, r.term != 0 && multiraft.Forcings(r.state.Index) >= m.Groups[r.Group].Forcings
 }
 
 // answer reports false if a command would be refused while a shard may only be between leaders.
@@ -117,7 +120,11 @@ func (r *Replica) answer(ctx context.Context, sightings *sightings, tokens token
 		c.done(nil)
 		return true
 	}
-	current, _ := r.current()
+	current, leads := r.current()
+	if !leads {
+		c.done(nil)
+		return true
+	}
 	now := r.Clock.Uptime()
 	if begin := c.GetBeginDecision(); begin != nil {
 		c.done(tokens.beginDecision(ctx, current, begin, now))
@@ -171,8 +178,10 @@ func (s *sightings) survey(m *pb.SiteMap, view *membership.View, now time.Durati
 			note(name)
 		}
 	}
-	for group := range m.Groups {
-		survey.Leaders[group] = view.Report(uint32(group))
+	for group, place := range m.Groups {
+		if report := view.Report(uint32(group)); report.GetForcings() >= place.Forcings {
+			survey.Leaders[group] = report
+		}
 	}
 	return survey
 }

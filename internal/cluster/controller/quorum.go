@@ -37,16 +37,33 @@ func (g members) saveWith(able func(id uint64) bool) bool {
 	return 2*count(g.voters) > len(g.voters) && (len(g.witnesses) == 0 || count(g.all()) >= placement.Copies)
 }
 
-// needing lists the groups that could not save without a server. Another
-// that is drained does not count, since it may have been called safe to stop.
+// dependable is false of a server that is drained, since it may have been called safe to stop, and of
+// one that is stopping, or whose disk is stalled or about to be set aside. One that is only slow still saves.
+func dependable(m *pb.SiteMap, view *membership.View, id uint64) bool {
+	member := view.Heard[m.Server(id).GetName()]
+	return m.Server(id).GetState() == tesselv1.ServerState_ACTIVE && hasRoom(m, view, id) && !member.Stopping && member.GetStatus().GetTrouble() == ""
+}
+
+// mayHoldOnlyHistory reports whether a server may have segments of a group that no voter which stays has.
+func mayHoldOnlyHistory(m *pb.SiteMap, view *membership.View, group uint32, server uint64, staying []uint64) bool {
+	history := func(id uint64) *pb.HistoryReport { return view.Heard[m.Server(id).GetName()].GetHistory() }
+	missing := func(id uint64) uint32 { return history(id).GetShards()[group].GetMissing() }
+	return m.Groups[group].HoldsHistory(server) && !slices.ContainsFunc(staying, func(id uint64) bool {
+		// Segments that are lost everywhere hold up no drain.
+		return missing(id) == 0 || missing(id) <= missing(server) && history(id).Unavailable > 0
+	})
+}
+
+// needing lists the groups that could not save without a server, or not read their history.
 func needing(m *pb.SiteMap, view *membership.View, server uint64) (groups []uint32) {
 	for i := range m.GetGroups() {
 		group, report := membersOf(m, view, uint32(i)), view.Report(uint32(i))
 		stays := func(id uint64) bool {
-			return id != server && m.Server(id).GetState() == tesselv1.ServerState_ACTIVE && hasRoom(m, view, id) && !slices.Contains(report.GetBehind(), id)
+			return id != server && dependable(m, view, id) && !slices.Contains(report.GetBehind(), id)
 		}
+		staying := slices.DeleteFunc(slices.Clone(group.voters), func(id uint64) bool { return !stays(id) })
 		// A group with no leader may be waiting for any server, as its witness.
-		if report == nil || slices.Contains(group.all(), server) && !group.saveWith(stays) {
+		if report == nil || slices.Contains(group.all(), server) && !group.saveWith(stays) || mayHoldOnlyHistory(m, view, uint32(i), server, staying) {
 			groups = append(groups, uint32(i))
 		}
 	}

@@ -31,6 +31,8 @@ func Status(m *pb.SiteMap, view *membership.View, missing []string, tractors []*
 			status.Problems = append(status.Problems, host.Name+" is silent")
 		case slices.Contains(missing, host.Name):
 			status.Problems = append(status.Problems, host.Name+" did not answer")
+		case host.Class == tesselv1.HostClass_SERVER && view.Heard[host.Name].Stopping:
+			status.Problems = append(status.Problems, host.Name+" is stopping")
 		case host.Class == tesselv1.HostClass_SERVER && !view.Heard[host.Name].Recovered:
 			status.Problems = append(status.Problems, host.Name+" is catching up")
 		}

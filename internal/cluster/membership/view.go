@@ -113,6 +113,11 @@ func (v *View) Choose(id, kind, except string) (host string) {
 	return host
 }
 
+// outranksLeader prefers a history that an operator has chosen to one that was given up, whatever their terms.
+func (v *View) outranksLeader(claimant Member, group uint32, term uint64) bool {
+	return cmp.Or(cmp.Compare(claimant.Groups[group].GetForcings(), v.Report(group).GetForcings()), cmp.Compare(term, v.Leaders[group].Term)) > 0
+}
+
 func newView(site, self string, shards int, heard map[string]Member) *View {
 	view := &View{Heard: heard, Leaders: make([]Leader, shards+1), Routes: &tesselv1.Routes{Site: site}}
 	view.mixedKinds = sync.OnceValue(view.findMixedKinds)
@@ -122,7 +127,7 @@ func newView(site, self string, shards int, heard map[string]Member) *View {
 			view.suspicions[name]++
 		}
 		for shard, term := range member.Leads {
-			if int(shard) <= shards && term > view.Leaders[shard].Term {
+			if int(shard) <= shards && view.outranksLeader(member, shard, term) {
 				view.Leaders[shard] = Leader{member.Link, term}
 			}
 		}

@@ -86,6 +86,7 @@ func Found(siteID uint64, founders []*pb.Server, groups int) *pb.SiteMap {
 func Plan(current *pb.SiteMap, survey Survey) *pb.SiteMap {
 	return amend(current, func(m *pb.SiteMap) {
 		p := planner{m, survey}
+		p.followForcings()
 		p.admit()
 		p.finishMoves()
 		p.finishHistory()

@@ -22,10 +22,10 @@ const witnessCount = 2
 // replica is moving, it also moves to where the site's witnesses are spread evenly.
 func Witnesses(m *pb.SiteMap, voters, current []uint64, well func(id uint64) bool) []uint64 {
 	staying := stayingServers(m)
-	// A voter that is leaving may be dead, and until it is replaced a restart needs witnesses to speak for it.
-	servers := len(staying)
-	for _, id := range voters {
-		if !slices.Contains(staying, id) {
+	// A server that is leaving may be dead, and until it is removed a restart without witnesses waits for it.
+	var servers int
+	for _, server := range m.Servers {
+		if server.State != tesselv1.ServerState_REMOVED {
 			servers++
 		}
 	}

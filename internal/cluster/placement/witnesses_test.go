@@ -14,26 +14,29 @@ func TestWitnesses(t *testing.T) {
 	for name, c := range map[string]struct {
 		servers                      int
 		voters, current, sick, going ids
+		removed                      ids
 		racks                        string
 		want                         ids
 	}{
-		"none among four":                {servers: 4, voters: ids{1, 2, 3}, current: ids{4}},
-		"none once the fifth is going":   {servers: 5, voters: ids{1, 2, 3}, current: ids{4, 5}, going: ids{5}},
-		"they outlast a voter that goes": {servers: 5, voters: ids{1, 2, 3}, current: ids{4, 5}, going: ids{1}, want: ids{4, 5}},
-		"one outlasts its successor":     {servers: 5, voters: ids{1, 2, 3, 4}, current: ids{4, 5}, going: ids{1}, want: ids{5}},
-		"none once that voter has gone":  {servers: 5, voters: ids{2, 3, 4}, current: ids{5}, going: ids{1}},
-		"none for two voters":            {servers: 5, voters: ids{1, 2}},
-		"the next two after the voters":  {servers: 7, voters: ids{6, 4, 5}, want: ids{1, 7}},
-		"other racks come first":         {servers: 7, voters: ids{1, 2, 3}, racks: "abcadde", want: ids{5, 7}},
-		"three racks hold two at most":   {servers: 6, voters: ids{1, 2, 3}, racks: "abcaab", want: ids{4, 6}},
-		"they leave a crowded rack":      {servers: 6, voters: ids{1, 2, 3}, current: ids{4, 5}, racks: "abcaab", want: ids{4, 6}},
-		"they go where the map has room": {servers: 7, voters: ids{1, 2, 3}, current: ids{6, 7}, want: ids{4, 5}},
-		"they stay while voters change":  {servers: 7, voters: ids{1, 2, 4}, current: ids{6, 7}, want: ids{6, 7}},
-		"a sick one is replaced":         {servers: 7, voters: ids{1, 2, 3}, current: ids{6, 7}, sick: ids{4, 6}, want: ids{5, 7}},
-		"sick ones stay if no other can": {servers: 5, voters: ids{1, 2, 3}, current: ids{4, 5}, sick: ids{4, 5}, want: ids{4, 5}},
-		"a sick one is never taken on":   {servers: 5, voters: ids{1, 2, 4}, current: ids{5}, sick: ids{3}, want: ids{5}},
-		"one that is going is replaced":  {servers: 6, voters: ids{1, 2, 3}, current: ids{4, 5}, going: ids{4}, want: ids{5, 6}},
-		"a fourth voter leaves just one": {servers: 5, voters: ids{1, 2, 3, 4}, current: ids{5}, want: ids{5}},
+		"none among four":                 {servers: 4, voters: ids{1, 2, 3}, current: ids{4}},
+		"one while the fifth is going":    {servers: 5, voters: ids{1, 2, 3}, current: ids{4, 5}, going: ids{5}, want: ids{4}},
+		"none once the fifth is removed":  {servers: 5, voters: ids{1, 2, 3}, current: ids{4, 5}, removed: ids{5}},
+		"they outlast a voter that goes":  {servers: 5, voters: ids{1, 2, 3}, current: ids{4, 5}, going: ids{1}, want: ids{4, 5}},
+		"one outlasts its successor":      {servers: 5, voters: ids{1, 2, 3, 4}, current: ids{4, 5}, going: ids{1}, want: ids{5}},
+		"one until that voter is removed": {servers: 5, voters: ids{2, 3, 4}, current: ids{5}, going: ids{1}, want: ids{5}},
+		"none once that voter is removed": {servers: 5, voters: ids{2, 3, 4}, current: ids{5}, removed: ids{1}},
+		"none for two voters":             {servers: 5, voters: ids{1, 2}},
+		"the next two after the voters":   {servers: 7, voters: ids{6, 4, 5}, want: ids{1, 7}},
+		"other racks come first":          {servers: 7, voters: ids{1, 2, 3}, racks: "abcadde", want: ids{5, 7}},
+		"three racks hold two at most":    {servers: 6, voters: ids{1, 2, 3}, racks: "abcaab", want: ids{4, 6}},
+		"they leave a crowded rack":       {servers: 6, voters: ids{1, 2, 3}, current: ids{4, 5}, racks: "abcaab", want: ids{4, 6}},
+		"they go where the map has room":  {servers: 7, voters: ids{1, 2, 3}, current: ids{6, 7}, want: ids{4, 5}},
+		"they stay while voters change":   {servers: 7, voters: ids{1, 2, 4}, current: ids{6, 7}, want: ids{6, 7}},
+		"a sick one is replaced":          {servers: 7, voters: ids{1, 2, 3}, current: ids{6, 7}, sick: ids{4, 6}, want: ids{5, 7}},
+		"sick ones stay if no other can":  {servers: 5, voters: ids{1, 2, 3}, current: ids{4, 5}, sick: ids{4, 5}, want: ids{4, 5}},
+		"a sick one is never taken on":    {servers: 5, voters: ids{1, 2, 4}, current: ids{5}, sick: ids{3}, want: ids{5}},
+		"one that is going is replaced":   {servers: 6, voters: ids{1, 2, 3}, current: ids{4, 5}, going: ids{4}, want: ids{5, 6}},
+		"a fourth voter leaves just one":  {servers: 5, voters: ids{1, 2, 3, 4}, current: ids{5}, want: ids{5}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := found(c.servers, 1).m
@@ -42,6 +45,9 @@ func TestWitnesses(t *testing.T) {
 			}
 			for _, id := range c.going {
 				m.Server(id).State = tesselv1.ServerState_LEAVING
+			}
+			for _, id := range c.removed {
+				m.Server(id).State = tesselv1.ServerState_REMOVED
 			}
 			well := func(id uint64) bool { return !slices.Contains(c.sick, id) }
 			require.Equal(t, c.want, Witnesses(m, c.voters, c.current, well))

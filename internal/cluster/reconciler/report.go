@@ -101,7 +101,8 @@ func (k *Keeper) count(last counts, m *pb.SiteMap, now time.Duration) counts {
 func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 	status := &tesselv1.HostStatus{HandedOver: counted.handedOver, FencedWrites: counted.fencedWrites, Stalled: counted.stalled, Breakers: k.Host.Breakers()}
 	groups := map[uint32]*pb.GroupReport{}
-	draining, self := k.leaving.Load() || k.HomeDrains != nil && k.HomeDrains(), m.ID(k.Roster.Name())
+	stopping := k.leaving.Load()
+	draining, self := stopping || k.HomeDrains != nil && k.HomeDrains(), m.ID(k.Roster.Name())
 	recovered, slow := self != 0, k.slowness()
 	if k.Replicas != nil {
 		status.Trouble, status.Slowness = k.Replicas.Trouble(), slow.Reason
@@ -130,15 +131,16 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 			status.Drained = found.subjects == 0
 			status.SafeToStop = status.Drained && found.releases == 0 && k.yielded.Load() == 0 && len(p.Leads) == 0 && !visiting
 		}
-		p.Limping, p.OnProbation = slow.Limping, slow.OnProbation
+		p.Limping, p.OnProbation, p.Stopping = slow.Limping, slow.OnProbation, stopping
 		p.Draining, p.Recovered, p.Behind, p.Status, p.Groups = draining, recovered, counted.behind, status, groups
 	})
 }
 
 func (s steering) report(self multiraft.NodeID, load uint32) *pb.GroupReport {
 	report := &pb.GroupReport{WaitingFor: convert[uint64](s.status.WaitingFor), LostCopies: convert[uint64](s.status.LostCopies)}
+	report.Forcings = multiraft.Forcings(s.status.Applied)
 	if s.status.Leader != self {
-		if report.WaitingFor == nil && report.LostCopies == nil {
+		if report.WaitingFor == nil && report.LostCopies == nil && report.Forcings == 0 {
 			return nil
 		}
 		return report

@@ -89,6 +89,10 @@ func (k *Keeper) drain(ctx context.Context, number uint64, shards int, shed bool
 			found, err := k.sweep(ctx, shard, budget, k.drainTarget)
 			// A pinned subject is vacant, and so not swept, from a yield or a needless fence until its next step.
 			err = errors.Join(err, k.passPinsOn(ctx, shard))
+			// Another site's shard that is down takes its subjects back by itself, and must not hold up a drain at home.
+			if err != nil && k.HomeDrains != nil && k.Roster.View().Leaders[shard].Term == 0 && !k.Host.Acting(shard) {
+				return nil
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			total.subjects += found.subjects

@@ -73,6 +73,9 @@ type Keeper struct {
 	peers map[string]string
 	// forbiddance is why the last attempt to found the site failed.
 	forbiddance atomic.Pointer[string]
+	// forcings is what Protect was given, and postponed is the version of the last map that had to wait.
+	forcings  atomic.Pointer[func(group uint32) (uint64, error)]
+	postponed uint64
 
 	// unstored is the map that is on its way to the disk, if any.
 	unstored atomic.Pointer[pb.SiteMap]
@@ -244,6 +247,10 @@ func (k *Keeper) adopt(view *membership.View) error {
 		return nil
 	}
 	if err := k.check(m); err != nil {
+		return err
+	}
+	if overlooks, err := k.overlooksReplica(m, view); overlooks || err != nil {
+		k.postpone(m)
 		return err
 	}
 	if k.cfg.Folder != nil {

@@ -35,6 +35,8 @@ type Presence struct {
 	Hears []string `protobuf:"bytes,5,rep,name=hears,proto3" json:"hears,omitempty"`
 	// It takes no more subjects.
 	Draining bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	// It drains because it was told to stop, and will exit by itself.
+	Stopping bool `protobuf:"varint,340,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// Earlier lifetimes of this process that have certainly stopped, since it
 	// holds the lock on their data folder.
 	StoppedBoots []uint64 `protobuf:"fixed64,7,rep,packed,name=stopped_boots,json=stoppedBoots,proto3" json:"stopped_boots,omitempty"`
@@ -165,6 +167,13 @@ func (x *Presence) GetHears() []string {
 func (x *Presence) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *Presence) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
 	}
 	return false
 }
@@ -1056,7 +1065,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8f\r\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xac\r\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1064,7 +1073,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x05kinds\x18\x03 \x03(\tR\x05kinds\x129\n" +
 	"\x05leads\x18\x04 \x03(\v2#.tessel.cluster.Presence.LeadsEntryR\x05leads\x12\x14\n" +
 	"\x05hears\x18\x05 \x03(\tR\x05hears\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining\x12#\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x1b\n" +
+	"\bstopping\x18\xd4\x02 \x01(\bR\bstopping\x12#\n" +
 	"\rstopped_boots\x18\a \x03(\x06R\fstoppedBoots\x12#\n" +
 	"\rdied_on_trial\x18\xb4\x01 \x03(\x06R\vdiedOnTrial\x12!\n" +
 	"\fpeer_address\x18\b \x01(\tR\vpeerAddress\x12\x12\n" +

@@ -373,7 +373,9 @@ type Placement struct {
 	// Servers that keep the shard's segments until all of `want` have them.
 	Formers []*Former `protobuf:"bytes,160,rep,name=formers,proto3" json:"formers,omitempty"`
 	// The server of `want` that does not yet fetch what the one that it stands in for has, since that may come back.
-	Waits         uint64 `protobuf:"varint,161,opt,name=waits,proto3" json:"waits,omitempty"`
+	Waits uint64 `protobuf:"varint,161,opt,name=waits,proto3" json:"waits,omitempty"`
+	// How often the group had been forced to go on, when its leader last reported. The placement says nothing of a replica with more.
+	Forcings      uint64 `protobuf:"varint,340,opt,name=forcings,proto3" json:"forcings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +448,13 @@ func (x *Placement) GetFormers() []*Former {
 func (x *Placement) GetWaits() uint64 {
 	if x != nil {
 		return x.Waits
+	}
+	return 0
+}
+
+func (x *Placement) GetForcings() uint64 {
+	if x != nil {
+		return x.Forcings
 	}
 	return 0
 }
@@ -659,7 +668,9 @@ type GroupReport struct {
 	Voters    []uint64 `protobuf:"varint,11,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Witnesses []uint64 `protobuf:"varint,12,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// From the leader: the voters that `copies` does not count.
-	Behind        []uint64 `protobuf:"varint,13,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	Behind []uint64 `protobuf:"varint,13,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	// How often the replica's history has been forced to go on. One with fewer was given up.
+	Forcings      uint64 `protobuf:"varint,340,opt,name=forcings,proto3" json:"forcings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,6 +761,13 @@ func (x *GroupReport) GetBehind() []uint64 {
 	return nil
 }
 
+func (x *GroupReport) GetForcings() uint64 {
+	if x != nil {
+		return x.Forcings
+	}
+	return 0
+}
+
 var File_tessel_cluster_site_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_site_proto_rawDesc = "" +
@@ -781,14 +799,15 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x06tokens\x18\x05 \x01(\v2\x16.tessel.cluster.TokensR\x06tokens\"4\n" +
 	"\x06Tokens\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x12\x12\n" +
-	"\x04used\x18\x02 \x01(\x06R\x04used\"\xb1\x01\n" +
+	"\x04used\x18\x02 \x01(\x06R\x04used\"\xce\x01\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04want\x18\x01 \x03(\x04R\x04want\x12\x18\n" +
 	"\aleaving\x18\x02 \x03(\x04R\aleaving\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x04R\x06leader\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x121\n" +
 	"\aformers\x18\xa0\x01 \x03(\v2\x16.tessel.cluster.FormerR\aformers\x12\x15\n" +
-	"\x05waits\x18\xa1\x01 \x01(\x04R\x05waits\"O\n" +
+	"\x05waits\x18\xa1\x01 \x01(\x04R\x05waits\x12\x1b\n" +
+	"\bforcings\x18\xd4\x02 \x01(\x04R\bforcings\"O\n" +
 	"\x06Former\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x19\n" +
 	"\bstand_in\x18\x02 \x01(\x04R\astandIn\x12\x12\n" +
@@ -801,7 +820,7 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x0eSetServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\"\xe3\x01\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"\x80\x02\n" +
 	"\vGroupReport\x12\x18\n" +
 	"\areached\x18\x01 \x01(\x04R\areached\x12\x16\n" +
 	"\x06copies\x18\x02 \x01(\rR\x06copies\x12\x12\n" +
@@ -813,7 +832,8 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"lostCopies\x12\x16\n" +
 	"\x06voters\x18\v \x03(\x04R\x06voters\x12\x1c\n" +
 	"\twitnesses\x18\f \x03(\x04R\twitnesses\x12\x16\n" +
-	"\x06behind\x18\r \x03(\x04R\x06behindB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\x06behind\x18\r \x03(\x04R\x06behind\x12\x1b\n" +
+	"\bforcings\x18\xd4\x02 \x01(\x04R\bforcingsB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_site_proto_rawDescOnce sync.Once

@@ -136,6 +136,7 @@ func (m *Placement) CloneVT() *Placement {
 	r.Leader = m.Leader
 	r.Since = m.Since
 	r.Waits = m.Waits
+	r.Forcings = m.Forcings
 	if rhs := m.Want; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -234,6 +235,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.Reached = m.Reached
 	r.Copies = m.Copies
 	r.Load = m.Load
+	r.Forcings = m.Forcings
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -601,6 +603,13 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Forcings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forcings))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Waits != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Waits))
 		i--
@@ -862,6 +871,13 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Forcings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forcings))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Behind) > 0 {
 		var pksize2 int
@@ -1137,6 +1153,9 @@ func (m *Placement) SizeVT() (n int) {
 	if m.Waits != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Waits))
 	}
+	if m.Forcings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Forcings))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1253,6 +1272,9 @@ func (m *GroupReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Forcings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Forcings))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2318,6 +2340,25 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
+			m.Forcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Forcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3193,6 +3234,25 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+			}
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
+			m.Forcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Forcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -4288,6 +4348,25 @@ func (m *Placement) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
+			m.Forcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Forcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5164,6 +5243,25 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+			}
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
+			m.Forcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Forcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -140,6 +140,8 @@ type Config struct {
 	Servers func() []NodeID
 	// HidesFork, if set, says that a server which is not among Servers could not yet tell that the group went on without it. It must be cheap.
 	HidesFork func(GroupID) bool
+	// Forcings, if set, counts a group's forced recoveries, which all its replicas may have forgotten.
+	Forcings func(GroupID) uint64
 	// Met, if set, says that this disk has been told what a server knows of replaced copies of others. It must be cheap.
 	Met func(NodeID) bool
 }

@@ -27,6 +27,10 @@ const (
 	surveyLife = 5 * surveyTime
 )
 
+// Forcings counts the forced recoveries in a log up to an index. Terms cannot: they also
+// leap at a seal, and a history that was given up takes on any higher one that it hears.
+func Forcings(index uint64) uint64 { return index / indexLeap }
+
 // ErrBadForce says that a group may not be forced as asked. Nothing was changed.
 var ErrBadForce = errors.New("consensus: forced recovery refused")
 
@@ -225,6 +229,9 @@ func (g *Group) leap(s *survey, loss Loss) error {
 	var tail []*raftpb.Entry
 	var mark Mark
 	next := members{index: max(loss.Kept, loss.Witnessed) + indexLeap, voters: loss.Voters}
+	if earlier := g.engine.config.Forcings; earlier != nil {
+		next.index = max(next.index, (earlier(g.log.id)+1)*indexLeap)
+	}
 	err := g.call(func() (err error) {
 		if g.log.lastIndex() != loss.Kept || g.importing {
 			return fmt.Errorf("%w: the group has moved on", ErrBadForce)
