@@ -21,6 +21,8 @@ const (
 	markBytes = 8 << 10
 	// roomPoll spaces the tries of a write that a full disk refuses.
 	roomPoll = time.Second
+	// roomPatience ends those tries. The site cannot see a full disk, but it sees a tractor that has stopped, and can run its subject.
+	roomPatience = 2 * time.Minute
 )
 
 // flusher is the ledger's work with its disk.
@@ -103,14 +105,14 @@ func (l *ledger) keepFlushing(ctx context.Context) error {
 			return nil
 		case <-l.flushDue:
 		}
-		// A wait for room fails only as the tractor closes.
+		// A wait for room that the tractor's closing ends is no failure.
 		if err := l.flush(ctx); err != nil && (ctx.Err() == nil || !env.NoRoom(err)) {
 			return err
 		}
 	}
 }
 
-// withRoom repeats a write for as long as the disk is full, or until ctx ends. Each try must write all its bytes anew, since a failed flush may drop them.
+// withRoom repeats a write while the disk is full, for a lease or roomPatience at most. Each try must write all its bytes anew, since a failed flush may drop them.
 func (l *ledger) withRoom(ctx context.Context, write func() error) error {
 	err := write()
 	if !env.NoRoom(err) {
@@ -118,6 +120,8 @@ func (l *ledger) withRoom(ctx context.Context, write func() error) error {
 	}
 	l.Log.Error("this tractor's disk is full, so it records nothing until there is room", "error", err)
 	l.setDiskFull(true)
+	ctx, cancel := context.WithTimeout(ctx, min(l.Lease, roomPatience))
+	defer cancel()
 	for env.NoRoom(err) && syncx.Sleep(ctx, roomPoll) {
 		err = write()
 	}

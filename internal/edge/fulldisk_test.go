@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -51,4 +52,25 @@ func TestATractorWaitsForRoomOnItsDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestATractorWhoseDiskStaysFullFails(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1")
+		cfg, disk := tr.config(), fault.NewSmallDisk(tr.disk)
+		cfg.Env.FS = disk
+		var err error
+		tr.Tractor, err = edge.Start(cfg)
+		require.NoError(t, err)
+		tr.awaitHolding()
+		disk.SetFree(0)
+		tr.Track(tr.request("caught"), func(*tesselv1.Receipt) {})
+		select {
+		case err := <-tr.Failed():
+			require.True(t, env.NoRoom(err), err)
+		case <-time.After(3 * time.Minute):
+			require.Fail(t, "it holds its subject, and saves nothing")
+		}
+		tr.kill()
+	})
 }
