@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/api/lane"
 	"github.com/tessel-freight/tessel/internal/api/settle"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
@@ -214,7 +215,7 @@ func (t *Tractor) reroute(ctx context.Context, r *trip) {
 }
 
 func (t *Tractor) forward(ctx context.Context, r *trip) {
-	ctx, cancel := context.WithTimeout(ctx, forwardTime)
+	ctx, cancel := context.WithTimeout(ctx, forwardTime+limits.RoundTrip(len(r.req.Data)))
 	defer cancel()
 	if r.req.RequestId != "" {
 		r.first(t.sendToSite(ctx, r.req))

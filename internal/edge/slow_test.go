@@ -58,6 +58,22 @@ func TestALargeStepIsUploadedOverASlowLink(t *testing.T) {
 	})
 }
 
+func TestADockedTractorForwardsALargeRequestOverASlowLink(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1")
+		cfg := tr.config()
+		cfg.Env.Net = slowNet{cfg.Env.Net, time.Second / 60_000}
+		var err error
+		tr.Tractor, err = edge.Start(cfg)
+		require.NoError(t, err)
+		tr.awaitHolding().dock()
+		tr.awaitAshore()
+		receipt, err := tr.Send(y.ctx, &tesselv1.SendRequest{Subject: tr.subject, RequestId: "large", Command: "append.proto", Data: largeAppend(900_000)})
+		require.NoError(t, err)
+		require.Equal(t, saved, receipt.Status)
+	})
+}
+
 // trickleNet carries 5 KB a second each way over all its connections, a packet at a time.
 type trickleNet struct {
 	env.Network

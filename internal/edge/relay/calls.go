@@ -35,8 +35,9 @@ func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
 		}
 	}
 	// A tractor of the first release does not say when it last heard this server.
-	if call.GetSend() != nil && call.HeardMs != 0 && limits.TooOld(call.HeardMs, limits.Reading(l.Clock.Uptime())) {
-		answer(refuse(call, refusal.New(refusal.Unavailable, "the request may have been on its way for over %v", limits.CommandAge)))
+	age := limits.RequestAge(0, len(call.GetSend().GetData()))
+	if call.GetSend() != nil && call.HeardMs != 0 && limits.OlderThan(age, call.HeardMs, limits.Reading(l.Clock.Uptime())) {
+		answer(refuse(call, refusal.New(refusal.Unavailable, "the request may have been on its way for over %v", age)))
 		return nil
 	}
 	switch call := call.Call.(type) {
