@@ -11,6 +11,6 @@ When one of the three was switched on again, the two erased their replicas. With
 - A leader with more forcings outranks one with fewer, whatever their terms. A control group that was given up plans nothing.
 - The map's version leaps when the control group is forced.
 
-**Cost.** Two fields, in the map and in each group's report. No tester has tried to break this fix.
+**Cost.** Two fields, in the map and in each group's report.
 
-**Tests.** `node.TestAnAbandonedServersMapErasesNothingThatWasSavedSince`, `node.TestAShardOfWhichNoSurvivorHadACopyComesBackWithItsServers`.
+**Tests.** `node.TestAnAbandonedServersMapErasesNothingThatWasSavedSince`. `node.TestAShardOfWhichNoSurvivorHadACopyComesBackWithItsServers` passes without the fix too, and guards what it must not break.

@@ -108,7 +108,7 @@ func (a *incarnation) advance() bool {
 			a.readInbox()
 			return false
 		}
-		if a.view == nil || a.run != a.table.run.Load() || a.cutShort.Load() {
+		if a.view == nil || a.run != a.table.run.Load() || a.cutShort.Load() || a.table.endingActions.Load() {
 			break
 		}
 	}

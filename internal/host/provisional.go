@@ -53,6 +53,7 @@ func (h *Host) EndRun(subject string) (next uint64) {
 // on the disk, or ctx ends. MayRelease must say no by then.
 func (h *Host) EndActions(ctx context.Context, subject string) {
 	t, withdrawn := h.table(subject), make(chan struct{})
+	t.endingActions.Store(true)
 	if t.visit(subject, func(a *incarnation) { a.withdrawAll(); close(withdrawn) }) == nil {
 		await(ctx, withdrawn)
 	}

@@ -16,6 +16,9 @@ import (
 
 // table holds one shard's subjects that are in memory, and carries mail to them.
 type table struct {
+	// endingActions keeps every turn to one step, since a tractor's stop waits for what is in the mail.
+	endingActions atomic.Bool
+
 	host         *Host
 	shard        uint32
 	loads, reads *pool
