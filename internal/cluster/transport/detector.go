@@ -60,7 +60,7 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer, bris
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.awake += counted
-	workerBusy := m.cfg.Listener == nil && m.offeredToAny()
+	offered := m.offeredToAll()
 	for _, p := range m.peers {
 		if p.Silent || elapsed >= SilenceLimit { // One end has been away.
 			p.suspicion.settling = settleTime
@@ -78,8 +78,8 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer, bris
 			fallen = append(fallen, *p)
 		}
 		if p.link != nil {
-			if workerBusy {
-				p.link.sentNow.Add(1)
+			if m.cfg.Listener == nil {
+				p.link.sentNow.Add(offered)
 			}
 			p.link.keepAlive(elapsed)
 			brisk = brisk || p.link.pulse.brisk() || p.link.peerBrisk.Load()
@@ -97,12 +97,12 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer, bris
 	return fallen, brisk
 }
 
-// offeredToAny reports whether a frame was offered since the last tick. A worker that does so steadily makes
-// all its links brisk, since it takes two servers to fence it. The caller holds the lock.
-func (m *Mesh) offeredToAny() (offered bool) {
+// offeredToAll counts the frames that were offered since the last tick. On a worker they all help to make
+// each link brisk, since it takes two servers to fence it. The caller holds the lock.
+func (m *Mesh) offeredToAll() (offered int64) {
 	for _, p := range m.peers {
 		if p.link != nil {
-			offered = p.link.out.offered.Swap(false) || offered
+			offered += p.link.out.offered.Swap(0)
 		}
 	}
 	return offered

@@ -71,6 +71,31 @@ func TestKilledServerIsSilentAtOnce(t *testing.T) {
 	})
 }
 
+func TestAWorkerIsSuspectedByHowMuchItSentAndNotByHowEvenly(t *testing.T) {
+	for name, load := range map[string]struct {
+		frames int
+		every  time.Duration
+		busy   bool
+	}{"steady": {1, 10 * ms, true}, "in bursts": {10, 100 * ms, true}, "idle": {3, 200 * ms, false}} {
+		t.Run(name, func(t *testing.T) {
+			linked(t, pair, func(s *site, n []*node) {
+				worker := s.start("worker")
+				sleep(100 * ms)
+				for range time.Second / load.every {
+					for range load.frames {
+						require.True(s.t, worker.Offer("a", numbers, make([]byte, 8)))
+					}
+					sleep(load.every)
+				}
+				s.PowerOff("worker")
+				sleep(100 * ms)
+				require.Equal(s.t, load.busy, n[0].Suspect("worker"))
+				require.Equal(s.t, load.busy, n[1].Suspect("worker"))
+			})
+		})
+	}
+}
+
 func TestSilentWorkerIsForgotten(t *testing.T) {
 	linked(t, pair, func(s *site, n []*node) {
 		s.start("worker")

@@ -25,8 +25,8 @@ const (
 // outbox holds what is waiting to be written to one link.
 type outbox struct {
 	ready     syncx.Bell
-	wrote     atomic.Bool // since the last tick
-	offered   atomic.Bool // the same, for Offer
+	wrote     atomic.Bool  // since the last tick
+	offered   atomic.Int64 // frames since the last tick
 	hasUrgent atomic.Bool
 	queued    atomic.Int64
 
@@ -83,7 +83,7 @@ func (o *outbox) offerTo(add func(frame), ch Channel, body []byte) bool {
 		return false
 	}
 	add(dataFrame(ch, body))
-	o.offered.Store(true)
+	o.offered.Add(1)
 	return true
 }
 
