@@ -198,8 +198,13 @@ func restoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return node.Restore(ctx, node.Config{
+		err = node.Restore(ctx, node.Config{
 			Cluster: s.Cluster, Site: s.Site, Name: s.Name, Servers: launch.Members(s.Servers), Shards: s.Shards, DataDir: s.DataDir, Archive: own, Env: env.Real(),
 		}, from, *fromCluster)
+		if unread := from.Summary.UnreadSegments; err == nil && unread > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The data folder is restored, so the site can start now. Checking its %d segments in the archive; an interrupt ends only that.\n", unread)
+			from.CheckUnread(ctx)
+		}
+		return err
 	})
 }

@@ -35,6 +35,15 @@ func (s *Site) TryRestore(name string, file []byte) error {
 
 // TryRestoreFrom is TryRestore for a backup that is open.
 func (s *Site) TryRestoreFrom(name string, from *backup.Reader) error {
+	err := s.RestoreUnchecked(name, from)
+	if err == nil {
+		from.CheckUnread(context.Background())
+	}
+	return err
+}
+
+// RestoreUnchecked is TryRestoreFrom up to the moment when the site can start.
+func (s *Site) RestoreUnchecked(name string, from *backup.Reader) error {
 	return node.Restore(context.Background(), s.config(name), from, "")
 }
 
@@ -55,7 +64,7 @@ func (s *Site) RestoreFrom(objects archive.Store, backupName string) (found *pb.
 		}
 		defer from.Close()
 		found = from.Summary
-		return node.Restore(context.Background(), s.config(name), from, "")
+		return s.TryRestoreFrom(name, from)
 	})
 	return found
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archive/archivetest"
@@ -65,8 +64,8 @@ func TestADamagedObjectIsStillReportedAfterARestartAndByARestore(t *testing.T) {
 	})
 }
 
-// restoreAfterDamage damages a segment once the site is gone, and returns what a restore says.
-func (s *site) restoreAfterDamage(faults fault.ArchiveFaults) (name string, _ *pb.BackupSummary) {
+// loseSiteAndDamage damages a segment once the site is gone, and opens its backup.
+func (s *site) loseSiteAndDamage(faults fault.ArchiveFaults) (name string, _ *backup.Reader) {
 	name = s.dropOldest()
 	_, err := backup.TakeToArchive(s.T.Context(), s.client.Admin(), time.Minute, 0)
 	require.NoError(s.T, err)
@@ -76,6 +75,11 @@ func (s *site) restoreAfterDamage(faults fault.ArchiveFaults) (name string, _ *p
 	s.archive.Set(faults)
 	from, err := backup.Catalog{Store: s.archive, Cluster: "test", Site: s.Name}.Open(s.T.Context(), "")
 	require.NoError(s.T, err)
+	return name, from
+}
+
+func (s *site) restoreAfterDamage(faults fault.ArchiveFaults) (string, *pb.BackupSummary) {
+	name, from := s.loseSiteAndDamage(faults)
 	defer from.Close()
 	require.NoError(s.T, s.TryRestoreFrom("s1", from))
 	return name, from.Summary
@@ -89,13 +93,31 @@ func TestARestoreNamesADamagedSegmentThatNoServerHadRead(t *testing.T) {
 	})
 }
 
-func TestARestoreNamesADamagedSegmentThatItHasNoTimeToRead(t *testing.T) {
-	knownbug.Expect(t, "the restore said nothing of the damage")
+func TestARestoreNamesADamagedSegmentInASlowArchive(t *testing.T) {
 	onSite(t, limit, func(t *testing.T, s *site) {
-		_, said := s.restoreAfterDamage(fault.ArchiveFaults{Delay: 12 * time.Second})
-		require.NotZero(t, said.MissingSegments+said.UnreadSegments, "it called unread segments sound")
-		require.NotZero(t, said.MissingSegments, "the restore said nothing of the damage")
+		name, said := s.restoreAfterDamage(fault.ArchiveFaults{Delay: 12 * time.Second})
+		require.Equal(t, []string{name}, said.MissingObjects, "the restore said nothing of the damage")
+		require.Zero(t, said.UnreadSegments)
 	})
+}
+
+func TestARestoresCheckOutlastsAnOutageAndEndsIfTheArchiveStaysAway(t *testing.T) {
+	for outage, missing := range map[time.Duration]uint64{20 * time.Second: 1, time.Hour: 0} {
+		t.Run(outage.String(), func(t *testing.T) {
+			onSite(t, limit, func(t *testing.T, s *site) {
+				_, from := s.loseSiteAndDamage(fault.ArchiveFaults{})
+				defer from.Close()
+				require.NoError(t, s.RestoreUnchecked("s1", from))
+				s.archive.Set(fault.ArchiveFaults{Fail: 1})
+				defer time.AfterFunc(outage, func() { s.archive.Set(fault.ArchiveFaults{}) }).Stop()
+				began := time.Now()
+				from.CheckUnread(t.Context())
+				require.Less(t, time.Since(began), 90*time.Second)
+				require.Equal(t, missing, from.Summary.MissingSegments)
+				require.Equal(t, missing == 0, from.Summary.UnreadSegments > 0)
+			})
+		})
+	}
 }
 
 // restoreWithout replaces the site from a backup that lacks one segment, and requires that the rest is there.

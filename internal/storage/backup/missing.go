@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,9 +20,7 @@ const (
 	// A long history takes many pages to list, so shards are listed side by side.
 	listingsAtOnce   = 32
 	mostMissingNamed = 10
-	// readingTime is how long a restore reads segments for, since the site is down meanwhile.
-	readingTime = 10 * time.Second
-	readsAtOnce = 8
+	readsAtOnce      = 8
 )
 
 // noteMissing says in the summary which segments the archive lacks. That stops no restore, since a site with a gap in its history is better than none.
@@ -61,37 +58,51 @@ func (r *Reader) noteMissing(ctx context.Context, restored *store.Store) error {
 	for _, names := range missing {
 		addMissing(r.Summary, names...)
 	}
-	r.noteDamaged(ctx, segments, slices.Concat(listed...))
-	return ctx.Err()
+	r.unread = slices.Concat(listed...)
+	r.Summary.UnreadSegments = uint64(len(r.unread))
+	return nil
 }
 
-// noteDamaged reads as many segments as it has time for. The oldest go first, since they have had longest to decay.
-func (r *Reader) noteDamaged(ctx context.Context, from archiver.Segments, infos []segment.Info) {
-	ctx, cancel := context.WithTimeout(ctx, readingTime)
-	defer cancel()
-	slices.SortStableFunc(infos, func(a, b segment.Info) int { return cmp.Compare(a.Through, b.Through) })
-	r.Summary.UnreadSegments = uint64(len(infos))
+// CheckUnread reads the segments that a restore left in the archive, and says in the summary which are damaged.
+// That takes as long as the history is, so it comes after the restore, whose site need not wait for it.
+// It ends early only with ctx, or if the archive has stopped answering. The summary counts what is then still unread.
+func (r *Reader) CheckUnread(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	// The oldest go first, since they have had longest to decay.
+	slices.SortStableFunc(r.unread, func(a, b segment.Info) int { return cmp.Compare(a.Through, b.Through) })
+	from := archiver.Segments{Store: r.archive, Site: r.Summary.Site}
 	var mu sync.Mutex
 	var reads errgroup.Group
 	reads.SetLimit(readsAtOnce)
-	for _, info := range infos {
+	for _, info := range r.unread {
 		if ctx.Err() != nil {
 			break
 		}
 		reads.Go(func() error {
-			err := archive.Copy(ctx, from.Store, from.Name(info), info.Bytes, info.Hash, io.Discard)
+			err := patiently(ctx, func() error { return archive.Copy(ctx, from.Store, from.Name(info), info.Bytes, info.Hash, io.Discard) })
+			if err != nil && !archive.IsBad(err) {
+				if !r.archiveAnswers(ctx) {
+					stop()
+				}
+				return nil
+			}
 			mu.Lock()
 			defer mu.Unlock()
-			if archive.IsBad(err) {
+			if r.Summary.UnreadSegments--; err != nil {
 				addMissing(r.Summary, from.Name(info))
-			}
-			if err == nil || archive.IsBad(err) {
-				r.Summary.UnreadSegments--
 			}
 			return nil
 		})
 	}
 	_ = reads.Wait() // None fails.
+	r.unread = nil
+}
+
+// archiveAnswers tells an archive that is out of reach from one object that cannot be read.
+func (r *Reader) archiveAnswers(ctx context.Context) bool {
+	_, err := r.archive.Get(ctx, Catalog{Cluster: r.Summary.Cluster, Site: r.Summary.Site}.folder("points/"+r.Summary.Name), 0, 1)
+	return err == nil || archive.IsBad(err)
 }
 
 func addMissing(to *pb.BackupSummary, names ...string) {

@@ -29,6 +29,8 @@ type Reader struct {
 	stop    func()
 
 	restoring bool
+	// unread has the segments that a restore left in the archive, and knows only by its listing.
+	unread []segment.Info
 }
 
 // Open reads the start of a backup. Reading ends early if ctx does.
