@@ -987,7 +987,7 @@ type BackupSummary struct {
 	// How many segments the backup lacks, and the first few names.
 	MissingSegments uint64   `protobuf:"varint,15,opt,name=missing_segments,json=missingSegments,proto3" json:"missing_segments,omitempty"`
 	MissingObjects  []string `protobuf:"bytes,16,rep,name=missing_objects,json=missingObjects,proto3" json:"missing_objects,omitempty"`
-	// After a restore that leaves the history in the archive: how many segments it had no time to read.
+	// After a restore that leaves the history in the archive: how many segments it has not read.
 	UnreadSegments uint64 `protobuf:"varint,240,opt,name=unread_segments,json=unreadSegments,proto3" json:"unread_segments,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
