@@ -170,7 +170,8 @@ func (l *ledger) flush(ctx context.Context) error {
 	start, _ := l.spool.Span()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.marks = slices.DeleteFunc(slices.Clone(l.marks), func(m mark) bool { return m.offset < start })
+	// The first steps that are left may come before the next mark.
+	l.marks = slices.Clone(l.marks[lastMark(l.marks, start, func(m mark) uint64 { return m.offset }):])
 	return err
 }
 

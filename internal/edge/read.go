@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -62,7 +63,7 @@ func (t *Tractor) readPage(ctx context.Context, req *tesselv1.ReadJournalRequest
 	return page, err
 }
 
-// withdrawn reports whether a reader's last provisional entry is neither in the tractor's chain nor saved.
+// withdrawn reports whether a reader's last provisional entry is not saved, and never will be.
 func (t *Tractor) withdrawn(ctx context.Context, req *tesselv1.ReadJournalRequest, page *tesselv1.JournalPage, own *ownChain) (bool, error) {
 	// With no hash, the reader only names where to start.
 	if len(req.ProvisionalHash) == 0 {
@@ -77,30 +78,46 @@ func (t *Tractor) withdrawn(ctx context.Context, req *tesselv1.ReadJournalReques
 	if req.ProvisionalAfter == 0 || own.has(req.ProvisionalAfter, req.ProvisionalHash) && own.agrees(page) {
 		return false, nil
 	}
-	ask := &tesselv1.ReadJournalRequest{Subject: req.Subject, After: req.ProvisionalAfter, AfterHash: req.ProvisionalHash, Limit: 1}
-	// The page may only have left the spool. The site would then refuse a cursor that is yet to be saved, so it is asked about the last entry that is.
-	if now := t.ledger.ownChain(); lastOf(page).GetEntry().GetPosition() <= now.saved && now.saved < req.ProvisionalAfter {
-		hash := now.hashAt(now.saved)
-		switch has := now.has(req.ProvisionalAfter, req.ProvisionalHash); {
-		case has && hash != nil:
-			ask.After, ask.AfterHash = now.saved, hash
-		case t.ledger.ownChain().saved > now.saved:
-			return t.withdrawn(ctx, req, page, now)
-		}
+	ask, err := own.witness(req, page.Head)
+	if err != nil {
+		return false, err
 	}
-	_, err := t.ask(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: ask}})
-	if refusal.Is(err, refusal.WrongCursor) {
-		return true, nil
+	switch _, err = t.ask(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: ask}}); {
+	case !refusal.Is(err, refusal.WrongCursor):
+		return false, err
+	case own.salvaging && ask.After > page.Head:
+		return false, refusal.New(refusal.Unavailable, "this tractor is uploading a damaged spool, and can say what became of its provisional entries once it has synced")
 	}
-	return false, err
+	return true, nil
 }
 
-// ownChain is the part of the tractor's chain that is in its spool, at one moment.
+// witness returns a read that the site refuses only if a reader's last provisional entry will never be saved.
+// The site also refuses a cursor that it has yet to be sent. So an entry that may still await its verdict is stood in for
+// by an ancestor that does not: one that is saved, has left the spool, or is at a head that the site has reached.
+func (c *ownChain) witness(req *tesselv1.ReadJournalRequest, head uint64) (*tesselv1.ReadJournalRequest, error) {
+	ask := &tesselv1.ReadJournalRequest{Subject: req.Subject, After: req.ProvisionalAfter, AfterHash: req.ProvisionalHash, Limit: 1}
+	if own, err := c.hashAt(ask.After); !bytes.Equal(own, ask.AfterHash) {
+		return ask, err
+	}
+	err := c.spooled(max(c.saved, head)+1, func(step *pb.SpooledStep) bool {
+		if step.Position <= ask.After {
+			ask.After, ask.AfterHash = step.Position-1, step.PreviousHash
+		}
+		return false
+	})
+	return ask, err
+}
+
+// ownChain is the tractor's chain at one moment. Its steps may leave the spool at any time, once they have their verdicts.
 type ownChain struct {
 	spool            *spool.Spool
 	marks            []mark
 	claims, restored bool
 	saved, flushed   uint64
+	// end is an offset before which no later chain begins.
+	end uint64
+	// salvaging says that the spool may have steps of no known chain, which will yet be saved.
+	salvaging bool
 }
 
 func (l *ledger) ownChain() *ownChain {
@@ -108,30 +125,43 @@ func (l *ledger) ownChain() *ownChain {
 	defer l.mu.Unlock()
 	// Until its claim is saved, the marks may still be those of an earlier chain.
 	if !l.trusted() || l.saved < l.claimedAt {
-		return new(ownChain)
+		return &ownChain{salvaging: l.synced < l.salvaged}
 	}
-	return &ownChain{l.spool, slices.Clip(l.marks), l.claims(), l.epochFloor > 0, l.saved, l.flushed}
+	return &ownChain{spool: l.spool, marks: slices.Clip(l.marks), claims: l.claims(), restored: l.epochFloor > 0, saved: l.saved, flushed: l.flushed, end: l.end}
 }
 
 var errNotOnBoard = refusal.New(refusal.Offline, "this tractor is offline, and its spool does not have that part of the journal")
 
 // steps visits the steps from a position to the last that is flushed, until visit returns false.
 func (c *ownChain) steps(from uint64, visit func(*pb.SpooledStep) bool) error {
-	i, found := slices.BinarySearchFunc(c.marks, from, func(m mark, from uint64) int { return cmp.Compare(m.position, from) })
-	if !found {
-		i--
-	}
-	if i < 0 {
+	whole := false
+	err := c.spooled(from, func(step *pb.SpooledStep) bool {
+		if step.Position != from {
+			return false
+		}
+		from++
+		whole = !visit(step) || from > c.flushed
+		return !whole
+	})
+	if err == nil && !whole {
 		return errNotOnBoard
 	}
-	for offset := c.marks[i].offset; from <= c.flushed; {
+	return err
+}
+
+// spooled is steps for those that are still in the spool.
+func (c *ownChain) spooled(from uint64, visit func(*pb.SpooledStep) bool) error {
+	if len(c.marks) == 0 {
+		return nil
+	}
+	for offset := c.marks[lastMark(c.marks, from, func(m mark) uint64 { return m.position })].offset; from <= c.flushed && offset < c.end; {
 		records, next, err := c.recordsAt(offset)
 		if err != nil {
 			return err
 		}
 		for _, record := range records {
-			if step := record.GetStep(); step.GetPosition() == from && from <= c.flushed {
-				if from++; !visit(step) {
+			if step := record.GetStep(); step.GetPosition() >= from && step.Position <= c.flushed {
+				if from = step.Position + 1; !visit(step) {
 					return nil
 				}
 			}
@@ -141,17 +171,26 @@ func (c *ownChain) steps(from uint64, visit func(*pb.SpooledStep) bool) error {
 	return nil
 }
 
-// recordsAt returns the records of a few frames, and the offset after them.
+// lastMark returns the index of the last mark that is not past a position or offset, or else 0.
+func lastMark(marks []mark, at uint64, of func(mark) uint64) int {
+	return max(sort.Search(len(marks), func(i int) bool { return of(marks[i]) > at })-1, 0)
+}
+
+// recordsAt returns the records of a few frames, and the offset after them. It passes over what was trimmed.
 func (c *ownChain) recordsAt(offset uint64) (_ []*pb.SpoolRecord, next uint64, err error) {
 	frames, err := c.spool.Read(offset, 2*markBytes)
-	if errors.Is(err, spool.ErrTrimmed) || err == nil && len(frames) == 0 {
-		return nil, 0, errNotOnBoard
-	} else if err != nil {
-		return nil, 0, err
+	if errors.Is(err, spool.ErrTrimmed) {
+		start, _ := c.spool.Span()
+		return nil, start, nil
+	} else if err != nil || len(frames) == 0 {
+		return nil, c.end, err
 	}
 	// Decoding adds to the records that the message has already.
 	var spooled pb.Spooled
 	for _, frame := range frames {
+		if frame.Offset >= c.end {
+			break
+		}
 		if err := spooled.UnmarshalVTUnsafe(frame.Data); err != nil {
 			return nil, 0, err
 		}
@@ -165,8 +204,8 @@ func hashOf(step *pb.SpooledStep) []byte {
 }
 
 // hashAt returns nil for a position that the spool does not have.
-func (c *ownChain) hashAt(position uint64) (hash []byte) {
-	_ = c.steps(max(1, min(position+1, c.flushed)), func(step *pb.SpooledStep) bool {
+func (c *ownChain) hashAt(position uint64) (hash []byte, err error) {
+	err = c.spooled(max(1, min(position+1, c.flushed)), func(step *pb.SpooledStep) bool {
 		switch step.Position {
 		case position + 1:
 			hash = step.PreviousHash
@@ -175,12 +214,12 @@ func (c *ownChain) hashAt(position uint64) (hash []byte) {
 		}
 		return false
 	})
-	return hash
+	return hash, err
 }
 
 // has reports whether the chain is known to have this hash at a position.
 func (c *ownChain) has(position uint64, hash []byte) bool {
-	own := c.hashAt(position)
+	own, _ := c.hashAt(position)
 	return own != nil && bytes.Equal(own, hash)
 }
 

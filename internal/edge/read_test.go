@@ -174,3 +174,64 @@ func TestAFollowerOfADockedTractorThatIsOfflineIsMadeToWait(t *testing.T) {
 		require.Greater(t, time.Since(began), 5*time.Second, "on fake time")
 	})
 }
+
+// lastProvisional returns a read that has seen the newest entry on board, and no saved one.
+func (tr *tractor) lastProvisional() *tesselv1.ReadJournalRequest {
+	head := tr.Status().Position
+	page, err := tr.ownAPI().ReadJournal(tr.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject, Provisional: true, FromHead: true, ProvisionalAfter: head - 1})
+	require.NoError(tr.T, err)
+	require.Len(tr.T, page.Provisional, 1)
+	return &tesselv1.ReadJournalRequest{Subject: tr.subject, Provisional: true, ProvisionalAfter: head, ProvisionalHash: page.Provisional[0].Hash}
+}
+
+// The spool is found by a mark every few KiB, and its second file begins between two.
+func TestATrimHidesNoProvisionalEntry(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.recordMany(saved, "small", 3)
+		tr.reboot()
+		tr.awaitHolding().goOffline()
+		first := tr.record(provisional, "first")
+		for oldest := tr.segments()[0]; tr.segments()[0] == oldest; {
+			tr.mustSend(&tesselv1.SendRequest{Subject: tr.subject, Command: "append.proto", Data: largeAppend(100 << 10)})
+		}
+		read := tr.lastProvisional()
+		page, err := tr.ownAPI().ReadJournal(y.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject, Provisional: true, FromHead: true})
+		require.NoError(t, err)
+		assert.True(t, len(page.Provisional) > 0 && page.Provisional[0].Entry.Position == first.Position, "it is not given")
+
+		tr.requireNeverWithdrawn(read)
+	})
+}
+
+// requireNeverWithdrawn gives the tractor its link back, and reads until it has synced.
+func (tr *tractor) requireNeverWithdrawn(read *tesselv1.ReadJournalRequest) {
+	tr.driveFarOff()
+	tr.heal()
+	for !tr.Status().Online {
+		time.Sleep(100 * time.Microsecond)
+	}
+	for api := tr.ownAPI(); ; time.Sleep(20 * time.Millisecond) {
+		synced := tr.Status().BacklogBytes == 0
+		page, err := api.ReadJournal(tr.ctx, read)
+		require.False(tr.T, page.GetWithdrawn())
+		if synced {
+			require.NoError(tr.T, err)
+			return
+		}
+	}
+}
+
+func TestSalvagedEntriesAreNotCalledWithdrawn(t *testing.T) {
+	inYard(t, 10, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.record(saved, "synced")
+		tr.goOffline()
+		tr.recordMany(provisional, "e", 1000)
+		read := tr.lastProvisional()
+		tr.kill()
+		tr.spoil(tr.segments()[0], "synced")
+		tr.start().requireNeverWithdrawn(read)
+		require.Len(t, tr.events(), 1001)
+	})
+}
