@@ -29,6 +29,9 @@ has one too, and must be able to run again. The id has then been kept for the 24
 | Save the step and keep the copy, even against the step that clears it | The request would run after a final refusal, which is worse. Now both callers get the same refusal, and it is true. |
 | Reject the step, or hold it back | Every later step of the chain goes with it. |
 | Queue nothing for such a tractor | Every request through the site passes its inbox, so the tractor would stop working. |
+| Pass requests through the inbox, but never answer `QUEUED` | No request could be left for such a tractor while it is offline, as its release documents. One that was queued before it took the subject up would still be used up. |
+
+A second reading found no hole. The failure can be on the tractor's disk before the request is queued, so the shard cannot avoid making both promises. It can then only save the step, reject it, or give no verdict.
 
 `shard.TestAFailureOnAnOlderTractorSparesAQueuedCopy` shows it.
 

@@ -12,6 +12,9 @@ all the same, and only the shard's strict tables showed it. A scan within one ta
 
 **Large entries.** A reading found that the limit of 8 MiB for an answer was checked only between strides, and a stride could be 512 entries of 1 MiB. It now ends the stride.
 
+**Not a bug.** A reading suspected that paging the lanes by count skips some when the table changes. No row leaves a generation until all of it goes, and a lane that moves on is copied, so a change can only cause a repeat.
+`shard.TestTheRowsSkipNoLaneThoughTheTableChangesBetweenPages` passed unchanged, and guards that.
+
 **Cost.** That fallback sorts the shard's newest request rows once. With over a million lanes in a shard, or a tractor before version 4, it is not used.
 
 **Tests.** `edge.TestATractorTakesItsSubjectUpWithNoArchiveAndRepeatsNoRequest`, `edge.TestATractorWorksOfflineThoughItsSubjectsOldEntriesCannotBeRead`, `shard.TestTheRowsGiveEveryIDThatTheJournalWould`, `shard.TestOneAnswerOfIDsReadsFewLargeEntries`.

@@ -41,3 +41,13 @@ func (l *standInLink) Upload(upload *pb.Upload, _ bool, done func(*pb.Result)) {
 
 // Uplink returns its links to the site.
 func (t *Tractor) Uplink() *uplink.Client { return t.uplink }
+
+// HearOfQueued stands in for so many requests being parked, and returns how many ids the tractor then keeps.
+func (t *Tractor) HearOfQueued(count uint64) int {
+	t.ledger.mu.Lock()
+	defer t.ledger.mu.Unlock()
+	for i := range count {
+		t.ledger.queued.add("lane", i+1)
+	}
+	return len(t.ledger.queued)
+}

@@ -197,6 +197,7 @@ func (l *ledger) applyBase(base *pb.Base) {
 	}
 	l.epochFloor, l.restored, l.unlearnt, l.forgotten = base.EpochFloor, false, base.Rest, 0
 	l.reserved, l.trial = base.Reserved, nil
+	clear(l.queued)
 	// Oldest first, since the first result of a request that ran twice stands.
 	for _, remembered := range slices.Backward(base.Requests) {
 		l.requests.add(remembered, now)

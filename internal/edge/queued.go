@@ -5,13 +5,13 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
-	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // queuedIDs holds the requests that this tractor knows to wait in its subject's inbox, or to be parked.
+// Within a chain each leaves by a step on board, so the shard's limits on those bound it. A new chain starts from ledger.reserved.
 // A failure on board under such an id is not recorded. For any other, the shard keeps the copy and says so.
 type queuedIDs map[queuedID]bool
 
@@ -21,9 +21,6 @@ type queuedID struct {
 }
 
 func (q queuedIDs) add(name string, sequence uint64) {
-	if len(q) >= 2*limits.InboxItems {
-		clear(q) // Most of them have left the inbox on another host, and the shard keeps the rest.
-	}
 	q[queuedID{strings.Clone(name), sequence}] = true
 }
 
@@ -46,10 +43,22 @@ func (q queuedIDs) follow(entry *tesselv1.Entry) {
 // spare denies a step that refuses a request whose copy is known to wait, and otherwise returns nil.
 func (l *ledger) spare(entry *tesselv1.Entry) *pb.Result {
 	id, failure := entry.Request.Id, entry.Request.Refusal
-	if failure == nil || entry.Takes != 0 || !l.queued[queuedID{id.Name, id.Sequence}] && !l.mirror.Waits(id) {
+	if failure == nil || entry.Takes != 0 {
+		return nil
+	}
+	if _, reserved := l.reserved[shard.KeyOfID(id.Name, id.Sequence)]; !reserved && !l.queued[queuedID{id.Name, id.Sequence}] && !l.mirror.Waits(id) {
 		return nil
 	}
 	return &pb.Result{Verdict: pb.Verdict_DUPLICATE, Refusal: errQueued(failure)}
+}
+
+// noteQueued takes the site's answer to a request that was forwarded while the subject arrived.
+func (l *ledger) noteQueued(req *tesselv1.SendRequest) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.claims() && l.outcome(req.RequestId, req.Sequence) == nil {
+		l.queued.add(req.RequestId, req.Sequence)
+	}
 }
 
 func errQueued(failure *tesselv1.Refusal) *tesselv1.Refusal {

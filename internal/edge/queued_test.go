@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge"
 )
@@ -211,4 +212,26 @@ func (s wordyState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 	refused := s.State.Decide(in, out)
 	out.Reply = make([]byte, 10<<10)
 	return refused
+}
+
+func TestATractorForgetsNoQueuedIDUntilItTakesItsSubjectUpAgain(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1").startFussy().awaitHolding()
+		request := tr.request("bad")
+		request.QueueSeconds = 3600
+		_, err := y.direct().Send(y.ctx, request)
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second) // It is parked, and between two tries.
+		tr.goOffline()
+		tr.HearOfQueued(limits.ParkedItemsForQueued)
+		other := tr.request("bad too")
+		other.RequestId = request.RequestId
+		tr.requireRefused(other, refusal.Unavailable)
+
+		tr.heal()
+		tr.dock()
+		tr.awaitAshore()
+		tr.undock()
+		require.Zero(t, tr.awaitHolding().HearOfQueued(0))
+	})
 }

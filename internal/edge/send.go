@@ -241,9 +241,7 @@ func (t *Tractor) sendToSite(ctx context.Context, req *tesselv1.SendRequest) *te
 	})
 	t.routes.hear(receipt.GetEra())
 	if receipt.GetStatus() == tesselv1.Status_QUEUED && req.Subject == t.cfg.Subject {
-		t.ledger.mu.Lock()
-		t.ledger.queued.add(req.RequestId, req.Sequence)
-		t.ledger.mu.Unlock()
+		t.ledger.noteQueued(req)
 	}
 	switch {
 	case receipt != nil && !refusal.Is(err, refusal.Offline):

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -93,4 +94,33 @@ func TestTheRowsGiveEveryIDThatTheJournalWould(t *testing.T) {
 	}
 	require.Zero(t, len(want))
 	require.Equal(t, 3, pages)
+}
+
+// Lanes are paged by count, which is sound only while no row leaves a generation that is kept.
+func TestTheRowsSkipNoLaneThoughTheTableChangesBetweenPages(t *testing.T) {
+	const lanes = 34_000
+	r, want := newRig(t), map[uint64]bool{}
+	r.ok(r.begin(job, runA))
+	send := func(name string, sequence uint64) {
+		r.ok(r.step(job, &entry{Request: &tesselv1.Handled{Id: &tesselv1.RequestID{Name: name, Sequence: sequence}}}))
+	}
+	for i := range lanes {
+		send(fmt.Sprint("m", i), 1)
+		want[shard.Fingerprint(fmt.Sprint("m", i), 1)] = true
+	}
+	rest := &pb.Recall{Subject: job, Through: lanes + 1, Rows: new(pb.RowCursor)}
+	for page := uint64(1); rest != nil; page++ {
+		recalled := r.Query(&pb.Query{Query: &pb.Query_Recall{Recall: rest}}).GetRecalled()
+		for _, fingerprint := range recalled.Fingerprints {
+			delete(want, fingerprint)
+		}
+		if rest = recalled.Rest; page == 2 {
+			r.clock += uint64(limits.RequestMemory.Milliseconds())
+		}
+		for i := range 100 {
+			send(fmt.Sprint("a", page, "-", i), 1)
+			send(fmt.Sprint("m", i*lanes/100), page+1)
+		}
+	}
+	require.Zero(t, len(want))
 }
