@@ -23,6 +23,9 @@ func (l *load) fetch() error {
 	}
 	for {
 		l.run, l.image, l.view = a.table.run.Load(), nil, nil
+		if a.table.host.provisional == nil {
+			ask.Run = l.run
+		}
 		answer, readAt, err := a.timedQuery(&pb.Query{
 			Relaxed: !l.strict, WantsValidity: a.table.host.provisional == nil, Query: &pb.Query_Load{Load: ask},
 		})
@@ -45,6 +48,11 @@ func (l *load) fetch() error {
 		}
 		if err := l.checkRunnable(); err != nil {
 			return err
+		}
+		if l.image.MustEnrol {
+			if err := a.table.enrol(l.run); err != nil {
+				return err
+			}
 		}
 		// Without a state to rebuild, none of the kind's code runs.
 		whole := l.image.After != 0 && l.image.After == l.image.Position

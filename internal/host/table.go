@@ -24,6 +24,7 @@ type table struct {
 	loads, reads *pool
 	run          atomic.Uint64
 	stepsSaved   atomic.Uint64
+	enrolment    enrolment
 	ending       runEnding
 	listeners    listeners
 	leases       leaseGauge

@@ -86,7 +86,10 @@ func (q *inquiries) ask(ctx context.Context, name, subject, commitment string) b
 	}
 	answers := make(chan bool, len(names))
 	for _, name := range names {
-		go func() { answers <- q.put(ctx, &pb.Inquiry{Asked: name, Subject: subject, Commitment: commitment}) }()
+		go func() {
+			atWork, _ := q.put(ctx, &pb.Inquiry{Asked: name, Subject: subject, Commitment: commitment})
+			answers <- atWork
+		}()
 	}
 	atWork := false
 	for range names {
@@ -106,13 +109,18 @@ func (q *inquiries) others() (names []string) {
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == q.node.roster.Name() })
 }
 
-// put puts a question to a host. One that is heard, here or by a server, and does not answer may be at work.
+// mayBeAtWork judges a host that did not answer. One that is heard, here or by a server, may be.
 // So may a tractor that is not heard, since it goes on offline.
-func (q *inquiries) put(ctx context.Context, inquiry *pb.Inquiry) bool {
-	host, ofTractor := inquiry.Asked, inquiry.TractorBoot != 0
+func (q *inquiries) mayBeAtWork(inquiry *pb.Inquiry) bool {
+	return inquiry.TractorBoot != 0 || q.wayTo(inquiry.Asked) != ""
+}
+
+// put puts a question to a host.
+func (q *inquiries) put(ctx context.Context, inquiry *pb.Inquiry) (atWork, answered bool) {
+	host := inquiry.Asked
 	way := q.wayTo(host)
 	if way == "" {
-		return ofTractor
+		return q.mayBeAtWork(inquiry), false
 	}
 	nonce, answer := rand.Uint64(), make(chan bool, 1)
 	q.open.Store(nonce, answer)
@@ -124,9 +132,9 @@ func (q *inquiries) put(ctx context.Context, inquiry *pb.Inquiry) bool {
 	}
 	select {
 	case atWork := <-answer:
-		return atWork
+		return atWork, true
 	case <-time.After(inquiryTime):
 	case <-ctx.Done():
 	}
-	return ofTractor || q.wayTo(host) != ""
+	return q.mayBeAtWork(inquiry), false
 }

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +17,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -55,7 +55,7 @@ func TestALookupFindsARequestThatWasRoutedBeforeAWorkerJoined(t *testing.T) {
 }
 
 func TestARequestThatALookupDeniedDuringACutIsNotSavedAfterIt(t *testing.T) {
-	knownbug.Expect(t, "it was not found, and then saved")
+	t.Parallel()
 	for name, held := range map[string]bool{"its subject is held": true, "it takes its subject up": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -92,4 +92,83 @@ func TestARequestThatALookupDeniedDuringACutIsNotSavedAfterIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The worker is back before or after it is fenced, and its request has no time to live.
+func TestARequestThatALookupDeniedAtAnyMomentOfACutIsNotSaved(t *testing.T) {
+	t.Parallel()
+	for _, held := range []bool{true, false} {
+		for _, lasts := range []time.Duration{400 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {
+			t.Run(fmt.Sprint("held ", held, ", cut for ", lasts), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					const subject = "s/log/gate"
+					s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+					s.Adjust = func(cfg *node.Config) {
+						if cfg.Kinds = nil; cfg.Name == "w1" {
+							hosted := builtin.Log(nil).Hosted()
+							hosted.Kind = ponderous{hosted.Kind}
+							cfg.DataDir, cfg.Kinds = "", []kind.Hosted{hosted}
+						}
+					}
+					s.Found().Start("w1")
+					time.Sleep(time.Second)
+					api := s.Direct("s1")
+					if held {
+						_, err := api.Send(t.Context(), nodetest.Append(subject, "first"))
+						require.NoError(t, err)
+					}
+					req := nodetest.Append(subject, "ponder")
+					req.RequestId = "slow"
+					_, err := api.Send(t.Context(), req)
+					require.Error(t, err)
+
+					lookup, denied := &tesselv1.GetOutcomeRequest{Subject: subject, RequestId: "slow"}, false
+					s.Net.CutBoth("w1", fault.Anyone)
+					for healAt := time.Now().Add(lasts); time.Now().Before(healAt); time.Sleep(20 * time.Millisecond) {
+						_, err = api.GetOutcome(t.Context(), lookup)
+						why, _ := apiwire.FromStatus(err)
+						denied = denied || why.GetCode() == string(refusal.NotFound)
+					}
+					s.Net.HealAll()
+					time.Sleep(time.Minute)
+					after, _ := api.GetOutcome(t.Context(), lookup)
+					require.False(t, denied && after.GetStatus() == tesselv1.Status_SAVED, "it was not found, and then saved")
+					require.True(t, denied || lasts < 4*time.Second, "a host that stays silent must not keep the answer open")
+				})
+			})
+		}
+	}
+}
+
+func TestARequestThatALookupDeniedIsNotRunByAHostThatWasCutOffBeforeItsFirstLoad(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3).Found()
+		time.Sleep(time.Second)
+		// It takes up the subjects of the shards that it still believes it leads.
+		for _, other := range []string{"s2", "s3"} {
+			s.Net.CutBoth("s1", other)
+		}
+		var callers sync.WaitGroup
+		for i := range 12 {
+			callers.Go(func() {
+				req := nodetest.Append(fmt.Sprint("s/log/gate", i), "x")
+				req.RequestId = "cut"
+				_, _ = s.Direct("s1").Send(t.Context(), req)
+			})
+		}
+		callers.Wait()
+		time.Sleep(15 * time.Second)
+		requireDenied := func() {
+			for i := range 12 {
+				_, err := s.Direct("s2").GetOutcome(t.Context(), &tesselv1.GetOutcomeRequest{Subject: fmt.Sprint("s/log/gate", i), RequestId: "cut"})
+				why, _ := apiwire.FromStatus(err)
+				require.EqualValues(t, refusal.NotFound, why.GetCode(), "gate%d", i)
+			}
+		}
+		requireDenied()
+		s.Net.HealAll()
+		time.Sleep(time.Minute)
+		requireDenied()
+	})
 }

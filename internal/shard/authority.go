@@ -6,8 +6,10 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 // Authority says who may write a subject's journal.
@@ -166,6 +168,9 @@ func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
 	case c.Subject != "" && !m.holds(m.head(c.Subject), c.Run):
 		return m.deny(m.head(c.Subject), c.Run, "run %x does not hold %s", c.Run, c.Subject)
 	}
+	if c.Enrols != nil && m.format >= 4 {
+		return refuse(m.enrol(c))
+	}
 	if refused := m.confirmRelease(c); refused != nil {
 		return refuse(refused)
 	}
@@ -177,4 +182,16 @@ func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
 	}
 	m.renew(c.Run)
 	return nil
+}
+
+// enrol makes a run live before its first step, so that it is fenced if its host falls silent in that step's handler.
+func (m *Machine) enrol(c *pb.Confirm) *tesselv1.Refusal {
+	if c.Subject != "" || c.Tractor != "" || c.Enrols.IsTractor() {
+		return invalid("only a server or worker enrols a run, and for no one subject")
+	}
+	refused := cmp.Or(asInvalid(subject.CheckLabel("host", c.Enrols.Name)), checkSize("the host", c.Enrols.SizeVT(), limits.ReasonBytes))
+	if refused == nil {
+		m.register(c.Run, c.Enrols)
+	}
+	return refused
 }

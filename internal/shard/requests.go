@@ -122,7 +122,7 @@ func (v *view) outcome(h *head, id *tesselv1.RequestID, known memory) *pb.Outcom
 	switch {
 	case known.row == nil:
 		now := v.authority(h.SubjectRow)
-		outcome.Host = cmp.Or(now.Holder.GetHost().GetName(), now.PinnedTo)
+		outcome.Host, outcome.Holder = cmp.Or(now.Holder.GetHost().GetName(), now.PinnedTo), now.Holder.GetId()
 		if holder := now.Holder.GetHost(); holder.IsTractor() {
 			outcome.TractorBoot = holder.Boot
 		}

@@ -676,8 +676,8 @@ type Step struct {
 	PreviousHash []byte                 `protobuf:"bytes,2,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
 	// An encoded tessel.v1.Entry, which is hashed and stored as it is.
 	Entry []byte `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
-	// Set until the writer knows that its epoch has begun. A run that the shard has never
-	// heard of cannot be fenced, so nothing else keeps its step from landing after a long cut.
+	// Set until the writer knows that its epoch has begun. Before format 4 the shard may never have
+	// heard of the run, so no fence keeps its step from landing after a long cut.
 	Validity *Validity `protobuf:"bytes,4,opt,name=validity,proto3" json:"validity,omitempty"`
 	// As in Confirm, for the actions that the step releases.
 	LeaseMs uint32 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
@@ -1224,8 +1224,10 @@ type Confirm struct {
 	LeaseMs uint32 `protobuf:"varint,10,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// With a subject: it is accepted only if this commitment is open under the release at
 	// this position, and neither a ruling on it nor a wish to cancel it waits in the inbox.
-	Commitment    string `protobuf:"bytes,11,opt,name=commitment,proto3" json:"commitment,omitempty"`
-	ReleasedAt    uint64 `protobuf:"varint,12,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
+	Commitment string `protobuf:"bytes,11,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	ReleasedAt uint64 `protobuf:"varint,12,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
+	// Without a subject, from format 4: the run is this server's or worker's, and counts as live though it holds nothing yet.
+	Enrols        *tesselv1.Host `protobuf:"bytes,13,opt,name=enrols,proto3" json:"enrols,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1300,6 +1302,13 @@ func (x *Confirm) GetReleasedAt() uint64 {
 		return x.ReleasedAt
 	}
 	return 0
+}
+
+func (x *Confirm) GetEnrols() *tesselv1.Host {
+	if x != nil {
+		return x.Enrols
+	}
+	return nil
 }
 
 // Fence ends a run for the whole shard, for good.
@@ -2901,7 +2910,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bValidity\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x04R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xab\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xd4\x01\n" +
 	"\aConfirm\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x18\n" +
@@ -2912,7 +2921,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"commitment\x18\v \x01(\tR\n" +
 	"commitment\x12\x1f\n" +
 	"\vreleased_at\x18\f \x01(\x04R\n" +
-	"releasedAt\"\x9a\x01\n" +
+	"releasedAt\x12'\n" +
+	"\x06enrols\x18\r \x01(\v2\x0f.tessel.v1.HostR\x06enrols\"\x9a\x01\n" +
 	"\x05Fence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -3104,11 +3114,12 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*tesselv1.Snapshot)(nil),             // 34: tessel.v1.Snapshot
 	(*tesselv1.Report)(nil),               // 35: tessel.v1.Report
 	(*tesselv1.InboxItem)(nil),            // 36: tessel.v1.InboxItem
-	(*tesselv1.FiredTimer)(nil),           // 37: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 38: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 39: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 40: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 41: tessel.v1.DecisionToken
+	(*tesselv1.Host)(nil),                 // 37: tessel.v1.Host
+	(*tesselv1.FiredTimer)(nil),           // 38: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 39: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 40: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 41: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 42: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
 	27, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
@@ -3141,32 +3152,33 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	8,  // 27: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
 	33, // 28: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
 	10, // 29: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	37, // 30: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	8,  // 31: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	20, // 32: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	18, // 33: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	17, // 34: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	16, // 35: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	20, // 36: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	38, // 37: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	39, // 38: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 39: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	33, // 40: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	40, // 41: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	21, // 42: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	16, // 43: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	41, // 44: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	29, // 45: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	19, // 46: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	24, // 47: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	25, // 48: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	26, // 49: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	20, // 50: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	37, // 30: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
+	38, // 31: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	8,  // 32: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	20, // 33: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	18, // 34: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	17, // 35: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	16, // 36: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	20, // 37: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	39, // 38: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	40, // 39: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 40: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	33, // 41: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	41, // 42: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	21, // 43: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	16, // 44: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	42, // 45: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	29, // 46: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	19, // 47: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	24, // 48: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	25, // 49: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	26, // 50: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	20, // 51: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }

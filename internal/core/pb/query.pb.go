@@ -901,8 +901,12 @@ type Outcome struct {
 	// If nothing is known: the host that holds the subject, or that it is pinned to.
 	Host string `protobuf:"bytes,202,opt,name=host,proto3" json:"host,omitempty"`
 	// If that host is a tractor that holds the subject: its lifetime, and the server that it is linked to, if any.
-	TractorBoot   uint64 `protobuf:"fixed64,203,opt,name=tractor_boot,json=tractorBoot,proto3" json:"tractor_boot,omitempty"`
-	LinkedTo      string `protobuf:"bytes,204,opt,name=linked_to,json=linkedTo,proto3" json:"linked_to,omitempty"`
+	TractorBoot uint64 `protobuf:"fixed64,203,opt,name=tractor_boot,json=tractorBoot,proto3" json:"tractor_boot,omitempty"`
+	LinkedTo    string `protobuf:"bytes,204,opt,name=linked_to,json=linkedTo,proto3" json:"linked_to,omitempty"`
+	// If nothing is known: the run that holds the subject, if any.
+	Holder uint64 `protobuf:"fixed64,205,opt,name=holder,proto3" json:"holder,omitempty"`
+	// For a query that asks the host: the runs of servers and workers that were live just before this was read.
+	Runs          []*Run `protobuf:"bytes,206,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1018,20 @@ func (x *Outcome) GetLinkedTo() string {
 	return ""
 }
 
+func (x *Outcome) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Outcome) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // Load asks for all that an incarnation needs. A subject that does not exist
 // has an image too, at position 0.
 type Load struct {
@@ -1025,7 +1043,9 @@ type Load struct {
 	After     uint64 `protobuf:"varint,100,opt,name=after,proto3" json:"after,omitempty"`
 	AfterHash []byte `protobuf:"bytes,101,opt,name=after_hash,json=afterHash,proto3" json:"after_hash,omitempty"`
 	// The tail's entries need only their positions, seconds, events and new_form.
-	EventsOnly    bool `protobuf:"varint,102,opt,name=events_only,json=eventsOnly,proto3" json:"events_only,omitempty"`
+	EventsOnly bool `protobuf:"varint,102,opt,name=events_only,json=eventsOnly,proto3" json:"events_only,omitempty"`
+	// The asker's, unless that is a tractor.
+	Run           uint64 `protobuf:"fixed64,103,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1095,6 +1115,13 @@ func (x *Load) GetEventsOnly() bool {
 	return false
 }
 
+func (x *Load) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 type Image struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority *Authority             `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
@@ -1123,7 +1150,9 @@ type Image struct {
 	// The newest version of each event that the journal is known to hold.
 	Forms []*tesselv1.Form `protobuf:"bytes,77,rep,name=forms,proto3" json:"forms,omitempty"`
 	// If not 0, it is Load.after: the tail starts there, and there is no snapshot. If the tail is empty, forms is left out.
-	After         uint64 `protobuf:"varint,100,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,100,opt,name=after,proto3" json:"after,omitempty"`
+	// Load.run is not live, and must enrol before it takes the subject up. Set by the shard's leader.
+	MustEnrol     bool `protobuf:"varint,101,opt,name=must_enrol,json=mustEnrol,proto3" json:"must_enrol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,6 +1297,13 @@ func (x *Image) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *Image) GetMustEnrol() bool {
+	if x != nil {
+		return x.MustEnrol
+	}
+	return false
 }
 
 // Authority says who may write a subject's journal.
@@ -2687,7 +2723,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"siteStatus\x12@\n" +
 	"\vsettlements\x18\x84\x02 \x01(\v2\x1b.tessel.cluster.SettlementsH\x00R\vsettlements\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidityB\b\n" +
-	"\x06answer\"\x84\x03\n" +
+	"\x06answer\"\xc7\x03\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1e\n" +
@@ -2701,7 +2737,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x15first_release_tractor\x18\xc9\x01 \x01(\bR\x13firstReleaseTractor\x12\x13\n" +
 	"\x04host\x18\xca\x01 \x01(\tR\x04host\x12\"\n" +
 	"\ftractor_boot\x18\xcb\x01 \x01(\x06R\vtractorBoot\x12\x1c\n" +
-	"\tlinked_to\x18\xcc\x01 \x01(\tR\blinkedTo\"\x9f\x01\n" +
+	"\tlinked_to\x18\xcc\x01 \x01(\tR\blinkedTo\x12\x17\n" +
+	"\x06holder\x18\xcd\x01 \x01(\x06R\x06holder\x12(\n" +
+	"\x04runs\x18\xce\x01 \x03(\v2\x13.tessel.cluster.RunR\x04runs\"\xb1\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12'\n" +
 	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\x12\x14\n" +
@@ -2709,7 +2747,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
 	"after_hash\x18e \x01(\fR\tafterHash\x12\x1f\n" +
 	"\vevents_only\x18f \x01(\bR\n" +
-	"eventsOnly\"\xf1\x04\n" +
+	"eventsOnly\x12\x10\n" +
+	"\x03run\x18g \x01(\x06R\x03run\"\x90\x05\n" +
 	"\x05Image\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -2728,7 +2767,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x06trials\x183 \x03(\v2\x15.tessel.cluster.TrialR\x06trials\x12!\n" +
 	"\fanother_fell\x185 \x01(\bR\vanotherFell\x12%\n" +
 	"\x05forms\x18M \x03(\v2\x0f.tessel.v1.FormR\x05forms\x12\x14\n" +
-	"\x05after\x18d \x01(\x04R\x05after\"\xa4\x01\n" +
+	"\x05after\x18d \x01(\x04R\x05after\x12\x1d\n" +
+	"\n" +
+	"must_enrol\x18e \x01(\bR\tmustEnrol\"\xa4\x01\n" +
 	"\tAuthority\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.tessel.cluster.RunR\x06holder\x12\x1b\n" +
@@ -2957,40 +2998,41 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	46, // 40: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
 	47, // 41: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
 	35, // 42: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
-	5,  // 43: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	48, // 44: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	49, // 45: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	38, // 46: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	50, // 47: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 48: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	51, // 49: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
-	52, // 50: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	53, // 51: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	6,  // 52: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	51, // 53: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	54, // 54: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 55: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 56: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	38, // 57: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 58: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	6,  // 59: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
-	53, // 60: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 61: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 62: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 63: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	24, // 64: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
-	23, // 65: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
-	55, // 66: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 67: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	55, // 68: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	47, // 69: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	28, // 70: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	38, // 71: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	6,  // 43: tessel.cluster.Outcome.runs:type_name -> tessel.cluster.Run
+	5,  // 44: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	48, // 45: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	49, // 46: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	38, // 47: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	50, // 48: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 49: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	51, // 50: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
+	52, // 51: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	53, // 52: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	6,  // 53: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	51, // 54: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	54, // 55: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	5,  // 56: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 57: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	38, // 58: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 59: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	6,  // 60: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
+	53, // 61: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 62: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 63: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 64: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	24, // 65: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
+	23, // 66: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
+	55, // 67: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 68: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	55, // 69: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	47, // 70: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	28, // 71: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	38, // 72: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }

@@ -113,21 +113,16 @@ func (m *meddler) cutLong(day context.Context, d dice, victim *machine, lasts ti
 	}
 }
 
-// demandExpiry fails if a stale request ran after all. One that its holder decided in time may be
-// saved late, if the shard had no leader to fence that holder meanwhile.
+// demandExpiry fails if a stale request ran after all.
 func (m *meddler) demandExpiry(ctx context.Context) (err error) {
 	for _, stale := range m.stale {
 		receipt, unanswered := m.cluster.Sites[0].Client.API().GetOutcome(ctx, stale.GetOutcomeRequest)
 		if !refusal.Is(unanswered, refusal.NotFound) {
 			err = errors.Join(err, unanswered)
 		}
-		if receipt.GetStatus() != tesselv1.Status_SAVED {
-			continue
-		}
-		found, unread := m.entryAt(ctx, stale.Subject, receipt.Position)
-		if age := found.GetEntry().GetTime().AsTime().Sub(stale.sent); unread != nil || age.Abs() > lastAttempt+timeToLive {
-			err = errors.Join(err, unread, fmt.Errorf("a request to %s with %v to live ran %v after it was sent, though its shard had not heard of it after %v",
-				stale.Subject, timeToLive, age, stale.missed.Sub(stale.sent)))
+		if receipt.GetStatus() == tesselv1.Status_SAVED {
+			err = errors.Join(err, fmt.Errorf("a request to %s with %v to live was saved, though a lookup had denied it after %v",
+				stale.Subject, timeToLive, stale.missed.Sub(stale.sent)))
 		}
 	}
 	return err
