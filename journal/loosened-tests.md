@@ -10,8 +10,8 @@ When a fault test fails, the system is fixed. A test that is wrong is replaced b
 | A server that loses packets may be fenced. | Looser. The old assertion failed 8 runs of 12 on three servers, and 1 of 12 on five. A packet that waits for TCP's timeout makes the server a suspect before it is found slow. | A known issue, `node.TestAServerThatLosesPacketsLeavesByPlannedMoves`. |
 | The seeded days excuse an early expiry after two wrong clocks and any restart. | Looser than the manual, which counts wall clocks only after all of a shard's replicas were off. | Two servers must have restarted. With no excuse, seed 5049077 fails, on a power cut that nothing can time. |
 | They excuse a timer that is up to a second early. | Looser. | [Undone](timers-early-by-a-round-trip.md). |
-| They excuse a save that follows a lookup's `not_found`, if the entry's time is early enough. | Looser, and it covers a wrong answer. | A known issue, [with a test of its own](a-lookup-denied-a-silent-hosts-request.md). The excuse should go with the fix. |
-| They wait for a stand-in's history before they take two more disks. | Looser, and left. Without the wait they can take both copies of a segment while the status says that it has only two. | The wait goes by the status, so a status that is wrong still fails the day. CI's 49 such days also passed without it. |
+| They excuse a save that follows a lookup's `not_found`, if the entry's time is early enough. | Looser, and it covers a wrong answer. | [Fixed](a-lookup-denied-a-silent-hosts-request.md), and the excuse is gone. |
+| They wait for a stand-in's history before they take two more disks. | Looser, and left. Without the wait they can take both copies of a segment while the status says that it has only two, which no system survives. | The wait goes by the status, so a status that is wrong still fails the day. CI's 49 such days also passed without it. |
 | Two tests of restores use a new client. | Looser. | The old client has a test that is [expected to fail](a-dead-link-across-a-restore.md). |
 | The test of a failover beside a server that has just started cuts the leader off before killing it. | Looser, since no entry was then on its way. | The cut is gone. The test passed 240 runs of 240 without it. |
 | The upgrade tests skip in a shallow clone. | Looser. | They fail, and CI fetches the history. |

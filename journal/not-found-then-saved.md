@@ -7,6 +7,8 @@
 **Fix.** If the shard knows nothing, the server asks the subject's host, or those that may be taking it up, and then the shard again. A host that has the request, or is heard and does not answer
 within a second, makes the answer `unavailable`. A tractor looks at its own host likewise.
 
+A silent host [needed more](a-lookup-denied-a-silent-hosts-request.md).
+
 **Not built.** Having the shard refuse a step that comes long after its request's time to live would make a handler of 25 s, which is allowed, fail on every try.
 
 **Cost.** A `not_found` takes a round trip to the host and a second read. While any handler of the subject takes over a second, an unknown id is `unavailable`.
