@@ -28,7 +28,7 @@ func (l *ledger) checkpoint() *pb.Checkpoint {
 		Format: checkpointFormat, Offset: l.end, Progress: &pb.Progress{Offset: l.synced, Saved: l.saved},
 		Base: &pb.Base{Rest: l.unlearnt, EpochFloor: l.epochFloor, Reserved: maps.Clone(l.reserved)}, Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
 		Requests: l.requests.list(now), Marks: l.seen.List(now), Forgotten: l.forgotten, Restored: l.restored, Salvaged: l.salvaged,
-		Queued: l.queued.list(), LostEpoch: l.lostEpoch, Trial: l.trial,
+		Queued: l.queued.list(), LostEpoch: l.lostEpoch,
 	}
 	if l.mirror == nil {
 		return c
@@ -61,7 +61,7 @@ func (l *ledger) restore(c *pb.Checkpoint) error {
 		l.applyStock(cmp.Or(c.Stock, new(pb.Stock)))
 	}
 	l.stocked, l.claimedAt, l.ousted, l.lostEpoch = c.Stocked, c.ClaimedAt, c.Ousted, c.LostEpoch
-	l.forgotten, l.restored, l.salvaged, l.trial = c.Forgotten, c.Restored, c.Salvaged, c.Trial
+	l.forgotten, l.restored, l.salvaged = c.Forgotten, c.Restored, c.Salvaged
 	l.synced, l.saved = c.Progress.GetOffset(), c.Progress.GetSaved()
 	l.checkpointEnd, l.checkpointSynced = c.Offset, l.synced
 	return nil

@@ -3,16 +3,19 @@ package edge_test
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // deadly is a kind whose handler for a request of that name lasts until the test has killed its tractor.
@@ -29,7 +32,7 @@ type deadlyState struct {
 func (k deadly) New() kind.State { return deadlyState{k.Kind.New(), k.entered} }
 
 func (s deadlyState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
-	if bytes.Contains(in.Data, []byte("deadly")) {
+	if bytes.Contains(in.Data, []byte("deadly")) || string(in.Settled.GetPromise().GetData()) == "its outcome kills" {
 		s.entered <- struct{}{}
 		time.Sleep(time.Second)
 	}
@@ -78,7 +81,7 @@ func setsAsideDeadly(t *testing.T, afterStart func(*tractor)) {
 		require.NotContains(t, tr.events(), "deadly")
 
 		// It was kept, for a release that can run it.
-		tr.start().await("it has run", func() bool { return slices.Contains(tr.events(), "deadly") })
+		tr.startNextBuild().await("it has run", func() bool { return slices.Contains(tr.events(), "deadly") })
 	})
 }
 
@@ -99,7 +102,6 @@ func (tr *tractor) startDeadly() (entered <-chan struct{}) {
 }
 
 func TestATractorSetsAsideTwoRequestsThatKeepKillingIt(t *testing.T) {
-	knownbug.Expect(t, "it is still killed")
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		tr.kill()
@@ -116,6 +118,102 @@ func TestATractorSetsAsideTwoRequestsThatKeepKillingIt(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		require.Less(t, deaths, 30, "it is still killed")
+		tr.startNextBuild().await("both have run", func() bool { return len(tr.events()) == 2 })
+	})
+}
+
+func (tr *tractor) startNextBuild() *tractor {
+	cfg := tr.config()
+	cfg.Build = "mended"
+	var err error
+	tr.Tractor, err = edge.Start(cfg)
+	require.NoError(tr.T, err)
+	return tr
+}
+
+// crash ends the process alone, so the disk keeps what was not flushed.
+func (tr *tractor) crash() {
+	left := tr.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+	tr.kill()
+	tr.disk = left
+}
+
+// deathsWithin starts a tractor again after each death, and leaves it running.
+func (tr *tractor) deathsWithin(span time.Duration, die func(), afterStart func(stop <-chan struct{})) (deaths int) {
+	for end := time.After(span); deaths < 20; deaths++ {
+		entered, stop := tr.startDeadly(), make(chan struct{})
+		afterStart(stop)
+		select {
+		case <-entered:
+			close(stop)
+			die()
+		case <-end:
+			close(stop)
+			return deaths
+		}
+	}
+	require.Fail(tr.T, "it is still killed")
+	return deaths
+}
+
+func TestATractorGoesOnWithoutAnOutcomeHandlerThatKeepsKillingIt(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		y.crane.set(func() { y.crane.answers = true })
+		job, finish := tr.underWay("its outcome kills")
+		tr.kill()
+		finish()
+		require.Equal(t, limits.Trials, tr.deathsWithin(2*time.Minute, tr.kill, func(<-chan struct{}) {}))
+		require.Contains(t, tr.awaitState(job, fulfilled).HandlerFailure, refusal.HandlerHung)
+		tr.record(saved, "sound")
+		tr.kill()
+		tr.startNextBuild().await("the handler has run", func() bool { return tr.commitment(job).GetHandlerFailures() == 0 })
+	})
+}
+
+func TestATractorRefusesACallerThatKeepsKillingItAndTriesAgainAtGrowingGaps(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		tr.kill()
+		request := tr.request("deadly")
+		request.RequestId = ""
+		deaths := tr.deathsWithin(3*time.Minute, tr.crash, func(stop <-chan struct{}) {
+			running := tr.Tractor
+			go func() {
+				for {
+					running.Track(request, func(*tesselv1.Receipt) {})
+					select {
+					case <-stop:
+						return
+					case <-time.After(10 * time.Second):
+					}
+				}
+			}()
+		})
+		require.Equal(t, limits.Trials+1, deaths, "it gets one more try after a minute, and then none for ten")
+		tr.requireRefused(request, refusal.HandlerHung)
+		tr.record(provisional, "sound")
+	})
+}
+
+func TestAnInputThatSurvivesIsClearedOfTheDeathsBeforeIt(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		request := tr.request("deadly only by chance")
+		request.RequestId = ""
+		for range 2 {
+			for range limits.Trials - 1 {
+				tr.kill()
+				entered := tr.startDeadly()
+				tr.Track(request, func(*tesselv1.Receipt) {})
+				<-entered
+				tr.crash()
+				tr.start()
+			}
+			_, err := tr.Send(y.ctx, request)
+			require.NoError(t, err)
+		}
 	})
 }
 

@@ -54,6 +54,8 @@ type Config struct {
 	// APIHosts are further names under which that API is reached over HTTP.
 	APIHosts []string
 	Kinds    []kind.Hosted
+	// Build names the program, so that an input which kept killing one is tried on the next. Empty names the executable.
+	Build string
 	// Lease is for how long the tractor may start released actions, and keeps its
 	// subject, without reaching the site. Zero means limits.TractorLease.
 	Lease time.Duration
@@ -143,12 +145,14 @@ func (t *Tractor) start(site string) (err error) {
 	}
 	t.parts.Add(t.ledger.close)
 	t.code = newOwnCode(cfg)
+	deaths := openDeaths(cfg, t.data, cmp.Or(cfg.Build, t.code.described.Build))
+	t.parts.Add(deaths.close)
 	t.uplink = uplink.Start(uplink.Config{
 		Servers: cfg.Servers, Net: cfg.Env.Net, Keys: keys, Log: cfg.Log, Code: t.code.described,
 		Standing: t.standing, Woken: t.ledger.stewardDue.Ring, Credited: t.ledger.uploadDue.Ring, Has: t.ledger.hasUnsaved,
 	})
 	t.host = host.New(host.Config{
-		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: localShard{t.ledger, t.uplink}, Clock: cfg.Env.Clock, Log: cfg.Log,
+		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: watchedShard{localShard{t.ledger, t.uplink}, deaths}, Clock: cfg.Env.Clock, Log: cfg.Log,
 	})
 	t.code.watch(t.host)
 	t.parts.AddStop(func() {

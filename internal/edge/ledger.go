@@ -75,8 +75,6 @@ type durable struct {
 	epochFloor uint64
 	restored   bool
 	stocked    uint64
-	// trial is the last one, or nil once its item is taken.
-	trial *pb.Trial
 	// Until claimedAt is saved the subject may not be the tractor's, so it records nothing more.
 	claimedAt uint64
 	ousted    bool
@@ -152,8 +150,6 @@ func (l *ledger) replay(record *pb.SpoolRecord) error {
 		l.applySpared(r.Spared)
 	case *pb.SpoolRecord_Contested:
 		l.requests.contest(r.Contested.Id, r.Contested.Receipt.Position)
-	case *pb.SpoolRecord_Trial:
-		l.trial = r.Trial
 	case *pb.SpoolRecord_Report:
 	default:
 		return fmt.Errorf("the spool in %s has a kind of record that this version does not know", l.DataDir)
@@ -167,9 +163,6 @@ func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied 
 	}
 	l.head, l.tail = step.Position, append(l.tail, step.Entry)
 	l.queued.follow(entry)
-	if entry.Takes > l.trial.GetInboxFloor() {
-		l.trial = nil
-	}
 	if id := entry.Request.GetId(); id != nil && entry.Takes != 0 {
 		delete(l.reserved, shard.KeyOfID(id.Name, id.Sequence))
 	}
@@ -196,7 +189,7 @@ func (l *ledger) applyBase(base *pb.Base) {
 		l.requests.keepOnlyRejected()
 	}
 	l.epochFloor, l.restored, l.unlearnt, l.forgotten = base.EpochFloor, false, base.Rest, 0
-	l.reserved, l.trial = base.Reserved, nil
+	l.reserved = base.Reserved
 	clear(l.queued)
 	// Oldest first, since the first result of a request that ran twice stands.
 	for _, remembered := range slices.Backward(base.Requests) {

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
+	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -20,7 +21,15 @@ const (
 	linkWait = time.Second
 )
 
-// localShard is the cluster as a tractor's host sees it: a host.Provisional.
+// watchedShard is a host.Provisional.
+type watchedShard struct {
+	localShard
+	*deaths
+}
+
+var _ host.Provisional = watchedShard{}
+
+// localShard is the cluster as a tractor's host sees it.
 type localShard struct {
 	*ledger
 	uplink *uplink.Client
@@ -59,9 +68,6 @@ func (l *ledger) admit(c *pb.Command) (_ *pb.SpoolRecord, denied *pb.Result) {
 		return nil, deny(pb.Verdict_FENCED, refusal.Fenced, "%s does not hold %s", l.Name, l.Subject)
 	case c.GetStep() != nil:
 		return l.admitStep(c.GetStep())
-	case c.GetTrial() != nil:
-		l.trial = c.GetTrial().CloneVT()
-		return &pb.SpoolRecord{Record: &pb.SpoolRecord_Trial{Trial: l.trial}}, nil
 	}
 	snapshot := c.GetSnapshot().GetSnapshot()
 	if _, hash := l.mirror.Head(); !bytes.Equal(snapshot.GetHash(), hash[:]) {
@@ -226,9 +232,6 @@ func (l *ledger) answerHost(q *pb.Query, older *tesselv1.Snapshot) (*pb.Answer, 
 func (l *ledger) image() *pb.Image {
 	image, stock := l.mirror.Export()
 	image.Snapshot, image.Tail, image.Inbox = l.snapshot, l.tailAfter(l.snapshot.GetPosition()), &pb.Inbox{Items: stock.Items, ReadAtUnixMs: l.inboxTime()}
-	if l.trial != nil {
-		image.Trials = []*pb.Trial{l.trial.CloneVT()}
-	}
 	image.QuietMs = uint64(max(l.quietUntil-l.Env.Clock.Uptime(), 0).Milliseconds())
 	return image
 }

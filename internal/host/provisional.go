@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
@@ -24,6 +26,10 @@ type Provisional interface {
 	SiteTime() time.Time
 	// Confirm puts a question to the shard itself. It returns nil only when ctx ends.
 	Confirm(ctx context.Context, confirm *pb.Confirm) *pb.Result
+	// Deciding comes before a handler runs on an input, which suspect names. It returns a failure to stand in
+	// for one that keeps killing the process. The input is blamed for a death until the next, or Decided.
+	Deciding(input pb.TrialInput, suspect uint64) *tesselv1.Refusal
+	Decided()
 }
 
 // endPoll is how often EndActions looks.
@@ -63,6 +69,22 @@ func (h *Host) EndActions(ctx context.Context, subject string) {
 			return
 		}
 	}
+}
+
+// DecidingOnBoard implements decide.Host. An input is named by its content, since each try of it may have another id and sequence.
+func (a *incarnation) DecidingOnBoard(in *kind.Input, fromInbox bool) *tesselv1.Refusal {
+	p := a.table.host.provisional
+	switch {
+	case p == nil:
+		return nil
+	case in.Settled != nil:
+		return p.Deciding(pb.TrialInput_OUTCOME_INPUT, commitmentSuspect(in.Settled.Id))
+	case in.Overdue != nil:
+		return p.Deciding(pb.TrialInput_OUTCOME_INPUT, commitmentSuspect("overdue "+in.Overdue.Id))
+	case fromInbox:
+		return p.Deciding(pb.TrialInput_INBOX_INPUT, chain.Digest(a.id, in.Command, in.Data)|1)
+	}
+	return p.Deciding(pb.TrialInput_REQUEST_INPUT, chain.Digest(a.id, in.Command, in.Data)|1)
 }
 
 // awaitStart is awaitLease for a provisional cluster.

@@ -34,9 +34,6 @@ type table struct {
 	snapshotting atomic.Int64
 	// openTrials has the notes of the trials that have begun and not ended.
 	openTrials sync.Map
-	// lastOnBoard is a tractor's latest trial, perhaps of an earlier process, or nil. It belongs to the
-	// turns of its one subject, which may go idle, and so drop its duties, before its inbox has come.
-	lastOnBoard *pb.Trial
 	// clockMovedAt is an uptime.
 	clockMovedAt atomic.Int64
 	// standbysSweptTo belongs to the sweep.

@@ -64,8 +64,7 @@ type suspicion struct {
 	unended []*pb.Trial
 	trial   *trial
 	// paused holds the inputs for which a trial has had the pause that follows a death.
-	paused  inputs
-	onBoard boardTrial
+	paused inputs
 }
 
 type trial struct {
@@ -110,7 +109,7 @@ func (t *table) noteTrial(note *pb.Trial, stage pb.TrialStage, then func()) {
 	t.submit(&pb.Command{Command: &pb.Command_Trial{Trial: note}}, func(*pb.Result) { then() })
 }
 
-// suspect looks at a subject that this host is about to take up. For a tractor, see boardTrial.
+// suspect looks at a subject that this host is about to take up. For a tractor, see Provisional.Deciding.
 func (a *incarnation) suspect(image *pb.Image) {
 	h := a.table.host
 	if a.trial == nil && h.provisional == nil && (image.Fallen != nil || image.AnotherFell || len(image.Trials) > 0 || h.young()) {
@@ -167,9 +166,6 @@ func (a *incarnation) mayDoChores() bool {
 
 // mayDecide reports whether handlers may run on an input now. If not, it arranges for a turn in which they may.
 func (a *incarnation) mayDecide(input pb.TrialInput, suspect uint64) bool {
-	if a.table.host.provisional != nil {
-		return input != pb.TrialInput_INBOX_INPUT || a.mayTakeOnBoard()
-	}
 	return a.suspected&(1<<input) == 0 || a.onTrial(input, suspect)
 }
 
@@ -339,6 +335,9 @@ func (t *table) savesWithin(span time.Duration) bool {
 
 // endTrial runs at the end of a turn. One trial covers all of the inbox that was read.
 func (a *incarnation) endTrial() {
+	if p := a.table.host.provisional; p != nil {
+		p.Decided()
+	}
 	t := a.trial
 	if t == nil || !t.saved || t.used && t.note.Input == pb.TrialInput_INBOX_INPUT && a.items.Len() > 0 {
 		return

@@ -735,7 +735,6 @@ type SpoolRecord struct {
 	//	*SpoolRecord_Restored
 	//	*SpoolRecord_Spared
 	//	*SpoolRecord_Contested
-	//	*SpoolRecord_Trial
 	Record        isSpoolRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -868,15 +867,6 @@ func (x *SpoolRecord) GetContested() *Remembered {
 	return nil
 }
 
-func (x *SpoolRecord) GetTrial() *Trial {
-	if x != nil {
-		if x, ok := x.Record.(*SpoolRecord_Trial); ok {
-			return x.Trial
-		}
-	}
-	return nil
-}
-
 type isSpoolRecord_Record interface {
 	isSpoolRecord_Record()
 }
@@ -925,11 +915,6 @@ type SpoolRecord_Contested struct {
 	Contested *Remembered `protobuf:"bytes,201,opt,name=contested,proto3,oneof"`
 }
 
-type SpoolRecord_Trial struct {
-	// The tractor is about to decide the inbox item whose sequence is above inbox_floor by one.
-	Trial *Trial `protobuf:"bytes,202,opt,name=trial,proto3,oneof"`
-}
-
 func (*SpoolRecord_Step) isSpoolRecord_Record() {}
 
 func (*SpoolRecord_Snapshot) isSpoolRecord_Record() {}
@@ -949,8 +934,6 @@ func (*SpoolRecord_Restored) isSpoolRecord_Record() {}
 func (*SpoolRecord_Spared) isSpoolRecord_Record() {}
 
 func (*SpoolRecord_Contested) isSpoolRecord_Record() {}
-
-func (*SpoolRecord_Trial) isSpoolRecord_Record() {}
 
 type SpooledStep struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1219,9 +1202,7 @@ type Checkpoint struct {
 	// The requests that it knows to wait in its subject's inbox, or to be parked.
 	Queued []*tesselv1.RequestID `protobuf:"bytes,14,rep,name=queued,proto3" json:"queued,omitempty"`
 	// As in Loss.
-	LostEpoch uint64 `protobuf:"varint,15,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
-	// The last trial, until its item is taken.
-	Trial         *Trial `protobuf:"bytes,16,opt,name=trial,proto3" json:"trial,omitempty"`
+	LostEpoch     uint64 `protobuf:"varint,15,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1361,9 +1342,57 @@ func (x *Checkpoint) GetLostEpoch() uint64 {
 	return 0
 }
 
-func (x *Checkpoint) GetTrial() *Trial {
+// Deaths counts how often in a row a tractor has died while it decided each input.
+type Deaths struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The build that last started.
+	Build string `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	// By a digest of the input.
+	ByInput       map[uint64]uint32 `protobuf:"bytes,2,rep,name=by_input,json=byInput,proto3" json:"by_input,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deaths) Reset() {
+	*x = Deaths{}
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deaths) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deaths) ProtoMessage() {}
+
+func (x *Deaths) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[13]
 	if x != nil {
-		return x.Trial
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deaths.ProtoReflect.Descriptor instead.
+func (*Deaths) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Deaths) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Deaths) GetByInput() map[uint64]uint32 {
+	if x != nil {
+		return x.ByInput
 	}
 	return nil
 }
@@ -1381,7 +1410,7 @@ type MarkFile struct {
 
 func (x *MarkFile) Reset() {
 	*x = MarkFile{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[13]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1422,7 @@ func (x *MarkFile) String() string {
 func (*MarkFile) ProtoMessage() {}
 
 func (x *MarkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[13]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1435,7 @@ func (x *MarkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFile.ProtoReflect.Descriptor instead.
 func (*MarkFile) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{13}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MarkFile) GetNumber() uint64 {
@@ -1441,7 +1470,7 @@ var File_tessel_cluster_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x1atessel/cluster/query.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8d\x02\n" +
+	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8d\x02\n" +
 	"\x02Up\x12/\n" +
 	"\x04link\x18\x01 \x01(\v2\x1b.tessel.cluster.TractorLinkR\x04link\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x04R\x03tag\x12\x12\n" +
@@ -1506,7 +1535,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x05links\x18\x01 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x05links\x123\n" +
 	"\x06silent\x18\x02 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x06silent\"@\n" +
 	"\aSpooled\x125\n" +
-	"\arecords\x18\x01 \x03(\v2\x1b.tessel.cluster.SpoolRecordR\arecords\"\xab\x04\n" +
+	"\arecords\x18\x01 \x03(\v2\x1b.tessel.cluster.SpoolRecordR\arecords\"\xfb\x03\n" +
 	"\vSpoolRecord\x121\n" +
 	"\x04step\x18\x01 \x01(\v2\x1b.tessel.cluster.SpooledStepH\x00R\x04step\x121\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotH\x00R\bsnapshot\x12+\n" +
@@ -1517,8 +1546,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\bprogress\x18\a \x01(\v2\x18.tessel.cluster.ProgressH\x00R\bprogress\x12\x1c\n" +
 	"\brestored\x18\b \x01(\bH\x00R\brestored\x125\n" +
 	"\x06spared\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.RememberedH\x00R\x06spared\x12;\n" +
-	"\tcontested\x18\xc9\x01 \x01(\v2\x1a.tessel.cluster.RememberedH\x00R\tcontested\x12.\n" +
-	"\x05trial\x18\xca\x01 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trialB\b\n" +
+	"\tcontested\x18\xc9\x01 \x01(\v2\x1a.tessel.cluster.RememberedH\x00R\tcontestedB\b\n" +
 	"\x06record\"d\n" +
 	"\vSpooledStep\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
@@ -1535,7 +1563,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"lost_epoch\x18\x03 \x01(\x04R\tlostEpoch\"8\n" +
 	"\bProgress\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05saved\x18\x02 \x01(\x04R\x05saved\"\xb6\x04\n" +
+	"\x05saved\x18\x02 \x01(\x04R\x05saved\"\x89\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
@@ -1555,8 +1583,13 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\bsalvaged\x18\r \x01(\x04R\bsalvaged\x12,\n" +
 	"\x06queued\x18\x0e \x03(\v2\x14.tessel.v1.RequestIDR\x06queued\x12\x1d\n" +
 	"\n" +
-	"lost_epoch\x18\x0f \x01(\x04R\tlostEpoch\x12+\n" +
-	"\x05trial\x18\x10 \x01(\v2\x15.tessel.cluster.TrialR\x05trial\"\x94\x01\n" +
+	"lost_epoch\x18\x0f \x01(\x04R\tlostEpoch\"\x9a\x01\n" +
+	"\x06Deaths\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12>\n" +
+	"\bby_input\x18\x02 \x03(\v2#.tessel.cluster.Deaths.ByInputEntryR\abyInput\x1a:\n" +
+	"\fByInputEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x94\x01\n" +
 	"\bMarkFile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05marks\x18\x02 \x01(\rR\x05marks\x12*\n" +
@@ -1575,7 +1608,7 @@ func file_tessel_cluster_tractor_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_tractor_proto_rawDescData
 }
 
-var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Up)(nil),                   // 0: tessel.cluster.Up
 	(*RequestQuestion)(nil),      // 1: tessel.cluster.RequestQuestion
@@ -1590,62 +1623,62 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Loss)(nil),                 // 10: tessel.cluster.Loss
 	(*Progress)(nil),             // 11: tessel.cluster.Progress
 	(*Checkpoint)(nil),           // 12: tessel.cluster.Checkpoint
-	(*MarkFile)(nil),             // 13: tessel.cluster.MarkFile
-	(*Command)(nil),              // 14: tessel.cluster.Command
-	(*Query)(nil),                // 15: tessel.cluster.Query
-	(*tesselv1.SendRequest)(nil), // 16: tessel.v1.SendRequest
-	(*Result)(nil),               // 17: tessel.cluster.Result
-	(*Answer)(nil),               // 18: tessel.cluster.Answer
-	(*tesselv1.Receipt)(nil),     // 19: tessel.v1.Receipt
-	(*tesselv1.Refusal)(nil),     // 20: tessel.v1.Refusal
-	(*tesselv1.Code)(nil),        // 21: tessel.v1.Code
-	(*tesselv1.Snapshot)(nil),    // 22: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),      // 23: tessel.v1.Report
-	(*Base)(nil),                 // 24: tessel.cluster.Base
-	(*Remembered)(nil),           // 25: tessel.cluster.Remembered
-	(*Trial)(nil),                // 26: tessel.cluster.Trial
-	(*tesselv1.InboxItem)(nil),   // 27: tessel.v1.InboxItem
-	(*tesselv1.Commitment)(nil),  // 28: tessel.v1.Commitment
-	(*tesselv1.RequestID)(nil),   // 29: tessel.v1.RequestID
+	(*Deaths)(nil),               // 13: tessel.cluster.Deaths
+	(*MarkFile)(nil),             // 14: tessel.cluster.MarkFile
+	nil,                          // 15: tessel.cluster.Deaths.ByInputEntry
+	(*Command)(nil),              // 16: tessel.cluster.Command
+	(*Query)(nil),                // 17: tessel.cluster.Query
+	(*tesselv1.SendRequest)(nil), // 18: tessel.v1.SendRequest
+	(*Result)(nil),               // 19: tessel.cluster.Result
+	(*Answer)(nil),               // 20: tessel.cluster.Answer
+	(*tesselv1.Receipt)(nil),     // 21: tessel.v1.Receipt
+	(*tesselv1.Refusal)(nil),     // 22: tessel.v1.Refusal
+	(*tesselv1.Code)(nil),        // 23: tessel.v1.Code
+	(*tesselv1.Snapshot)(nil),    // 24: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),      // 25: tessel.v1.Report
+	(*Base)(nil),                 // 26: tessel.cluster.Base
+	(*Remembered)(nil),           // 27: tessel.cluster.Remembered
+	(*tesselv1.InboxItem)(nil),   // 28: tessel.v1.InboxItem
+	(*tesselv1.Commitment)(nil),  // 29: tessel.v1.Commitment
+	(*tesselv1.RequestID)(nil),   // 30: tessel.v1.RequestID
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	4,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
 	1,  // 1: tessel.cluster.Up.answered:type_name -> tessel.cluster.RequestQuestion
-	14, // 2: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
-	15, // 3: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
-	16, // 4: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
-	17, // 5: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
-	18, // 6: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
-	19, // 7: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
-	20, // 8: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
+	16, // 2: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
+	17, // 3: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
+	18, // 4: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
+	19, // 5: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
+	20, // 6: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
+	21, // 7: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
+	22, // 8: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
 	1,  // 9: tessel.cluster.Down.question:type_name -> tessel.cluster.RequestQuestion
-	21, // 10: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
+	23, // 10: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
 	4,  // 11: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
 	4,  // 12: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
 	7,  // 13: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
 	8,  // 14: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
-	22, // 15: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
-	23, // 16: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
+	24, // 15: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
+	25, // 16: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
 	9,  // 17: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
-	24, // 18: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
+	26, // 18: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
 	10, // 19: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
 	11, // 20: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
-	25, // 21: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
-	25, // 22: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
-	26, // 23: tessel.cluster.SpoolRecord.trial:type_name -> tessel.cluster.Trial
-	27, // 24: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	28, // 25: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
-	11, // 26: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	24, // 27: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
-	9,  // 28: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	13, // 29: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
-	29, // 30: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
-	26, // 31: tessel.cluster.Checkpoint.trial:type_name -> tessel.cluster.Trial
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	27, // 21: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
+	27, // 22: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
+	28, // 23: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	29, // 24: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	11, // 25: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
+	26, // 26: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	9,  // 27: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
+	14, // 28: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
+	30, // 29: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
+	15, // 30: tessel.cluster.Deaths.by_input:type_name -> tessel.cluster.Deaths.ByInputEntry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }
@@ -1654,7 +1687,6 @@ func file_tessel_cluster_tractor_proto_init() {
 		return
 	}
 	file_tessel_cluster_command_proto_init()
-	file_tessel_cluster_parking_proto_init()
 	file_tessel_cluster_query_proto_init()
 	file_tessel_cluster_tractor_proto_msgTypes[2].OneofWrappers = []any{
 		(*Call_Command)(nil),
@@ -1672,7 +1704,6 @@ func file_tessel_cluster_tractor_proto_init() {
 		(*SpoolRecord_Restored)(nil),
 		(*SpoolRecord_Spared)(nil),
 		(*SpoolRecord_Contested)(nil),
-		(*SpoolRecord_Trial)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1680,7 +1711,7 @@ func file_tessel_cluster_tractor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_tractor_proto_rawDesc), len(file_tessel_cluster_tractor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

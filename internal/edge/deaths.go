@@ -1,0 +1,167 @@
+package edge
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
+)
+
+// A stack overflow, or running out of memory, ends the process before it can say whose handler did it. So a file
+// names each handler's input while that is decided, and a start counts a death against the one that it finds there.
+// The file need only outlast the process. But a handler may take the whole machine down, so it is also flushed
+// for the inputs that have killed before, and for the first of those that come again by themselves after a start.
+
+const (
+	decidingFile, deathsFile = "deciding", "deaths"
+	// flushedInputs is how many are flushed of each such sort. If a deadly one comes later, the next start is nearer to it.
+	flushedInputs = 256
+	// An input that has killed too often is not decided until the process has run for so long. Each further death makes it ten times as long.
+	firstRest, longestRest = time.Minute, time.Hour
+	// keptSuspects bounds the inputs that have killed less often. A power cut can add one.
+	keptSuspects = 1024
+)
+
+// deaths keeps a tractor from running the handlers that keep killing it. It goes on if the disk fails it, which may cost more deaths.
+type deaths struct {
+	data      *datadir.Folder
+	clock     env.Clock
+	log       *slog.Logger
+	startedAt time.Duration
+
+	mu     sync.Mutex
+	counts *pb.Deaths
+	// file is nil if it could not be opened, and deciding is what it holds.
+	file     vfs.File
+	deciding uint64
+	flushed  map[pb.TrialInput]int
+	warned   bool
+}
+
+func openDeaths(cfg *Config, data *datadir.Folder, build string) *deaths {
+	d := &deaths{data: data, clock: cfg.Env.Clock, log: cfg.Log, startedAt: cfg.Env.Clock.Uptime(), counts: new(pb.Deaths), flushed: map[pb.TrialInput]int{}}
+	if err := data.Load(deathsFile, d.counts); !errors.Is(err, fs.ErrNotExist) {
+		d.warn(err)
+	}
+	file, err := cfg.Env.FS.OpenReadWrite(data.Path(decidingFile), vfs.WriteCategoryUnspecified)
+	if d.warn(err); err != nil {
+		return d
+	}
+	var left [8]byte
+	_, _ = file.ReadAt(left[:], 0) // A new file is empty.
+	d.count(binary.LittleEndian.Uint64(left[:]), build)
+	d.file = file
+	d.name(0)
+	d.warn(errors.Join(file.Sync(), env.SyncDir(cfg.Env.FS, cfg.DataDir)))
+	return d
+}
+
+// count takes what the last process was deciding as it ended, or 0.
+func (d *deaths) count(killer uint64, build string) {
+	last := d.counts
+	d.counts = &pb.Deaths{Build: build, ByInput: map[uint64]uint32{}}
+	counts := d.counts.ByInput
+	if maps.Copy(counts, last.ByInput); len(counts) >= keptSuspects {
+		maps.DeleteFunc(counts, func(suspect uint64, deaths uint32) bool { return deaths < limits.Trials && suspect != killer })
+	}
+	if killer != 0 {
+		counts[killer]++
+	}
+	if last.Build != build {
+		for suspect, deaths := range counts {
+			counts[suspect] = min(deaths, limits.Trials-1)
+		}
+	}
+	if killer != 0 || last.Build != build && len(counts) > 0 {
+		d.warn(d.data.Save(deathsFile, d.counts))
+	}
+}
+
+// Deciding implements host.Provisional.
+func (d *deaths) Deciding(input pb.TrialInput, suspect uint64) *tesselv1.Refusal {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.acquit()
+	deaths := d.counts.ByInput[suspect]
+	if rest := restAfter(deaths); d.clock.Uptime() < d.startedAt+rest {
+		return refusal.New(refusal.HandlerHung, "the handler did not return before its tractor died, %d times in a row; this build does not run it again until it has been up for %v", deaths, rest)
+	}
+	if d.name(suspect); deaths > 0 || input != pb.TrialInput_REQUEST_INPUT && d.flushed[input] < flushedInputs {
+		d.flushed[input]++
+		d.flush()
+	}
+	return nil
+}
+
+func restAfter(deaths uint32) time.Duration {
+	if deaths < limits.Trials {
+		return 0
+	}
+	rest := firstRest
+	for range deaths - limits.Trials {
+		rest = min(10*rest, longestRest)
+	}
+	return rest
+}
+
+// Decided implements host.Provisional.
+func (d *deaths) Decided() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.acquit()
+}
+
+func (d *deaths) acquit() {
+	suspect := d.deciding
+	if suspect == 0 {
+		return
+	}
+	if d.name(0); d.counts.ByInput[suspect] > 0 {
+		delete(d.counts.ByInput, suspect)
+		d.flush()
+		d.warn(d.data.Save(deathsFile, d.counts))
+	}
+}
+
+func (d *deaths) flush() {
+	if d.file != nil {
+		d.warn(d.file.SyncData())
+	}
+}
+
+func (d *deaths) name(suspect uint64) {
+	if d.deciding = suspect; d.file != nil {
+		_, err := d.file.WriteAt(binary.LittleEndian.AppendUint64(nil, suspect), 0)
+		d.warn(err)
+	}
+}
+
+func (d *deaths) warn(err error) {
+	if err != nil && !d.warned {
+		d.warned = true
+		d.log.Warn("the disk cannot keep count of the handlers that kill this tractor", "error", err)
+	}
+}
+
+// close blames no handler that is still running, since a stop is not its doing. Later calls leave the disk alone.
+func (d *deaths) close() (err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.name(0); d.file != nil {
+		err = d.file.Close()
+	}
+	d.file, d.counts = nil, new(pb.Deaths)
+	return err
+}
