@@ -244,3 +244,21 @@ func TestATractorStopsAheadOfALongInbox(t *testing.T) {
 		tr.requireNoDoubt()
 	})
 }
+
+func TestAReleaseThatWasHandedBackDoesNotWaitForALongInbox(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		job := tr.released("job")
+		require.NoError(t, tr.Stop())
+		tr.Net.PowerOff(tr.machine)
+		time.Sleep(5 * time.Second)
+		tr.queueDeadly(130)
+		y.crane.set(func() { y.crane.early["job"] = false })
+		tr.startDeadly()
+		time.Sleep(30 * time.Second)
+		state := tr.commitment(job).GetState()
+		tr.kill()
+		time.Sleep(5 * time.Second)
+		require.Equal(t, fulfilled, state)
+	})
+}

@@ -35,6 +35,8 @@ const (
 	maxHelpers = 256
 	// stepsPerTurn lets answers and other subjects through while one subject is hot.
 	stepsPerTurn = 128
+	// longTurn ends a turn of slow steps sooner, so that the subject's actions go on beside a backlog.
+	longTurn = time.Second
 	// hostLoads is shared out among the shards, so that one with no leader cannot use it all. A server of a large
 	// site runs the subjects of only two or three shards, so each share must be enough by itself.
 	hostLoads     = 768

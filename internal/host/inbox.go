@@ -21,6 +21,8 @@ type inbox struct {
 	wakes, wakesRead   uint32
 	moreItems, reading bool
 	asked              *question
+	// choresFirst says that the items have just had a long turn.
+	choresFirst bool
 	// answering says that a message is being decided, for which the shard has more room in the outbox.
 	answering bool
 	// Until heldUntil, the item at the sequence held waits for a check.
@@ -101,6 +103,15 @@ func (a *incarnation) timedQuery(q *pb.Query) (_ *pb.Answer, readAt time.Duratio
 		readAt, err = WhenRead(a.id, cmp.Or(answer.GetInbox(), answer.GetImage().GetInbox()), asked, a.table.host.clock, a.table.query)
 	}
 	return answer, readAt, err
+}
+
+// letChoresPass reports whether chores are due that may go ahead of the items, as they go ahead of those that are not yet read.
+// They wait for an item that could call an action off.
+func (a *incarnation) letChoresPass() bool {
+	a.choresFirst = false
+	return a.choresDue && !slices.ContainsFunc(a.items.Items(), func(item *tesselv1.InboxItem) bool {
+		return item.GetCancel() != nil || item.GetRuling() != nil || item.GetReport() != nil || item.GetMove() != nil
+	}) && a.mayDoChores()
 }
 
 func (a *incarnation) stepInbox() bool {

@@ -100,6 +100,7 @@ func (a *incarnation) advance() bool {
 		return false
 	}
 	a.launch()
+	a.kit.slowFor = 0
 	for range stepsPerTurn {
 		if a.flightsFull() {
 			return false
@@ -111,6 +112,10 @@ func (a *incarnation) advance() bool {
 		if a.view == nil || a.run != a.table.run.Load() || a.cutShort.Load() || a.table.endingActions.Load() {
 			break
 		}
+		if a.kit.slowFor >= longTurn {
+			a.choresFirst = a.items.Len() > 0
+			break
+		}
 	}
 	return true
 }
@@ -120,6 +125,9 @@ func (a *incarnation) step() bool {
 	switch {
 	case len(a.ended) > 0 && a.mayTakeOutcome(a.ended[0]):
 		return a.stepOutcome()
+	case a.choresFirst && a.letChoresPass():
+		a.stepChores()
+		return true
 	case a.items.Len() > 0:
 		return a.stepInbox()
 	case len(a.grants) > 0:

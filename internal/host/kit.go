@@ -16,6 +16,8 @@ type kit struct {
 	// steps counts those that it began, and began is when the latest did, if that is timed.
 	steps uint32
 	began time.Time
+	// slowFor is how long the turn's slow steps have taken.
+	slowFor time.Duration
 	// replies are not yet delivered, and answered is the weight of their requests.
 	replies  reply.Buffer
 	answered int64

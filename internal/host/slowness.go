@@ -36,6 +36,7 @@ func (a *incarnation) endDeciding() {
 	case began.IsZero():
 	case time.Since(began) >= slowStep:
 		left.Store(quickSteps)
+		a.kit.slowFor += time.Since(began)
 		if a.slowSteps++; a.slowSteps >= backlogSteps {
 			a.shedBacklog()
 		}
