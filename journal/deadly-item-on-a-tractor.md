@@ -8,3 +8,5 @@
 - **Cost.** One more flush for each of those items. A parked item is tried again after two minutes, as any that hung, and at each later start, for the sake of a new release. Each time costs up to five more deaths. Four power cuts within one sound handler park its item too.
 - **Left.** A caller on board that repeats a deadly request kills the tractor each time.
 - **Test.** `edge.TestATractorSetsAsideARequestThatKeepsKillingIt`.
+
+These notes were [later replaced](two-deadly-items-on-a-tractor.md).
