@@ -183,18 +183,30 @@ func TestAnAbandonmentThatWasHeldUpGivesNothingUp(t *testing.T) {
 	})
 }
 
-func TestAServerWhoseJoiningWasAbandonedDoesNotHaltTheSite(t *testing.T) {
+func TestAServerWhoseJoiningWasAbandonedDoesNotHaltTheSite(t *testing.T) { abandonAJoining(t, 0) }
+
+func TestAServerWhoseJoiningWasAbandonedHaltsThoughTheSurvivorsClockIsBehind(t *testing.T) {
+	abandonAJoining(t, -time.Hour)
+}
+
+func abandonAJoining(t *testing.T, skew time.Duration) {
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		clocks := wallClocks{}
+		s.Adjust = func(cfg *node.Config) { cfg.Env.Clock = clocks.of(cfg.Name) }
 		s.Kill("s3")
+		time.Sleep(-skew / 60) // The site's time does not go back, but it may stand still.
 		s.Start("s4")
 		time.Sleep(2 * time.Second)
 		s.Kill("s1", "s2", "s4")
+		clocks.of("s3")
+		clocks["s3"].Jump(skew)
 		s.Start("s3")
 		awaitProblem(s, "no leader")
 		_, err := abandon(t, s, true, "s1", "s2")
 		require.NoError(t, err)
 		save(t, s.Client(), "chosen", precious)
 
+		time.Sleep(1100 * time.Millisecond) // so that it gets a map before the next is planned
 		s.Start("s4")
 		time.Sleep(10 * time.Second)
 		require.Empty(t, s.Running["s3"].Failed())

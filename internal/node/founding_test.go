@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -171,27 +172,30 @@ func TestAnEmptyServerThatJoinedASurvivorGoesOverToTheRestoredSite(t *testing.T)
 	})
 }
 
-// forgetFourth saves a step with four servers, and then turns all off and gives the founders disks from before the fourth joined.
-func forgetFourth(t *testing.T, s *nodetest.Site) {
+// forgetLater saves a step with one more server, and then turns all off and gives the founders disks from before that one joined.
+func forgetLater(t *testing.T, s *nodetest.Site) (first []string, later string) {
 	t.Helper()
-	s.Kill(founders...)
+	first, later = s.Servers(), s.Server(len(s.Running)+1)
+	s.Kill(first...)
 	old := map[string]*vfs.MemFS{}
-	for _, name := range founders {
+	for _, name := range first {
 		old[name] = s.Copy(name)
 	}
-	s.Start("s1", "s2", "s3", "s4")
+	s.Start(first...)
+	s.Start(later)
 	time.Sleep(30 * time.Second)
 	s.AwaitHealth()
 	save(t, s.Client(), "saved", precious)
 	s.Kill(s.Servers()...)
 	maps.Copy(s.Disks, old)
+	return first, later
 }
 
 func TestFoundersWhoseClocksAreBehindStopWhenTheyHearAServerThatTheyForgot(t *testing.T) {
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		clocks := wallClocks{}
 		s.Adjust = func(cfg *node.Config) { cfg.Env.Clock = clocks.of(cfg.Name) }
-		forgetFourth(t, s)
+		forgetLater(t, s)
 		for _, name := range founders {
 			clocks[name].Jump(-time.Hour)
 		}
@@ -202,13 +206,22 @@ func TestFoundersWhoseClocksAreBehindStopWhenTheyHearAServerThatTheyForgot(t *te
 }
 
 func TestFoundersSaveNoStepBeforeTheirMapCanShowAFork(t *testing.T) {
-	forkBesideSlowControl(t, time.Second)
+	forkBesideSlowControl(t, 3, time.Second)
+}
+
+func TestFoundersWhoseControlGroupIsStuckStopWhenTheyHearAServerThatTheyForgot(t *testing.T) {
+	forkBesideSlowControl(t, 3, 5*time.Second)
+}
+
+func TestFoundersWithWitnessesSaveNoStepBeforeTheirMapCanShowAFork(t *testing.T) {
+	forkBesideSlowControl(t, 5, 5*time.Second)
 }
 
 // forkBesideSlowControl starts the forgotten server as soon as the founders have saved a step.
-func forkBesideSlowControl(t *testing.T, stall time.Duration) {
-	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
-		forgetFourth(t, s)
+func forkBesideSlowControl(t *testing.T, servers int, stall time.Duration) {
+	inSite(t, servers, func(t *testing.T, s *nodetest.Site) {
+		time.Sleep(time.Second) // for the witnesses to be chosen
+		old, later := forgetLater(t, s)
 		slowControl := errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "control-state") {
 				time.Sleep(stall)
@@ -216,9 +229,54 @@ func forkBesideSlowControl(t *testing.T, stall time.Duration) {
 			return nil
 		})
 		s.Adjust = func(cfg *node.Config) { cfg.Env.FS = errorfs.Wrap(cfg.Env.FS, slowControl) }
-		s.Start(founders...)
+		s.Start(old...)
 		save(t, s.Client(), "forked", precious)
-		s.Start("s4")
+		s.Start(later)
 		requireFailure(t, s, "s1", "two histories")
 	})
+}
+
+// The founder that planned the last map runs throughout, but is cut off while the fourth server joins.
+func TestOldDisksBesideAServerThatWasCutOffStopWhenTheyHearAServerThatTheyForgot(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		s.Kill(founders...)
+		s.Found()
+		time.Sleep(time.Minute)
+		planner := s.AwaitHealth().Control.Leader
+		others, old := slices.DeleteFunc(s.Servers(), func(name string) bool { return name == planner }), map[string]*vfs.MemFS{}
+		for _, name := range others {
+			old[name] = s.Copy(name)
+		}
+		s.Net.CutBoth(planner, fault.Anyone)
+		time.Sleep(5 * time.Second)
+		s.Start("s4")
+		time.Sleep(time.Minute)
+		save(t, clientOf(t, s, "c1", others...), "saved", precious)
+		s.Kill(others[0], others[1], "s4")
+		maps.Copy(s.Disks, old)
+		s.Net.HealAll()
+		s.Start(others...)
+		save(t, s.Client(), "forked", precious)
+		s.Start("s4")
+		requireFailure(t, s, others[0], "two histories")
+	})
+}
+
+// The old disks do without one founder, so the witnesses seal the control group. No operator has chosen their history.
+func TestASealDoesNotMakeOldDisksTheChosenHistory(t *testing.T) {
+	for _, away := range []string{"s1", "s2", "s3", "s4", "s5"} {
+		t.Run(away, func(t *testing.T) {
+			inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+				time.Sleep(time.Second)
+				old, later := forgetLater(t, s)
+				old = slices.DeleteFunc(old, func(name string) bool { return name == away })
+				s.Start(old...)
+				save(t, s.Client(), "forked", precious)
+				time.Sleep(5 * time.Second)
+				s.Start(later)
+				requireFailure(t, s, old[0], "an old copy")
+				require.Empty(t, s.Running[later].Failed())
+			})
+		})
+	}
 }

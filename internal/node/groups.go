@@ -115,15 +115,19 @@ func (g *groups) servers() (ids []multiraft.NodeID) {
 	return ids
 }
 
-// hidesFork holds for a shard until a process that still runs has planned a map. Only such a map shows that old disks went on.
+// hidesFork holds for a shard until a map has been planned since this process began, and asks for one. Only such a map shows that old disks went on.
 func (g *groups) hidesFork(group multiraft.GroupID) bool {
-	lineage := g.node.maps.Map().Lineage
-	for _, member := range g.node.roster.View().Heard {
-		if lineage.PlannedBy(member.Link.Boot()) {
-			return false
-		}
+	view := g.node.roster.View()
+	self := view.Heard[g.node.cfg.Name]
+	if g.isControl(uint32(group)) || g.node.maps.Outlives(self.Link) {
+		return false
 	}
-	return !g.isControl(uint32(group))
+	if !self.AwaitsMap {
+		g.node.roster.Announce(func(p *pb.Presence) { p.AwaitsMap = true })
+	}
+	// A release from before version 4 plans no such map.
+	planner, led := view.Heard[view.Leaders[view.Shards()].Link.Name]
+	return !led || planner.Lineage != nil
 }
 
 // forcings counts the forced recoveries in a replica's history, even before it runs.

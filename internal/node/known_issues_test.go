@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestATimerWhoseHandlerHungOnceIsTriedAgain(t *testing.T) {
@@ -36,9 +35,4 @@ func TestATimerWhoseHandlerHungOnceIsTriedAgain(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		require.EqualValues(t, 2, tries.Load(), "it waits for an operator")
 	})
-}
-
-func TestFoundersWhoseControlGroupIsStuckStopWhenTheyHearAServerThatTheyForgot(t *testing.T) {
-	knownbug.Expect(t, "s1 goes on")
-	forkBesideSlowControl(t, 5*time.Second)
 }

@@ -93,7 +93,7 @@ func Erase(data *datadir.Folder) error { return data.Remove(stateFile) }
 // propose reports whether a map became the site's.
 func (r *Replica) propose(ctx context.Context, next *pb.SiteMap) bool {
 	r.mu.Lock()
-	next.Stamp(r.Clock.Now().UnixMilli(), r.boot(), r.term)
+	next.Stamp(r.Clock.Now().UnixMilli(), r.boot(), multiraft.Forcings(r.state.Index))
 	p := &proposal{data: pb.Encode(next), done: make(chan bool, 1)}
 	leads := r.term != 0
 	if leads {

@@ -47,7 +47,6 @@ func (r *Replica) run(ctx context.Context) {
 	defer tick.Stop()
 	var sightings sightings
 	tokens := tokenKeeper{r, map[string]issue{}}
-	stamped := false
 	var held *command // It waits for shards' leaders, and later commands wait behind it.
 	for {
 		commands := r.commands
@@ -64,12 +63,13 @@ func (r *Replica) run(ctx context.Context) {
 			if r.Roster.Lead(r.Group, term); elected && term == 0 {
 				r.raft.Notify()
 			}
-			stamped = stamped || r.stamp(ctx)
+			r.stamp(ctx)
 		case c := <-commands:
 			if !r.answer(ctx, &sightings, tokens, c) {
 				held = &c
 			}
 		case <-tick.C:
+			r.stamp(ctx)
 			if held != nil && r.answer(ctx, &sightings, tokens, *held) {
 				held = nil
 			}
@@ -86,16 +86,27 @@ func (r *Replica) run(ctx context.Context) {
 	}
 }
 
-// stamp has the map say that it outlived this process's start, and reports whether it does. If the
+// stamp has the map say that it outlived this process's start, and that of each server which awaits that. If the
 // disks were old copies, that shows the fork to any server that had joined since (pb.Lineage.Forgot).
-func (r *Replica) stamp(ctx context.Context) bool {
+func (r *Replica) stamp(ctx context.Context) {
 	current, leads := r.current()
-	if !leads || r.Maps.Unused() || current.Lineage.PlannedBy(r.boot()) {
-		return leads
+	if !leads {
+		return
 	}
-	next := current.CloneVT()
+	view, next := r.Roster.View(), current.CloneVT()
+	var awaited uint64
+	for _, server := range next.Servers {
+		if member := view.Heard[server.Name]; member.GetAwaitsMap() && server.Boot != member.Link.Boot() {
+			server.Boot, awaited = member.Link.Boot(), member.Link.Boot()
+		}
+	}
+	if awaited != 0 {
+		next.Outlive(awaited)
+	} else if r.Maps.Unused() || current.Lineage.PlannedBy(r.boot()) {
+		return
+	}
 	next.Version++
-	return r.propose(ctx, next)
+	r.propose(ctx, next)
 }
 
 func (r *Replica) boot() uint64 { return r.Roster.View().Link(r.Roster.Name()).Boot() }

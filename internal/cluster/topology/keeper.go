@@ -73,9 +73,9 @@ type Keeper struct {
 	peers map[string]string
 	// forbiddance is why the last attempt to found the site failed.
 	forbiddance atomic.Pointer[string]
-	// forcings is what Protect was given, and postponed is the version of the last map that had to wait.
+	// forcings is what Protect was given, and postponed is the last map that had to wait.
 	forcings  atomic.Pointer[func(group uint32) (uint64, error)]
-	postponed uint64
+	postponed atomic.Pointer[pb.SiteMap]
 
 	// unstored is the map that is on its way to the disk, if any.
 	unstored atomic.Pointer[pb.SiteMap]

@@ -41,8 +41,7 @@ func (k *Keeper) overlooksReplica(next *pb.SiteMap, view *membership.View) (bool
 
 // postpone has a map looked at again with the next view, unless a later one comes.
 func (k *Keeper) postpone(m *pb.SiteMap) {
-	if k.postponed != m.Version {
-		k.postponed = m.Version
+	if k.postponed.Swap(m).GetVersion() != m.Version {
 		k.cfg.Log.Warn("a site map that predates an abandonment would erase a replica here, so it waits", "version", m.Version)
 	}
 	k.mu.Lock()
@@ -50,4 +49,12 @@ func (k *Keeper) postpone(m *pb.SiteMap) {
 	if k.offered.GetVersion() < m.Version {
 		k.offered = m
 	}
+}
+
+// Outlives reports whether a map has been planned for this server's present lifetime. One that waits
+// counts too, since it may wait for the very shard that asks.
+func (k *Keeper) Outlives(self membership.Link) bool {
+	return slices.ContainsFunc([]*pb.SiteMap{k.Map(), k.postponed.Load()}, func(m *pb.SiteMap) bool {
+		return m.Server(m.ID(self.Name)).GetBoot() == self.Boot()
+	})
 }

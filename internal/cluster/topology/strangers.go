@@ -35,7 +35,7 @@ func (k *Keeper) checkSite(view *membership.View) error {
 			against = append(against, name)
 		case stranger.SiteId == m.SiteId:
 			if own := m.LineageNow(); own.GivesWayTo(stranger.Lineage) {
-				if own.Leaps < stranger.Lineage.GetLeaps() {
+				if own.Forcings < stranger.Lineage.GetForcings() {
 					return k.halt(name + " went on after an operator abandoned servers, and this server's disk is of the history that was given up")
 				}
 				return k.halt(name + " knows of a server that joined the site, and this server's disk went on without it, so that disk is an old copy")

@@ -18,8 +18,19 @@ func (m *SiteMap) Begin(unixMs int64) {
 	m.Lineage = &Lineage{FoundedUnixMs: unixMs, PlannedUnixMs: unixMs, JoinedUnixMs: make([]int64, len(m.Servers))}
 }
 
-// Stamp marks a map that was planned from a copy of the one before, by a process in a term of the control group.
-func (m *SiteMap) Stamp(unixMs int64, boot, term uint64) {
+// Stamp marks a map that was planned from a copy of the one before, after so many forced recoveries of the control group.
+func (m *SiteMap) Stamp(unixMs int64, boot, forcings uint64) {
+	m.Outlive(boot)
+	l := m.Lineage
+	l.Forcings = max(l.Forcings, forcings)
+	l.PlannedUnixMs = max(unixMs, l.PlannedUnixMs+1)
+	for len(l.JoinedUnixMs) < len(m.Servers) {
+		l.JoinedUnixMs = append(l.JoinedUnixMs, l.PlannedUnixMs)
+	}
+}
+
+// Outlive records that this map was planned after a process began.
+func (m *SiteMap) Outlive(boot uint64) {
 	l := m.LineageNow()
 	if !l.PlannedBy(boot) {
 		l.Planners = append(l.Planners, uint32(boot))
@@ -27,21 +38,16 @@ func (m *SiteMap) Stamp(unixMs int64, boot, term uint64) {
 	if len(l.Planners) > mostPlanners {
 		l.Planners, l.EarlierPlanners = l.Planners[1:], l.EarlierPlanners+1
 	}
-	l.Leaps = max(l.Leaps, Leaps(term))
-	l.PlannedUnixMs = max(unixMs, l.PlannedUnixMs+1)
-	for len(l.JoinedUnixMs) < len(m.Servers) {
-		l.JoinedUnixMs = append(l.JoinedUnixMs, l.PlannedUnixMs)
-	}
 	m.Lineage = l
 }
 
-// PlannedBy reports whether a process has planned one of this history's maps.
+// PlannedBy reports whether one of this history's maps was planned by a process, or for it.
 func (l *Lineage) PlannedBy(boot uint64) bool { return slices.Contains(l.GetPlanners(), uint32(boot)) }
 
 // leftBefore reports whether this history has a planner that a later one lacks. That takes no clock.
 // A forced recovery may lose a map, so histories with one between them are not compared.
 func (l *Lineage) leftBefore(later *Lineage) bool {
-	if len(l.GetPlanners()) == 0 || l.Leaps != later.GetLeaps() {
+	if len(l.GetPlanners()) == 0 || l.Forcings != later.GetForcings() {
 		return false
 	}
 	last := len(l.Planners) - 1
@@ -50,12 +56,13 @@ func (l *Lineage) leftBefore(later *Lineage) bool {
 }
 
 // Forgot reports whether this history of a site went on without a server that had joined in the other.
-// The times show that even if the planners are too far apart to compare. They only rise, so no wrong clock can feign it.
+// It did if it was forced more often, since it is then no ancestor. The times show it even if the planners
+// are too far apart to compare. They only rise, so no wrong clock can feign it.
 func (l *Lineage) Forgot(other *Lineage) bool {
 	own := l.GetJoinedUnixMs()
 	for i, joined := range other.GetJoinedUnixMs() {
 		if i == len(own) {
-			return l.leftBefore(other) || l.GetPlannedUnixMs() > 0 && joined <= l.PlannedUnixMs
+			return l.GetForcings() > other.GetForcings() || l.leftBefore(other) || l.GetPlannedUnixMs() > 0 && joined <= l.PlannedUnixMs
 		}
 		if joined != own[i] {
 			return joined < own[i]
@@ -66,8 +73,8 @@ func (l *Lineage) Forgot(other *Lineage) bool {
 
 // GivesWayTo reports whether this is the one of two histories that must stop: the one that an operator has given up, or else the one that forgot.
 func (l *Lineage) GivesWayTo(other *Lineage) bool {
-	if l.GetLeaps() != other.GetLeaps() {
-		return l.GetLeaps() < other.GetLeaps() && l.Forks(other)
+	if l.GetForcings() != other.GetForcings() {
+		return l.GetForcings() < other.GetForcings() && l.Forks(other)
 	}
 	return l.Forgot(other)
 }

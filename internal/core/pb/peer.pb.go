@@ -84,6 +84,8 @@ type Presence struct {
 	// That of its site map.
 	Era     uint64   `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
 	Lineage *Lineage `protobuf:"bytes,200,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// A restarted replica needs a map that names this lifetime (Server.boot).
+	AwaitsMap bool `protobuf:"varint,201,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
 	// From a founder that has no map and no replica: a random id, which is stored on its disk.
 	UnusedDisk uint64 `protobuf:"fixed64,75,opt,name=unused_disk,json=unusedDisk,proto3" json:"unused_disk,omitempty"`
 	// How far its wall clock is ahead of the site's time. 0 unless that is a second or more.
@@ -351,6 +353,13 @@ func (x *Presence) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *Presence) GetAwaitsMap() bool {
+	if x != nil {
+		return x.AwaitsMap
+	}
+	return false
 }
 
 func (x *Presence) GetUnusedDisk() uint64 {
@@ -1065,7 +1074,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xac\r\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xcc\r\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1104,7 +1113,9 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\rearlier_boots\x18% \x03(\x06R\fearlierBoots\x12\x18\n" +
 	"\aactions\x18< \x03(\tR\aactions\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x122\n" +
-	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\x12\x1f\n" +
+	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\x12\x1e\n" +
+	"\n" +
+	"awaits_map\x18\xc9\x01 \x01(\bR\tawaitsMap\x12\x1f\n" +
 	"\vunused_disk\x18K \x01(\x06R\n" +
 	"unusedDisk\x12\"\n" +
 	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x12\x1a\n" +

@@ -138,9 +138,9 @@ type Lineage struct {
 	PlannedUnixMs int64 `protobuf:"varint,2,opt,name=planned_unix_ms,json=plannedUnixMs,proto3" json:"planned_unix_ms,omitempty"`
 	// For each of the map's servers, the planned_unix_ms of the map that added it. 0 for founders, and before version 4.
 	JoinedUnixMs []int64 `protobuf:"varint,3,rep,packed,name=joined_unix_ms,json=joinedUnixMs,proto3" json:"joined_unix_ms,omitempty"`
-	// Rises with each forced recovery of the control group, by which an operator chooses a history.
-	Leaps uint64 `protobuf:"varint,4,opt,name=leaps,proto3" json:"leaps,omitempty"`
-	// The low halves of the boot ids of the last processes that planned maps, the newest last, and how many came before them.
+	// Counts the forced recoveries of the control group, by which an operator chooses a history.
+	Forcings uint64 `protobuf:"varint,4,opt,name=forcings,proto3" json:"forcings,omitempty"`
+	// The low halves of the boot ids of the last processes that planned or awaited maps, the newest last, and how many came before them.
 	Planners        []uint32 `protobuf:"fixed32,5,rep,packed,name=planners,proto3" json:"planners,omitempty"`
 	EarlierPlanners uint64   `protobuf:"varint,6,opt,name=earlier_planners,json=earlierPlanners,proto3" json:"earlier_planners,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -198,9 +198,9 @@ func (x *Lineage) GetJoinedUnixMs() []int64 {
 	return nil
 }
 
-func (x *Lineage) GetLeaps() uint64 {
+func (x *Lineage) GetForcings() uint64 {
 	if x != nil {
-		return x.Leaps
+		return x.Forcings
 	}
 	return 0
 }
@@ -226,8 +226,10 @@ type Server struct {
 	Rack    string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
 	State   tesselv1.ServerState   `protobuf:"varint,4,opt,name=state,proto3,enum=tessel.v1.ServerState" json:"state,omitempty"`
 	// The unused_disk that a founder announced when the site was founded.
-	FoundingDisk  uint64  `protobuf:"fixed64,10,opt,name=founding_disk,json=foundingDisk,proto3" json:"founding_disk,omitempty"`
-	Tokens        *Tokens `protobuf:"bytes,5,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	FoundingDisk uint64  `protobuf:"fixed64,10,opt,name=founding_disk,json=foundingDisk,proto3" json:"founding_disk,omitempty"`
+	Tokens       *Tokens `protobuf:"bytes,5,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	// The last lifetime of it that awaited a map. This map was planned after that began.
+	Boot          uint64 `protobuf:"fixed64,11,opt,name=boot,proto3" json:"boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,13 @@ func (x *Server) GetTokens() *Tokens {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *Server) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
 }
 
 // Tokens orders the operators' decisions about one server or subject. A decision
@@ -781,14 +790,14 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x19.tessel.cluster.PlacementR\x06groups\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12%\n" +
 	"\x0ebackup_unix_ms\x18\xaa\x01 \x01(\x03R\fbackupUnixMs\x122\n" +
-	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\"\xdc\x01\n" +
+	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\"\xe2\x01\n" +
 	"\aLineage\x12&\n" +
 	"\x0ffounded_unix_ms\x18\x01 \x01(\x03R\rfoundedUnixMs\x12&\n" +
 	"\x0fplanned_unix_ms\x18\x02 \x01(\x03R\rplannedUnixMs\x12$\n" +
-	"\x0ejoined_unix_ms\x18\x03 \x03(\x03R\fjoinedUnixMs\x12\x14\n" +
-	"\x05leaps\x18\x04 \x01(\x04R\x05leaps\x12\x1a\n" +
+	"\x0ejoined_unix_ms\x18\x03 \x03(\x03R\fjoinedUnixMs\x12\x1a\n" +
+	"\bforcings\x18\x04 \x01(\x04R\bforcings\x12\x1a\n" +
 	"\bplanners\x18\x05 \x03(\aR\bplanners\x12)\n" +
-	"\x10earlier_planners\x18\x06 \x01(\x04R\x0fearlierPlanners\"\xcd\x01\n" +
+	"\x10earlier_planners\x18\x06 \x01(\x04R\x0fearlierPlanners\"\xe1\x01\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -796,7 +805,8 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\x12#\n" +
 	"\rfounding_disk\x18\n" +
 	" \x01(\x06R\ffoundingDisk\x12.\n" +
-	"\x06tokens\x18\x05 \x01(\v2\x16.tessel.cluster.TokensR\x06tokens\"4\n" +
+	"\x06tokens\x18\x05 \x01(\v2\x16.tessel.cluster.TokensR\x06tokens\x12\x12\n" +
+	"\x04boot\x18\v \x01(\x06R\x04boot\"4\n" +
 	"\x06Tokens\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x06R\x04used\"\xce\x01\n" +

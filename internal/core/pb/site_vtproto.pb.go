@@ -65,7 +65,7 @@ func (m *Lineage) CloneVT() *Lineage {
 	r := new(Lineage)
 	r.FoundedUnixMs = m.FoundedUnixMs
 	r.PlannedUnixMs = m.PlannedUnixMs
-	r.Leaps = m.Leaps
+	r.Forcings = m.Forcings
 	r.EarlierPlanners = m.EarlierPlanners
 	if rhs := m.JoinedUnixMs; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
@@ -99,6 +99,7 @@ func (m *Server) CloneVT() *Server {
 	r.State = m.State
 	r.FoundingDisk = m.FoundingDisk
 	r.Tokens = m.Tokens.CloneVT()
+	r.Boot = m.Boot
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -415,8 +416,8 @@ func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.Leaps != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Leaps))
+	if m.Forcings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forcings))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -483,6 +484,12 @@ func (m *Server) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Boot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Boot))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.FoundingDisk != 0 {
 		i -= 8
@@ -1057,8 +1064,8 @@ func (m *Lineage) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.Leaps != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leaps))
+	if m.Forcings != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Forcings))
 	}
 	if len(m.Planners) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Planners)*4)) + len(m.Planners)*4
@@ -1096,6 +1103,9 @@ func (m *Server) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.FoundingDisk != 0 {
+		n += 9
+	}
+	if m.Boot != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1666,9 +1676,9 @@ func (m *Lineage) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Leaps", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
 			}
-			m.Leaps = 0
+			m.Forcings = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1678,7 +1688,7 @@ func (m *Lineage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Leaps |= uint64(b&0x7F) << shift
+				m.Forcings |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1965,6 +1975,16 @@ func (m *Server) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FoundingDisk = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+			}
+			m.Boot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -3662,9 +3682,9 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Leaps", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
 			}
-			m.Leaps = 0
+			m.Forcings = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3674,7 +3694,7 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Leaps |= uint64(b&0x7F) << shift
+				m.Forcings |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3973,6 +3993,16 @@ func (m *Server) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FoundingDisk = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+			}
+			m.Boot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -22,8 +22,6 @@ const (
 	witnessPatience = time.Second
 	// listenTime lets a server that joined the site after these disks were copied make itself known. It dials twice in that span.
 	listenTime = 220 * time.Millisecond
-	// forkPatience bounds the wait for Config.HidesFork, so that no group needs another to go on.
-	forkPatience = 3 * time.Second
 )
 
 // consultation is one round of asking. Until it ends the floor stays at held or above.
@@ -67,13 +65,18 @@ func (g *Group) awaited() []NodeID {
 	return except(awaited, r.consultation.answered...)
 }
 
-// listening reports whether the site may yet turn out to have more servers to ask.
+// listening reports whether the site may yet turn out to have more servers to ask. A group with witnesses
+// does not wait for that while a server is away, since it goes on without one that it knows of too.
 func (g *Group) listening() bool {
-	config, now := &g.engine.config, g.engine.now
-	if config.Unused || !g.view.mayMoveUnwitnessed() || !g.restartedTogether(g.restart.answers) {
+	config := &g.engine.config
+	if config.Unused || len(g.view.voters) < minVoters || !g.restartedTogether(g.restart.answers) {
 		return false
 	}
-	return now < listenTime || now-g.restart.consultation.began < forkPatience && config.HidesFork != nil && config.HidesFork(g.log.id)
+	hidesFork := config.HidesFork != nil && config.HidesFork(g.log.id)
+	if len(g.view.witnesses) > 0 {
+		return hidesFork && g.countSilent(g.otherServers()) == 0
+	}
+	return hidesFork || g.engine.now < listenTime
 }
 
 // overdue leaves out those that have hardly had the time to answer.
