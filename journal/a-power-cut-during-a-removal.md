@@ -10,3 +10,12 @@
 **Cost.** A witness serves for up to 30 s more.
 
 **Test.** `node.TestAPowerCutDuringTheRemovalOfADeadServerDoesNotWaitForIt`.
+
+## Two at once
+
+A model read that the same held if a second, running server was removed too, and a test showed it. The three that stayed were all voters, so no witness was left. And the running server's removal ended first, which left a site of four.
+
+Servers that are leaving now serve as witnesses if no other can, and a running one is removed only after the silent ones. That makes it up to 30 s later.
+For the moment in which a group has all four running servers as voters it still has no witness, and a power cut then needs `abandon`.
+
+**Test.** `node.TestAPowerCutWhileTwoOfFiveAreRemovedDoesNotWaitForTheDeadOne`.

@@ -188,3 +188,21 @@ func TestAPowerCutDuringTheRemovalOfADeadServerDoesNotWaitForIt(t *testing.T) {
 		s.AwaitHealth()
 	})
 }
+
+func TestAPowerCutWhileTwoOfFiveAreRemovedDoesNotWaitForTheDeadOne(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		time.Sleep(time.Second)
+		s.Kill("s1")
+		time.Sleep(2 * time.Second)
+		remove(t, s, "s1")
+		time.Sleep(5 * time.Second)
+		remove(t, s, "s2")
+		time.Sleep(10 * time.Second)
+		others := s.Servers()
+		s.Kill(others...)
+		s.Start(others...)
+		awaitRemoved(s, "s1")
+		awaitRemoved(s, "s2")
+		s.AwaitHealth()
+	})
+}

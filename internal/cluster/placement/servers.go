@@ -27,11 +27,16 @@ func (p planner) admit() {
 	}
 }
 
-// retire completes the removal of servers that have nothing left.
+// retire completes the removal of servers that have nothing left. One that runs goes after those that
+// seem dead, since the site may be left with no witnesses, and a restart would then wait for them.
 func (p planner) retire() {
+	dying := slices.ContainsFunc(p.Servers, func(server *pb.Server) bool {
+		seen := p.survey.Servers[server.Name]
+		return server.State == tesselv1.ServerState_LEAVING && !seen.Heard && !seen.gone()
+	})
 	for i, server := range p.Servers {
 		id := uint64(i + 1)
-		if seen := p.sighting(id); server.State == tesselv1.ServerState_LEAVING && !p.keepsAny(id) && (seen.Drained || seen.gone()) {
+		if seen := p.sighting(id); server.State == tesselv1.ServerState_LEAVING && !p.keepsAny(id) && (seen.Drained && !dying || seen.gone()) {
 			server.State = tesselv1.ServerState_REMOVED
 		}
 	}

@@ -16,6 +16,7 @@ const witnessCount = 2
 //
 // A witness that is not well stays until another can take its place. Servers
 // lose power one by one, and the last must not be left without witnesses.
+// So servers that are leaving serve too, if there is no other.
 //
 // One that is well moves to a rack with fewer of the group's servers, since the
 // loss of a rack that holds a replica and both witnesses stops the group. Once no
@@ -23,23 +24,29 @@ const witnessCount = 2
 func Witnesses(m *pb.SiteMap, voters, current []uint64, well func(id uint64) bool) []uint64 {
 	staying := stayingServers(m)
 	// A server that is leaving may be dead, and until it is removed a restart without witnesses waits for it.
-	var servers int
-	for _, server := range m.Servers {
+	var servers []uint64
+	for i, server := range m.Servers {
 		if server.State != tesselv1.ServerState_REMOVED {
-			servers++
+			servers = append(servers, uint64(i+1))
 		}
 	}
-	if servers < Copies+witnessCount || len(voters) < Copies {
+	if len(servers) < Copies+witnessCount || len(voters) < Copies {
 		return nil
 	}
 	var even []uint64
 	if len(voters) == Copies && !slices.ContainsFunc(m.Groups, (*pb.Placement).Moving) {
 		even = spreadWitnesses(m, staying)[setOf(voters, 0, 0)]
 	}
-	candidates := slices.DeleteFunc(staying, func(id uint64) bool { return !well(id) && !slices.Contains(current, id) })
-	return chooseWitnesses(m, voters, candidates, func(id, rackMates uint64) preference {
-		return preference{one(!well(id)), rackMates, one(!slices.Contains(even, id)), one(!slices.Contains(current, id))}
-	})
+	choose := func(from []uint64) []uint64 {
+		candidates := slices.DeleteFunc(from, func(id uint64) bool { return !well(id) && !slices.Contains(current, id) })
+		return chooseWitnesses(m, voters, candidates, func(id, rackMates uint64) preference {
+			return preference{one(!well(id)), rackMates, one(!slices.Contains(even, id)), one(!slices.Contains(current, id))}
+		})
+	}
+	if chosen := choose(staying); chosen != nil {
+		return chosen
+	}
+	return choose(servers)
 }
 
 // preference orders candidates, the lowest first.

@@ -25,6 +25,7 @@ func TestWitnesses(t *testing.T) {
 		"one outlasts its successor":      {servers: 5, voters: ids{1, 2, 3, 4}, current: ids{4, 5}, going: ids{1}, want: ids{5}},
 		"one until that voter is removed": {servers: 5, voters: ids{2, 3, 4}, current: ids{5}, going: ids{1}, want: ids{5}},
 		"none once that voter is removed": {servers: 5, voters: ids{2, 3, 4}, current: ids{5}, removed: ids{1}},
+		"two that are going stay":         {servers: 5, voters: ids{1, 2, 3}, current: ids{4, 5}, going: ids{4, 5}, want: ids{4, 5}},
 		"none for two voters":             {servers: 5, voters: ids{1, 2}},
 		"the next two after the voters":   {servers: 7, voters: ids{6, 4, 5}, want: ids{1, 7}},
 		"other racks come first":          {servers: 7, voters: ids{1, 2, 3}, racks: "abcadde", want: ids{5, 7}},

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -233,7 +234,8 @@ func (s steering) nextChange(group *multiraft.Group) func(context.Context) error
 func (s steering) witnesses() []multiraft.NodeID {
 	well := func(id uint64) bool {
 		member, heard := s.member(multiraft.NodeID(id))
-		return heard && !member.Draining && member.MapVersion > 0
+		onlyLeaving := s.m.Server(id).GetState() == tesselv1.ServerState_LEAVING && !member.GetStopping() && member.GetStatus().GetTrouble() == ""
+		return heard && (!member.Draining || onlyLeaving) && member.MapVersion > 0
 	}
 	return convert[multiraft.NodeID](placement.Witnesses(s.m, convert[uint64](s.status.Voters), convert[uint64](s.status.Witnesses), well))
 }
