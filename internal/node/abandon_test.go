@@ -276,6 +276,48 @@ func TestAnAbandonedServersMapErasesNothingThatWasSavedSince(t *testing.T) {
 	}
 }
 
+// requireNoStepIsLost sends steps while the survivors of an abandonment are away, and then starts those.
+func requireNoStepIsLost(t *testing.T, s *nodetest.Site, survivors ...string) {
+	time.Sleep(10 * time.Second)
+	c, saved := s.Client(), []string{}
+	for i := range 30 {
+		id := fmt.Sprint("s/log/", i)
+		if _, err := trySend(t, c, id, "unheard", time.Second); err == nil {
+			saved = append(saved, id)
+		}
+	}
+	s.Start(survivors...)
+	s.AwaitHealth()
+	time.Sleep(time.Minute)
+	for _, id := range saved {
+		require.Equal(t, 1, count(nodetest.Events(t, c, id), "unheard"), id)
+	}
+}
+
+func TestThreeAbandonedServersSaveNothingThatTheSurvivorsWouldUndo(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		abandoned := outliveTheUpToDate(s, "s4", "s5")
+		_, err := abandon(t, s, true, abandoned...)
+		require.NoError(t, err)
+		s.Kill("s4", "s5")
+		s.Start(abandoned...)
+		requireNoStepIsLost(t, s, "s4", "s5")
+	})
+}
+
+func TestWitnessesOfAnAbandonmentLetNoAbandonedReplicasGoOn(t *testing.T) {
+	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
+		s.Kill(replicas[:2]...)
+		time.Sleep(2 * time.Second)
+		_, err := abandon(t, s, true, replicas[:2]...)
+		require.NoError(t, err)
+		save(t, s.Client(), "since", precious)
+		s.Kill(replicas[2])
+		s.Start(replicas[:2]...)
+		requireNoStepIsLost(t, s, replicas[2])
+	})
+}
+
 func TestAShardOfWhichNoSurvivorHadACopyComesBackWithItsServers(t *testing.T) {
 	for _, survivor := range []string{"s1", "s3", "s5", "s7"} {
 		t.Run(survivor, func(t *testing.T) {

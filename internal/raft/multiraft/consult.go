@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,7 +12,9 @@ import (
 //
 //   - the witnesses, which know how far the log went;
 //   - if there are none and another voter has restarted too, every other server of the site, since
-//     the group may have moved to one of them without the third voter hearing of it.
+//     the group may have moved to one of them without the third voter hearing of it;
+//   - if there are some and another voter has restarted too, four servers in all, since fewer
+//     may have been abandoned, and the rest of the site may have gone on without them.
 //
 // A replica that has lost its log knows that it forgot. If a quorum has, and the witnesses cannot
 // vouch for them, nothing shows whether entries are missing, and only Force lets the group go on.
@@ -59,10 +62,19 @@ func (g *Group) awaited() []NodeID {
 	if g.engine.now-r.consultation.began >= witnessPatience && len(g.unvouched()) == 0 {
 		awaited = slices.DeleteFunc(awaited, func(id NodeID) bool { return !restarted || g.engine.silent(id) })
 	}
-	if restarted && g.view.mayMoveUnwitnessed() {
-		awaited = union(awaited, except(g.otherServers(), g.possibleVoters()...))
+	if restarted && g.view.mayMoveUnwitnessed() || g.tooFewAnswered() {
+		awaited = union(awaited, g.possibleWitnesses(), except(g.otherServers(), g.possibleVoters()...))
 	}
 	return except(awaited, r.consultation.answered...)
+}
+
+// tooFewAnswered reports whether all who have answered may have been given up in a forced recovery.
+func (g *Group) tooFewAnswered() bool {
+	r := &g.restart
+	if g.node != nil || !r.consultation.open || len(g.view.witnesses) == 0 || !g.restartedTogether(r.answers) {
+		return false
+	}
+	return len(union(slices.Collect(maps.Keys(r.answers)), slices.Collect(maps.Keys(r.attested)), []NodeID{g.self})) < positionServers
 }
 
 // listening reports whether the site may yet turn out to have more servers to ask. A group with witnesses

@@ -260,6 +260,10 @@ func (g *Group) leap(s *survey, loss Loss) error {
 	return g.call(func() error {
 		g.logger.Warn("forced to go on", "voters", loss.Voters, "kept", loss.Kept, "witnessed", loss.Witnessed)
 		g.begunAt = point{mark.Term, mark.Index}
+		// The witnesses hear of it before any entry is saved. A leader repeats that (tellOfForcing).
+		for _, id := range except(g.otherServers(), next.voters...) {
+			g.engine.outbox.addReport(id, g.log.id, kindNote, &report{term: mark.Term, end: g.begunAt, view: next})
+		}
 		snapshot := snapshotAt(g.begunAt, next)
 		if g.node == nil {
 			g.adoptCopy(snapshot)
@@ -269,4 +273,16 @@ func (g *Group) leap(s *survey, loss Loss) error {
 		g.forgetLeader()
 		return nil
 	})
+}
+
+// tellOfForcing has every other server of the site witness that the group was forced.
+// Replicas that were given up then wait for this history, whichever of those they ask.
+func (g *Group) tellOfForcing() {
+	forcings := Forcings(g.onQuorum())
+	if forcings == 0 {
+		return
+	}
+	g.sendNote(tail{}, slices.DeleteFunc(g.otherServers(), func(id NodeID) bool {
+		return g.members.isVoter(id) || g.engine.silent(id) || Forcings(g.leading.witnesses[id].index) >= forcings
+	})...)
 }

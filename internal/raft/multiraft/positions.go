@@ -178,6 +178,7 @@ func (g *Group) pollServers(tick bool) {
 	l := &g.leading
 	if tick {
 		g.sendNotes(tail{})
+		g.tellOfForcing()
 		l.overdue, l.due = l.due, l.noted
 	}
 	heard := len(g.members.voters) + len(g.members.witnesses) - g.countSilent(g.members.voters) - g.countSilent(g.members.witnesses)

@@ -229,7 +229,7 @@ func (g *Group) answered() bool {
 	switch {
 	case g.hasSourcesWord():
 		return true
-	case len(g.unvouched()) > 0:
+	case len(g.unvouched()) > 0 || g.tooFewAnswered():
 		return false
 	case len(g.missingVoters()) > 0:
 		return g.sealedOut()
