@@ -115,35 +115,29 @@ func (g *groups) servers() (ids []multiraft.NodeID) {
 	return ids
 }
 
-// hidesFork holds for a shard until a map has been planned since this process began, and asks for one. Only such a map shows that old disks went on.
 func (g *groups) hidesFork(group multiraft.GroupID) bool {
-	view := g.node.roster.View()
-	self := view.Heard[g.node.cfg.Name]
-	if g.isControl(uint32(group)) || g.node.maps.Outlives(self.Link) {
-		return false
-	}
-	if !self.AwaitsMap {
-		g.node.roster.Announce(func(p *pb.Presence) { p.AwaitsMap = true })
-	}
-	// A release from before version 4 plans no such map.
-	planner, led := view.Heard[view.Leaders[view.Shards()].Link.Name]
-	return !led || planner.Lineage != nil
+	return !g.isControl(uint32(group)) && g.node.maps.HidesFork()
 }
 
 // forcings counts the forced recoveries in a replica's history, even before it runs.
 func (g *groups) forcings(group uint32) (uint64, error) {
+	applied, err := g.applied(group)
+	return multiraft.Forcings(applied), err
+}
+
+func (g *groups) applied(group uint32) (uint64, error) {
 	if raft := g.Raft(group); raft != nil && raft.Status().Applied > 0 {
-		return multiraft.Forcings(raft.Status().Applied), nil
+		return raft.Status().Applied, nil
 	}
 	if g.isControl(group) {
 		state, err := controller.Stored(g.data)
-		return multiraft.Forcings(state.GetIndex()), err
+		return state.GetIndex(), err
 	}
 	stored, err := g.state.Shard(group)
 	if err != nil {
 		return 0, err
 	}
-	return multiraft.Forcings(stored.Mark().Index), nil
+	return stored.Mark().Index, nil
 }
 
 func (g *groups) close() error {
@@ -178,6 +172,17 @@ func (g *groups) Start(group uint32, founders []multiraft.NodeID) error {
 	}, founders)
 	g.control.Store(r)
 	return err
+}
+
+func (g *groups) Holds(group uint32) (bool, error) {
+	if err := g.open(); err != nil {
+		return false, err
+	}
+	if logged, err := g.shared.Engine.Holds(multiraft.GroupID(group)); logged || err != nil {
+		return logged, err
+	}
+	applied, err := g.applied(group)
+	return applied > 0, err
 }
 
 func (g *groups) Erase(group uint32) error {

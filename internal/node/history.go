@@ -11,7 +11,7 @@ import (
 func (g *groups) keepHistory() {
 	n := g.node
 	cfg := history.Config{
-		Store: g.state, Replicas: g.shards, Roster: n.roster, Map: n.maps.Map, MostRate: n.cfg.CopyRate, Clock: n.clock, Log: n.cfg.Log,
+		Store: g.state, Replicas: g.shards, Roster: n.roster, Map: n.maps.Map, MayErase: n.maps.MayErase, MostRate: n.cfg.CopyRate, Clock: n.clock, Log: n.cfg.Log,
 		Full: func() bool { return g.health.Load().Full },
 		Dial: func(ctx context.Context, server string) (io.ReadWriteCloser, error) {
 			return g.transport().connect(ctx, server, forSegments)

@@ -401,3 +401,40 @@ func TestALeaderReadsWhatAFollowerKeptOfALostSegment(t *testing.T) {
 		require.Equal(t, 1, count(nodetest.Events(t, c, precious), "kept"))
 	})
 }
+
+// The three that stay took over the replicas of the two that left, and their disks then give them a map from before that.
+func TestAnEarlierMapErasesNoReplicaAndNoHistory(t *testing.T) {
+	for _, file := range []string{"/data/control-state", "/data/site-map"} {
+		t.Run(path.Base(file), func(t *testing.T) {
+			inAgedSite(t, 5, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+				load.Verify()
+				s.Kill(s.Servers()...)
+				s.Found() // The first map is not in the control group's state.
+				earlier := map[string][]byte{}
+				for _, name := range founders {
+					if disk := s.Copy(name); slices.Contains(filesUnder(t, disk, "/data"), file) {
+						earlier[name] = readFile(t, disk, file)
+					}
+				}
+				require.NotEmpty(t, earlier)
+				for _, name := range []string{"s4", "s5"} {
+					remove(t, s, name)
+					awaitRemoved(s, name)
+					s.Kill(name)
+				}
+				s.Kill(founders...)
+				for name, data := range earlier {
+					rewrite(t, s.Disks[name], "/data/site-map", flipBits)
+					rewrite(t, s.Disks[name], file, func([]byte) []byte { return data })
+					held := segmentsOn(t, s, name)
+					s.Start(name)
+					time.Sleep(5 * time.Second)
+					require.Subset(t, segmentsOn(t, s, name), held)
+					s.Kill(name)
+				}
+				s.Found()
+				requireNoise(t, s)
+			})
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
@@ -20,10 +21,15 @@ import (
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 )
 
+// eraseEvery spaces the looks at a replica that may not be erased yet.
+const eraseEvery = time.Second
+
 // Replicas is a server's copies of the shards and of the control group.
 type Replicas interface {
 	// Start runs a replica. founders is empty unless the group is as it was founded.
 	Start(group uint32, founders []multiraft.NodeID) error
+	// Holds reports whether a replica runs or is stored.
+	Holds(group uint32) (bool, error)
 	// Erase stops a replica if it runs, and deletes whatever is stored for it.
 	Erase(group uint32) error
 	// Flush waits until the replicas that were started are on the disk.
@@ -105,22 +111,20 @@ func (k *Keeper) keepReplicas(ctx context.Context) {
 	for {
 		m, changed := k.Maps.Watch()
 		self, first := m.ID(k.Roster.Name()), len(kept) == 0
+		var retry <-chan time.Time
 		for i, p := range m.GetGroups() {
-			group, keep := uint32(i), p.Keeps(self)
 			// The first pass erases too, in case a crash cut an erasure short.
-			if was, known := kept[group]; self == 0 || known && was == keep {
+			was, known := kept[uint32(i)]
+			if self == 0 || known && was == p.Keeps(self) {
 				continue
 			}
-			kept[group] = keep
-			var err error
-			if keep {
-				err = k.Replicas.Start(group, founders(p))
-			} else {
-				err = k.Replicas.Erase(group)
-			}
+			runs, err := k.keepReplica(m, uint32(i), was)
 			if err != nil {
-				k.Fatal(fmt.Errorf("shard %d: %w", group, err))
+				k.Fatal(fmt.Errorf("shard %d: %w", i, err))
 				return
+			}
+			if kept[uint32(i)] = runs; runs != p.Keeps(self) {
+				retry = time.After(eraseEvery)
 			}
 		}
 		if first && self != 0 {
@@ -136,7 +140,25 @@ func (k *Keeper) keepReplicas(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-changed:
+		case <-retry:
 		}
+	}
+}
+
+// keepReplica reports whether the replica runs afterwards. One that may not be erased yet does, since others may wait for its answer.
+func (k *Keeper) keepReplica(m *pb.SiteMap, group uint32, runs bool) (bool, error) {
+	if p := m.Groups[group]; p.Keeps(m.ID(k.Roster.Name())) {
+		return true, k.Replicas.Start(group, founders(p))
+	}
+	switch holds, err := k.Replicas.Holds(group); {
+	case err != nil:
+		return false, err
+	case !holds || k.Maps.MayErase(m):
+		return false, k.Replicas.Erase(group)
+	case runs:
+		return true, nil
+	default:
+		return true, k.Replicas.Start(group, nil)
 	}
 }
 

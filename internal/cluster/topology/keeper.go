@@ -67,6 +67,8 @@ type Keeper struct {
 	// unusedDisk is the id in unusedFile, if any. restored says that this is the first start after a restore.
 	unusedDisk uint64
 	restored   bool
+	// beganEmpty says that the disk held nothing at this start.
+	beganEmpty bool
 	// siteID is the one that the disk is bound to, if any.
 	siteID atomic.Uint64
 	// peers are the addresses that the mesh was last given.
@@ -133,6 +135,7 @@ func (k *Keeper) load() error {
 		case used:
 			return errors.New("the data folder has lost both its site map and its site's id, so it may be of another site; move it away, and start with an empty one")
 		default:
+			k.beganEmpty = true
 			return k.announceUnused()
 		}
 	}

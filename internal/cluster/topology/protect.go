@@ -51,10 +51,44 @@ func (k *Keeper) postpone(m *pb.SiteMap) {
 	}
 }
 
-// Outlives reports whether a map has been planned for this server's present lifetime. One that waits
-// counts too, since it may wait for the very shard that asks.
-func (k *Keeper) Outlives(self membership.Link) bool {
-	return slices.ContainsFunc([]*pb.SiteMap{k.Map(), k.postponed.Load()}, func(m *pb.SiteMap) bool {
-		return m.Server(m.ID(self.Name)).GetBoot() == self.Boot()
-	})
+// HidesFork reports whether no map has been planned since this server started, and asks for one. Only such a map
+// shows that old disks went on. One that waits counts too, since it may wait for the very shard that asks.
+func (k *Keeper) HidesFork() bool {
+	return !k.outlives(k.postponed.Load()) && !k.ask(k.Map()) && k.formerPlanner() == nil
+}
+
+// MayErase reports whether a map is sure to know of all that is on the disk, and else asks for one that is.
+// The map that a server starts with may be earlier than one that it had obeyed, if the file was damaged or not written.
+func (k *Keeper) MayErase(m *pb.SiteMap) bool {
+	if k.beganEmpty || k.ask(m) {
+		return true
+	}
+	planner := k.formerPlanner()
+	return planner != nil && planner.MapVersion <= m.Version
+}
+
+// ask reports whether a map was planned since this server started. If not, the planner is asked for another.
+func (k *Keeper) ask(m *pb.SiteMap) bool {
+	if k.outlives(m) {
+		return true
+	}
+	if !k.self().AwaitsMap {
+		k.cfg.Roster.Announce(func(p *pb.Presence) { p.AwaitsMap = true })
+	}
+	return false
+}
+
+func (k *Keeper) outlives(m *pb.SiteMap) bool {
+	return m.Server(m.ID(k.cfg.Roster.Name())).GetBoot() == k.self().Link.Boot()
+}
+
+func (k *Keeper) self() membership.Member { return k.cfg.Roster.View().Heard[k.cfg.Roster.Name()] }
+
+// formerPlanner returns the control group's leader if that is from before version 4, and so heeds no such request.
+func (k *Keeper) formerPlanner() *pb.Presence {
+	view := k.cfg.Roster.View()
+	if planner, led := view.Heard[view.Leaders[view.Shards()].Link.Name]; led && planner.Lineage == nil {
+		return planner.Presence
+	}
+	return nil
 }

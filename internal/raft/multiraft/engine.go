@@ -144,6 +144,12 @@ func (e *Engine) Add(id GroupID, founders []NodeID, m Machine) (*Group, error) {
 	return g, nil
 }
 
+// Holds reports whether a group has a log here, running or not.
+func (e *Engine) Holds(id GroupID) (holds bool, err error) {
+	err = e.call(func() error { holds = e.store.logs[id] != nil; return nil })
+	return err == nil && holds, err
+}
+
 // Drop stops a replica that has left its group, and forgets its log. The
 // machine is not used once Drop returns, and the group may be added again.
 func (e *Engine) Drop(id GroupID) error {
