@@ -77,6 +77,9 @@ func Start(cfg Config, founders []multiraft.NodeID) (*Replica, error) {
 	if r.raft, err = cfg.Engine.Add(multiraft.GroupID(cfg.Group), founders, machine{r}); err != nil {
 		return nil, err
 	}
+	if m := state.GetMap(); m != nil {
+		cfg.Maps.Offer(m) // The server may have failed to store it.
+	}
 	r.tasks.Go(r.run)
 	return r, nil
 }

@@ -229,7 +229,7 @@ func (g *Group) answered() bool {
 	switch {
 	case g.hasSourcesWord():
 		return true
-	case len(g.unvouched()) > 0 || g.tooFewAnswered():
+	case len(g.unvouched()) > 0:
 		return false
 	case len(g.missingVoters()) > 0:
 		return g.sealedOut()
