@@ -41,6 +41,9 @@ func (h *Host) Pinned(shard uint32) (ids []string) {
 // Acting reports whether one of a shard's actions is under way, or about to be.
 func (h *Host) Acting(shard uint32) bool { return h.tables[shard].ending.attempts.Load() > 0 }
 
+// OwesOutcomes is Acting, and also true while any action has ended whose outcome only this host knows.
+func (h *Host) OwesOutcomes(shard uint32) bool { return h.Acting(shard) || h.releases.Load() > 0 }
+
 // Retire makes the host take no more of a shard's subjects, for good.
 func (h *Host) Retire(shard uint32) {
 	t := h.tables[shard]

@@ -48,11 +48,19 @@ func TestAServerThatAShardNeedsIsNotSafeToStop(t *testing.T) {
 
 // withBusyGuestHost has east1 host a subject of west, and one of its own.
 func withBusyGuestHost(t *testing.T, test func(east, west *nodetest.Site, act func(s *nodetest.Site))) {
+	withBusyGuestHostOn(t, map[string]*fault.SmallDisk{}, test)
+}
+
+func withBusyGuestHostOn(t *testing.T, westDisks map[string]*fault.SmallDisk, test func(east, west *nodetest.Site, act func(s *nodetest.Site))) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		net, crane := nodetest.NewNetwork(1), &timedCrane{starts: map[string][]time.Time{}}
 		east, west := nodetest.NewSite(t, net, "east", 3), nodetest.NewSite(t, net, "west", 3)
 		west.Adjust = func(cfg *node.Config) {
+			if cfg.Site == "west" {
+				disk := fault.NewSmallDisk(cfg.Env.FS)
+				cfg.Env.FS, westDisks[cfg.Name] = disk, disk
+			}
 			hosted := builtin.Log(map[string]builtin.Target{"crane": {}}).Hosted()
 			hosted.Performers = map[string]kind.Performer{"crane": crane}
 			cfg.Kinds = []kind.Hosted{hosted}
@@ -89,6 +97,43 @@ func TestASiteThatIsOutOfReachHoldsUpNoDrain(t *testing.T) {
 		west.Kill(west.Servers()...)
 		require.True(east.T, nodetest.Host(drainFor(east, "east1", 10*time.Second), "east1").SafeToStop)
 	})
+}
+
+func TestAnotherSitesFullDisksHoldUpNoDrain(t *testing.T) {
+	disks := map[string]*fault.SmallDisk{}
+	withBusyGuestHostOn(t, disks, func(east, west *nodetest.Site, _ func(*nodetest.Site)) {
+		disks["west1"].SetFree(nearlyFull)
+		disks["west2"].SetFree(nearlyFull)
+		awaitProblem(west, "nothing can be saved")
+		require.True(east.T, nodetest.Host(drainFor(east, "east1", 10*time.Second), "east1").SafeToStop)
+	})
+}
+
+func TestADrainWaitsUntilAnotherSiteHasSavedAnOutcome(t *testing.T) {
+	for name, full := range map[string]bool{"full disks": true, "out of reach": false} {
+		t.Run(name, func(t *testing.T) {
+			disks := map[string]*fault.SmallDisk{}
+			withBusyGuestHostOn(t, disks, func(east, west *nodetest.Site, act func(*nodetest.Site)) {
+				act(west)
+				for name, disk := range disks {
+					if full {
+						disk.SetFree(nearlyFull)
+					} else {
+						west.Net.CutBoth(name, fault.Anyone)
+					}
+				}
+				require.False(east.T, nodetest.Host(drainFor(east, "east1", 30*time.Second), "east1").SafeToStop)
+				west.Net.HealAll()
+				for _, disk := range disks {
+					disk.SetFree(fault.SmallDiskBytes)
+				}
+				awaitSafeToStop(east, "east1")
+				east.Kill("east1")
+				time.Sleep(5 * time.Second)
+				require.Empty(east.T, describe(east.T, west.Client(), "west/log/a").Owes)
+			})
+		})
+	}
 }
 
 func TestAStopGivesUpOtherSitesSubjectsWhileItWaitsForAnAction(t *testing.T) {

@@ -109,7 +109,7 @@ func (n *lifetime) hasWork() bool {
 		return false
 	}
 	for shard := range uint32(n.cfg.Shards) {
-		if n.host.Acting(shard) {
+		if n.host.OwesOutcomes(shard) {
 			return true
 		}
 	}

@@ -31,6 +31,11 @@ func LacksRoom(m *pb.SiteMap, view *membership.View, shard uint32) string {
 	return "the disk is full on " + strings.Join(full, ", ")
 }
 
+// CanSave reports whether a shard has a leader, and enough servers that are heard and have room.
+func CanSave(m *pb.SiteMap, view *membership.View, shard uint32) bool {
+	return m != nil && view.Leaders[shard].Term != 0 && membersOf(m, view, shard).saveWith(func(id uint64) bool { return hasRoom(m, view, id) })
+}
+
 func hasRoom(m *pb.SiteMap, view *membership.View, id uint64) bool {
 	member, heard := view.Heard[m.Server(id).GetName()]
 	return heard && !member.DiskFull

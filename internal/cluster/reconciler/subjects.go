@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/controller"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -89,8 +90,8 @@ func (k *Keeper) drain(ctx context.Context, number uint64, shards int, shed bool
 			found, err := k.sweep(ctx, shard, budget, k.drainTarget)
 			// A pinned subject is vacant, and so not swept, from a yield or a needless fence until its next step.
 			err = errors.Join(err, k.passPinsOn(ctx, shard))
-			// Another site's shard that is down takes its subjects back by itself, and must not hold up a drain at home.
-			if err != nil && k.HomeDrains != nil && k.Roster.View().Leaders[shard].Term == 0 && !k.Host.Acting(shard) {
+			// Another site's shard that cannot save takes its subjects back by itself later, and must not hold up a drain at home.
+			if k.HomeDrains != nil && !controller.CanSave(k.Maps.Map(), k.Roster.View(), shard) && !k.Host.OwesOutcomes(shard) {
 				return nil
 			}
 			mu.Lock()
