@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -263,13 +264,16 @@ func (g *Group) takeCopy(s *source) error {
 	g.post(func() {
 		// Raft ignores a former leader. What that one had committed is in the log of every later one, short of a forced recovery.
 		from, term := s.peer, s.term
-		if now := g.leadership; now.Term > term && now.Term-term < termLeap/2 && now.Leader != 0 && now.Leader != g.self {
-			from, term = now.Leader, now.Term
+		if now := g.leadership; now.Term > term && now.Term-term < termLeap/2 && now.Leader != g.self {
+			from, term = cmp.Or(now.Leader, g.self), now.Term
 		}
 		g.step(&raftpb.Message{
 			Type: raftpb.MsgSnap.Enum(), From: new(uint64(from)), To: new(uint64(g.self)), Term: new(term),
 			Snapshot: snapshotAt(point{mark.Term, mark.Index}, m),
 		})
+		if from == g.self {
+			g.forgetLeader() // There is none, and Raft takes the sender for one.
+		}
 		g.handleReady()
 	})
 	if _, err := io.Copy(io.Discard, state); err != nil {

@@ -336,3 +336,50 @@ func TestACopyFromAFormerLeaderEndsWithItsSender(t *testing.T) {
 		require.Equal(t, 1, cl.node(c).machine(0).importCount())
 	})
 }
+
+func TestAFollowerKeepsItsLogForACopyInCaseItComesToLead(t *testing.T) {
+	simulate(t, options{budget: smallBudget, copyRate: 2 * maxChunk}, func(cl *cluster) {
+		cl.crash(c)
+		cl.write(0, 24, maxChunk/2)
+		cl.outgrow()
+		cl.start(c)
+		time.Sleep(time.Second)
+		cl.node(b).on("export", func() error {
+			t.Error("the new leader makes a copy of its own")
+			return nil
+		})
+		cl.outgrow()
+		cl.handOver(b)
+		cl.converge()
+		time.Sleep(2 * formerPatience)
+		held, follower := cl.status(a).Commit, cl.node(a).group(0)
+		cl.outgrow()
+		var base uint64
+		require.NoError(t, follower.call(func() error { base = follower.log.base.index; return nil }))
+		require.Greater(t, base, held, "the log is still held")
+	})
+}
+
+func TestACopyThatEndsBetweenLeadersIsKept(t *testing.T) {
+	simulate(t, options{budget: smallBudget, copyRate: 2 * maxChunk}, func(cl *cluster) {
+		cl.crash(c)
+		cl.write(0, 24, maxChunk/2)
+		cl.outgrow()
+		cl.start(c)
+		time.Sleep(2 * time.Second)
+		cl.handOver(b)
+		time.Sleep(2 * tickInterval)
+		cl.only(reportsOnly)
+		cl.await("the copy", func() bool { return cl.node(c).machine(0).importCount() == 1 })
+		require.Zero(t, cl.status(c).Leader)
+		for _, id := range []NodeID{a, b} {
+			cl.node(id).on("export", func() error {
+				t.Error("the next leader makes another copy")
+				return nil
+			})
+		}
+		time.Sleep(time.Second)
+		cl.heal()
+		cl.converge()
+	})
+}

@@ -81,6 +81,8 @@ type Group struct {
 	flushing, importing bool
 	// source is that of the latest import.
 	source *source
+	// hold is what the last leader keeps its log for.
+	hold copyHold
 }
 
 // peer is what a replica knows of another, beyond Raft's own record.
@@ -262,6 +264,9 @@ func (g *Group) poll(tick bool) {
 	}
 	if g.leads() {
 		g.pollServers(tick)
+	}
+	if tick && g.leads() {
+		g.shareHold()
 	}
 	if tick && g.survey != nil {
 		g.pollSurvey()

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tessel-freight/tessel/internal/raft/wal"
 )
@@ -102,7 +103,7 @@ func (g *Group) trim(cut wal.Position) {
 	if durable < through {
 		g.flushMachine(through)
 	}
-	g.log.trim(min(through, durable, g.heldForFollowers()))
+	g.log.trim(min(through, durable, g.heldForFollowers(), g.heldForLeader()))
 }
 
 // heldForFollowers returns the last index that no live follower needs.
@@ -124,6 +125,40 @@ func (g *Group) heldForFollowers() uint64 {
 		hold = min(hold, max(from, g.log.lastBefore(g.engine.back(budgets*g.engine.config.LogBudget))))
 	}
 	return hold
+}
+
+// copyHold is a leader's word that a copy will need the log after an index.
+type copyHold struct {
+	from  uint64
+	until time.Duration
+}
+
+// shareHold has the other voters keep their logs for a copy too. Otherwise it would start over if one of them came to lead.
+func (g *Group) shareHold() {
+	for id, p := range g.peers {
+		if p.copyFrom == 0 || !p.copying || !g.members.has(id) {
+			continue
+		}
+		g.takeHold(p.copyFrom)
+		for _, voter := range except(g.members.voters, g.self, id) {
+			g.engine.outbox.addReport(voter, g.log.id, kindTail, &report{end: point{index: p.copyFrom}})
+		}
+	}
+}
+
+func (g *Group) takeHold(from uint64) {
+	if from > 0 && (from <= g.hold.from || g.engine.now >= g.hold.until) {
+		g.hold = copyHold{from, g.engine.now + formerPatience}
+	}
+}
+
+// heldForLeader returns the last index that no copy of another leader's needs.
+func (g *Group) heldForLeader() uint64 {
+	if g.engine.now >= g.hold.until || g.hold.from < g.log.base.index || g.full() {
+		return g.log.lastIndex()
+	}
+	g.engine.holdsForCopy = true
+	return max(g.hold.from, g.log.lastBefore(g.engine.back(copyHoldBudgets*g.engine.config.LogBudget)))
 }
 
 // flushMachine makes an index durable in the background. Machines take turns,

@@ -28,6 +28,7 @@ const (
 	// kindBeat belongs to no group. Its body is the number of the round that its sender has begun.
 	kindBeat = 12
 	// kindTail is a witness's tail, which a restarted replica passes on to another.
+	// From a leader it has no entries, and its end is where a copy will need the log from. Earlier releases ignore that.
 	kindTail = 13
 
 	// fullFrame is the size at which a frame leaves at once. The last message may take it over.
