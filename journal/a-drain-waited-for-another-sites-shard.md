@@ -9,3 +9,12 @@
 **Cost.** Those subjects leave by a failover, and not by a planned move.
 
 **Test.** `node.TestAnotherSitesLeaderlessShardHoldsUpNoDrain`.
+
+## A shard that has a leader, and an outcome that is not saved
+
+A model read two more cases, and tests showed both. If the other site's disks were full, its shards had leaders but saved no hand-over, and the drain never ended. And if that site was out of reach when an action ended,
+the server was called safe to stop though it alone knew the outcome.
+
+A shard is now passed over whenever it cannot save, but not while the guest has an outcome to report. So such a drain waits until the other site is back.
+
+**Tests.** `node.TestAnotherSitesFullDisksHoldUpNoDrain`, `node.TestADrainWaitsUntilAnotherSiteHasSavedAnOutcome`.
