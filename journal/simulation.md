@@ -127,4 +127,4 @@ Fake time stands still while a goroutine spins or waits for a plain lock. Sweeps
 | Pebble retried a damaged table's statistics with no pause | 1 day in 60 | They are off. On a real server this took a core. |
 | Pebble retried that table's compaction in the same way | Once in 1,800 | A failed store pauses before it refuses to open a file. |
 | A reader waited for a lock that an import held across a stalled disk | 1 day in 90, and once in 5,000 for a second lock | Those locks now wait on a condition. |
-| Pebble's disk in memory takes its clone lock twice in `Link` | Once in 10,000 | The simulator keeps its clones away from that call. |
+| Pebble's disk in memory takes its clone lock twice in `Link` | Once in 10,000 | `fault.Clonable` keeps clones away from that call. A model later read that the rigs of sites, tractors and stores had the same race, and they now use it too. |

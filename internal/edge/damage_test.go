@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func (tr *tractor) requireSalvage(cfg edge.Config, want []string) {
@@ -34,7 +35,7 @@ func TestATractorSalvagesASpoolWithAnUnreadableSegment(t *testing.T) {
 		tr.kill()
 		bad := tr.segments()[0] // All of it is saved.
 		cfg := tr.config()
-		cfg.Env.FS = errorfs.Wrap(tr.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		cfg.Env.FS = errorfs.Wrap(fault.Clonable{MemFS: tr.disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if strings.HasSuffix(op.Path, bad) && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) {
 				return syscall.EIO
 			}
@@ -69,7 +70,7 @@ func TestATractorSalvagesItsSpoolWhenOtherFilesAreUnreadable(t *testing.T) {
 				tr.kill()
 				require.NotEmpty(t, tr.files(func(name string) bool { return name == bad }))
 				cfg, replaced := tr.config(), false
-				cfg.Env.FS = errorfs.Wrap(tr.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				cfg.Env.FS = errorfs.Wrap(fault.Clonable{MemFS: tr.disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 					if op.Path == "/data/"+bad && !replaced {
 						if replaced = op.Kind == errorfs.OpRename; op.Kind == errorfs.OpFileRead {
 							return syscall.EIO

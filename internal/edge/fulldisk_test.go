@@ -18,7 +18,7 @@ func TestATractorWaitsForRoomOnItsDisk(t *testing.T) {
 		t.Run(fails, func(t *testing.T) {
 			inYard(t, 1, func(t *testing.T, y *yard) {
 				tr := y.park("t1")
-				cfg, disk := tr.config(), fault.NewSmallDisk(tr.disk)
+				cfg, disk := tr.config(), fault.NewSmallDisk(fault.Clonable{MemFS: tr.disk})
 				if cfg.Env.FS = disk; fails == "flushes" {
 					disk.FailFlushes()
 				}
@@ -57,7 +57,7 @@ func TestATractorWaitsForRoomOnItsDisk(t *testing.T) {
 func TestATractorWhoseDiskStaysFullFails(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.park("t1")
-		cfg, disk := tr.config(), fault.NewSmallDisk(tr.disk)
+		cfg, disk := tr.config(), fault.NewSmallDisk(fault.Clonable{MemFS: tr.disk})
 		cfg.Env.FS = disk
 		var err error
 		tr.Tractor, err = edge.Start(cfg)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // startUntil starts the tractor on a disk that loses its power just before an operation.
@@ -21,7 +22,7 @@ import (
 func (tr *tractor) startUntil(fatal func(errorfs.Op) bool, meanwhile func()) {
 	var left atomic.Pointer[vfs.MemFS]
 	cfg := tr.config()
-	cfg.Env.FS = errorfs.Wrap(tr.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	cfg.Env.FS = errorfs.Wrap(fault.Clonable{MemFS: tr.disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if left.Load() == nil && fatal(op) {
 			left.Store(tr.copyDisk())
 		}

@@ -164,7 +164,7 @@ func (y *yard) tractor(name string) *tractor { return y.park(name).start().await
 func (tr *tractor) config() edge.Config {
 	cfg := edge.Config{
 		Name: tr.name, Subject: tr.subject, DataDir: "/data", APIListen: tr.machine + ":2", Kinds: tr.kinds(), Lease: tr.lease, SpoolBytes: tr.spoolBytes,
-		Env: env.Env{Machine: tr.machine, Hardware: tr.machine, FS: tr.disk, Net: tr.Net.Boot(tr.machine), Clock: fault.NewFakeClock()},
+		Env: env.Env{Machine: tr.machine, Hardware: tr.machine, FS: fault.Clonable{MemFS: tr.disk}, Net: tr.Net.Boot(tr.machine), Clock: fault.NewFakeClock()},
 		Log: slog.New(slog.NewTextHandler(tr.T.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("tractor", tr.machine),
 	}
 	if tr.Authority != nil {
@@ -183,7 +183,7 @@ func (tr *tractor) start() *tractor {
 	return tr
 }
 
-func (tr *tractor) copyDisk() *vfs.MemFS { return tr.disk.CrashClone(vfs.CrashCloneCfg{}) }
+func (tr *tractor) copyDisk() *vfs.MemFS { return fault.CrashClone(tr.disk, vfs.CrashCloneCfg{}) }
 
 // kill cuts the power.
 func (tr *tractor) kill() {

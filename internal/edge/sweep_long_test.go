@@ -21,6 +21,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // doomed is a tractor that loses its power just before a chosen change to its disk.
@@ -47,7 +48,7 @@ func (d *doomed) inject(op errorfs.Op) error {
 	defer d.mu.Unlock()
 	if d.left == nil && d.armed && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && (d.changes > 0 || strings.Contains(op.Path, d.from)) {
 		if d.changes++; d.changes > d.last {
-			d.left = d.disk.CrashClone(d.unflushed)
+			d.left = fault.CrashClone(d.disk, d.unflushed)
 			d.off()
 		}
 	}
@@ -65,7 +66,7 @@ func (d *doomed) arm(from string) {
 
 func (d *doomed) boot() {
 	cfg := d.config()
-	cfg.Env.FS = errorfs.Wrap(d.disk, errorfs.InjectorFunc(d.inject))
+	cfg.Env.FS = errorfs.Wrap(fault.Clonable{MemFS: d.disk}, errorfs.InjectorFunc(d.inject))
 	var err error
 	d.Tractor, err = edge.Start(cfg)
 	require.True(d.T, err == nil || d.powered.Err() != nil, err)
@@ -292,7 +293,7 @@ func (d *doomed) restartOffline() {
 	d.Net.PowerOff(d.machine)
 	d.mu.Lock()
 	if d.left == nil {
-		d.left = d.disk.CrashClone(d.unflushed)
+		d.left = fault.CrashClone(d.disk, d.unflushed)
 	}
 	d.mu.Unlock()
 	if d.Tractor != nil {

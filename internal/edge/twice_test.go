@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/edge"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // The tractor runs the request offline, and no longer knows its id when it finds the copy in its inbox.
@@ -91,7 +92,7 @@ func TestARetryThatRacesItsCopyIsNotAnsweredBeforeTheFlush(t *testing.T) {
 		resume := sync.OnceFunc(func() { close(resumed) })
 		defer resume()
 		cfg := tr.config()
-		cfg.Env.FS = errorfs.Wrap(tr.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		cfg.Env.FS = errorfs.Wrap(fault.Clonable{MemFS: tr.disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileSyncData && stalling.Load() {
 				stalled.Ring()
 				<-resumed

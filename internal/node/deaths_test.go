@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func TestOnlyAHostWhoseProcessEndedCountsAgainstItsSubject(t *testing.T) {
@@ -80,7 +81,7 @@ func TestKillsThatFallOutsideTheHandlersSetNoSubjectAside(t *testing.T) {
 					hit := tessel.Command(k, "hit", func(*tessel.Decision, int, int) error {
 						if runs.Add(1) <= kills {
 							s.Net.Kill(host) // Nobody hears the trial end.
-							victims <- victim{host, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})}
+							victims <- victim{host, fault.CrashClone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})}
 							time.Sleep(inHandler)
 						}
 						return nil

@@ -23,6 +23,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/test/release/depot"
 )
 
@@ -155,7 +156,7 @@ func (p *powerCut) inject(op errorfs.Op) error {
 	if p.writes++; p.writes == p.before {
 		p.left = map[string]*vfs.MemFS{}
 		for name, disk := range p.live {
-			p.left[name] = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (p.before % 2), RNG: rand.New(rand.NewPCG(uint64(p.before), 0))})
+			p.left[name] = fault.CrashClone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (p.before % 2), RNG: rand.New(rand.NewPCG(uint64(p.before), 0))})
 		}
 	}
 	return nil

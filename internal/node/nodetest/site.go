@@ -92,7 +92,7 @@ func (s *Site) config(name string) node.Config {
 	cfg := node.Config{
 		Cluster: "test", Site: s.Name, Name: name, Servers: s.Founders, Shards: Shards, DataDir: "/data",
 		PeerListen: name + ":1", APIListen: name + ":2", Kinds: []kind.Hosted{builtin.Log(nil).Hosted()},
-		Env: env.Env{Machine: name, FS: s.Disks[name], Net: s.Net.Boot(name), Clock: fault.NewFakeClock()},
+		Env: env.Env{Machine: name, FS: fault.Clonable{MemFS: s.Disks[name]}, Net: s.Net.Boot(name), Clock: fault.NewFakeClock()},
 		Log: slog.New(slog.NewTextHandler(s.T.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("server", name),
 	}
 	if s.Authority != nil {
@@ -119,7 +119,9 @@ func (s *Site) Kill(names ...string) {
 }
 
 // Copy returns what is flushed on a server's disk.
-func (s *Site) Copy(name string) *vfs.MemFS { return s.Disks[name].CrashClone(vfs.CrashCloneCfg{}) }
+func (s *Site) Copy(name string) *vfs.MemFS {
+	return fault.CrashClone(s.Disks[name], vfs.CrashCloneCfg{})
+}
 
 // Client returns a client that starts from the servers that run now.
 func (s *Site) Client(options ...client.Option) *client.Client {

@@ -42,9 +42,7 @@ func (m *machine) copyOf(disk *vfs.MemFS, percent int) *vfs.MemFS {
 	if disk == nil {
 		return vfs.NewCrashableMem()
 	}
-	cloning.Lock()
-	defer cloning.Unlock()
-	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: newDice(m.dice.Uint64(), 0).Rand})
+	return fault.CrashClone(disk, vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: newDice(m.dice.Uint64(), 0).Rand})
 }
 
 // restore returns a version of the machine's disk, or a better one if the site could not bear the loss.

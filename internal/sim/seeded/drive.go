@@ -19,7 +19,7 @@ type drive struct {
 }
 
 func newDrive(memory *vfs.MemFS, badSectors bool) drive {
-	var platter vfs.FS = clonable{memory}
+	var platter vfs.FS = fault.Clonable{MemFS: memory}
 	if badSectors {
 		platter = fault.BadSectors{FS: platter}
 	}
@@ -43,8 +43,7 @@ func (d drive) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 
 func (d drive) OpenDir(name string) (vfs.File, error) { return d.at(name).OpenDir(name) }
 
-// Lock locks nothing, since no other process has this disk, and a MemFS
-// deadlocks if it is copied while a lock is being taken.
+// Lock locks nothing, since no other process has this disk.
 func (d drive) Lock(name string) (io.Closer, error) {
 	return d.Create(name, vfs.WriteCategoryUnspecified)
 }

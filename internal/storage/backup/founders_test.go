@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // restoreAlone leaves every server stopped, and every disk empty but yard1's.
@@ -70,9 +71,9 @@ func TestARestoredServerMayLosePowerAsItFirstStarts(t *testing.T) {
 		adjust := y.Adjust
 		y.Adjust = func(cfg *node.Config) {
 			adjust(cfg)
-			cfg.Env.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			cfg.Env.FS = errorfs.Wrap(fault.Clonable{MemFS: disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "/data/log/") {
-					cut.CompareAndSwap(nil, disk.CrashClone(vfs.CrashCloneCfg{}))
+					cut.CompareAndSwap(nil, fault.CrashClone(disk, vfs.CrashCloneCfg{}))
 				}
 				return nil
 			}))

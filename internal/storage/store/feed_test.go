@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/store/tape"
 )
 
@@ -96,7 +97,7 @@ func TestEveryReplicaFeedsTheSameEntriesFromEveryNumber(t *testing.T) {
 					// The checkpoint is written during the next reads. The store's Close waits for it, and reports a failure.
 					go func() { _ = r.Flush() }()
 				case 3:
-					disks[i] = disks[i].CrashClone(vfs.CrashCloneCfg{})
+					disks[i] = fault.CrashClone(disks[i], vfs.CrashCloneCfg{})
 					replicas[i] = openRig(t, disks[i], sizes[i])
 				case 4:
 					mark, content := replicas[1-i].export()

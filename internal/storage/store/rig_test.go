@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 const (
@@ -44,6 +45,9 @@ func open(t testing.TB, fs vfs.FS) *rig { return openRig(t, fs, roomy) }
 
 func openRig(t testing.TB, fs vfs.FS, b bounds) *rig {
 	r := &rig{TB: t, fatals: make(chan error, 10)}
+	if memory, bare := fs.(*vfs.MemFS); bare {
+		fs = fault.Clonable{MemFS: memory}
+	}
 	store, err := openWithin(Config{FS: fs, Dir: dir, Site: "site", Fatal: func(err error) { r.fatals <- err }}, b)
 	require.NoError(t, err)
 	t.Cleanup(func() {

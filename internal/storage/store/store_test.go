@@ -21,10 +21,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func crash(fs *vfs.MemFS, unsyncedPercent int) *vfs.MemFS {
-	return fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(1, 2))})
+	return fault.CrashClone(fs, vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(1, 2))})
 }
 
 func TestReplayAfterACrashGivesTheSameState(t *testing.T) {
