@@ -318,6 +318,20 @@ func TestWitnessesOfAnAbandonmentLetNoAbandonedReplicasGoOn(t *testing.T) {
 	})
 }
 
+// The two survivors' maps differ, and by the later one s5 should have erased its replicas.
+func TestAReplicaThatWasForcedWhileItAwaitedItsErasureIsKept(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		abandoned := outliveTheUpToDate(s, "s5", "s4")
+		losses, err := abandon(t, s, true, abandoned...)
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+		shards := s.Await("any status", func(*tesselv1.SiteStatus) bool { return true }).Shards
+		for _, loss := range losses {
+			require.True(t, !loss.Forced || loss.Control || shards[loss.Shard].Leader != "", loss)
+		}
+	})
+}
+
 func TestAShardOfWhichNoSurvivorHadACopyComesBackWithItsServers(t *testing.T) {
 	for _, survivor := range []string{"s1", "s3", "s5", "s7"} {
 		t.Run(survivor, func(t *testing.T) {

@@ -153,7 +153,7 @@ func (k *Keeper) keepReplica(m *pb.SiteMap, group uint32, runs bool) (bool, erro
 	switch holds, err := k.Replicas.Holds(group); {
 	case err != nil:
 		return false, err
-	case !holds || k.Maps.MayErase(m):
+	case !holds || k.Maps.MayErase(m, group):
 		return false, k.Replicas.Erase(group)
 	case runs:
 		return true, nil

@@ -57,9 +57,13 @@ func (k *Keeper) HidesFork() bool {
 	return !k.outlives(k.postponed.Load()) && !k.ask(k.Map()) && k.formerPlanner() == nil
 }
 
-// MayErase reports whether a map is sure to know of all that is on the disk, and else asks for one that is.
+// MayErase reports whether a map is sure to know of all that the disk has of a group, and else asks for one that is.
 // The map that a server starts with may be earlier than one that it had obeyed, if the file was damaged or not written.
-func (k *Keeper) MayErase(m *pb.SiteMap) bool {
+func (k *Keeper) MayErase(m *pb.SiteMap, group uint32) bool {
+	// A replica that outstayed its place may have been forced to go on since.
+	if own, err := (*k.forcings.Load())(group); err != nil || own > m.Groups[group].Forcings {
+		return false
+	}
 	if k.beganEmpty || k.ask(m) {
 		return true
 	}

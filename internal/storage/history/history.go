@@ -39,8 +39,8 @@ type Config struct {
 	Roster   *membership.Roster
 	// Map returns the newest site map, or nil.
 	Map func() *pb.SiteMap
-	// MayErase says that a map knows of all that is on the disk. It is asked only when there is something to delete.
-	MayErase func(*pb.SiteMap) bool
+	// MayErase says that a map knows of all that the disk has of a shard. It is asked only when there is something to delete.
+	MayErase func(m *pb.SiteMap, shard uint32) bool
 	// Dial opens a connection to another server's Serve.
 	Dial func(ctx context.Context, server string) (io.ReadWriteCloser, error)
 	// Full says that the disk is down to its reserve.

@@ -200,12 +200,12 @@ func (k *Keeper) discard() {
 		return
 	}
 	for _, info := range k.folder.Damaged() {
-		if info.Shard < shards(m) && (!m.Groups[info.Shard].Keeps(self) && k.MayErase(m) || k.evicted(info) || k.superseded(info)) {
+		if info.Shard < shards(m) && (!m.Groups[info.Shard].Keeps(self) && k.MayErase(m, info.Shard) || k.evicted(info) || k.superseded(info)) {
 			k.remove(info)
 		}
 	}
 	for shard := range shards(m) {
-		gone := !m.Groups[shard].HoldsHistory(self) && k.folder.Count(shard) > 0 && k.MayErase(m)
+		gone := !m.Groups[shard].HoldsHistory(self) && k.folder.Count(shard) > 0 && k.MayErase(m, shard)
 		if !gone && !k.hasStrays(shard) {
 			continue
 		}
