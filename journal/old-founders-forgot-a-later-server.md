@@ -43,7 +43,7 @@ A model read the code, and showed each with a test of a whole site.
 My first form deadlocked after an abandonment: a map waited for a shard's leader, and the shard for that map. A map that waits now counts. The last test at first passed without its fix,
 because the server happened to start just as the planner ran.
 
-**Cost.** When replicas restart together, their shard needs the control group once. If that has lost its copies, the shard waits for the operator too. A leader from before version 4 is not waited for.
+**Cost.** When replicas restart together, their shard needs the control group once. If that has lost its copies, the shard waits for the operator too.
 
 **Rejected.** Letting shards go on, and shunning unknown servers until the control group has spoken. That needs a mark on every disk, and a third state between stranger and member.
 

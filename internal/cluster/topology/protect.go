@@ -54,7 +54,7 @@ func (k *Keeper) postpone(m *pb.SiteMap) {
 // HidesFork reports whether no map has been planned since this server started, and asks for one. Only such a map
 // shows that old disks went on. One that waits counts too, since it may wait for the very shard that asks.
 func (k *Keeper) HidesFork() bool {
-	return !k.outlives(k.postponed.Load()) && !k.ask(k.Map()) && k.formerPlanner() == nil
+	return !k.outlives(k.postponed.Load()) && !k.ask(k.Map())
 }
 
 // MayErase reports whether a map is sure to know of all that the disk has of a group, and else asks for one that is.
@@ -64,11 +64,7 @@ func (k *Keeper) MayErase(m *pb.SiteMap, group uint32) bool {
 	if own, err := (*k.forcings.Load())(group); err != nil || own > m.Groups[group].Forcings {
 		return false
 	}
-	if k.beganEmpty || k.ask(m) {
-		return true
-	}
-	planner := k.formerPlanner()
-	return planner != nil && planner.MapVersion <= m.Version
+	return k.beganEmpty || k.ask(m)
 }
 
 // ask reports whether a map was planned since this server started. If not, the planner is asked for another.
@@ -87,12 +83,3 @@ func (k *Keeper) outlives(m *pb.SiteMap) bool {
 }
 
 func (k *Keeper) self() membership.Member { return k.cfg.Roster.View().Heard[k.cfg.Roster.Name()] }
-
-// formerPlanner returns the control group's leader if that is from before version 4, and so heeds no such request.
-func (k *Keeper) formerPlanner() *pb.Presence {
-	view := k.cfg.Roster.View()
-	if planner, led := view.Heard[view.Leaders[view.Shards()].Link.Name]; led && planner.Lineage == nil {
-		return planner.Presence
-	}
-	return nil
-}

@@ -39,6 +39,7 @@ func (g *Group) receiveFromReplica(m message) {
 		g.sendReport(m.from, kindAnswer, m.report.nonce, 0)
 	case kindTail:
 		g.takeTail(m.report.tail)
+	case kindHold:
 		g.takeHold(m.report.end.index)
 	case kindAnswer:
 		g.onAnswer(m.from, m.report)

@@ -141,7 +141,7 @@ func (g *Group) shareHold() {
 		}
 		g.takeHold(p.copyFrom)
 		for _, voter := range except(g.members.voters, g.self, id) {
-			g.engine.outbox.addReport(voter, g.log.id, kindTail, &report{end: point{index: p.copyFrom}})
+			g.engine.outbox.addReport(voter, g.log.id, kindHold, &report{end: point{index: p.copyFrom}})
 		}
 	}
 }

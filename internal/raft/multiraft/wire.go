@@ -28,8 +28,9 @@ const (
 	// kindBeat belongs to no group. Its body is the number of the round that its sender has begun.
 	kindBeat = 12
 	// kindTail is a witness's tail, which a restarted replica passes on to another.
-	// From a leader it has no entries, and its end is where a copy will need the log from. Earlier releases ignore that.
 	kindTail = 13
+	// kindHold is a leader's word that a copy will need the log after its end.
+	kindHold = 14
 
 	// fullFrame is the size at which a frame leaves at once. The last message may take it over.
 	fullFrame = 1 << 20
@@ -111,7 +112,7 @@ func parseFrame(from, to NodeID, frame []byte) ([]message, error) {
 		switch body := d.bytes(); m.kind {
 		case kindRaft, kindRaftRecovering:
 			m.raft, err = parseRaft(from, to, body)
-		case kindAsk, kindAnswer, kindSurvey, kindNote, kindNoted, kindSeal, kindSealed, kindCheck, kindChecked, kindTail:
+		case kindAsk, kindAnswer, kindSurvey, kindNote, kindNoted, kindSeal, kindSealed, kindCheck, kindChecked, kindTail, kindHold:
 			m.report, err = parseReport(body)
 		case kindBeat:
 			number := decoder{rest: body}
