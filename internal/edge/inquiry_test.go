@@ -98,3 +98,29 @@ func TestATractorsWrongClockMakesNoCommitmentOverdue(t *testing.T) {
 		require.False(t, tr.awaitState(tr.call("job", call).Commitments[0], fulfilled).Overdue)
 	})
 }
+
+func TestADeadlineThatATractorMissesOfflineIsFlagged(t *testing.T) {
+	for _, inbox := range []string{"never used", "last used before it was off"} {
+		t.Run(inbox, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				if inbox != "never used" {
+					tr.call("through the site")
+					tr.kill()
+					time.Sleep(time.Minute)
+					tr.start().awaitHolding()
+				}
+				y.crane.set(func() { y.crane.early["job"] = true })
+				call := &tesselv1.Call{Target: "crane", Data: []byte("job"), Deadline: timestamppb.New(time.Now().Add(10 * time.Second))}
+				id := tr.record(saved, "job", call).Commitments[0]
+				y.await("the release is saved", func() bool { return tr.commitment(id).GetRelease() != nil })
+				tr.awaitHolding().goOffline()
+				time.Sleep(20 * time.Second)
+				y.crane.set(func() { y.crane.early["job"] = false })
+				time.Sleep(5 * time.Second)
+				tr.heal()
+				require.True(t, tr.awaitState(id, fulfilled).Overdue)
+			})
+		})
+	}
+}

@@ -53,6 +53,9 @@ type ledger struct {
 	inboxBehind bool
 	// heardFloor is the site's latest word on which history it has.
 	heardFloor uint64
+	// heardTime is the site's latest word on its time in this process, which came at the uptime heardAt. It may be nil.
+	heardTime *time.Time
+	heardAt   time.Duration
 }
 
 // durable is what the spool's records add up to.
@@ -112,10 +115,10 @@ func (l *ledger) inTouch() bool { return l.online && l.backlog() <= inTouchBytes
 // idle reports whether nothing of an earlier chain is left to do, so that a new one may begin.
 func (l *ledger) idle() bool { return !l.claims() && l.run != 0 && l.backlog() == 0 && l.onHost == 0 }
 
-// mayStart reports whether the run may start an action whose release is saved.
+// mayStart reports whether the run may start an action whose release is saved. Its end must be known to be late or not.
 func (l *ledger) mayStart() bool {
 	now := l.Env.Clock.Uptime()
-	return l.confirmed() && now < l.leaseUntil && now >= l.quietUntil
+	return l.confirmed() && l.heardTime != nil && now < l.leaseUntil && now >= l.quietUntil
 }
 
 // vouchesFor reports whether a lifetime of this tractor starts nothing under any run but the present one.
@@ -261,6 +264,14 @@ func (l *ledger) noteFloor(floor uint64) {
 		l.restored = true
 		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Restored{Restored: true}}, nil)
 	}
+}
+
+// noteTime takes the site's time from a page of the inbox that has just come, and may be empty.
+func (l *ledger) noteTime(page *pb.Inbox) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.heardTime, l.heardAt = new(time.UnixMilli(page.ReadAtUnixMs)), l.Env.Clock.Uptime()
+	l.changed.Fire()
 }
 
 // lose ends the chain. The caller must then end the host's run.

@@ -255,11 +255,14 @@ func (s localShard) MayRelease() bool {
 	return may
 }
 
-// SiteTime implements host.Provisional. It goes on from the last page of the inbox, so it is past any deadline that a page told of.
+// SiteTime implements host.Provisional. It goes on from the site's last word. Nothing on board can tell how long the tractor was off.
 func (s localShard) SiteTime() time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return time.UnixMilli(s.inboxTime())
+	if s.heardTime == nil {
+		return time.UnixMilli(s.inboxTime())
+	}
+	return s.heardTime.Add(s.Env.Clock.Uptime() - s.heardAt)
 }
 
 // AwaitStart implements host.Provisional.

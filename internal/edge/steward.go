@@ -171,6 +171,9 @@ func (s *steward) look(ctx context.Context, now glance) (*pb.Standing, error) {
 		return nil, errors.Join(err, errors.New("the shard did not say how the tractor stands"))
 	}
 	s.ledger.noteFloor(standing.EpochFloor)
+	if standing.Inbox != nil {
+		s.ledger.noteTime(standing.Inbox)
+	}
 	s.tidyDue = false
 	for _, run := range standing.Runs {
 		if run.Id == now.run || run.Id == standing.Authority.GetHolder().GetId() || !s.ledger.vouchesFor(run.Host) {
