@@ -125,6 +125,8 @@ func (a *incarnation) step() bool {
 	switch {
 	case len(a.ended) > 0 && a.mayTakeOutcome(a.ended[0]):
 		return a.stepOutcome()
+	case a.onlyEnds():
+		return false
 	case a.choresFirst && a.letChoresPass():
 		a.stepChores()
 		return true

@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -35,6 +36,9 @@ type Provisional interface {
 // endPoll is how often EndActions looks.
 const endPoll = 10 * time.Millisecond
 
+// lastOutcomesTime is enough to give a handler up, and record the outcomes that waited behind it.
+const lastOutcomesTime = 5 * time.Second
+
 // keptReleaseBackoff spaces the tries of an action whose release is kept.
 var keptReleaseBackoff = syncx.Backoff{First: 100 * time.Millisecond, Last: time.Second}
 
@@ -61,14 +65,33 @@ func (h *Host) EndActions(ctx context.Context, subject string) {
 	t, withdrawn := h.table(subject), make(chan struct{})
 	t.endingActions.Store(true)
 	if t.visit(subject, func(a *incarnation) { a.withdrawAll(); close(withdrawn) }) == nil {
+		t.hurry(subject)
 		await(ctx, withdrawn)
 	}
 	for t.ending.attempts.Load() > 0 || h.releases.Load() > 0 {
+		// Until then, a handler that is only slow holds nothing up.
+		if end, ends := ctx.Deadline(); h.actions.Load() == 0 || ends && time.Until(end) < lastOutcomesTime {
+			t.hurry(subject)
+		}
 		if !syncx.Sleep(ctx, endPoll) {
 			h.log.Warn("stopping with actions under way, which will be in doubt")
 			return
 		}
 	}
+}
+
+var errStoppedFirst = refusal.New(refusal.HandlerFailed, "its tractor was stopping, and had no time for the handler")
+
+// spareHandler lets a tractor that is stopping record an outcome that has had to wait. Its shard has the handler run later.
+func (a *incarnation) spareHandler(at *attempt) {
+	if a.table.endingActions.Load() && a.uptime()-(at.savedAt+at.took) > longTurn {
+		a.draft.Veto(errStoppedFirst)
+	}
+}
+
+// onlyEnds reports whether a tractor's stop waits for nothing but this subject's turns.
+func (a *incarnation) onlyEnds() bool {
+	return a.table.endingActions.Load() && a.table.host.actions.Load() == 0
 }
 
 // DecidingOnBoard implements decide.Host. An input is named by its content, since each try of it may have another id and sequence.

@@ -284,6 +284,7 @@ func (a *incarnation) stepOutcome() bool {
 	}
 	f := a.draftStep(at)
 	f.outcomes = []*attempt{at}
+	a.spareHandler(at)
 	a.draft.Report(a.view.Commitment(at.commitment.Id), at.report)
 	if len(a.offeredSlots) > 0 {
 		a.draft.ReleaseWaiting(at.commitment.Promise.Action)

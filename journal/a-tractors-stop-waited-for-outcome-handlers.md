@@ -1,0 +1,14 @@
+# A tractor's stop threw away outcomes that waited for their handlers
+
+**Found by** a model's test run on real processes. A tractor with 100 calls, whose outcome handler takes 0.8 s, got `SIGTERM`. It stopped after a minute, and 26 calls that had succeeded ended in doubt. One hung handler did the same.
+
+**Cause.** The stop waited for each outcome's step, handler included, and never hurried a handler as a server's does.
+
+**Fix.** While it stops, an outcome that has waited over a second is recorded without its handler, which the shard has run again as after any failure.
+The handler that is running gets a second: as the stop begins, once no call is under way, and near the end of the minute. With no call under way, the subject takes no more requests or items.
+
+**Not built.** Posting the outcomes as reports, as a server does. The run goes on meanwhile, and after a reload it would take those releases for orphans and hand them back, so they could start twice.
+
+**Cost.** Those handlers run after the next start, and need a link. A request whose handler takes over a second at that moment is refused as `handler_hung` or `unavailable`.
+
+**Tests.** `edge.TestATractorsStopDoubtsNoOutcomeThatWaitsForItsHandler`, `edge.TestATractorsStopWaitsOnlyASecondForHungRequests`.
