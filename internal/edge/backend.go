@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
@@ -18,6 +20,9 @@ const describedItems = 100
 type backend struct{ *Tractor }
 
 func (b backend) Routes() *tesselv1.Routes { return b.currentRoutes() }
+
+// AnswerTime implements gateway.Distant. A read seldom needs that bound, since a server answers in time or the link ends.
+func (backend) AnswerTime() time.Duration { return limits.Crossing(apiwire.ReplyMessageBytes) }
 
 func (b backend) Send(requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
 	for i, req := range requests {
@@ -61,14 +66,6 @@ func (t *Tractor) ask(ctx context.Context, q *pb.Query) (answer *pb.Answer, err 
 		return err
 	})
 	return answer, err
-}
-
-// askOnce is for a read that the tractor can answer from its own disk instead.
-func (t *Tractor) askOnce(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
-	if session := t.uplink.Current(); session != nil {
-		return session.Query(ctx, q)
-	}
-	return nil, uplink.Offline()
 }
 
 func (b backend) outcome(ctx context.Context, q *pb.Query) (*pb.Answer, error) {

@@ -99,6 +99,7 @@ type Tractor struct {
 	lanes    lane.Pool
 	tasks    *syncx.Group
 	awaiting *settle.Waits
+	pages    pages
 	// forwards holds a token for each request that is on its way to the site.
 	forwards chan struct{}
 
@@ -117,6 +118,7 @@ func Start(cfg Config) (*Tractor, error) {
 		self: &tesselv1.Host{Name: cfg.Name, Class: tesselv1.HostClass_TRACTOR, Boot: rand.Uint64() | 1, LeaseMs: uint32(cfg.Lease.Milliseconds()), Version: version.Current},
 	}
 	t.routes.Store(&tesselv1.Routes{Site: id.Site, Self: -1, Leaders: []int32{-1}})
+	t.pages = pages{tasks: t.tasks, abandoned: map[pageKey]*pageFetch{}}
 	t.awaiting = settle.NewWaits(t.tasks)
 	if err := t.start(id.Site); err != nil {
 		return nil, errors.Join(err, t.Close())

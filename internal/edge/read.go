@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge/spool"
+	"github.com/tessel-freight/tessel/internal/edge/uplink"
 )
 
 // readJournal answers a reader of the tractor's own subject, waiting up to patience for something new.
@@ -43,16 +44,7 @@ func (t *Tractor) readJournal(ctx context.Context, req *tesselv1.ReadJournalRequ
 }
 
 func (t *Tractor) readPage(ctx context.Context, req *tesselv1.ReadJournalRequest, own *ownChain, patience time.Duration) (*tesselv1.JournalPage, error) {
-	// A plain read must see all that is saved, which a tractor that is offline cannot promise.
-	ask, spoolWillDo := t.ask, req.Provisional || len(req.AfterHash) > 0
-	if spoolWillDo {
-		ask = t.askOnce
-	}
-	answer, err := ask(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: req}, Reader: true, WaitMs: uint32(patience.Milliseconds())})
-	page := answer.GetJournal()
-	if refusal.Is(err, refusal.Offline) && spoolWillDo {
-		page, err = own.savedPage(req)
-	}
+	page, err := t.savedPage(ctx, req, own, patience)
 	if err != nil || !req.Provisional {
 		return page, err
 	}
@@ -60,6 +52,39 @@ func (t *Tractor) readPage(ctx context.Context, req *tesselv1.ReadJournalRequest
 		return nil, err
 	}
 	page.Provisional, err = own.provisionalPage(req, page)
+	return page, err
+}
+
+// spoolAfter is how long the site may take over a read that the spool can answer too. It outlasts an election.
+const spoolAfter = 3 * time.Second
+
+// savedPage reads saved entries from the site, or from the spool if that will do and the site is away or slow.
+func (t *Tractor) savedPage(ctx context.Context, req *tesselv1.ReadJournalRequest, own *ownChain, patience time.Duration) (page *tesselv1.JournalPage, err error) {
+	// A plain read must see all that is saved, which a tractor that is offline cannot promise.
+	spoolWillDo, session := req.Provisional || len(req.AfterHash) > 0, t.uplink.Current()
+	if spoolWillDo && session == nil {
+		return own.savedPage(req)
+	}
+	// Only the holder's spool has the latest.
+	if spoolWillDo && own.claims {
+		if !t.pages.behind() {
+			soon, cancel := context.WithTimeout(ctx, spoolAfter)
+			defer cancel()
+			if page, err = t.pages.fetch(soon, session, req, patience); !refusal.Is(err, refusal.Offline) {
+				return page, err
+			}
+		}
+		if page, err = own.savedPage(req); !refusal.Is(err, refusal.Offline) {
+			return page, err
+		}
+	}
+	err = t.uplink.Try(ctx, func(session *uplink.Session) (err error) {
+		page, err = t.pages.fetch(ctx, session, req, patience)
+		return err
+	})
+	if spoolWillDo && refusal.Is(err, refusal.Offline) {
+		return own.savedPage(req)
+	}
 	return page, err
 }
 

@@ -25,7 +25,8 @@ const (
 	reroutePause = 10 * time.Millisecond
 	// maxForwards bounds the requests that wait for the site, or to be routed again.
 	maxForwards = 4096
-	forwardTime = 10 * time.Second
+	// forwardTime leaves time for the largest reply on the slowest link.
+	forwardTime = (10 + limits.RequestBytes/limits.SlowestLink) * time.Second
 )
 
 var errShuttingDown = refusal.New(refusal.Unavailable, "this tractor is shutting down")

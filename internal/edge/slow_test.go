@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"testing"
@@ -10,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
@@ -185,5 +188,101 @@ func TestEntriesThatLeaveTheSpoolAsTheyAreSavedAreNotCalledWithdrawn(t *testing.
 			require.False(t, page.Withdrawn)
 			time.Sleep(100 * time.Millisecond)
 		}
+	})
+}
+
+// slowDownNet takes a time to receive each byte.
+type slowDownNet slowNet
+
+type slowDownConn slowConn
+
+func (n slowDownNet) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	return slowDownConn{conn, n.perByte}, err
+}
+
+func (c slowDownConn) Read(into []byte) (int, error) {
+	n, err := c.Conn.Read(into[:min(len(into), packetBytes)])
+	time.Sleep(time.Duration(n) * c.perByte)
+	return n, err
+}
+
+func TestALargePageIsReadOnBoardOverASlowLink(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1").startOver(func(n env.Network) env.Network { return slowDownNet{n, time.Second / 60_000} })
+		tr.awaitHolding().dock()
+		tr.awaitAshore()
+		large, err := y.client.Send(y.ctx, &tesselv1.SendRequest{Subject: tr.subject, Command: "append.proto", Data: largeAppend(900_000)})
+		require.NoError(t, err)
+		// The Go client gives up its first attempts, since nothing is arriving on its own connection.
+		for _, api := range []tesselv1.SubjectsClient{tr.ownAPI(), tr.onBoard().API()} {
+			for _, provisional := range []bool{false, true} {
+				page, err := api.ReadJournal(y.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject, Provisional: provisional})
+				require.NoError(t, err)
+				require.Len(t, page.Entries, int(large.Position))
+			}
+		}
+	})
+}
+
+func TestAPageThatAnEarlierReadLeftBehindHasThePresentHead(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1").startOver(func(n env.Network) env.Network { return slowDownNet{n, time.Second / 60_000} })
+		tr.awaitHolding().dock()
+		tr.awaitAshore()
+		_, err := y.client.Send(y.ctx, &tesselv1.SendRequest{Subject: tr.subject, Command: "append.proto", Data: largeAppend(400_000)})
+		require.NoError(t, err)
+		api, read := tr.ownAPI(), &tesselv1.ReadJournalRequest{Subject: tr.subject}
+		soon, cancel := context.WithTimeout(y.ctx, time.Second)
+		defer cancel()
+		_, err = api.ReadJournal(soon, read)
+		require.Error(t, err)
+		later := tr.call("later")
+		page, err := api.ReadJournal(y.ctx, read)
+		require.NoError(t, err)
+		require.Equal(t, later.Position, page.Head)
+	})
+}
+
+func TestALargeReplyReachesADockedTractorOverASlowLink(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1").startOver(func(n env.Network) env.Network { return slowDownNet{n, time.Second / 60_000} })
+		tr.awaitHolding().dock()
+		tr.awaitAshore()
+		require.Len(t, tr.record(saved, "small").Data, 900_000)
+	}, func(y *yard) {
+		y.Adjust = func(cfg *node.Config) {
+			cfg.Kinds, cfg.Shards = y.kinds(), 1
+			cfg.Kinds[0].Kind = verbose{cfg.Kinds[0].Kind}
+		}
+	})
+}
+
+// verbose is a kind whose replies are very long.
+type verbose struct{ kind.Kind }
+
+type verboseState struct{ kind.State }
+
+func (k verbose) New() kind.State { return verboseState{k.Kind.New()} }
+
+func (s verboseState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	refused := s.State.Decide(in, out)
+	out.Reply = make([]byte, 900_000)
+	return refused
+}
+
+func TestLargeRequestsThatADockedTractorForwardsTakeTurns(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1").startOver(func(n env.Network) env.Network { return slowNet{n, time.Second / 60_000} })
+		tr.awaitHolding().dock()
+		tr.awaitAshore()
+		errs := make(chan error, 3)
+		for _, id := range []string{"a", "b", "c"} {
+			go func() {
+				_, err := tr.Send(y.ctx, &tesselv1.SendRequest{Subject: tr.subject, RequestId: id, Command: "append.proto", Data: largeAppend(900_000)})
+				errs <- err
+			}()
+		}
+		require.NoError(t, errors.Join(<-errs, <-errs, <-errs))
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -33,6 +34,12 @@ type Backend interface {
 	Command(ctx context.Context, shard uint32, c *pb.Command) (*pb.Result, error)
 	// Routes returns the same pointer until the routes change.
 	Routes() *tesselv1.Routes
+}
+
+// Distant is a Backend whose answers cross a link that may be slow.
+type Distant interface {
+	// AnswerTime is how much longer a query may take for that.
+	AnswerTime() time.Duration
 }
 
 // Rerouter is a Backend whose routes change.

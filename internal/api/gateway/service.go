@@ -102,7 +102,11 @@ func (at *Site) shardOf(id string) shard { return shard{at.Backend, subject.Shar
 
 // query gives up if the shard does not answer soon.
 func (s shard) query(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout+time.Duration(q.WaitMs)*time.Millisecond)
+	patience := readTimeout + time.Duration(q.WaitMs)*time.Millisecond
+	if far, is := s.backend.(Distant); is {
+		patience += far.AnswerTime()
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	q.Reader = true
 	answer, err := s.backend.Query(ctx, s.id, q)

@@ -32,6 +32,9 @@ type Session struct {
 	credit      uint32
 	// lastLarge is the tag of the newest call that has several pieces, until it is answered.
 	lastLarge uint64
+
+	// largeSend holds a token while a large request is unanswered.
+	largeSend chan struct{}
 }
 
 type openCall struct {
@@ -40,7 +43,7 @@ type openCall struct {
 }
 
 func newSession(l *link, attachment uint64) *Session {
-	s := &Session{client: l.client, link: l, attachment: attachment, calls: map[uint64]openCall{}}
+	s := &Session{client: l.client, link: l, attachment: attachment, calls: map[uint64]openCall{}, largeSend: make(chan struct{}, 1)}
 	s.ctx, s.end = context.WithCancel(l.client.tasks.Context())
 	return s
 }
@@ -121,8 +124,14 @@ func (s *Session) start(pieces []*pb.Up, bytes int, done func(*pb.Down)) bool {
 
 // call waits for an answer. unanswered is the code for a call that was sent in vain.
 func (s *Session) call(ctx context.Context, call *pb.Call, unanswered refusal.Code) (*pb.Down, *tesselv1.Refusal) {
+	return s.callThen(ctx, call, unanswered, func() {})
+}
+
+// callThen runs closed once the call is answered or was not made, even if nobody waits by then, unless the session ends first.
+func (s *Session) callThen(ctx context.Context, call *pb.Call, unanswered refusal.Code, closed func()) (*pb.Down, *tesselv1.Refusal) {
 	answers := make(chan *pb.Down, 1)
-	if !s.start(split(call, false), call.SizeVT(), func(down *pb.Down) { answers <- down }) {
+	if !s.start(split(call, false), call.SizeVT(), func(down *pb.Down) { closed(); answers <- down }) {
+		closed()
 		if s.ctx.Err() != nil {
 			return nil, Offline()
 		}
@@ -168,12 +177,23 @@ func (s *Session) Query(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 	return down.Answer, nil
 }
 
-// Send forwards a valid request that has an id.
+// Send forwards a valid request that has an id. Large ones take turns, since a server allows each only the time for its own data.
 func (s *Session) Send(ctx context.Context, req *tesselv1.SendRequest) *tesselv1.Receipt {
+	closed := func() {}
+	if len(req.Data) > pieceBytes {
+		select {
+		case s.largeSend <- struct{}{}:
+			closed = func() { <-s.largeSend }
+		case <-ctx.Done():
+			return refusal.Receipt(refusal.New(refusal.Overloaded, "the request waited behind other large ones for the tractor's link"))
+		case <-s.ctx.Done():
+			return refusal.Receipt(Offline())
+		}
+	}
 	s.client.mu.Lock()
 	heard := s.link.uptimeMS
 	s.client.mu.Unlock()
-	down, refused := s.call(ctx, &pb.Call{Call: &pb.Call_Send{Send: req}, HeardMs: heard}, refusal.Unknown)
+	down, refused := s.callThen(ctx, &pb.Call{Call: &pb.Call_Send{Send: req}, HeardMs: heard}, refusal.Unknown, closed)
 	if refused == nil && down.Receipt == nil {
 		refused = refusal.New(refusal.Unknown, "the server's answer has no receipt")
 	}
