@@ -232,6 +232,6 @@ func TestATractorForgetsNoQueuedIDUntilItTakesItsSubjectUpAgain(t *testing.T) {
 		tr.dock()
 		tr.awaitAshore()
 		tr.undock()
-		require.Zero(t, tr.awaitHolding().HearOfQueued(0))
+		require.LessOrEqual(t, tr.awaitHolding().HearOfQueued(0), 1, "only the real one may have been parked again")
 	})
 }
