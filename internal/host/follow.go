@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -56,13 +57,14 @@ type follower struct {
 	credit                  float64
 	creditedAt, pausedUntil time.Time
 
+	// mark is what a death in the kinds' code leaves for the next process, and inKinds counts the goroutines in that code.
+	mark, inKinds atomic.Int32
+
 	// The rest belongs to the goroutine.
 	command pb.Command
 	asStep  pb.Command_Step
 	step    pb.Step
 	entry   tesselv1.Entry
-	// mark is what a death in the kinds' code leaves for the next process.
-	mark byte
 	// warming is how long loads may take now, and following how long all else may.
 	warming, following, warmedAt time.Duration
 	// ownSteps is how many the host had saved at steppedAt.
@@ -110,20 +112,37 @@ func (f *follower) run(ctx context.Context) {
 		f.replicas.MarkFollowing(fatalFollows - 1)
 		syncx.Sleep(ctx, followRest)
 	}
-	f.mark = deaths + 1
+	f.mark.Store(int32(deaths) + 1)
 	for await(ctx, f.due); syncx.Sleep(ctx, followEvery); await(ctx, f.due) {
 		f.mu.Lock()
 		batches := f.batches
 		f.batches, f.bytes = nil, 0
 		f.mu.Unlock()
-		f.replicas.MarkFollowing(f.mark)
+		f.countInKinds(1)
 		// The kinds' code may end its goroutine.
 		var pass sync.WaitGroup
 		pass.Go(func() { f.pass(ctx, batches) })
 		pass.Wait()
-		f.replicas.MarkFollowing(0)
+		f.countInKinds(-1)
 		if f.following < 0 {
 			f.pause()
+		}
+	}
+}
+
+// countInKinds keeps the mark set while any goroutine runs a kind's code on a standby. A follower that rests leaves it alone, and f may be nil.
+func (f *follower) countInKinds(change int32) {
+	if f == nil {
+		return
+	}
+	// A write may wait for the disk, so no lock orders them. Whoever writes last finds that it is right.
+	for inside := f.inKinds.Add(change) > 0; f.mark.Load() != 0; inside = !inside {
+		var mark byte
+		if inside {
+			mark = byte(f.mark.Load())
+		}
+		if f.replicas.MarkFollowing(mark); inside == (f.inKinds.Load() > 0) {
+			return
 		}
 	}
 }
@@ -212,9 +231,9 @@ func (f *follower) warm(t *table, id string, s *standby, view *decide.View) *dec
 	ask := &pb.Load{Subject: id, EventsOnly: true}
 	ask.After, ask.AfterHash = view.End()
 	// A cold server spends much of its time in this read, and a kill that lands here is no kind's doing.
-	f.replicas.MarkFollowing(0)
+	f.countInKinds(-1)
 	image := f.replicas.Peek(t.shard, &pb.Query{Query: &pb.Query_Load{Load: ask}}).GetImage()
-	f.replicas.MarkFollowing(f.mark)
+	f.countInKinds(1)
 	if image == nil {
 		return view
 	}

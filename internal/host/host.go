@@ -158,12 +158,12 @@ func New(config Config) *Host {
 		h.tables = append(h.tables, newTable(h, uint32(shard), config.Shards))
 	}
 	h.sweptAt.Store(int64(h.clock.Uptime()))
-	h.goroutines.Go(h.sweep)
-	h.goroutines.Go(h.weighChanged)
-	h.goroutines.Go(h.watchHandlers)
 	if config.Replicas != nil {
 		h.startFollowing(config.Replicas)
 	}
+	h.goroutines.Go(h.sweep)
+	h.goroutines.Go(h.weighChanged)
+	h.goroutines.Go(h.watchHandlers)
 	return h
 }
 

@@ -66,6 +66,8 @@ type scripted struct {
 	// padding is added to each snapshot.
 	padding int
 	applied *atomic.Int64
+	// encodes is told of each snapshot, if it is not nil.
+	encodes func(count int)
 	// applyTakes is how long each event takes.
 	applyTakes time.Duration
 }
@@ -88,6 +90,9 @@ type counter struct {
 }
 
 func (c *counter) Snapshot() (uint32, []byte, error) {
+	if c.kind.encodes != nil {
+		c.kind.encodes(c.count)
+	}
 	return 1, []byte(strconv.Itoa(c.count) + strings.Repeat(" ", c.kind.padding)), nil
 }
 

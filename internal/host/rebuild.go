@@ -95,10 +95,20 @@ func (l *load) replay(calls *decide.Calls, at uint64) error {
 			}
 		}
 	}
+	if l.tail.changed && l.suspectsEncoder() {
+		l.tail.measured = false
+	}
 	if at > 0 && !l.a.table.measure(l.a.id, l.view, &l.tail, true) {
 		return l.encoderHangs()
 	}
 	return nil
+}
+
+// suspectsEncoder reports whether an earlier host may have died as it encoded this state. The load then encodes it, so that
+// a trial can count the next death; the weigher would do so a second later, outside any. A failover to a standby is spared that, unless the host is young.
+func (l *load) suspectsEncoder() bool {
+	h := l.a.table.host
+	return l.trial != nil || h.provisional == nil && (h.young() || l.image.After == 0 && (l.image.Fallen != nil || l.image.AnotherFell))
 }
 
 func (l *load) encoderHangs() error {

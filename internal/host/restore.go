@@ -18,7 +18,10 @@ func (l *load) fetch() error {
 	l.progress.due = time.Now().Add(progressEvery)
 	warm, _ := a.table.standbys.claim(id)
 	defer a.table.standbys.release(id, warm)
-	if warm != nil {
+	if warm != nil && a.table.host.young() {
+		a.table.weighClaimed(a.id, warm) // See suspectsEncoder.
+	}
+	if warm != nil && warm.view != nil {
 		ask.After, ask.AfterHash = warm.view.End()
 	}
 	for {

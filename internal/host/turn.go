@@ -37,7 +37,7 @@ func (a *incarnation) tell(note func()) {
 func (t *table) runTurn(a *incarnation, kit *kit) {
 	m := a.mail
 	a.mail, a.stirred = mail{}, false
-	if m.hurried {
+	if a.cutShort.Load() {
 		a.cutShort.Store(false)
 	}
 	t.lendDuties(a)
@@ -96,7 +96,8 @@ func (t *table) endTurn(a *incarnation, how ending) {
 		t.queueTurn(a)
 		return
 	}
-	a.scheduled = false
+	// The next turn, or the next subject to have this work, is in no hurry.
+	a.scheduled, a.mail.hurried = false, false
 	t.weighLater(a)
 	if how == endEmpty || how == endBare {
 		t.spareWork.give(a.work)

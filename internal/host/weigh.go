@@ -98,9 +98,20 @@ func (t *table) weighStandby(subject string, round int) {
 	case s == nil || s.tail.sitsOut(round):
 		t.standbys.weighLater(subject)
 	default:
-		if s.unweighed = false; s.tail.changed && !t.measureNow(subject, s.view, &s.tail) {
-			s.view = nil
-		}
+		s.unweighed = false
+		t.weighClaimed(subject, s)
+	}
+}
+
+// weighClaimed leaves a standby without a view if its encoder hangs.
+func (t *table) weighClaimed(subject string, s *standby) {
+	if !s.tail.changed {
+		return
+	}
+	t.host.follower.countInKinds(1)
+	defer t.host.follower.countInKinds(-1)
+	if !t.measureNow(subject, s.view, &s.tail) {
+		s.view = nil
 	}
 }
 
