@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
@@ -68,4 +70,45 @@ func TestTimersThatKeepFallingDueAreKeptUpWithThoughSavesAreSlow(t *testing.T) {
 		}
 		all.Wait()
 	})
+}
+
+// The handlers are too slow for a slice to count as taken up, so timers fire at the least rate.
+func TestTheShardsThatHaveABacklogShareTheSitesLeastRate(t *testing.T) {
+	const shards, timers = 12, 3600
+	for _, busy := range []uint32{1, shards} {
+		t.Run(fmt.Sprint(busy), func(t *testing.T) {
+			t.Parallel()
+			var rung atomic.Int64
+			k := tessel.Define[struct{}]("clock")
+			ring := tessel.Command(k, "ring", func(*tessel.Decision, struct{}, int) error {
+				time.Sleep(50 * time.Millisecond)
+				rung.Add(1)
+				return nil
+			})
+			wind := tessel.Command(k, "wind", func(d *tessel.Decision, _ struct{}, due time.Time) error {
+				ring.Schedule(d, "ring", due, 0)
+				return nil
+			})
+			synctest.Test(t, func(t *testing.T) {
+				site := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+				site.Adjust = func(cfg *node.Config) { cfg.Shards, cfg.Kinds = shards, []kind.Hosted{k.Hosted()} }
+				c, due := site.Found().Client(), time.Now().Add(5*time.Second)
+				var all sync.WaitGroup
+				for n, left := 0, timers; left > 0; n++ {
+					if id := fmt.Sprint("s/clock/", n); subject.Shard(id, shards) < busy {
+						left--
+						all.Go(func() {
+							_, _, err := wind.Send(t.Context(), c, id, due)
+							assert.NoError(t, err)
+						})
+					}
+				}
+				all.Wait()
+				time.Sleep(time.Until(due) + time.Second)
+				require.Less(t, rung.Load(), int64(timers*2/3), "callers go first")
+				time.Sleep(2500 * time.Millisecond)
+				require.EqualValues(t, timers, rung.Load(), "the backlog is late")
+			})
+		})
+	}
 }

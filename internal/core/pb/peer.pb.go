@@ -31,6 +31,8 @@ type Presence struct {
 	Kinds []string `protobuf:"bytes,3,rep,name=kinds,proto3" json:"kinds,omitempty"`
 	// The term of each shard that it leads.
 	Leads map[uint32]uint64 `protobuf:"bytes,4,rep,name=leads,proto3" json:"leads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The shards in which it is working off a backlog.
+	Backlogs []uint32 `protobuf:"varint,410,rep,packed,name=backlogs,proto3" json:"backlogs,omitempty"`
 	// The other processes that it hears.
 	Hears []string `protobuf:"bytes,5,rep,name=hears,proto3" json:"hears,omitempty"`
 	// It takes no more subjects.
@@ -155,6 +157,13 @@ func (x *Presence) GetKinds() []string {
 func (x *Presence) GetLeads() map[uint32]uint64 {
 	if x != nil {
 		return x.Leads
+	}
+	return nil
+}
+
+func (x *Presence) GetBacklogs() []uint32 {
+	if x != nil {
+		return x.Backlogs
 	}
 	return nil
 }
@@ -1074,13 +1083,14 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xcc\r\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xe9\r\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
 	"apiAddress\x12\x14\n" +
 	"\x05kinds\x18\x03 \x03(\tR\x05kinds\x129\n" +
-	"\x05leads\x18\x04 \x03(\v2#.tessel.cluster.Presence.LeadsEntryR\x05leads\x12\x14\n" +
+	"\x05leads\x18\x04 \x03(\v2#.tessel.cluster.Presence.LeadsEntryR\x05leads\x12\x1b\n" +
+	"\bbacklogs\x18\x9a\x03 \x03(\rR\bbacklogs\x12\x14\n" +
 	"\x05hears\x18\x05 \x03(\tR\x05hears\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x1b\n" +
 	"\bstopping\x18\xd4\x02 \x01(\bR\bstopping\x12#\n" +

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/pace"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
@@ -21,12 +23,14 @@ const (
 	// hostPatience, or else a few saves' time, is how long hosts have to take up a slice.
 	hostPatience = 20 * time.Millisecond
 
-	// These are subjects a second. The first two are the site's, and are shared out among its shards.
+	// These are subjects a second. The first two are the site's. Its shards share the first, and those that have a backlog the second.
 	firstRate, leastRate = 6000, 1200
 	mostRate             = float64(largestSlice * time.Second / shortestSlice)
 	speedUp, slowDown    = 1.04, 0.8
 	// The least rate grows by as much again for each ageing that the work has waited.
 	ageing = 4 * time.Second
+	// A backlog is announced once it has waited for announceAfter. After twice that, others that began with it have been heard of.
+	announceAfter = 250 * time.Millisecond
 )
 
 // saves times the batches of all the shards that a server leads, since they share its cores and disk.
@@ -59,11 +63,13 @@ func (s *saves) besideBacklog(now time.Duration) pace.Gauge {
 type backlog struct {
 	// shards is how many the site has.
 	shards int
-	// turn is full during a slice, and guards the next three fields.
+	// turn is full during a slice, and guards the next four fields.
 	turn chan struct{}
 	rate float64
 	// lastAt is the start of the last slice, and fullAt of the last that left work over.
 	fullAt, lastAt time.Duration
+	// announced runs for as long as the site is told of this backlog.
+	announced *time.Timer
 
 	// awaited has the slice's subjects that have taken no step yet. takenUp rings when only the slowest few are left.
 	mu       sync.Mutex
@@ -88,7 +94,7 @@ func (r *Replica) slice(ctx context.Context, t *tenure, waited time.Duration, st
 	if b.fullAt == 0 || began-b.fullAt > backlogGap {
 		b.rate = firstRate / shards
 	} else {
-		b.rate = min(max(b.rate, leastRate/shards*(1+waited.Seconds()/ageing.Seconds())), mostRate)
+		b.rate = min(max(b.rate, leastRate/float64(r.sharers(b, waited))*(1+waited.Seconds()/ageing.Seconds())), mostRate)
 		most = min(int(b.rate*(began-b.lastAt).Seconds())+1, largestSlice)
 	}
 	b.lastAt = began
@@ -96,7 +102,9 @@ func (r *Replica) slice(ctx context.Context, t *tenure, waited time.Duration, st
 	if more := start(most); !more {
 		return
 	}
-	b.fullAt = began
+	if b.fullAt = began; waited >= announceAfter {
+		r.announceBacklog(b)
+	}
 	gauge := r.saves.besideBacklog(r.Clock.Uptime())
 	if prompt := b.awaitHosts(ctx, max(hostPatience, 4*gauge.Recent())); prompt && !gauge.Slow() {
 		b.rate *= speedUp
@@ -104,6 +112,39 @@ func (r *Replica) slice(ctx context.Context, t *tenure, waited time.Duration, st
 		b.rate *= slowDown
 	}
 	syncx.Sleep(ctx, began+shortestSlice-r.Clock.Uptime())
+}
+
+// sharers counts the shards that share the site's least rate, this one among them. Without a roster, all do.
+func (r *Replica) sharers(b *backlog, waited time.Duration) int {
+	if r.Roster == nil || waited < 2*announceAfter {
+		return b.shards
+	}
+	count := 1
+	for _, member := range r.Roster.View().Heard {
+		for _, shard := range member.Backlogs {
+			if shard != r.shard && member.Leads[shard] != 0 && !member.Guest {
+				count++
+			}
+		}
+	}
+	return min(count, b.shards)
+}
+
+// announceBacklog lasts until the backlog has paused for backlogGap.
+func (r *Replica) announceBacklog(b *backlog) {
+	if r.Roster == nil {
+		return
+	}
+	if b.announced == nil {
+		b.announced = time.AfterFunc(backlogGap, func() { r.Roster.Announce(func(p *pb.Presence) { p.Backlogs = r.withoutOwn(p.Backlogs) }) })
+	}
+	if b.announced.Reset(backlogGap); !slices.Contains(r.Roster.View().Heard[r.Roster.Name()].Backlogs, r.shard) {
+		r.Roster.Announce(func(p *pb.Presence) { p.Backlogs = append(r.withoutOwn(p.Backlogs), r.shard) })
+	}
+}
+
+func (r *Replica) withoutOwn(shards []uint32) []uint32 {
+	return slices.DeleteFunc(shards, func(shard uint32) bool { return shard == r.shard })
 }
 
 // expect must come before the subjects are woken.
