@@ -6,7 +6,7 @@ When a fault test fails, the system is fixed. A test that is wrong is replaced b
 
 | Change | Verdict | Now |
 | --- | --- | --- |
-| A backlog with no room takes 24 s, where it took 12. | Looser. The least rate was [lowered for callers' sake](callers-first.md#the-least-rate-was-too-high), and the test followed. | The old bound is a known issue, `replica.TestABacklogWithNoRoomEndsAsSoonAsInEarlierReleases`. |
+| A backlog with no room takes 24 s, where it took 12. | Looser. The least rate was [lowered for callers' sake](callers-first.md#the-least-rate-was-too-high), and the test followed. | [Fixed](idle-shards-kept-their-share-of-the-least-rate.md) for a backlog in a few shards. |
 | A server that loses packets may be fenced. | Looser. The old assertion failed 8 runs of 12 on three servers, and 1 of 12 on five. A packet that waits for TCP's timeout makes the server a suspect before it is found slow. | A known issue, `node.TestAServerThatLosesPacketsLeavesByPlannedMoves`. |
 | The seeded days excuse an early expiry after two wrong clocks and any restart. | Looser than the manual, which counts wall clocks only after all of a shard's replicas were off. | Two servers must have restarted. With no excuse, seed 5049077 fails, on a power cut that nothing can time. |
 | They excuse a timer that is up to a second early. | Looser. | [Undone](timers-early-by-a-round-trip.md). |
