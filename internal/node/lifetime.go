@@ -172,7 +172,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.roster = membership.New(membership.Config{
 		Cluster: cfg.Cluster, Site: cfg.Site, Name: cfg.Name, Boot: n.boot, Shards: cfg.Shards, Presence: presence, Clock: cfg.Env.Clock, Mesh: n.mesh,
 	})
-	n.clock = sitetime.New(cfg.Env.Clock, n.mesh, n.roster, cfg.Log)
+	n.clock = sitetime.New(cfg.Env.Clock, n.mesh, n.roster, n.countServers, cfg.Log)
 	n.maps, err = topology.Start(topology.Config{
 		Founders: cfg.founders(), Addresses: cfg.addresses(), Shards: cfg.Shards,
 		Folder: data, Mesh: n.mesh, Roster: n.roster, Log: cfg.Log, Fatal: n.failed.Report,
@@ -204,4 +204,12 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.parts.AddStop(n.host.Close)
 	n.parts.AddStop(n.dispatcher.Close)
 	return nil
+}
+
+// countServers goes by the config until there is a map.
+func (n *lifetime) countServers() int {
+	if n.maps.Map() == nil {
+		return len(n.cfg.Servers)
+	}
+	return len(n.groups.servers())
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -120,6 +121,59 @@ func TestOneWrongClockNeitherFiresTimersNorPutsThemOff(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func requireWrongClocks(t *testing.T, s *nodetest.Site, wrong ...string) {
+	t.Helper()
+	var named []string
+	for _, problem := range s.Await("a status", func(*tesselv1.SiteStatus) bool { return true }).Problems {
+		if name, _, found := strings.Cut(problem, ": its clock is"); found {
+			named = append(named, name)
+		}
+	}
+	require.ElementsMatch(t, wrong, named)
+}
+
+func TestTwoWrongClocksOfFiveAreNoMajorityWhileTwoServersAreOff(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		clocks := wallClocks{}
+		s.Adjust = func(cfg *node.Config) { cfg.Env.Clock = clocks.of(cfg.Name) }
+		s.Kill(s.Servers()...)
+		s.Found()
+		clocks["s1"].Jump(2 * time.Hour)
+		clocks["s2"].Jump(2 * time.Hour)
+		time.Sleep(3 * time.Second)
+		s.Kill("s4", "s5")
+		for _, name := range founders {
+			time.Sleep(3 * time.Second)
+			requireWrongClocks(t, s, "s1", "s2")
+			s.Kill(name)
+			s.Start(name)
+		}
+	})
+}
+
+func TestAWorkerThatSharesAServersWrongClockTakesTheSitesTime(t *testing.T) {
+	for _, by := range []time.Duration{2 * time.Hour, -2 * time.Hour} {
+		t.Run(by.String(), func(t *testing.T) {
+			clocks := wallClocks{}
+			inNewSite(t, func(cfg *node.Config) { cfg.Env.Clock = clocks.of(cfg.Name) }, func(t *testing.T, s *nodetest.Site) {
+				s.Found()
+				clocks["s1"].Jump(by)
+				time.Sleep(3 * time.Second)
+				s.Net.SetDelay("s2", "w1", 5*time.Millisecond)
+				s.Net.SetDelay("s3", "w1", 5*time.Millisecond)
+				worker, err := node.Start(node.Config{
+					Cluster: "test", Site: "s", Name: "w1", Servers: s.Founders, Shards: nodetest.Shards, Kinds: []kind.Hosted{newAlarmClock().hosted},
+					Env: env.Env{Net: s.Net.Boot("w1"), Clock: clocks["s1"]}, Log: slog.New(slog.DiscardHandler),
+				})
+				require.NoError(t, err)
+				defer worker.Close()
+				time.Sleep(3 * time.Second)
+				requireWrongClocks(t, s, "s1", "w1")
+			})
+		})
 	}
 }
 

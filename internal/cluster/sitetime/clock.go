@@ -7,8 +7,8 @@
 // as the point of its range that is nearest to the process's own. So a clock that
 // agrees with the others is used exactly as it is. A tie goes to the earlier time.
 //
-// The median counts only while most of those clocks are near it. Otherwise several are
-// wrong, and the last time that most agreed on runs on by the monotonic clock.
+// The median counts only while most of the site's servers' clocks are near it. A worker's own has no vote. Otherwise several are
+// wrong or away, and the last time that most agreed on runs on by the monotonic clock.
 package sitetime
 
 import (

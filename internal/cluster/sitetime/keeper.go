@@ -29,8 +29,10 @@ const (
 // Keeper keeps a Clock in step with the site's servers.
 type Keeper struct {
 	Clock
-	mesh    *transport.Mesh
-	roster  *membership.Roster
+	mesh   *transport.Mesh
+	roster *membership.Roster
+	// servers counts the site's, heard or not.
+	servers func() int
 	log     *slog.Logger
 	checked chan struct{}
 
@@ -54,9 +56,9 @@ type reading struct {
 }
 
 // New returns the keeper of a mesh that has not started.
-func New(own env.Clock, m *transport.Mesh, r *membership.Roster, log *slog.Logger) *Keeper {
+func New(own env.Clock, m *transport.Mesh, r *membership.Roster, servers func() int, log *slog.Logger) *Keeper {
 	k := &Keeper{
-		Clock: Clock{Clock: own, began: time.Now()}, mesh: m, roster: r, log: log,
+		Clock: Clock{Clock: own, began: time.Now()}, mesh: m, roster: r, servers: servers, log: log,
 		checked: make(chan struct{}), readings: map[string]reading{}, asked: map[string]membership.Link{},
 	}
 	m.Handle(membership.TimeAskChannel, k.answer)
@@ -206,9 +208,12 @@ func (k *Keeper) update() {
 		return
 	}
 	own, now := k.Clock.Clock.Now(), time.Since(k.began)
-	median, agreed := vote(own.Add(-now), others)
+	// A worker may share its machine, and so its clock, with a server.
+	median, votes := vote(own.Add(-now), heard[k.roster.Name()].Class == tesselv1.HostClass_SERVER, others)
+	// Most of those that are heard may be few of the site's. They can keep its time, but not change it.
+	keeps := votes > 0 && now < k.agreedUntil && median.clamp(own.Add(-now)).Sub(k.agreed).Abs() <= agreement
 	switch {
-	case agreed:
+	case keeps || 2*votes > k.servers():
 		k.agreed, k.reached, k.agreedUntil = median.clamp(own.Add(-now)), median.reached, now+longestHoldover
 	case now < k.agreedUntil:
 		median = estimate{bounds{k.agreed, k.agreed}, k.reached}
