@@ -371,3 +371,73 @@ func TestAShardOfWhichNoSurvivorHadACopyComesBackWithItsServers(t *testing.T) {
 		})
 	}
 }
+
+// Neither abandonment knows of the other, so the first survivor's log is the longer.
+func TestASurvivorThatWasAbandonedInItsTurnHalts(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		goOnWithout := func(lost ...string) {
+			awaitProblem(s, "no leader")
+			_, err := abandon(t, s, true, lost...)
+			require.NoError(t, err)
+		}
+		s.Kill("s1", "s2")
+		goOnWithout("s1", "s2")
+		for range 20 {
+			save(t, s.Client(), "alone", precious)
+		}
+		s.Kill("s3")
+		s.Start("s1", "s2")
+		goOnWithout("s3")
+		save(t, s.Client(), "chosen", precious)
+		s.Kill("s1", "s2")
+
+		s.Start("s1", "s2", "s3")
+		requireFailure(t, s, "s3", "the history that was given up")
+		require.Empty(t, s.Running["s1"].Failed())
+		wipe(s, "s3")
+		s.AwaitHealth()
+		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "chosen"))
+	})
+}
+
+func TestAServerThatMissedOneAbandonmentMayOutliveTheNext(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		for _, lost := range [][]string{{"s1", "s2"}, {"s2", "s3"}, {"s3", "s1"}} {
+			s.Kill(lost...)
+			awaitProblem(s, "no leader")
+			_, err := abandon(t, s, true, lost...)
+			require.NoError(t, err)
+			save(t, s.Client(), "saved", precious)
+			s.Start(lost...)
+			s.AwaitHealth()
+		}
+		require.Equal(t, 3, count(nodetest.Events(t, s.Client(), precious), "saved"))
+	})
+}
+
+func TestAReturningServerKeepsItsReplacedCopyWhileTheShardHasNoLeader(t *testing.T) {
+	inSite(t, 7, func(t *testing.T, s *nodetest.Site) {
+		status := s.AwaitHealth()
+		// The control group must outlive the shard's replicas.
+		spared := func(shard *tesselv1.ShardStatus) bool {
+			return !slices.ContainsFunc(shard.Replicas, func(name string) bool { return slices.Contains(status.Control.Replicas, name) })
+		}
+		shard, id := status.Shards[slices.IndexFunc(status.Shards, spared)], ""
+		for i := 0; id == "" || subject.Shard(id, nodetest.Shards) != shard.Shard; i++ {
+			id = fmt.Sprint("s/log/", i)
+		}
+		save(t, s.Client(), "before", id)
+		time.Sleep(time.Second)
+		away := shard.Replicas[0]
+		s.Kill(away)
+		time.Sleep(2 * placement.RepairAfter)
+		lost := shardOf(s, id).Replicas
+		s.Kill(lost...)
+		time.Sleep(2 * time.Second)
+		s.Start(away)
+		time.Sleep(5 * time.Second)
+		_, err := abandon(t, s, true, lost...)
+		require.NoError(t, err)
+		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), id), "before"))
+	})
+}

@@ -205,6 +205,23 @@ func TestFoundersWhoseClocksAreBehindStopWhenTheyHearAServerThatTheyForgot(t *te
 	})
 }
 
+func TestEmptyFoundersWhoseClocksAreBehindStopWhenTheyHearALaterServer(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		forgetLater(t, s)
+		behind := fault.NewClock(fault.NewFakeClock())
+		behind.Jump(-24 * time.Hour)
+		s.Adjust = func(cfg *node.Config) { cfg.Env.Clock = behind }
+		for _, name := range founders {
+			delete(s.Disks, name)
+		}
+		s.Found()
+		s.Adjust = nil
+		s.Start("s4")
+		requireFailure(t, s, "s1", "two histories")
+		require.Empty(t, s.Running["s4"].Failed())
+	})
+}
+
 func TestFoundersSaveNoStepBeforeTheirMapCanShowAFork(t *testing.T) {
 	forkBesideSlowControl(t, 3, time.Second)
 }

@@ -86,7 +86,7 @@ func (g *groups) open() error {
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
 		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
 		Met: func(id multiraft.NodeID) bool { return g.twins.Met(g.transport().name(id)) }, HidesFork: g.hidesFork,
-		Forcings: func(group multiraft.GroupID) uint64 { return n.maps.Map().Groups[group].Forcings },
+		Forcings: g.earlierForcings,
 	})
 	if err != nil {
 		return err
@@ -117,6 +117,11 @@ func (g *groups) servers() (ids []multiraft.NodeID) {
 
 func (g *groups) hidesFork(group multiraft.GroupID) bool {
 	return !g.isControl(uint32(group)) && g.node.maps.HidesFork()
+}
+
+// earlierForcings is asked during an abandonment. Each one before it may have forced the group, though no map says so.
+func (g *groups) earlierForcings(group multiraft.GroupID) uint64 {
+	return max(g.node.maps.Map().Groups[group].Forcings+1, g.node.maps.Abandonments()) - 1
 }
 
 // forcings counts the forced recoveries in a replica's history, even before it runs.

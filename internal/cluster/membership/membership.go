@@ -142,7 +142,7 @@ func (r *Roster) listen(old *View, own *pb.Presence) (heard map[string]Member, s
 				continue
 			}
 		}
-		if own.SiteId != 0 && member.SiteId != 0 && (member.SiteId != own.SiteId || own.Lineage.Forks(member.Lineage)) {
+		if own.SiteId != 0 && member.SiteId != 0 && (member.SiteId != own.SiteId || own.Lineage.Forks(member.Lineage) || own.Abandonments.Forks(member.Abandonments)) {
 			strangers = append(strangers, member)
 		} else {
 			heard[peer.Name] = member

@@ -112,7 +112,7 @@ func (r *Rescuer) choose(m *pb.SiteMap, found []*tesselv1.ShardLoss) map[uint32]
 	})
 	losses, view := map[uint32]*tesselv1.ShardLoss{}, r.Roster.View()
 	for group := range uint32(len(m.Groups)) {
-		loss := &tesselv1.ShardLoss{Shard: group, Obstacle: "none of its replicas answers"}
+		loss := &tesselv1.ShardLoss{Shard: group, Obstacle: "none of its replicas answers; start their servers with empty folders, and abandon again with no name"}
 		if i := slices.IndexFunc(found, func(l *tesselv1.ShardLoss) bool { return l.Shard == group }); i >= 0 {
 			loss = found[i]
 		}
@@ -124,10 +124,10 @@ func (r *Rescuer) choose(m *pb.SiteMap, found []*tesselv1.ShardLoss) map[uint32]
 }
 
 func (r *Rescuer) force(ctx context.Context, without []uint64, losses map[uint32]*tesselv1.ShardLoss, readings map[string]uint64) {
-	asks := map[string]*pb.Rescue{}
+	asks, list := map[string]*pb.Rescue{}, r.Maps.NextAbandonment()
 	for group, loss := range losses {
 		if loss.Obstacle == "" {
-			asks[loss.From] = &pb.Rescue{Without: without, Force: append(asks[loss.From].GetForce(), group), HeardMs: readings[loss.From]}
+			asks[loss.From] = &pb.Rescue{Without: without, Force: append(asks[loss.From].GetForce(), group), HeardMs: readings[loss.From], Abandonments: list}
 			loss.Obstacle = loss.From + " did not say whether it went on"
 		}
 	}

@@ -99,10 +99,9 @@ func (r *Rescuer) serve(from string, frame []byte) {
 
 func (r *Rescuer) obey(ctx context.Context, ask *pb.Rescue) *pb.RescueReport {
 	report := &pb.RescueReport{Nonce: ask.Nonce, UptimeMs: limits.Reading(r.Clock.Uptime())}
-	// Its operator may since have chosen to bring the lost disk back.
-	if len(ask.Force) > 0 && limits.TooOld(ask.HeardMs, report.UptimeMs) {
+	if err := r.prepare(ask, report.UptimeMs); err != nil {
 		for _, group := range ask.Force {
-			report.Groups = append(report.Groups, &tesselv1.ShardLoss{Shard: group, From: r.Roster.Name(), Obstacle: "the command was held up; give it again"})
+			report.Groups = append(report.Groups, &tesselv1.ShardLoss{Shard: group, From: r.Roster.Name(), Obstacle: err.Error()})
 		}
 		return report
 	}
@@ -114,6 +113,17 @@ func (r *Rescuer) obey(ctx context.Context, ask *pb.Rescue) *pb.RescueReport {
 	}
 	report.Groups = all.wait()
 	return report
+}
+
+// prepare says why no group may be forced as asked.
+func (r *Rescuer) prepare(ask *pb.Rescue, uptimeMs uint64) error {
+	switch {
+	case len(ask.Force) == 0:
+		return nil
+	case limits.TooOld(ask.HeardMs, uptimeMs): // Its operator may since have chosen to bring the lost disk back.
+		return errors.New("the command was held up; give it again")
+	}
+	return r.Maps.NoteAbandonments(ask.Abandonments)
 }
 
 // survey says nothing of a group of which another server has a later copy.

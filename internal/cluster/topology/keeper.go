@@ -84,6 +84,9 @@ type Keeper struct {
 	storeDue syncx.Bell
 	stored   syncx.Signal
 
+	// noting is held while a list of abandonments is stored.
+	noting sync.Mutex
+
 	mu      sync.Mutex
 	offered *pb.SiteMap
 	offers  syncx.Bell
@@ -105,12 +108,15 @@ func Start(cfg Config) (*Keeper, error) {
 	})
 	k.tasks.Go(k.run)
 	k.tasks.Go(k.storeWhenDue)
+	if cfg.Folder != nil {
+		k.tasks.Go(k.followAbandonments)
+	}
 	return k, nil
 }
 
 // load takes up the stored map. Without one, a server that holds nothing else says so.
 func (k *Keeper) load() error {
-	if err := k.checkHalted(); err != nil {
+	if err := errors.Join(k.checkHalted(), k.loadAbandonments()); err != nil {
 		return err
 	}
 	k.siteID.Store(k.cfg.Folder.SiteID)

@@ -64,7 +64,8 @@ func (k *Keeper) MayErase(m *pb.SiteMap, group uint32) bool {
 	if own, err := (*k.forcings.Load())(group); err != nil || own > m.Groups[group].Forcings {
 		return false
 	}
-	return k.beganEmpty || k.ask(m)
+	// While the group has no leader, what is left here may be its last copy.
+	return (k.beganEmpty || k.ask(m)) && k.cfg.Roster.View().Leaders[group].Term != 0
 }
 
 // ask reports whether a map was planned since this server started. If not, the planner is asked for another.

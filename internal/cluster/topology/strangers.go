@@ -17,6 +17,8 @@ import (
 // haltFile says why a server may not go on. Only an operator removes it.
 const haltFile = "halted"
 
+const givenUp = " went on after an operator abandoned servers, and this server's disk is of the history that was given up"
+
 // ErrSuperseded says that a server which holds nothing has joined a site that has since been restored. It may begin again.
 var ErrSuperseded = errors.New("this server joined an earlier site than the one that a founder has restored")
 
@@ -33,14 +35,18 @@ func (k *Keeper) checkSite(view *membership.View) error {
 		case stranger.Class != tesselv1.HostClass_SERVER:
 		case k.cfg.Folder == nil:
 			against = append(against, name)
+		case stranger.SiteId == m.SiteId && k.self().Abandonments.Forks(stranger.Abandonments):
+			if k.self().Abandonments.Last() < stranger.Abandonments.Last() {
+				return k.halt(name + givenUp)
+			}
 		case stranger.SiteId == m.SiteId:
 			if own := m.LineageNow(); own.GivesWayTo(stranger.Lineage) {
 				if own.Forcings < stranger.Lineage.GetForcings() {
-					return k.halt(name + " went on after an operator abandoned servers, and this server's disk is of the history that was given up")
+					return k.halt(name + givenUp)
 				}
 				return k.halt(name + " knows of a server that joined the site, and this server's disk went on without it, so that disk is an old copy")
 			}
-		case m.Era == 0 && m.ID(name) == 0 && stranger.Lineage.GetFoundedUnixMs() < m.Lineage.GetFoundedUnixMs():
+		case m.Era == 0 && m.ID(name) == 0 && (k.foundsUnasked() && k.isFounder() || stranger.Lineage.GetFoundedUnixMs() < m.Lineage.GetFoundedUnixMs()):
 			return k.halt(name + " has the data of an older site of this name, so this one was founded by mistake")
 		case stranger.Era > m.Era && slices.Contains(k.cfg.Founders, name) && k.cfg.HoldsNothing():
 			return ErrSuperseded
@@ -68,11 +74,17 @@ func isMember(s *pb.Server) bool { return s != nil && s.State != tesselv1.Server
 // outranks reports whether this server stays, however many such strangers it hears: those that a
 // restore has left behind, and founders that began anew without this server, which must hear it to stop.
 func (k *Keeper) outranks(m *pb.SiteMap, stranger membership.Member) bool {
-	if stranger.Era == 0 && stranger.Lineage.GetFoundedUnixMs() > m.Lineage.GetFoundedUnixMs() {
-		return !slices.Contains(k.cfg.Founders, k.cfg.Roster.Name())
+	lacksSelf := uint64(len(stranger.Lineage.GetJoinedUnixMs())) < m.ID(k.cfg.Roster.Name())
+	if stranger.Era == 0 && (k.foundsUnasked() && lacksSelf || stranger.Lineage.GetFoundedUnixMs() > m.Lineage.GetFoundedUnixMs()) {
+		return !k.isFounder()
 	}
 	return stranger.Era < m.Era
 }
+
+func (k *Keeper) isFounder() bool { return slices.Contains(k.cfg.Founders, k.cfg.Roster.Name()) }
+
+// foundsUnasked says that empty founders begin anew by themselves. A later server that they lack then shows that they did, whatever the clocks say.
+func (k *Keeper) foundsUnasked() bool { return !k.cfg.NeedsWord }
 
 // checkDisk fails a server that has lost its map, if most founders are of another site than its data.
 func (k *Keeper) checkDisk(view *membership.View) error {

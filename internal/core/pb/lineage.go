@@ -81,3 +81,17 @@ func (l *Lineage) GivesWayTo(other *Lineage) bool {
 
 // Forks reports whether two maps of one site are of different histories.
 func (l *Lineage) Forks(other *Lineage) bool { return l.Forgot(other) || other.Forgot(l) }
+
+// Last returns the time of the latest abandonment, or zero.
+func (a *Abandonments) Last() int64 {
+	if times := a.GetUnixMs(); len(times) > 0 {
+		return times[len(times)-1]
+	}
+	return 0
+}
+
+// Forks reports whether each list has an abandonment that the other lacks.
+func (a *Abandonments) Forks(other *Abandonments) bool {
+	shared := min(len(a.GetUnixMs()), len(other.GetUnixMs()))
+	return !slices.Equal(a.GetUnixMs()[:shared], other.GetUnixMs()[:shared])
+}

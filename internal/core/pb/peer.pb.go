@@ -87,7 +87,8 @@ type Presence struct {
 	Era     uint64   `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
 	Lineage *Lineage `protobuf:"bytes,200,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// A restarted replica needs a map that names this lifetime (Server.boot).
-	AwaitsMap bool `protobuf:"varint,201,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
+	AwaitsMap    bool          `protobuf:"varint,201,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
+	Abandonments *Abandonments `protobuf:"bytes,202,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
 	// From a founder that has no map and no replica: a random id, which is stored on its disk.
 	UnusedDisk uint64 `protobuf:"fixed64,75,opt,name=unused_disk,json=unusedDisk,proto3" json:"unused_disk,omitempty"`
 	// How far its wall clock is ahead of the site's time. 0 unless that is a second or more.
@@ -369,6 +370,13 @@ func (x *Presence) GetAwaitsMap() bool {
 		return x.AwaitsMap
 	}
 	return false
+}
+
+func (x *Presence) GetAbandonments() *Abandonments {
+	if x != nil {
+		return x.Abandonments
+	}
+	return nil
 }
 
 func (x *Presence) GetUnusedDisk() uint64 {
@@ -764,7 +772,9 @@ type Rescue struct {
 	// The groups to force. If there are none, all are assessed.
 	Force []uint32 `protobuf:"varint,3,rep,packed,name=force,proto3" json:"force,omitempty"`
 	// With force, the RescueReport.uptime_ms of that server's assessment.
-	HeardMs       uint64 `protobuf:"varint,4,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
+	HeardMs uint64 `protobuf:"varint,4,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
+	// With force, the site's list with this one added.
+	Abandonments  *Abandonments `protobuf:"bytes,5,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +837,58 @@ func (x *Rescue) GetHeardMs() uint64 {
 	return 0
 }
 
+func (x *Rescue) GetAbandonments() *Abandonments {
+	if x != nil {
+		return x.Abandonments
+	}
+	return nil
+}
+
+// Abandonments has the rising times at which operators forced a site's groups to go on.
+type Abandonments struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs        []int64                `protobuf:"varint,1,rep,packed,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Abandonments) Reset() {
+	*x = Abandonments{}
+	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Abandonments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Abandonments) ProtoMessage() {}
+
+func (x *Abandonments) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Abandonments.ProtoReflect.Descriptor instead.
+func (*Abandonments) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Abandonments) GetUnixMs() []int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return nil
+}
+
 type RescueReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Nonce  uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -839,7 +901,7 @@ type RescueReport struct {
 
 func (x *RescueReport) Reset() {
 	*x = RescueReport{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +913,7 @@ func (x *RescueReport) String() string {
 func (*RescueReport) ProtoMessage() {}
 
 func (x *RescueReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +926,7 @@ func (x *RescueReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueReport.ProtoReflect.Descriptor instead.
 func (*RescueReport) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RescueReport) GetNonce() uint64 {
@@ -909,7 +971,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +983,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +996,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Inquiry) GetNonce() uint64 {
@@ -1016,7 +1078,7 @@ type Lifetimes struct {
 
 func (x *Lifetimes) Reset() {
 	*x = Lifetimes{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1090,7 @@ func (x *Lifetimes) String() string {
 func (*Lifetimes) ProtoMessage() {}
 
 func (x *Lifetimes) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1103,7 @@ func (x *Lifetimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifetimes.ProtoReflect.Descriptor instead.
 func (*Lifetimes) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lifetimes) GetOwn() []uint64 {
@@ -1083,7 +1145,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xe9\r\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xac\x0e\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1125,7 +1187,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x03era\x18( \x01(\x04R\x03era\x122\n" +
 	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\x12\x1e\n" +
 	"\n" +
-	"awaits_map\x18\xc9\x01 \x01(\bR\tawaitsMap\x12\x1f\n" +
+	"awaits_map\x18\xc9\x01 \x01(\bR\tawaitsMap\x12A\n" +
+	"\fabandonments\x18\xca\x01 \x01(\v2\x1c.tessel.cluster.AbandonmentsR\fabandonments\x12\x1f\n" +
 	"\vunused_disk\x18K \x01(\x06R\n" +
 	"unusedDisk\x12\"\n" +
 	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x12\x1a\n" +
@@ -1172,12 +1235,15 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\areceipt\x18\x02 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x14\n" +
 	"\x05place\x18\x03 \x01(\tR\x05place\x12\x1b\n" +
 	"\tuptime_ms\x18\x04 \x01(\x04R\buptimeMs\x12\x14\n" +
-	"\x05stale\x18\x05 \x01(\bR\x05stale\"i\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\"\xab\x01\n" +
 	"\x06Rescue\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\x04R\awithout\x12\x14\n" +
 	"\x05force\x18\x03 \x03(\rR\x05force\x12\x19\n" +
-	"\bheard_ms\x18\x04 \x01(\x04R\aheardMs\"o\n" +
+	"\bheard_ms\x18\x04 \x01(\x04R\aheardMs\x12@\n" +
+	"\fabandonments\x18\x05 \x01(\v2\x1c.tessel.cluster.AbandonmentsR\fabandonments\"'\n" +
+	"\fAbandonments\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"o\n" +
 	"\fRescueReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x06groups\x18\x02 \x03(\v2\x14.tessel.v1.ShardLossR\x06groups\x12\x1b\n" +
@@ -1220,7 +1286,7 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),               // 0: tessel.cluster.Presence
 	(*Ask)(nil),                    // 1: tessel.cluster.Ask
@@ -1229,60 +1295,63 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Forward)(nil),                // 4: tessel.cluster.Forward
 	(*Return)(nil),                 // 5: tessel.cluster.Return
 	(*Rescue)(nil),                 // 6: tessel.cluster.Rescue
-	(*RescueReport)(nil),           // 7: tessel.cluster.RescueReport
-	(*Inquiry)(nil),                // 8: tessel.cluster.Inquiry
-	(*Lifetimes)(nil),              // 9: tessel.cluster.Lifetimes
-	nil,                            // 10: tessel.cluster.Presence.LeadsEntry
-	nil,                            // 11: tessel.cluster.Presence.GroupsEntry
-	nil,                            // 12: tessel.cluster.Presence.FindingsEntry
-	nil,                            // 13: tessel.cluster.Presence.BootsEntry
-	nil,                            // 14: tessel.cluster.Lifetimes.LatestEntry
-	nil,                            // 15: tessel.cluster.Lifetimes.RivalsEntry
-	(tesselv1.HostClass)(0),        // 16: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),    // 17: tessel.v1.HostStatus
-	(*Lineage)(nil),                // 18: tessel.cluster.Lineage
-	(*tesselv1.Code)(nil),          // 19: tessel.v1.Code
-	(*HistoryReport)(nil),          // 20: tessel.cluster.HistoryReport
-	(*tesselv1.Unreadable)(nil),    // 21: tessel.v1.Unreadable
-	(*tesselv1.ArchiveStatus)(nil), // 22: tessel.v1.ArchiveStatus
-	(*Query)(nil),                  // 23: tessel.cluster.Query
-	(*Result)(nil),                 // 24: tessel.cluster.Result
-	(*Answer)(nil),                 // 25: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil),   // 26: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),       // 27: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),     // 28: tessel.v1.ShardLoss
-	(*GroupReport)(nil),            // 29: tessel.cluster.GroupReport
+	(*Abandonments)(nil),           // 7: tessel.cluster.Abandonments
+	(*RescueReport)(nil),           // 8: tessel.cluster.RescueReport
+	(*Inquiry)(nil),                // 9: tessel.cluster.Inquiry
+	(*Lifetimes)(nil),              // 10: tessel.cluster.Lifetimes
+	nil,                            // 11: tessel.cluster.Presence.LeadsEntry
+	nil,                            // 12: tessel.cluster.Presence.GroupsEntry
+	nil,                            // 13: tessel.cluster.Presence.FindingsEntry
+	nil,                            // 14: tessel.cluster.Presence.BootsEntry
+	nil,                            // 15: tessel.cluster.Lifetimes.LatestEntry
+	nil,                            // 16: tessel.cluster.Lifetimes.RivalsEntry
+	(tesselv1.HostClass)(0),        // 17: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),    // 18: tessel.v1.HostStatus
+	(*Lineage)(nil),                // 19: tessel.cluster.Lineage
+	(*tesselv1.Code)(nil),          // 20: tessel.v1.Code
+	(*HistoryReport)(nil),          // 21: tessel.cluster.HistoryReport
+	(*tesselv1.Unreadable)(nil),    // 22: tessel.v1.Unreadable
+	(*tesselv1.ArchiveStatus)(nil), // 23: tessel.v1.ArchiveStatus
+	(*Query)(nil),                  // 24: tessel.cluster.Query
+	(*Result)(nil),                 // 25: tessel.cluster.Result
+	(*Answer)(nil),                 // 26: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil),   // 27: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),       // 28: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),     // 29: tessel.v1.ShardLoss
+	(*GroupReport)(nil),            // 30: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	16, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
-	10, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
-	11, // 2: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
-	17, // 3: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
-	12, // 4: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
-	13, // 5: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
-	18, // 6: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
-	19, // 7: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
-	20, // 8: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
-	21, // 9: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
-	22, // 10: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
-	2,  // 11: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	23, // 12: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	2,  // 13: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	24, // 14: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
-	25, // 15: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	2,  // 16: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	26, // 17: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	2,  // 18: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	27, // 19: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	28, // 20: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	14, // 21: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
-	15, // 22: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
-	29, // 23: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	11, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
+	12, // 2: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
+	18, // 3: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	13, // 4: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
+	14, // 5: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
+	19, // 6: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
+	7,  // 7: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
+	20, // 8: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
+	21, // 9: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
+	22, // 10: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
+	23, // 11: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
+	2,  // 12: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	24, // 13: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	2,  // 14: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	25, // 15: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
+	26, // 16: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	2,  // 17: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	27, // 18: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	2,  // 19: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	28, // 20: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	7,  // 21: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
+	29, // 22: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	15, // 23: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
+	16, // 24: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
+	30, // 25: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -1300,7 +1369,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
