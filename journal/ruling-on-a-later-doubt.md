@@ -16,4 +16,14 @@ A deduplicated action that keeps failing is repeated every 30 s, so a file that 
 
 **Test.** `TestASavedRulingDoesNotCancelALaterCallUnderTheSameKey`, `TestConsoleDoesNotCancelACallThatCameAfterItsForm`, `shard.TestARulingOnOneDoubtDoesNotLandOnTheNext`.
 
-The first fix took a ruling that named no release as before, which left a plain `commitment resolve` as it was. A hand-back before format 4 is not noted, since old logs must replay as they did.
+The first fix took a ruling that named no release as before, which left a plain `commitment resolve` as it was.
+
+## A hand-back from before format 4
+
+**Found by** a reading of that fix. Old logs must replay as they did, so such a hand-back is not noted, and a ruling that named no release still landed on the later doubt.
+
+**Fix.** In a shard that has run an earlier release, the server reads the journal from the commitment's opening to its release before it posts such a ruling. Refusing all those rulings would have turned away every first doubt under a chosen key.
+
+**Cost.** That read, which needs the archive if the entries are only there. Past 100 pages the ruling must name its release. A dry run does not make the read, so it can plan a row that then fails.
+
+**Test.** `edge.TestARulingOnADoubtFromBeforeAnUpgradeDoesNotLandOnTheNext`.

@@ -177,7 +177,8 @@ func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answ
 	if row == nil {
 		return Refused(noCommitment(h.subject, q.Id))
 	}
-	return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: v.explained(h, shown(row))}}
+	c := v.explained(h, shown(row))
+	return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: c}, HandBacksUnnoted: c.State == tesselv1.CommitmentState_IN_DOUBT && v.upgraded()}
 }
 
 func (v *view) load(h *head, q *pb.Load) *pb.Answer {

@@ -14,18 +14,17 @@ import (
 
 // GetCommitment reads one commitment.
 func (s *service) GetCommitment(ctx context.Context, req *tesselv1.GetCommitmentRequest) (*tesselv1.Commitment, error) {
-	c, _, err := s.lookAt(ctx, req)
-	return c, err
+	seen, err := s.lookAt(ctx, req)
+	return seen.GetCommitment(), err
 }
 
 // lookAt also returns the validity for a decision about the commitment as it is now.
-func (s *service) lookAt(ctx context.Context, req *tesselv1.GetCommitmentRequest) (*tesselv1.Commitment, *pb.Validity, error) {
+func (s *service) lookAt(ctx context.Context, req *tesselv1.GetCommitmentRequest) (*pb.Answer, error) {
 	at, err := s.shardOf(req.Subject, checkName("id", req.Id))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Commitment{Commitment: req}, WantsValidity: true})
-	return answer.GetCommitment(), answer.GetValidity(), err
+	return at.query(ctx, &pb.Query{Query: &pb.Query_Commitment{Commitment: req}, WantsValidity: true})
 }
 
 // CancelCommitment cancels a commitment unless its action has started.
@@ -56,6 +55,12 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 	settlement := &tesselv1.Settlement{State: req.State, Basis: tesselv1.Basis_RULING, By: req.By, Reason: req.Reason}
 	return s.decide(ctx, decision{
 		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
+		check: func(seen *pb.Answer) error {
+			if req.ReleasedAt != 0 || !seen.HandBacksUnnoted {
+				return nil
+			}
+			return s.checkFirstDoubt(ctx, seen.GetCommitment(), req.State)
+		},
 		item: func(seen *tesselv1.Commitment) *tesselv1.InboxItem {
 			// The shard checks the key and the release again, since they may change while the ruling is on its way.
 			ruling := &tesselv1.Ruling{Commitment: req.Id, IdempotencyKey: seen.IdempotencyKey, ReleasedAt: rules.RuledRelease(seen), Settlement: settlement}
@@ -81,6 +86,8 @@ func wrongState(c *tesselv1.Commitment, why string) error {
 // decision is something about a commitment that only its subject's holder can apply.
 type decision struct {
 	about *tesselv1.GetCommitmentRequest
+	// check may be nil. It has the last word before the item is posted.
+	check func(seen *pb.Answer) error
 	item  func(seen *tesselv1.Commitment) *tesselv1.InboxItem
 	// applied reports whether the commitment is as decided, or fails if it cannot become so.
 	applied func(*tesselv1.Commitment) (bool, error)
@@ -88,15 +95,21 @@ type decision struct {
 
 // decide posts a decision unless it is applied already, which makes a retry safe.
 func (s *service) decide(ctx context.Context, d decision) (*tesselv1.Decided, error) {
-	c, validity, err := s.lookAt(ctx, d.about)
+	seen, err := s.lookAt(ctx, d.about)
 	if err != nil {
 		return nil, err
 	}
+	c := seen.GetCommitment()
 	if decided, err := d.judge(c); err != nil || !decided.Pending {
 		return decided, err
 	}
+	if d.check != nil {
+		if err := d.check(seen); err != nil {
+			return nil, err
+		}
+	}
 	// If the commitment changed since the first look, perhaps by an earlier attempt, its new state gives the answer.
-	post := &pb.Post{Subject: d.about.Subject, Item: d.item(c), Validity: validity}
+	post := &pb.Post{Subject: d.about.Subject, Item: d.item(c), Validity: seen.GetValidity()}
 	posted := s.command(ctx, post.Subject, &pb.Command{Command: &pb.Command_Post{Post: post}})
 	if posted != nil && !refusal.Is(posted, refusal.WrongState) {
 		return nil, posted

@@ -498,9 +498,11 @@ type Answer struct {
 	//	*Answer_Settlements
 	Answer isAnswer_Answer `protobuf_oneof:"answer"`
 	// For a command that the asker will send now.
-	Validity      *Validity `protobuf:"bytes,13,opt,name=validity,proto3" json:"validity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Validity *Validity `protobuf:"bytes,13,opt,name=validity,proto3" json:"validity,omitempty"`
+	// With a commitment in doubt: the shard has subjects from before format 4, so its handed_back may be unset wrongly.
+	HandBacksUnnoted bool `protobuf:"varint,14,opt,name=hand_backs_unnoted,json=handBacksUnnoted,proto3" json:"hand_backs_unnoted,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -743,6 +745,13 @@ func (x *Answer) GetValidity() *Validity {
 		return x.Validity
 	}
 	return nil
+}
+
+func (x *Answer) GetHandBacksUnnoted() bool {
+	if x != nil {
+		return x.HandBacksUnnoted
+	}
+	return false
 }
 
 type isAnswer_Answer interface {
@@ -2695,7 +2704,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\tasks_host\x18\xc9\x01 \x01(\bR\basksHost\x12\x13\n" +
 	"\x04near\x18\xf0\x01 \x01(\bR\x04near\x12\x17\n" +
 	"\x06reader\x18\x85\x02 \x01(\bR\x06readerB\a\n" +
-	"\x05query\"\xaf\t\n" +
+	"\x05query\"\xdd\t\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -2722,7 +2731,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vsite_status\x18Z \x01(\v2\x15.tessel.v1.SiteStatusH\x00R\n" +
 	"siteStatus\x12@\n" +
 	"\vsettlements\x18\x84\x02 \x01(\v2\x1b.tessel.cluster.SettlementsH\x00R\vsettlements\x124\n" +
-	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidityB\b\n" +
+	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12,\n" +
+	"\x12hand_backs_unnoted\x18\x0e \x01(\bR\x10handBacksUnnotedB\b\n" +
 	"\x06answer\"\xc7\x03\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +

@@ -306,6 +306,7 @@ func (m *Answer) CloneVT() *Answer {
 	}
 	r := new(Answer)
 	r.Validity = m.Validity.CloneVT()
+	r.HandBacksUnnoted = m.HandBacksUnnoted
 	if m.Answer != nil {
 		r.Answer = m.Answer.(interface{ CloneVT() isAnswer_Answer }).CloneVT()
 	}
@@ -1998,6 +1999,16 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.HandBacksUnnoted {
+		i--
+		if m.HandBacksUnnoted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Validity != nil {
 		size, err := m.Validity.MarshalToSizedBufferVT(dAtA[:i])
@@ -4941,6 +4952,9 @@ func (m *Answer) SizeVT() (n int) {
 		l = m.Validity.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HandBacksUnnoted {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7679,6 +7693,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandBacksUnnoted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HandBacksUnnoted = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rejected", wireType)
@@ -14197,6 +14231,26 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandBacksUnnoted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HandBacksUnnoted = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rejected", wireType)
