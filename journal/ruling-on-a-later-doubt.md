@@ -15,6 +15,7 @@ A ruling that the work was done still passes after a repeat, which cannot undo t
 A deduplicated action that keeps failing is repeated every 30 s, so a file that cancels it soon goes out of date. Cancel the commitment first, which stops the repeats.
 
 **Test.** `TestASavedRulingDoesNotCancelALaterCallUnderTheSameKey`, `TestConsoleDoesNotCancelACallThatCameAfterItsForm`, `shard.TestARulingOnOneDoubtDoesNotLandOnTheNext`.
+All three fail with the check of the release taken out. The first and the last also fail if a ruling that names none passes, and the second if the console names none.
 
 The first fix took a ruling that named no release as before, which left a plain `commitment resolve` as it was.
 
@@ -24,6 +25,6 @@ The first fix took a ruling that named no release as before, which left a plain 
 
 **Fix.** In a shard that has run an earlier release, the server reads the journal from the commitment's opening to its release before it posts such a ruling. Refusing all those rulings would have turned away every first doubt under a chosen key.
 
-**Cost.** That read, which needs the archive if the entries are only there. Past 100 pages the ruling must name its release. A dry run does not make the read, so it can plan a row that then fails.
+**Cost.** That read, which needs the archive if the entries are only there. Past 100 pages the ruling must name its release. A dry run does not make the read, so it can plan a row that then fails, and `--save` adds no release to such a row.
 
 **Test.** `edge.TestARulingOnADoubtFromBeforeAnUpgradeDoesNotLandOnTheNext`.

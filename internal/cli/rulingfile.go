@@ -131,7 +131,11 @@ func writeRulings(out io.Writer, plan []*ruling) error {
 	rows := [][]string{{"subject", "id", "key", "released_at", "ruling", "reason"}}
 	for _, r := range plan {
 		if c := r.commitment; r.progress == planned {
-			rows = append(rows, []string{c.Subject, c.Id, c.IdempotencyKey, strconv.FormatUint(shard.RuledRelease(c), 10), render.State(r.state), r.reason})
+			releasedAt := strconv.FormatUint(shard.RuledRelease(c), 10)
+			if r.releasedAt == 0 && shard.MayFollowADoubt(c) {
+				releasedAt = "" // The row is on the first doubt, and only the server can tell whether this is that one.
+			}
+			rows = append(rows, []string{c.Subject, c.Id, c.IdempotencyKey, releasedAt, render.State(r.state), r.reason})
 		}
 	}
 	return csv.NewWriter(out).WriteAll(rows)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
@@ -59,4 +60,17 @@ func TestASavedPlanKeepsAKeysWhiteSpace(t *testing.T) {
 	again := &ruling{rulingRow: rows[0]}
 	again.plan(c)
 	require.Equal(t, planned, again.progress, again.why)
+}
+
+func TestASavedPlanDoesNotMoveARowToAReleaseThatMayBeALaterOne(t *testing.T) {
+	c := &tesselv1.Commitment{Subject: "a/b/c", Id: "1", State: tesselv1.CommitmentState_IN_DOUBT, OpenedAt: 1, Release: &tesselv1.Release{Position: 5}}
+	for _, named := range []uint64{0, 5} {
+		row := &ruling{rulingRow: rulingRow{state: tesselv1.CommitmentState_CANCELLED, reason: "r", releasedAt: named}}
+		row.plan(c)
+		var saved bytes.Buffer
+		require.NoError(t, writeRulings(&saved, []*ruling{row}))
+		rows, err := readRulings(&saved, rulingRow{})
+		require.NoError(t, err)
+		require.Equal(t, named, rows[0].releasedAt)
+	}
 }

@@ -50,6 +50,9 @@ func CheckRuledKey(c *tesselv1.Commitment, key string) *tesselv1.Refusal {
 // RuledRelease is what a ruling names, so that it lands only on the doubt that c is in now.
 func RuledRelease(c *tesselv1.Commitment) uint64 { return max(c.Release.GetPosition(), c.OpenedAt) }
 
+// MayFollowADoubt reports whether there is room for a doubt between c's opening and its release.
+func MayFollowADoubt(c *tesselv1.Commitment) bool { return c.Release.GetPosition() > c.OpenedAt+1 }
+
 // CheckRuledRelease refuses a ruling that was made before the action's latest release. No position stands for the key's first doubt.
 // A repeat cannot undo work that was found done. A commitment that has a ruling passes, as in CheckRuledKey.
 func CheckRuledRelease(c *tesselv1.Commitment, state tesselv1.CommitmentState, releasedAt uint64) *tesselv1.Refusal {

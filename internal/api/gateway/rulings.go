@@ -18,8 +18,7 @@ func (s *service) checkFirstDoubt(ctx context.Context, c *tesselv1.Commitment, s
 	ifHandedBack := c.CloneVT()
 	ifHandedBack.HandedBack = true
 	later := rules.CheckRuledRelease(ifHandedBack, state, 0)
-	// A doubt takes an entry between the two.
-	if later == nil || c.Release.GetPosition() < c.OpenedAt+2 {
+	if later == nil || !rules.MayFollowADoubt(c) {
 		return nil
 	}
 	at, err := s.shardOf(c.Subject)
