@@ -886,7 +886,11 @@ type SiteStatus struct {
 	// Who runs what, of the hosts that are heard and all known tractors.
 	Code []*CodeInUse `protobuf:"bytes,77,rep,name=code,proto3" json:"code,omitempty"`
 	// Absent if no server that is heard has an archive.
-	Archive       *ArchiveStatus `protobuf:"bytes,170,opt,name=archive,proto3" json:"archive,omitempty"`
+	Archive *ArchiveStatus `protobuf:"bytes,170,opt,name=archive,proto3" json:"archive,omitempty"`
+	// The version of the site map that gave the servers' states. A server that was away may answer from an older one than another did.
+	MapVersion uint64 `protobuf:"varint,171,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// In the answer to a drain, undrain or removal: the first version that has this decision.
+	DecidedIn     uint64 `protobuf:"varint,172,opt,name=decided_in,json=decidedIn,proto3" json:"decided_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +1000,20 @@ func (x *SiteStatus) GetArchive() *ArchiveStatus {
 		return x.Archive
 	}
 	return nil
+}
+
+func (x *SiteStatus) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetDecidedIn() uint64 {
+	if x != nil {
+		return x.DecidedIn
+	}
+	return 0
 }
 
 type HostStatus struct {
@@ -1639,7 +1657,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\x04R\bprevious\"J\n" +
 	"\rDecisionToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12#\n" +
-	"\rprevious_used\x18\x02 \x01(\bR\fpreviousUsed\"\xcb\x03\n" +
+	"\rprevious_used\x18\x02 \x01(\bR\fpreviousUsed\"\x8d\x04\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
@@ -1654,7 +1672,11 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\x12\x1a\n" +
 	"\bwarnings\x183 \x03(\tR\bwarnings\x12(\n" +
 	"\x04code\x18M \x03(\v2\x14.tessel.v1.CodeInUseR\x04code\x123\n" +
-	"\aarchive\x18\xaa\x01 \x01(\v2\x18.tessel.v1.ArchiveStatusR\aarchive\"\xd0\x05\n" +
+	"\aarchive\x18\xaa\x01 \x01(\v2\x18.tessel.v1.ArchiveStatusR\aarchive\x12 \n" +
+	"\vmap_version\x18\xab\x01 \x01(\x04R\n" +
+	"mapVersion\x12\x1e\n" +
+	"\n" +
+	"decided_in\x18\xac\x01 \x01(\x04R\tdecidedIn\"\xd0\x05\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +

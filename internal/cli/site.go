@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/paging"
 	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -72,8 +73,19 @@ func serverStateCommand(verb, summary string, call serverCall, finished func(*te
 			return call(r.client.Admin(), ctx, req)
 		}
 		status, err := paging.Call(ctx, r.Timeout, ask, &tesselv1.ServerRequest{Site: site, Server: args[0]})
-		for shown, begun := "", false; err == nil; status, err = r.site(ctx, status.Site) {
-			if i := slices.IndexFunc(status.Hosts, func(h *tesselv1.HostStatus) bool { return h.Name == args[0] }); i >= 0 {
+		newest, currentAt := status.GetDecidedIn(), time.Now()
+		for shown, begun := "", newest > 0; err == nil; status, err = r.site(ctx, status.Site) {
+			// An older map says nothing of this decision, whether it shows the server active or safe to stop.
+			stale := status.MapVersion < newest
+			switch {
+			case !stale:
+				newest, currentAt = status.MapVersion, time.Now()
+			case *detach:
+				return nil
+			case time.Since(currentAt) > r.Timeout:
+				return refusal.New(refusal.Unavailable, "the decision is saved and goes on, but the server that answers is behind and cannot say how far it has come")
+			}
+			if i := slices.IndexFunc(status.Hosts, func(h *tesselv1.HostStatus) bool { return h.Name == args[0] }); i >= 0 && !stale {
 				host := status.Hosts[i]
 				if line := render.Progress(host); line != shown {
 					shown, err = line, emit(r, host, render.Progress)

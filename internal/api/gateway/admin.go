@@ -81,7 +81,9 @@ func (a admin) setState(ctx context.Context, req *tesselv1.ServerRequest, state 
 	if err != nil {
 		return nil, err
 	}
-	return status(ctx, at, result.MapVersion), nil
+	after := status(ctx, at, result.MapVersion)
+	after.DecidedIn = result.MapVersion
+	return after, nil
 }
 
 // MoveSubject asks a subject's holder to hand it over.

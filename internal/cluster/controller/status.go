@@ -19,7 +19,7 @@ import (
 // Status describes a site from one server's map, view and tractors, and the hosts that
 // missed its roll call. It needs no leader, so it answers when nothing else can.
 func Status(m *pb.SiteMap, view *membership.View, missing []string, tractors []*tesselv1.TractorStatus) *tesselv1.SiteStatus {
-	status := &tesselv1.SiteStatus{Site: view.Routes.Site, Tractors: tractors}
+	status := &tesselv1.SiteStatus{Site: view.Routes.Site, Tractors: tractors, MapVersion: m.GetVersion()}
 	if m == nil {
 		status.Problems = []string{"this server waits for one that knows the site, or for all of the site's founders"}
 	}
