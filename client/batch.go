@@ -129,7 +129,9 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 	}
 	c.mu.Lock()
 	defer c.unlock()
-	l.uptimeMS = max(l.uptimeMS, batch.UptimeMs)
+	if batch.UptimeMs != 0 {
+		l.uptimeMS, l.awaiting = max(l.uptimeMS, batch.UptimeMs), int(batch.Awaiting)
+	}
 	if batch.Routes != nil {
 		if err := c.takeRoutes(l, batch.Routes); err != nil {
 			return err

@@ -44,6 +44,8 @@ type link struct {
 
 	// uptimeMS is the latest reading of the server's clock, by which it tells how old a batch is.
 	uptimeMS uint64
+	// awaiting is how many requests of all callers the server last said that it held for settlements.
+	awaiting int
 
 	queue   fifo.Queue[*call]
 	sent    fifo.Window[call]

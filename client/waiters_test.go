@@ -1,7 +1,10 @@
 package client_test
 
 import (
+	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,11 +12,9 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestRequestsThatAwaitedALostServerHoldUpNoNewOne(t *testing.T) {
-	knownbug.Expect(t, "it waited behind their retries")
 	inCluster(t, func(c *cluster) {
 		const waiters, retryTakes = 20_000, 100 * time.Microsecond
 		shared := c.connect(addresses[:2], client.WithGivenAddressesOnly())
@@ -42,5 +43,50 @@ func TestRequestsThatAwaitedALostServerHoldUpNoNewOne(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.NoError(c, err)
 		require.Less(c, took, 100*time.Millisecond, "it waited behind their retries")
+	})
+}
+
+func TestTheWaitersOfManyClientsComeBackAtOnePaceAndEndAtTheirBounds(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		const clients, each = 20, 500
+		var mu sync.Mutex
+		perTenth := map[int64]int{}
+		c.servers[0].OnSend(func(_ *tesselv1.SendRequest, _ func(*tesselv1.Receipt)) {})
+		c.servers[1].OnSend(func(_ *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+			mu.Lock()
+			defer mu.Unlock()
+			perTenth[time.Now().UnixMilli()/100]++
+			done(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Position: 1})
+		})
+		var all []*client.Client
+		for range clients {
+			all = append(all, c.dial(addresses[:2], client.WithGivenAddressesOnly()))
+		}
+		time.Sleep(time.Second)
+		var waiters sync.WaitGroup
+		var lateOrLost atomic.Int64
+		began := time.Now()
+		wait := func(by *client.Client, bound time.Duration) {
+			waiters.Add(1)
+			by.SendAsync(&tesselv1.SendRequest{Subject: tractor, Command: "c", AwaitSettlementMs: uint32(bound.Milliseconds())}, time.Time{}, func(r *tesselv1.Receipt) {
+				if r.Status != tesselv1.Status_SAVED || time.Since(began) > bound+100*time.Millisecond {
+					lateOrLost.Add(1)
+				}
+				waiters.Done()
+			})
+		}
+		for _, one := range all {
+			for range each {
+				wait(one, time.Minute)
+			}
+			wait(one, 2200*time.Millisecond)
+		}
+		time.Sleep(2 * time.Second)
+		c.net.Kill("a")
+		waiters.Wait()
+		require.Zero(c, lateOrLost.Load())
+		mu.Lock()
+		defer mu.Unlock()
+		require.Less(c, slices.Max(slices.Collect(maps.Values(perTenth))), 1000, "they came back together")
 	})
 }

@@ -96,8 +96,11 @@ func (c *Client) sweepLink(l *link, now time.Time) {
 	var leaving []*call
 	check := func(k *call) {
 		if why := c.reasonToLeave(k, now); why != "" {
-			c.withdraw(k, why)
-			leaving = append(leaving, k)
+			if pause := c.leave(k, why, now); pause > 0 {
+				c.retryLater(k, pause)
+			} else {
+				leaving = append(leaving, k)
+			}
 		} else {
 			c.timeIfUnswept(k)
 		}
@@ -180,7 +183,10 @@ func (c *Client) evacuate(l *link) {
 	calls = slices.AppendSeq(calls, l.sent.All)
 	now := time.Now()
 	for _, k := range calls {
-		c.withdraw(k, "was lost before it answered")
-		c.resume(k, now)
+		if pause := c.leave(k, "was lost before it answered", now); pause > 0 {
+			c.retryLater(k, pause)
+		} else {
+			c.resume(k, now)
+		}
 	}
 }

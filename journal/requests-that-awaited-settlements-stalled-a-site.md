@@ -11,7 +11,7 @@ Waking by subject would not do: the subjects that wait are the ones that grow. L
 
 A tractor's waiters still poll one by one. The site bounds those at 32 for each tractor.
 
-## Still open: a failover at the full limit
+## A failover at the full limit
 
 A model ran 7,500 requests a second three more times, on three servers of two cores and a machine with a load of 45 to 110. Each figure is one run.
 
@@ -24,4 +24,12 @@ A model ran 7,500 requests a second three more times, on three servers of two co
 
 So waiting is cheap, and a failover with waiters is not. The likely cause, from a profile and by reading: a client sends all that a silent server held again at once, each is looked up,
 and every waiter's commitment is read anew. That load may silence the next server. Why the first fell silent is not known; a collection took up to 0.4 s.
-The retries need pacing, behind new requests. That was not built. `client.TestRequestsThatAwaitedALostServerHoldUpNoNewOne` shows only the client's part, and is expected to fail.
+
+**Fix.** A server tells its streams how many requests it holds for settlements. When the Go client leaves it, each such request that is over 0.6 s old waits a random share of 0.2 ms times that number, within its bound.
+So all clients together send about 5,000 a second, with no word between them. Pacing each client by its own count would have missed a crowd of small ones.
+
+With 110,000 waiters on three servers of two cores, one server was frozen for 0.7 s. In two runs each, side by side on a busy machine, other subjects waited 1.4 s at most before, and one request failed. Now they waited 0.17 and 0.54 s, and none failed.
+
+**Cost.** After a failover a waiter hears of its settlement late, by up to 26 s if its server was at the limit, and never past its bound. A caller with another client must spread its own retries.
+
+**Tests.** `client.TestRequestsThatAwaitedALostServerHoldUpNoNewOne`, `client.TestTheWaitersOfManyClientsComeBackAtOnePaceAndEndAtTheirBounds`.

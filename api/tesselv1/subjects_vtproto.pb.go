@@ -59,6 +59,7 @@ func (m *ReceiptBatch) CloneVT() *ReceiptBatch {
 	r := new(ReceiptBatch)
 	r.Routes = m.Routes.CloneVT()
 	r.UptimeMs = m.UptimeMs
+	r.Awaiting = m.Awaiting
 	if rhs := m.Receipts; rhs != nil {
 		tmpContainer := make([]*Receipt, len(rhs))
 		for k, v := range rhs {
@@ -614,6 +615,11 @@ func (m *ReceiptBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Awaiting != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Awaiting))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.UptimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeMs))
@@ -1982,6 +1988,9 @@ func (m *ReceiptBatch) SizeVT() (n int) {
 	if m.UptimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeMs))
 	}
+	if m.Awaiting != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Awaiting))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2898,6 +2907,25 @@ func (m *ReceiptBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UptimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaiting", wireType)
+			}
+			m.Awaiting = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Awaiting |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6733,6 +6761,25 @@ func (m *ReceiptBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UptimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaiting", wireType)
+			}
+			m.Awaiting = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Awaiting |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -78,7 +78,7 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 			batch.Revocations, toldRevoked = list, list
 		}
 		if beat {
-			batch.UptimeMs = limits.Reading(s.clock.Uptime())
+			batch.UptimeMs, batch.Awaiting = limits.Reading(s.clock.Uptime()), uint32(s.settlements.Open())
 		}
 		if beat || len(batch.Receipts) > 0 || batch.Routes != nil {
 			if err := stream.Send(batch); err != nil {

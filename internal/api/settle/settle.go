@@ -71,6 +71,9 @@ func (w *Waits) Hold(site Site, shards int, req *tesselv1.SendRequest, done func
 	return h.answered, nil
 }
 
+// Open counts the requests that it holds.
+func (w *Waits) Open() int { return int(w.open.Load()) }
+
 // Bound is how long a request asks to wait.
 func Bound(req *tesselv1.SendRequest) time.Duration {
 	return time.Duration(req.GetAwaitSettlementMs()) * time.Millisecond
