@@ -1351,7 +1351,9 @@ type ResolveCommitmentRequest struct {
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The commitment's release.position when it was looked into, or its opened_at if it had no release.
 	// The ruling is refused once the action has been released again. If it is not set, it stands for the key's first doubt.
-	ReleasedAt    uint64 `protobuf:"varint,7,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
+	ReleasedAt uint64 `protobuf:"varint,7,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
+	// The commitment's echo_ms when it was looked into. A restore changes that, and CANCELLED is then refused, since the earlier site may have run it.
+	EchoMs        uint64 `protobuf:"varint,8,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1431,6 +1433,13 @@ func (x *ResolveCommitmentRequest) GetIdempotencyKey() string {
 func (x *ResolveCommitmentRequest) GetReleasedAt() uint64 {
 	if x != nil {
 		return x.ReleasedAt
+	}
+	return 0
+}
+
+func (x *ResolveCommitmentRequest) GetEchoMs() uint64 {
+	if x != nil {
+		return x.EchoMs
 	}
 	return 0
 }
@@ -1613,7 +1622,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xe8\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x81\x02\n" +
 	"\x18ResolveCommitmentRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x120\n" +
@@ -1622,7 +1631,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12'\n" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
 	"\vreleased_at\x18\a \x01(\x04R\n" +
-	"releasedAt\"Z\n" +
+	"releasedAt\x12\x17\n" +
+	"\aecho_ms\x18\b \x01(\x04R\x06echoMs\"Z\n" +
 	"\aDecided\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +

@@ -487,6 +487,7 @@ func (m *ResolveCommitmentRequest) CloneVT() *ResolveCommitmentRequest {
 	r.Reason = m.Reason
 	r.IdempotencyKey = m.IdempotencyKey
 	r.ReleasedAt = m.ReleasedAt
+	r.EchoMs = m.EchoMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1831,6 +1832,11 @@ func (m *ResolveCommitmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EchoMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ReleasedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedAt))
 		i--
@@ -2481,6 +2487,9 @@ func (m *ResolveCommitmentRequest) SizeVT() (n int) {
 	}
 	if m.ReleasedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedAt))
+	}
+	if m.EchoMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6227,6 +6236,25 @@ func (m *ResolveCommitmentRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReleasedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoMs", wireType)
+			}
+			m.EchoMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10197,6 +10225,25 @@ func (m *ResolveCommitmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReleasedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoMs", wireType)
+			}
+			m.EchoMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -35,10 +35,10 @@ type rulingRow struct {
 	subject, id, key string
 	// wholeKey has any white space around the key, which may be part of it.
 	wholeKey string
-	// releasedAt is as in ResolveCommitmentRequest.
-	releasedAt uint64
-	state      tesselv1.CommitmentState
-	reason     string
+	// releasedAt and echoMS are as in ResolveCommitmentRequest.
+	releasedAt, echoMS uint64
+	state              tesselv1.CommitmentState
+	reason             string
 }
 
 // readRulings reads a CSV file. defaults has the state and reason for rows that give none.
@@ -96,7 +96,7 @@ func findHeader(text string) (*csv.Reader, []string, error) {
 			if err := checkTitles(titles, header); err != nil {
 				return nil, nil, err
 			}
-			for _, name := range []string{"subject", "id", "key", "released_at", "ruling", "reason"} {
+			for _, name := range []string{"subject", "id", "key", "released_at", "echo_ms", "ruling", "reason"} {
 				if i := slices.Index(header, name); i >= 0 && slices.Contains(header[i+1:], name) {
 					line, _ := table.FieldPos(0)
 					return nil, nil, fmt.Errorf("line %d: two columns are named %s", line, name)
@@ -129,13 +129,21 @@ func checkTitles(titles []title, header []string) error {
 // writeRulings writes the planned rulings so that readRulings gives them back.
 func writeRulings(out io.Writer, plan []*ruling) error {
 	rows := [][]string{{"subject", "id", "key", "released_at", "ruling", "reason"}}
+	restored := slices.ContainsFunc(plan, func(r *ruling) bool { return r.echoMS > 0 })
+	if restored {
+		rows[0] = append(rows[0], "echo_ms")
+	}
 	for _, r := range plan {
 		if c := r.commitment; r.progress == planned {
 			releasedAt := strconv.FormatUint(shard.RuledRelease(c), 10)
 			if r.releasedAt == 0 && shard.MayFollowADoubt(c) {
 				releasedAt = "" // The row is on the first doubt, and only the server can tell whether this is that one.
 			}
-			rows = append(rows, []string{c.Subject, c.Id, c.IdempotencyKey, releasedAt, render.State(r.state), r.reason})
+			row := []string{c.Subject, c.Id, c.IdempotencyKey, releasedAt, render.State(r.state), r.reason}
+			if restored {
+				row = append(row, strconv.FormatUint(r.echoMS, 10))
+			}
+			rows = append(rows, row)
 		}
 	}
 	return csv.NewWriter(out).WriteAll(rows)
@@ -163,9 +171,12 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 	if word := cell("ruling"); word != "" {
 		row.state = parseState(word)
 	}
-	var badRelease error
+	var badRelease, badEcho error
 	if text := cell("released_at"); text != "" {
 		row.releasedAt, badRelease = strconv.ParseUint(text, 10, 64)
+	}
+	if text := cell("echo_ms"); text != "" {
+		row.echoMS, badEcho = strconv.ParseUint(text, 10, 64)
 	}
 	// Other columns are ignored, unless one looks like a ruling under another name and disagrees.
 	other := slices.IndexFunc(cells[:min(len(cells), len(header))], func(text string) bool {
@@ -181,6 +192,8 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 		return row, errors.New("it needs a subject and an id, or a key")
 	case badRelease != nil:
 		return row, fmt.Errorf("released_at must be a position, not %.50q", cell("released_at"))
+	case badEcho != nil:
+		return row, fmt.Errorf("echo_ms must be a whole number, not %.50q", cell("echo_ms"))
 	case cell("ruling") != "" && !row.state.Settled():
 		return row, fmt.Errorf("the ruling must be fulfilled or cancelled, not %.50q", cell("ruling"))
 	// A blank among other rulings is more likely undecided than meant to take the default.

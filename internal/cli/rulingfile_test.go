@@ -74,3 +74,18 @@ func TestASavedPlanDoesNotMoveARowToAReleaseThatMayBeALaterOne(t *testing.T) {
 		require.Equal(t, named, rows[0].releasedAt)
 	}
 }
+
+func TestASavedPlanNamesTheRestoreThatItSaw(t *testing.T) {
+	c := &tesselv1.Commitment{Subject: "a/b/c", Id: "1", State: tesselv1.CommitmentState_IN_DOUBT, OpenedAt: 1, EchoMs: 70_000}
+	row := &ruling{rulingRow: rulingRow{state: tesselv1.CommitmentState_CANCELLED, reason: "r", echoMS: c.EchoMs}}
+	row.plan(c)
+	var saved bytes.Buffer
+	require.NoError(t, writeRulings(&saved, []*ruling{row}))
+	rows, err := readRulings(&saved, rulingRow{})
+	require.NoError(t, err)
+	for echoMS, want := range map[uint64]progress{70_000: planned, 90_000: failed} {
+		c.EchoMs, row = echoMS, &ruling{rulingRow: rows[0]}
+		row.plan(c)
+		require.Equal(t, want, row.progress)
+	}
+}

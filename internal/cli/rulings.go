@@ -112,7 +112,7 @@ func (r *ruling) plan(c *tesselv1.Commitment) {
 	if r.wholeKey == c.IdempotencyKey {
 		r.key = r.wholeKey
 	}
-	outdated := cmp.Or(shard.CheckRuledKey(c, r.key), shard.CheckRuledRelease(c, r.state, r.releasedAt))
+	outdated := cmp.Or(shard.CheckRuledKey(c, r.key), shard.CheckRuledRelease(c, r.state, r.releasedAt), shard.CheckRuledEcho(c, r.state, r.echoMS))
 	switch first := cmp.Or(c.Settlement, c.PendingRuling); {
 	case outdated != nil:
 		r.fail(outdated)
@@ -135,7 +135,7 @@ func (r *remote) planByFilter(ctx context.Context, filter *tesselv1.ListCommitme
 			return nil, err
 		}
 		next := &ruling{rulingRow: row}
-		next.key, next.releasedAt = c.IdempotencyKey, shard.RuledRelease(c)
+		next.key, next.releasedAt, next.echoMS = c.IdempotencyKey, shard.RuledRelease(c), c.EchoMs
 		next.plan(c)
 		plan = append(plan, next)
 	}
@@ -243,7 +243,7 @@ func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
 				return
 			}
 			request := &tesselv1.ResolveCommitmentRequest{Subject: next.commitment.Subject, Id: next.commitment.Id, State: next.state, By: by, Reason: next.reason}
-			request.IdempotencyKey, request.ReleasedAt = next.key, next.releasedAt
+			request.IdempotencyKey, request.ReleasedAt, request.EchoMs = next.key, next.releasedAt, next.echoMS
 			switch decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request); {
 			case err != nil:
 				next.fail(err)

@@ -66,6 +66,18 @@ func CheckRuledRelease(c *tesselv1.Commitment, state tesselv1.CommitmentState, r
 	return wrongState("commitment %s was released again at position %d; find out what became of that call, and name that position in the ruling", c.Id, c.Release.Position)
 }
 
+// CheckRuledEcho refuses to cancel on a finding from before c's latest restore, since the earlier site may have released it again.
+// Positions cannot tell, as a restore uses them again. Work that was found done stays so. A commitment that has a ruling passes, as in CheckRuledKey.
+func CheckRuledEcho(c *tesselv1.Commitment, state tesselv1.CommitmentState, echoMS uint64) *tesselv1.Refusal {
+	switch {
+	case c.EchoMs == 0, c.EchoMs == echoMS, state == tesselv1.CommitmentState_FULFILLED, c.Promise.GetRepeat() == tesselv1.Repeat_HARMLESS:
+		return nil
+	case c.PendingRuling != nil, c.State != tesselv1.CommitmentState_IN_DOUBT:
+		return nil
+	}
+	return wrongState("commitment %s is in doubt after a restore; find out whether the earlier site carried it out, and name its echo_ms, %d, in the ruling", c.Id, c.EchoMs)
+}
+
 // judgeRuling says whether a ruling is new.
 func (m *Machine) judgeRuling(h *head, row *pb.CommitmentRow, posted *tesselv1.Ruling) (bool, *tesselv1.Refusal) {
 	c, ruling := m.withRuling(h, shown(row)), posted.Settlement

@@ -61,7 +61,7 @@ func (s *system) ruleTwice(rng *rand.Rand, via *node, c *pb.Commitment) {
 		both.Go(func() {
 			start := s.now()
 			decided, err := ask(via.subjects.ResolveCommitment, &pb.ResolveCommitmentRequest{
-				Subject: c.Subject, Id: c.Id, State: state, By: claimedName, Reason: r.Reason, IdempotencyKey: c.IdempotencyKey, ReleasedAt: c.Release.GetPosition()})
+				Subject: c.Subject, Id: c.Id, State: state, By: claimedName, Reason: r.Reason, IdempotencyKey: c.IdempotencyKey, ReleasedAt: c.Release.GetPosition(), EchoMs: c.EchoMs})
 			r.Answer, r.Refusal = decided, receiptOf(nil, err).GetRefusal()
 			note(s.recorder, &s.Rulings, r)
 			s.noteDecided(start, decided)
