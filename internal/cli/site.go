@@ -73,17 +73,12 @@ func serverStateCommand(verb, summary string, call serverCall, finished func(*te
 			return call(r.client.Admin(), ctx, req)
 		}
 		status, err := paging.Call(ctx, r.Timeout, ask, &tesselv1.ServerRequest{Site: site, Server: args[0]})
-		newest, currentAt := status.GetDecidedIn(), time.Now()
-		for shown, begun := "", newest > 0; err == nil; status, err = r.site(ctx, status.Site) {
-			// An older map says nothing of this decision, whether it shows the server active or safe to stop.
-			stale := status.MapVersion < newest
-			switch {
-			case !stale:
-				newest, currentAt = status.MapVersion, time.Now()
-			case *detach:
+		// An older map says nothing of this decision, whether it shows the server active or safe to stop.
+		follow := &tesselv1.GetSiteRequest{Site: status.GetSite(), MapVersion: status.GetDecidedIn()}
+		for shown, begun := "", follow.MapVersion > 0; err == nil; status, err = r.progress(ctx, follow) {
+			stale := status.MapVersion < follow.MapVersion
+			if follow.MapVersion = max(follow.MapVersion, status.MapVersion); stale && *detach {
 				return nil
-			case time.Since(currentAt) > r.Timeout:
-				return refusal.New(refusal.Unavailable, "the decision is saved and goes on, but the server that answers is behind and cannot say how far it has come")
 			}
 			if i := slices.IndexFunc(status.Hosts, func(h *tesselv1.HostStatus) bool { return h.Name == args[0] }); i >= 0 && !stale {
 				host := status.Hosts[i]
@@ -105,6 +100,14 @@ func serverStateCommand(verb, summary string, call serverCall, finished func(*te
 		}
 		return err
 	})
+}
+
+func (r *remote) progress(ctx context.Context, req *tesselv1.GetSiteRequest) (*tesselv1.SiteStatus, error) {
+	status, err := paging.Call(ctx, r.Timeout, r.client.Admin().GetSite, req)
+	if refusal.Is(err, refusal.Unavailable) {
+		err = refusal.New(refusal.Unavailable, "the decision is saved and goes on, but no server says how far it has come: %s", refusal.From(err).Reason)
+	}
+	return status, err
 }
 
 func hostCommand() *cobra.Command {

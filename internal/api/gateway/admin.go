@@ -34,7 +34,11 @@ func (a admin) GetSite(ctx context.Context, req *tesselv1.GetSiteRequest) (*tess
 	if refused != nil {
 		return nil, refused
 	}
-	return status(ctx, at, 1), nil
+	now := status(ctx, at, max(req.MapVersion, 1))
+	if now.MapVersion < req.MapVersion {
+		return nil, refusal.New(refusal.Unavailable, "this server has version %d of the site map, and has not heard of version %d", now.MapVersion, req.MapVersion)
+	}
+	return now, nil
 }
 
 func status(ctx context.Context, at *Site, mapVersion uint64) *tesselv1.SiteStatus {

@@ -268,14 +268,15 @@ func (k *Keeper) adopt(view *membership.View) error {
 	return k.publish(m)
 }
 
-// store waits for the disk unless that is full. A map that is not stored is fetched again after a restart.
+// store waits for the disk unless that is full or has stalled. A map that is not stored is fetched again after a restart.
 func (k *Keeper) store(m *pb.SiteMap) {
 	k.unstored.Store(m)
 	k.storeDue.Ring()
 	for {
 		stored := k.stored.Next()
 		view, changed := k.cfg.Roster.Watch()
-		if k.unstored.Load() == nil || k.Map() != nil && view.Heard[k.cfg.Roster.Name()].DiskFull {
+		self := view.Heard[k.cfg.Roster.Name()]
+		if k.unstored.Load() == nil || k.Map() != nil && (self.DiskFull || self.GetStatus().GetTrouble() != "") {
 			return
 		}
 		select {
