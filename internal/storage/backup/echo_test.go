@@ -103,7 +103,7 @@ func TestARulingThatNothingWasDoneLetsTheSubjectTryAgain(t *testing.T) {
 		y.Restore(y.Backup())
 		y.crane.setAway(false)
 		require.Equal(t, tesselv1.Basis_KEY_CLOSED, y.awaitState("try 1", cancelled).Settlement.Basis)
-		y.rule(y.awaitState("try 2", inDoubt), cancelled)
+		require.NoError(t, y.ruleCancelled(y.awaitState("try 2", inDoubt)))
 		y.awaitState("try 3", fulfilled)
 		require.Equal(t, map[string]int{"try 3": 1}, y.crane.started())
 	})
