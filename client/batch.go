@@ -66,7 +66,11 @@ func (w *batcher) reset() {
 func (c *Client) nextBatch(l *link, w *batcher) {
 	c.mu.Lock()
 	defer c.unlock()
-	c.takeQueued(l, w)
+	now := time.Now()
+	if c.notePause(now); l.unproven() {
+		return
+	}
+	c.takeQueued(l, w, now)
 	w.batch.HeardMs = l.uptimeMS
 	if l.queue.Len() > 0 {
 		l.ready.Ring()
@@ -74,8 +78,8 @@ func (c *Client) nextBatch(l *link, w *batcher) {
 }
 
 // takeQueued takes a batch of calls that still have time, first those whose subjects have found room again.
-func (c *Client) takeQueued(l *link, w *batcher) {
-	now, size := time.Now(), 0
+func (c *Client) takeQueued(l *link, w *batcher, now time.Time) {
+	size := 0
 	fits := func() bool { return len(w.taken) < apiwire.BatchItems && size < apiwire.BatchBytes }
 	take := func(k *call) {
 		c.followEra(k, l, now)
@@ -130,7 +134,11 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 	c.mu.Lock()
 	defer c.unlock()
 	if batch.UptimeMs != 0 {
+		c.notePause(time.Now())
 		l.uptimeMS, l.awaiting = max(l.uptimeMS, batch.UptimeMs), int(batch.Awaiting)
+		if l.unproven() && l.uptimeMS >= l.owes.uptimeMS {
+			l.prove()
+		}
 	}
 	if batch.Routes != nil {
 		if err := c.takeRoutes(l, batch.Routes); err != nil {

@@ -58,6 +58,8 @@ type Client struct {
 	// linkErr is why a link last ended.
 	linkErr error
 	ticks   int
+	// awakeAt is when the process was last seen running.
+	awakeAt time.Time
 
 	// Each unanswered call is on one link, in retries, or parked for want of a link.
 	retries retryQueue
@@ -75,6 +77,7 @@ func New(addresses []string, options ...Option) (*Client, error) {
 		leaders:     map[string][]*link{},
 		eras:        map[string]uint64{},
 		changed:     make(chan struct{}),
+		awakeAt:     time.Now(),
 	}
 	for _, option := range options {
 		option(&c.settings)

@@ -41,6 +41,7 @@ type link struct {
 	lively  context.Context
 	silence context.CancelFunc
 	quiet   int // ticks
+	owes    proof
 
 	// uptimeMS is the latest reading of the server's clock, by which it tells how old a batch is.
 	uptimeMS uint64

@@ -53,6 +53,7 @@ func (c *Client) watch() {
 }
 
 func (c *Client) sweep(now time.Time) {
+	c.notePause(now)
 	c.ticks++
 	for _, s := range c.servers {
 		if s.link != nil {
@@ -70,6 +71,9 @@ func (c *Client) sweep(now time.Time) {
 func (c *Client) checkSilence(l *link) {
 	if l.quiet++; l.heard.Swap(false) {
 		l.quiet = 0
+	}
+	if l.quiet == 0 && l.unproven() && c.ticks > l.owes.heardAfter {
+		l.prove()
 	}
 	switch {
 	case l.quiet >= deadTicks:
