@@ -1,6 +1,6 @@
 # An encoder that killed its process was not counted
 
-**Found** by a model's reading of the code, and then shown on real processes. One state's `MarshalJSON` overflowed the stack. Three servers that were restarted at once died 55 times before its subject was set aside, by luck.
+**Found** by a model's reading of the code, and then shown on real processes. One state's `MarshalJSON` overflowed the stack. Three servers that were restarted at once died 55 times before its subject was set aside, by luck. A model's test run found it too, with no caller: up to 124 deaths a minute, which are now 7.
 
 **Cause.** The weigher encodes a state up to a second after its step. For a standby that was outside the follower's mark, so a server never stopped keeping standbys.
 For a held subject it was outside any trial, and the next host, which saved a step before its own weigher came, cleared the count.

@@ -14,6 +14,7 @@ const weighEvery, weighShare = time.Second, 4
 func (h *Host) weighChanged() {
 	var rest time.Duration
 	var round int
+	self := newMember()
 	paced := func(ids []string, weigh func(id string, round int)) {
 		for _, id := range ids {
 			if h.ctx.Err() != nil {
@@ -31,7 +32,7 @@ func (h *Host) weighChanged() {
 	for syncx.Sleep(h.ctx, weighEvery) {
 		round++
 		for _, t := range h.tables {
-			paced(t.takeUnweighed(), t.weighSubject)
+			paced(t.takeUnweighed(), func(id string, round int) { t.weighSubject(self, id, round) })
 			paced(t.standbys.takeUnweighed(), t.weighStandby)
 			h.shedStandbys()
 		}
@@ -55,8 +56,8 @@ func (t *table) takeUnweighed() (ids []string) {
 	return ids
 }
 
-// weighSubject takes a turn of its own. A subject that is in one is listed again as that ends.
-func (t *table) weighSubject(id string, round int) {
+// weighSubject takes a turn of its own, as a member of the crew, so that a move or a stop can hurry it. A subject that is in one is listed again as that ends.
+func (t *table) weighSubject(as *member, id string, round int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	a := t.subjects.find(id)
@@ -77,6 +78,7 @@ func (t *table) weighSubject(id string, round int) {
 		how = endIdle
 	}
 	t.claimTurn(a)
+	as.serving, as.turns, t.crew.members = a, as.turns+1, append(t.crew.members, as)
 	t.mu.Unlock()
 	if a.tail.changed = false; a.view != nil && a.view.Whole() && !t.measureNow(id, a.view, &a.tail) {
 		a.discard()
@@ -84,6 +86,7 @@ func (t *table) weighSubject(id string, round int) {
 	}
 	a.weigh()
 	t.mu.Lock()
+	as.serving, t.crew.members = nil, without(t.crew.members, as)
 	kit := t.host.takeKit()
 	t.endClaim(a, how, kit)
 	t.host.kits.Put(kit)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host"
@@ -78,5 +79,26 @@ func TestAYoungHostEncodesAStandbyBeforeItSavesAStep(t *testing.T) {
 		s.fence(a, true)
 		b.requireEvents(t, box, 3)
 		require.Equal(t, []int64{1, 3}, []int64{int64(b.Stats().WarmLoads), latest.Load()})
+	})
+}
+
+func TestAMoveWaitsLittleForAnEncoderThatHangsAsItIsWeighed(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		var hangs atomic.Bool
+		a := s.start("a", func(cfg *host.Config) {
+			cfg.Kinds[0].Kind = scripted{encodes: func(count int) {
+				if count == 2 && !hangs.Swap(true) {
+					time.Sleep(time.Minute)
+				}
+			}}
+		})
+		a.note(box, 2)
+		pass(2 * time.Second)
+		require.True(t, hangs.Load())
+		s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: 1, HandOver: &tesselv1.HandOver{To: "b"}}}})
+		pass(3 * time.Second)
+		holder := s.describe(box).Holder
+		pass(time.Minute)
+		require.Nil(t, holder, "the move waits for the encoder")
 	})
 }
