@@ -262,3 +262,55 @@ func TestAReleaseThatWasHandedBackDoesNotWaitForALongInbox(t *testing.T) {
 		require.Equal(t, fulfilled, state)
 	})
 }
+
+// poisonable is a kind whose encoder is deadly once it has had an event of that name.
+type poisonable deadly
+
+type poisonableState struct {
+	deadlyState
+	poisoned bool
+}
+
+func (k poisonable) New() kind.State {
+	return &poisonableState{deadlyState: deadlyState{k.Kind.New(), k.entered}}
+}
+
+func (s *poisonableState) Apply(position uint64, event *tesselv1.Event) error {
+	s.poisoned = s.poisoned || event.Type == "poison"
+	return s.State.Apply(position, event)
+}
+
+func (s *poisonableState) Snapshot() (uint32, []byte, error) {
+	if s.poisoned {
+		s.entered <- struct{}{}
+		time.Sleep(time.Second)
+	}
+	return s.State.Snapshot()
+}
+
+func TestATractorGoesOnWithoutAnEncoderThatKeepsKillingIt(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, deaths := y.tractor("t1"), 0
+		tr.record(saved, "poison")
+		tr.kill()
+		for alive := false; !alive; {
+			kinds, entered := tr.kinds(), make(chan struct{}, 10)
+			kinds[0].Kind = poisonable{kinds[0].Kind, entered}
+			tr.startWith(kinds...).Track(tr.request("sound"), func(*tesselv1.Receipt) {})
+			select {
+			case <-entered:
+				tr.crash()
+				time.Sleep(2 * time.Second)
+				deaths++
+				require.Less(t, deaths, 20, "it is still killed")
+			case <-time.After(30 * time.Second):
+				alive = true
+			}
+		}
+		require.Equal(t, limits.Trials, deaths)
+		tr.record(saved, "sound")
+		status, err := y.client.Admin().GetSite(y.ctx, new(tesselv1.GetSiteRequest))
+		require.NoError(t, err)
+		require.EqualValues(t, 1, status.Stalled.GetHungHandlers())
+	})
+}

@@ -23,6 +23,7 @@ import (
 // names each handler's input while that is decided, and a start counts a death against the one that it finds there.
 // The file need only outlast the process. But a handler may take the whole machine down, so it is also flushed
 // for the inputs that have killed before, and for the first of those that come again by themselves after a start.
+// The state's encoder has a place of its own in the file, and the tractor can go on without it.
 
 const (
 	decidingFile, deathsFile = "deciding", "deaths"
@@ -32,6 +33,15 @@ const (
 	firstRest, longestRest = time.Minute, time.Hour
 	// keptSuspects bounds the inputs that have killed less often. A power cut can add one.
 	keptSuspects = 1024
+	// encoderSuspect is even, as no input's is.
+	encoderSuspect = 2
+)
+
+// The file's places.
+const (
+	inputPlace = iota
+	encoderPlace
+	places
 )
 
 // deaths keeps a tractor from running the handlers that keep killing it. It goes on if the disk fails it, which may cost more deaths.
@@ -40,12 +50,14 @@ type deaths struct {
 	clock     env.Clock
 	log       *slog.Logger
 	startedAt time.Duration
+	// encoderBarredUntil is an uptime. It is read without the lock, which a flush may hold for long.
+	encoderBarredUntil time.Duration
 
 	mu     sync.Mutex
 	counts *pb.Deaths
 	// file is nil if it could not be opened, and deciding is what it holds.
 	file     vfs.File
-	deciding uint64
+	deciding [places]uint64
 	flushed  map[pb.TrialInput]int
 	warned   bool
 }
@@ -59,24 +71,34 @@ func openDeaths(cfg *Config, data *datadir.Folder, build string) *deaths {
 	if d.warn(err); err != nil {
 		return d
 	}
-	var left [8]byte
+	var left [8 * places]byte
 	_, _ = file.ReadAt(left[:], 0) // A new file is empty.
-	d.count(binary.LittleEndian.Uint64(left[:]), build)
+	d.count(binary.LittleEndian.Uint64(left[8*inputPlace:]), binary.LittleEndian.Uint64(left[8*encoderPlace:]) != 0, build)
 	d.file = file
-	d.name(0)
+	d.clear()
 	d.warn(errors.Join(file.Sync(), env.SyncDir(cfg.Env.FS, cfg.DataDir)))
+	if barred := d.bar(encoderSuspect); barred != nil {
+		d.encoderBarredUntil = d.startedAt + restAfter(d.counts.ByInput[encoderSuspect])
+		d.log.Error("this tractor goes on without snapshots, since its state's encoder keeps killing it", "reason", barred)
+	}
 	return d
 }
 
-// count takes what the last process was deciding as it ended, or 0.
-func (d *deaths) count(killer uint64, build string) {
+// count takes what the last process was deciding as it ended, or 0, and whether it was encoding.
+func (d *deaths) count(killer uint64, encoding bool, build string) {
 	last := d.counts
 	d.counts = &pb.Deaths{Build: build, ByInput: map[uint64]uint32{}}
 	counts := d.counts.ByInput
 	if maps.Copy(counts, last.ByInput); len(counts) >= keptSuspects {
-		maps.DeleteFunc(counts, func(suspect uint64, deaths uint32) bool { return deaths < limits.Trials && suspect != killer })
+		maps.DeleteFunc(counts, func(suspect uint64, deaths uint32) bool {
+			return deaths < limits.Trials && suspect != killer && suspect != encoderSuspect
+		})
 	}
-	if killer != 0 {
+	if encoding {
+		counts[encoderSuspect]++
+	}
+	// An encoder may die of the step that is being decided, and survive the state before it.
+	if killer != 0 && (!encoding || counts[encoderSuspect] < limits.Trials) {
 		counts[killer]++
 	}
 	if last.Build != build {
@@ -84,7 +106,7 @@ func (d *deaths) count(killer uint64, build string) {
 			counts[suspect] = min(deaths, limits.Trials-1)
 		}
 	}
-	if killer != 0 || last.Build != build && len(counts) > 0 {
+	if killer != 0 || encoding || last.Build != build && len(counts) > 0 {
 		d.warn(d.data.Save(deathsFile, d.counts))
 	}
 }
@@ -93,14 +115,48 @@ func (d *deaths) count(killer uint64, build string) {
 func (d *deaths) Deciding(input pb.TrialInput, suspect uint64) *tesselv1.Refusal {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.acquit()
+	d.acquit(inputPlace)
+	if barred := d.bar(suspect); barred != nil {
+		return barred
+	}
+	if d.name(inputPlace, suspect); d.counts.ByInput[suspect] > 0 || input != pb.TrialInput_REQUEST_INPUT && d.flushed[input] < flushedInputs {
+		d.flushed[input]++
+		d.flush()
+	}
+	return nil
+}
+
+// Encoding implements host.Provisional.
+func (d *deaths) Encoding() *tesselv1.Refusal {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	barred := d.bar(encoderSuspect)
+	if barred == nil {
+		d.name(encoderPlace, encoderSuspect)
+	}
+	return barred
+}
+
+// Encoded implements host.Provisional.
+func (d *deaths) Encoded() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.acquit(encoderPlace)
+}
+
+// barredEncoders is 1 while the tractor goes on without its encoder, which the status shows as it does one that hangs.
+func (d *deaths) barredEncoders() uint32 {
+	if d.encoderBarredUntil > d.clock.Uptime() {
+		return 1
+	}
+	return 0
+}
+
+// bar returns nil unless a suspect has killed too often to run yet.
+func (d *deaths) bar(suspect uint64) *tesselv1.Refusal {
 	deaths := d.counts.ByInput[suspect]
 	if rest := restAfter(deaths); d.clock.Uptime() < d.startedAt+rest {
 		return refusal.New(refusal.HandlerHung, "the handler did not return before its tractor died, %d times in a row; this build does not run it again until it has been up for %v", deaths, rest)
-	}
-	if d.name(suspect); deaths > 0 || input != pb.TrialInput_REQUEST_INPUT && d.flushed[input] < flushedInputs {
-		d.flushed[input]++
-		d.flush()
 	}
 	return nil
 }
@@ -120,15 +176,15 @@ func restAfter(deaths uint32) time.Duration {
 func (d *deaths) Decided() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.acquit()
+	d.acquit(inputPlace)
 }
 
-func (d *deaths) acquit() {
-	suspect := d.deciding
+func (d *deaths) acquit(place int) {
+	suspect := d.deciding[place]
 	if suspect == 0 {
 		return
 	}
-	if d.name(0); d.counts.ByInput[suspect] > 0 {
+	if d.name(place, 0); d.counts.ByInput[suspect] > 0 {
 		delete(d.counts.ByInput, suspect)
 		d.flush()
 		d.warn(d.data.Save(deathsFile, d.counts))
@@ -141,9 +197,15 @@ func (d *deaths) flush() {
 	}
 }
 
-func (d *deaths) name(suspect uint64) {
-	if d.deciding = suspect; d.file != nil {
-		_, err := d.file.WriteAt(binary.LittleEndian.AppendUint64(nil, suspect), 0)
+func (d *deaths) clear() {
+	for place := range places {
+		d.name(place, 0)
+	}
+}
+
+func (d *deaths) name(place int, suspect uint64) {
+	if d.deciding[place] = suspect; d.file != nil {
+		_, err := d.file.WriteAt(binary.LittleEndian.AppendUint64(nil, suspect), int64(8*place))
 		d.warn(err)
 	}
 }
@@ -159,7 +221,7 @@ func (d *deaths) warn(err error) {
 func (d *deaths) close() (err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.name(0); d.file != nil {
+	if d.clear(); d.file != nil {
 		err = d.file.Close()
 	}
 	d.file, d.counts = nil, new(pb.Deaths)

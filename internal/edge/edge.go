@@ -95,6 +95,7 @@ type Tractor struct {
 	ledger   *ledger
 	host     *host.Host
 	code     *ownCode
+	deaths   *deaths
 	uplink   *uplink.Client
 	lanes    lane.Pool
 	tasks    *syncx.Group
@@ -147,14 +148,14 @@ func (t *Tractor) start(site string) (err error) {
 	}
 	t.parts.Add(t.ledger.close)
 	t.code = newOwnCode(cfg)
-	deaths := openDeaths(cfg, t.data, cmp.Or(cfg.Build, t.code.described.Build))
-	t.parts.Add(deaths.close)
+	t.deaths = openDeaths(cfg, t.data, cmp.Or(cfg.Build, t.code.described.Build))
+	t.parts.Add(t.deaths.close)
 	t.uplink = uplink.Start(uplink.Config{
 		Servers: cfg.Servers, Net: cfg.Env.Net, Keys: keys, Log: cfg.Log, Code: t.code.described,
 		Standing: t.standing, Woken: t.ledger.stewardDue.Ring, Credited: t.ledger.uploadDue.Ring, Has: t.ledger.hasUnsaved,
 	})
 	t.host = host.New(host.Config{
-		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: watchedShard{localShard{t.ledger, t.uplink}, deaths}, Clock: cfg.Env.Clock, Log: cfg.Log,
+		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: watchedShard{localShard{t.ledger, t.uplink}, t.deaths}, Clock: cfg.Env.Clock, Log: cfg.Log,
 	})
 	t.code.watch(t.host)
 	t.parts.AddStop(func() {
@@ -268,6 +269,6 @@ func (t *Tractor) standing() *pb.TractorLink {
 	return &pb.TractorLink{
 		Name: t.self.Name, Subject: t.cfg.Subject, Boot: t.self.Boot, LeaseMs: t.self.LeaseMs, CannotRead: t.code.cannotRead(),
 		Holds: l.claims(), BacklogSteps: l.backlogSteps(), BacklogBytes: l.backlog(), QuietMs: uint64(l.quiet().Milliseconds()),
-		HungHandlers: t.code.hungHandlers(), LostEpoch: l.lostEpoch,
+		HungHandlers: t.code.hungHandlers() + t.deaths.barredEncoders(), LostEpoch: l.lostEpoch,
 	}
 }

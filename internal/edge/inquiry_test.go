@@ -1,9 +1,11 @@
 package edge_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +13,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
@@ -120,6 +124,56 @@ func TestADeadlineThatATractorMissesOfflineIsFlagged(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				tr.heal()
 				require.True(t, tr.awaitState(id, fulfilled).Overdue)
+			})
+		})
+	}
+}
+
+// busyOnce asks for a wait at its first call.
+type busyOnce struct {
+	*crane
+	calledAt chan time.Time
+	asked    *atomic.Bool
+}
+
+func (b busyOnce) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	if b.calledAt <- time.Now(); !b.asked.Swap(true) {
+		return kind.Result{Ending: kind.NotSent, RetryAfter: 20 * time.Second}
+	}
+	return b.crane.Do(ctx, c)
+}
+
+func TestATargetsWaitHoldsAcrossAMoveThoughTheTractorsClockIsWrong(t *testing.T) {
+	for _, move := range []string{"dock", "undock"} {
+		t.Run(move, func(t *testing.T) {
+			var target busyOnce
+			kinds := func(y *yard) []kind.Hosted {
+				kinds := y.kinds()
+				kinds[0].Performers["crane"] = target
+				return kinds
+			}
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.park("t1")
+				cfg := tr.config()
+				cfg.Env.Clock, cfg.Kinds = ahead{cfg.Env.Clock}, kinds(y)
+				var err error
+				tr.Tractor, err = edge.Start(cfg)
+				require.NoError(t, err)
+				then := tr.awaitHolding().dock
+				if move == "undock" {
+					tr.dock()
+					tr.awaitAshore()
+					then = tr.undock
+				}
+				id := tr.promise(saved, "job")
+				first := <-target.calledAt
+				time.Sleep(2 * time.Second)
+				then()
+				tr.awaitState(id, fulfilled)
+				require.InDelta(t, 22, (<-target.calledAt).Sub(first).Seconds(), 2.1)
+			}, func(y *yard) {
+				target = busyOnce{y.crane, make(chan time.Time, 10), new(atomic.Bool)}
+				y.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = kinds(y), 1 }
 			})
 		})
 	}

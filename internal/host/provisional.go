@@ -31,6 +31,9 @@ type Provisional interface {
 	// for one that keeps killing the process. The input is blamed for a death until the next, or Decided.
 	Deciding(input pb.TrialInput, suspect uint64) *tesselv1.Refusal
 	Decided()
+	// Encoding and Encoded are the same for the state's encoder, which may run within a step or between two.
+	Encoding() *tesselv1.Refusal
+	Encoded()
 }
 
 // endPoll is how often EndActions looks.

@@ -25,13 +25,13 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	if action == nil && a.mayStart(c) {
 		a.noteUnperformed(c, "this host has no target or performer for it")
 	}
-	if action == nil || mayHaveRun && !a.repeats(c, action) || a.quiet() || a.delayed(c.Id) || a.askedToWait(c) {
+	if action == nil || mayHaveRun && !a.repeats(c, action) || a.quiet() || a.delayed(c.Id) {
 		return false
 	}
 	if a.checking[c.Id] && (mayHaveRun || c.Promise.Key != "") {
 		return false // The check could close the key under the call.
 	}
-	if p := a.table.host.provisional; !a.mayStart(c) || p != nil && !p.MayRelease() {
+	if p := a.table.host.provisional; !a.mayStart(c) || p != nil && !p.MayRelease() || a.askedToWait(c) {
 		return false
 	}
 	if a.slotsHeld >= subjectActions {
@@ -56,7 +56,7 @@ func (a *incarnation) askedToWait(c *tesselv1.Commitment) bool {
 		return false
 	}
 	// No target can ask for so long: that time is by a clock that was wrong.
-	left := c.NotBefore.AsTime().Sub(a.table.host.clock.Now())
+	left := c.NotBefore.AsTime().Sub(a.SiteTime(a.table.host.clock.Now()))
 	if left <= 0 || left > 2*longestRetryAfter {
 		return false
 	}
@@ -204,7 +204,7 @@ func (a *incarnation) withdrawAll() {
 func (a *incarnation) end(at *attempt, result kind.Result) {
 	c, unsent := at.commitment, result.Ending == kind.NotSent
 	if h := a.table.host; result.RetryAfter > 0 && !h.withoutBreakers {
-		at.notBefore = timestamppb.New(h.clock.Now().Add(min(result.RetryAfter, longestRetryAfter)))
+		at.notBefore = timestamppb.New(a.SiteTime(h.clock.Now()).Add(min(result.RetryAfter, longestRetryAfter)))
 	}
 	if result.Unreadable {
 		a.noteUnperformed(c, result.Reason)

@@ -153,6 +153,12 @@ func (t *table) saveSnapshot(id string, snapshot *tesselv1.Snapshot) <-chan stru
 
 // encodeState leaves the view to the encoder if it returns errGivenUp.
 func (t *table) encodeState(id string, view *decide.View) (*tesselv1.Snapshot, error) {
+	if p := t.host.provisional; p != nil {
+		if deadly := p.Encoding(); deadly != nil {
+			return nil, deadly
+		}
+		defer p.Encoded()
+	}
 	var snapshot *tesselv1.Snapshot
 	var failure error
 	if err := t.runErrand(errand{id, encoded}, nil, func(calls *decide.Calls) {
