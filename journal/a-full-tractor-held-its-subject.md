@@ -1,13 +1,17 @@
-# A tractor with a full disk held its subject for ever
+# A tractor with a full disk held its subject unseen, and could not free its own spool
 
 **Found by** a model that tried to break [an earlier fix](tractor-and-a-full-disk.md), on real processes. The tractor went on renewing its lease and saved nothing. Timers stopped, a dock never ended, and the status was well.
+A spool that had itself filled the disk stayed full after all of it was uploaded.
 
-**Cause.** That fix waited for room with no bound, and nothing told the site. Before it the tractor exited, showed as silent, and a server ran its subject after one lease.
+**Cause.** That fix waited for room with no bound, and nothing told the site. A trim needs a checkpoint, and so room.
 
-**Fix.** The wait ends after a lease or two minutes, whichever is less, and the tractor then fails as it used to. That leaves it time to upload what it has.
+**Fix.** The heartbeat says that the disk is full, and the status names the tractor. After a lease or two minutes, once all that it has is uploaded, it drops its links, so its lease lapses. It comes back by itself when there is room.
+And a backlog of over 256 KiB is refused as `spool_full` while the disk has less than 4 MiB and two checkpoints free, so the spool keeps the room to be trimmed.
 
-**Not built.** Naming the full disk in the status, and trimming a spool that has itself filled the disk. The second needs room for a checkpoint.
+**What failed.** A first fix made the tractor exit. A start that has room for its own few bytes is heard by the site, so a supervisor's restarts could keep the lease alive.
 
-**Cost.** A tractor that stays full must be started again once there is room.
+**Not built.** A reserve file, which would cost each tractor megabytes. Trimming without a checkpoint, by a note of the upload's progress that is written in place: a crash could then lose the shard's word that a failure was spared.
 
-**Test.** `edge.TestATractorWhoseDiskStaysFullFails`.
+**Cost.** One `statfs` for each request behind such a backlog, and that much less room for it. A disk that something else has filled still needs someone to make room.
+
+**Tests.** `edge.TestATractorWhoseDiskStaysFullIsNamedAndLetsItsLeaseLapse`, `edge.TestASpoolLeavesItselfTheRoomToBeTrimmed`.

@@ -43,7 +43,9 @@ type TractorStatus struct {
 	// Why its code cannot run its subject, if it cannot. The subject then stays on a server.
 	CannotRead string `protobuf:"bytes,78,opt,name=cannot_read,json=cannotRead,proto3" json:"cannot_read,omitempty"`
 	// Its handlers that have run for over 10 s. It is 0 while the tractor is silent.
-	HungHandlers  uint32 `protobuf:"varint,9,opt,name=hung_handlers,json=hungHandlers,proto3" json:"hung_handlers,omitempty"`
+	HungHandlers uint32 `protobuf:"varint,9,opt,name=hung_handlers,json=hungHandlers,proto3" json:"hung_handlers,omitempty"`
+	// Its disk had no room when it was last heard, so it records nothing.
+	DiskFull      bool `protobuf:"varint,10,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *TractorStatus) GetHungHandlers() uint32 {
 	return 0
 }
 
+func (x *TractorStatus) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
+}
+
 // RejectedStep is a provisional entry that will never be in the journal.
 type RejectedStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -221,7 +230,7 @@ var File_tessel_v1_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_tractor_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/tractor.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\"\x9e\x03\n" +
+	"\x17tessel/v1/tractor.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\"\xbb\x03\n" +
 	"\rTractorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -234,7 +243,9 @@ const file_tessel_v1_tractor_proto_rawDesc = "" +
 	"\aversion\x18M \x01(\rR\aversion\x12\x1f\n" +
 	"\vcannot_read\x18N \x01(\tR\n" +
 	"cannotRead\x12#\n" +
-	"\rhung_handlers\x18\t \x01(\rR\fhungHandlers\"b\n" +
+	"\rhung_handlers\x18\t \x01(\rR\fhungHandlers\x12\x1b\n" +
+	"\tdisk_full\x18\n" +
+	" \x01(\bR\bdiskFull\"b\n" +
 	"\fRejectedStep\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.tessel.v1.EntryR\x05entry\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x16\n" +

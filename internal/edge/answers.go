@@ -20,8 +20,9 @@ type answers struct {
 	hopeTimer         *time.Timer
 	// spared holds the positions of failures that did not stand, for as long as a caller may have to be told.
 	spared map[uint64]bool
-	// onHost counts the requests that the host has not answered.
-	onHost int
+	// onHost counts the requests that the host has not answered, and onHostBytes their data.
+	onHost      int
+	onHostBytes uint64
 	// due holds the answers that wait for the lock to be free.
 	due        []func()
 	delivering bool

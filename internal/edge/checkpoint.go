@@ -63,6 +63,6 @@ func (l *ledger) restore(c *pb.Checkpoint) error {
 	l.stocked, l.claimedAt, l.ousted, l.lostEpoch = c.Stocked, c.ClaimedAt, c.Ousted, c.LostEpoch
 	l.forgotten, l.restored, l.salvaged = c.Forgotten, c.Restored, c.Salvaged
 	l.synced, l.saved = c.Progress.GetOffset(), c.Progress.GetSaved()
-	l.checkpointEnd, l.checkpointSynced = c.Offset, l.synced
+	l.checkpointEnd, l.checkpointSynced, l.checkpointSize = c.Offset, l.synced, uint64(c.SizeVT())
 	return nil
 }

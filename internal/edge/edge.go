@@ -164,6 +164,7 @@ func (t *Tractor) start(site string) (err error) {
 		t.host.Close()
 	})
 	t.tasks.Go(t.sync)
+	t.tasks.Go(t.keepSilentWhileStranded)
 	t.tasks.Go(func(ctx context.Context) { keys.Follow(ctx, cfg.Log) })
 	if cfg.APIListen == "" {
 		return nil
@@ -269,6 +270,6 @@ func (t *Tractor) standing() *pb.TractorLink {
 	return &pb.TractorLink{
 		Name: t.self.Name, Subject: t.cfg.Subject, Boot: t.self.Boot, LeaseMs: t.self.LeaseMs, CannotRead: t.code.cannotRead(),
 		Holds: l.claims(), BacklogSteps: l.backlogSteps(), BacklogBytes: l.backlog(), QuietMs: uint64(l.quiet().Milliseconds()),
-		HungHandlers: t.code.hungHandlers() + t.deaths.barredEncoders(), LostEpoch: l.lostEpoch,
+		HungHandlers: t.code.hungHandlers() + t.deaths.barredEncoders(), LostEpoch: l.lostEpoch, DiskFull: l.diskFull,
 	}
 }

@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/edge/spool"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
 	"github.com/tessel-freight/tessel/internal/platform/env"
-	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -19,10 +17,6 @@ const (
 	frameBytes = uplink.CreditBytes
 	// markBytes is about how much of the spool is read in vain to find an entry.
 	markBytes = 8 << 10
-	// roomPoll spaces the tries of a write that a full disk refuses.
-	roomPoll = time.Second
-	// roomPatience ends those tries. The site cannot see a full disk, but it sees a tractor that has stopped, and can run its subject.
-	roomPatience = 2 * time.Minute
 )
 
 // flusher is the ledger's work with its disk.
@@ -36,8 +30,8 @@ type flusher struct {
 	noted uint64
 	// The last checkpoint's offsets and size.
 	checkpointEnd, checkpointSynced, checkpointSize uint64
-	// diskFull says that a write waits for room.
-	diskFull bool
+	// diskFull says that a write waits for room, and stranded that it has for long, with all else uploaded.
+	diskFull, stranded bool
 	// marks find the chain's entries in the spool.
 	marks []mark
 }
@@ -110,30 +104,6 @@ func (l *ledger) keepFlushing(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// withRoom repeats a write while the disk is full, for a lease or roomPatience at most. Each try must write all its bytes anew, since a failed flush may drop them.
-func (l *ledger) withRoom(ctx context.Context, write func() error) error {
-	err := write()
-	if !env.NoRoom(err) {
-		return err
-	}
-	l.Log.Error("this tractor's disk is full, so it records nothing until there is room", "error", err)
-	l.setDiskFull(true)
-	ctx, cancel := context.WithTimeout(ctx, min(l.Lease, roomPatience))
-	defer cancel()
-	for env.NoRoom(err) && syncx.Sleep(ctx, roomPoll) {
-		err = write()
-	}
-	l.setDiskFull(err != nil)
-	return err
-}
-
-func (l *ledger) setDiskFull(full bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.diskFull = full
-	l.stewardDue.Ring()
 }
 
 func (l *ledger) flush(ctx context.Context) error {

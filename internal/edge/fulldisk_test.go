@@ -1,15 +1,21 @@
 package edge_test
 
 import (
+	"context"
+	"fmt"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge"
-	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -54,10 +60,17 @@ func TestATractorWaitsForRoomOnItsDisk(t *testing.T) {
 	}
 }
 
-func TestATractorWhoseDiskStaysFullFails(t *testing.T) {
+func (y *yard) warnings() string {
+	status, err := y.client.Admin().GetSite(y.ctx, new(tesselv1.GetSiteRequest))
+	require.NoError(y.T, err)
+	return strings.Join(status.Warnings, "\n")
+}
+
+func TestATractorWhoseDiskStaysFullIsNamedAndLetsItsLeaseLapse(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.park("t1")
-		cfg, disk := tr.config(), fault.NewSmallDisk(fault.Clonable{MemFS: tr.disk})
+		tr.lease = 30 * time.Second
+		cfg, disk := tr.config(), fault.NewSmallDisk(tr.disk)
 		cfg.Env.FS = disk
 		var err error
 		tr.Tractor, err = edge.Start(cfg)
@@ -65,12 +78,83 @@ func TestATractorWhoseDiskStaysFullFails(t *testing.T) {
 		tr.awaitHolding()
 		disk.SetFree(0)
 		tr.Track(tr.request("caught"), func(*tesselv1.Receipt) {})
-		select {
-		case err := <-tr.Failed():
-			require.True(t, env.NoRoom(err), err)
-		case <-time.After(3 * time.Minute):
-			require.Fail(t, "it holds its subject, and saves nothing")
-		}
-		tr.kill()
+		time.Sleep(5 * time.Second)
+		assert.Contains(t, y.warnings(), "a tractor's disk is full (t1)")
+
+		// An exit would be followed by a start, which the site would take for a sign of life.
+		y.await("its lease has lapsed", func() bool { return tr.describe().Holder.GetName() != tr.name })
+		require.Empty(t, tr.Failed())
+		require.Contains(t, y.warnings(), "a tractor's disk is full (t1)")
+		tr.call("ashore")
+
+		disk.SetFree(fault.SmallDiskBytes)
+		tr.awaitHolding().record(saved, "after")
+		require.Equal(t, []string{"ashore", "after"}, tr.events())
+		require.NotContains(t, y.warnings(), "disk")
 	})
+}
+
+// boundedDisk has room for so many bytes in the tractor's folder.
+type boundedDisk struct {
+	vfs.FS
+	inner vfs.FS
+	size  int64
+}
+
+func newBoundedDisk(inner vfs.FS, size int64) *boundedDisk {
+	d := &boundedDisk{inner: inner, size: size}
+	d.FS = errorfs.Wrap(inner, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && d.free() == 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	return d
+}
+
+func (d *boundedDisk) free() int64 {
+	names, _ := d.inner.List("/data")
+	left := d.size
+	for _, name := range names {
+		if info, err := d.inner.Stat("/data/" + name); err == nil {
+			left -= info.Size()
+		}
+	}
+	return max(left, 0)
+}
+
+func (d *boundedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: uint64(d.free()), TotalBytes: uint64(d.size)}, nil
+}
+
+func TestASpoolLeavesItselfTheRoomToBeTrimmed(t *testing.T) {
+	for _, mib := range []int64{3, 12} {
+		t.Run(fmt.Sprint(mib, " MiB"), func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.park("t1")
+				cfg := tr.config()
+				cfg.Env.FS = newBoundedDisk(tr.disk, mib<<20)
+				var err error
+				tr.Tractor, err = edge.Start(cfg)
+				require.NoError(t, err)
+				send := func() error {
+					soon, cancel := context.WithTimeout(y.ctx, 5*time.Second)
+					defer cancel()
+					_, err := tr.Send(soon, &tesselv1.SendRequest{Subject: tr.subject, Command: "append.proto", Data: largeAppend(20 << 10)})
+					return err
+				}
+				for range 3 {
+					tr.awaitHolding().goOffline()
+					recorded := 0
+					for send() == nil {
+						recorded++
+					}
+					tr.heal()
+					time.Sleep(20 * time.Second)
+					require.NoError(t, send(), "it has synced, and still has no room")
+					require.Greater(t, int64(recorded)*20<<10, max(mib-8, 0)<<20+200<<10)
+				}
+			})
+		})
+	}
 }

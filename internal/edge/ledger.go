@@ -29,8 +29,8 @@ type ledger struct {
 	tasks  *syncx.Group
 	queued queuedIDs
 	// changed fires when an entry is flushed, saved or rejected, or the lease is renewed.
-	changed                                   syncx.Signal
-	flushDue, uploadDue, stewardDue, learnDue syncx.Bell
+	changed                                                syncx.Signal
+	flushDue, uploadDue, stewardDue, learnDue, strandedDue syncx.Bell
 
 	mu sync.Mutex
 	durable

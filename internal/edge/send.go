@@ -162,24 +162,23 @@ func (t *Tractor) route(r *trip) {
 	case l.diskFull:
 		defer r.refuse(refusal.New(refusal.SpoolFull, "this tractor's disk is full, and it records no more until there is room"))
 	case l.spoolFull():
-		defer r.refuse(refusal.New(refusal.SpoolFull, "this tractor has %d bytes that are not yet synced, and records no more until they are", l.backlog()))
+		defer r.refuse(refusal.New(refusal.SpoolFull, "this tractor has %d bytes that are not yet synced, which is all that its settings or its disk allow, and records no more until they are", l.backlog()))
 	case req.RequestId != "" && l.seen.Full(t.cfg.Env.Clock.Uptime()):
 		defer r.refuse(refusal.New(refusal.Overloaded, "this tractor remembers as many request ids as it can"))
 	default:
-		l.onHost++
+		l.onHost, l.onHostBytes = l.onHost+1, l.onHostBytes+uint64(len(req.Data))
 		l.pin(req, 1)
 		defer t.host.Handle(req, func(receipt *tesselv1.Receipt) { t.handled(r, receipt) })
 	}
 	l.unlock()
 }
 
-func (l *ledger) spoolFull() bool { return l.backlog() >= uint64(l.SpoolBytes) }
-
 func (t *Tractor) handled(r *trip, receipt *tesselv1.Receipt) {
 	l := t.ledger
 	l.mu.Lock()
 	defer l.unlock()
 	l.pin(r.req, -1)
+	l.onHostBytes -= uint64(len(r.req.Data))
 	if l.onHost--; l.idle() {
 		l.stewardDue.Ring()
 	}

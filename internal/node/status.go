@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -99,6 +100,19 @@ func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.Site
 	n.reportArchive(status, m, view)
 	status.Code = codeInUse(view, n.fleet.Code())
 	status.Warnings = append(status.Warnings, codeWarnings(view, status.Tractors)...)
+	status.Warnings = append(status.Warnings, fullTractorWarnings(status.Tractors)...)
 	status.OtherSites = slices.Sorted(maps.Keys(n.cfg.Others))
 	return status
+}
+
+func fullTractorWarnings(tractors []*tesselv1.TractorStatus) []string {
+	const advice = "it records nothing until someone makes room, and a server runs its subject once its lease has lapsed"
+	full := slices.DeleteFunc(slices.Clone(tractors), func(t *tesselv1.TractorStatus) bool { return !t.DiskFull })
+	switch len(full) {
+	case 0:
+		return nil
+	case 1:
+		return []string{fmt.Sprintf("a tractor's disk is full (%s); %s", full[0].Name, advice)}
+	}
+	return []string{fmt.Sprintf("%d tractors' disks are full (such as %s); %s", len(full), full[0].Name, advice)}
 }

@@ -481,6 +481,7 @@ type TractorLink struct {
 	// As in tessel.v1.TractorStatus.
 	CannotRead   string `protobuf:"bytes,78,opt,name=cannot_read,json=cannotRead,proto3" json:"cannot_read,omitempty"`
 	HungHandlers uint32 `protobuf:"varint,11,opt,name=hung_handlers,json=hungHandlers,proto3" json:"hung_handlers,omitempty"`
+	DiskFull     bool   `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// As in Loss. It held its subject until its site was restored, whatever the backup says.
 	LostEpoch     uint64 `protobuf:"varint,221,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -613,6 +614,13 @@ func (x *TractorLink) GetHungHandlers() uint32 {
 		return x.HungHandlers
 	}
 	return 0
+}
+
+func (x *TractorLink) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
 }
 
 func (x *TractorLink) GetLostEpoch() uint64 {
@@ -1508,7 +1516,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\x12\x16\n" +
 	"\x06server\x18d \x01(\tR\x06server\x12\x1a\n" +
 	"\bsuspects\x18e \x03(\tR\bsuspects\x12<\n" +
-	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\"\xc9\x03\n" +
+	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\"\xe6\x03\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1528,7 +1536,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x04code\x18M \x01(\v2\x0f.tessel.v1.CodeR\x04code\x12\x1f\n" +
 	"\vcannot_read\x18N \x01(\tR\n" +
 	"cannotRead\x12#\n" +
-	"\rhung_handlers\x18\v \x01(\rR\fhungHandlers\x12\x1e\n" +
+	"\rhung_handlers\x18\v \x01(\rR\fhungHandlers\x12\x1b\n" +
+	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12\x1e\n" +
 	"\n" +
 	"lost_epoch\x18\xdd\x01 \x01(\x04R\tlostEpoch\"v\n" +
 	"\fTractorLinks\x121\n" +

@@ -277,7 +277,7 @@ func latest(records []*record) *record {
 func (f *Fleet) status(r *record) *tesselv1.TractorStatus {
 	status := &tesselv1.TractorStatus{
 		Name: r.Name, Subject: r.Subject, Server: r.server, Holds: r.Holds, BacklogSteps: r.BacklogSteps, BacklogBytes: r.BacklogBytes,
-		Version: r.Version, CannotRead: r.CannotRead, HungHandlers: r.HungHandlers,
+		Version: r.Version, CannotRead: r.CannotRead, HungHandlers: r.HungHandlers, DiskFull: r.DiskFull,
 	}
 	if now := f.clock.Uptime(); !r.linked(now) {
 		status.Server, status.HungHandlers, status.SilentSince = "", 0, timestamppb.New(f.clock.Now().Add(r.heardAt-now))

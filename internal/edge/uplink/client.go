@@ -80,6 +80,8 @@ type Client struct {
 	// leader is where the server in use says that the tractor would be better off. No link is given up for it before the tick seekAt.
 	leader string
 	seekAt int
+	// silent says that no link is wanted.
+	silent bool
 }
 
 // Start begins to dial.
@@ -117,6 +119,19 @@ func (c *Client) Await(ctx context.Context) *Session {
 	return nil
 }
 
+// SetSilent ends the links and dials no more, until it is called with false.
+func (c *Client) SetSilent(silent bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.silent = silent; silent {
+		for _, l := range c.links {
+			l.end(errSilent)
+		}
+	}
+}
+
+var errSilent = errors.New("the tractor keeps silent")
+
 func (c *Client) keepLinked(ctx context.Context) {
 	pause := firstRedial
 	for {
@@ -139,6 +154,9 @@ func (c *Client) addLink(ctx context.Context) *link {
 	defer c.mu.Unlock()
 	l := &link{client: c, owed: true}
 	l.ctx, l.end = context.WithCancelCause(ctx)
+	if c.silent {
+		l.end(errSilent)
+	}
 	for range 2 {
 		l.address = c.cfg.Servers[c.nextServer]
 		c.nextServer = (c.nextServer + 1) % len(c.cfg.Servers)

@@ -126,6 +126,9 @@ func (l *link) run() error {
 }
 
 func (l *link) dial() (*Wire, error) {
+	if err := context.Cause(l.ctx); err != nil {
+		return nil, err
+	}
 	cfg := &l.client.cfg
 	raw, err := cfg.Net.Dial(l.ctx, l.address)
 	if err != nil {

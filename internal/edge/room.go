@@ -1,0 +1,77 @@
+package edge
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+)
+
+const (
+	// roomPoll spaces the tries of a write that a full disk refuses.
+	roomPoll = time.Second
+	// roomPatience, or a lease if that is shorter, is how long a tractor that can record nothing lets its site hear it.
+	roomPatience = 2 * time.Minute
+	// spareRoom is for the largest frame with its spare copy, a checkpoint's growth, and the settlements that are still recorded.
+	spareRoom = 4 << 20
+)
+
+// spoolFull also holds before the backlog has filled the disk, since only a checkpoint lets the spool be trimmed.
+// A small backlog is always allowed, so a tractor that is in touch works on with less room.
+func (l *ledger) spoolFull() bool {
+	if backlog := l.backlog(); backlog <= inTouchBytes || backlog >= uint64(l.SpoolBytes) {
+		return backlog >= uint64(l.SpoolBytes)
+	}
+	usage, err := l.Env.FS.GetDiskUsage(l.DataDir)
+	_, flushed := l.spool.Span()
+	return err == nil && usage.AvailBytes < l.end-flushed+l.onHostBytes+2*l.checkpointSize+spareRoom
+}
+
+// withRoom repeats a write while the disk is full. Each try must write all its bytes anew, since a failed flush may drop them.
+func (l *ledger) withRoom(ctx context.Context, write func() error) error {
+	err := write()
+	if !env.NoRoom(err) {
+		return err
+	}
+	l.Log.Error("this tractor's disk is full, so it records nothing until there is room", "error", err)
+	l.setDiskFull(true, false)
+	for until := l.Env.Clock.Uptime() + min(l.Lease, roomPatience); env.NoRoom(err) && syncx.Sleep(ctx, roomPoll); err = write() {
+		l.setDiskFull(true, l.Env.Clock.Uptime() >= until)
+	}
+	l.setDiskFull(err != nil, false)
+	return err
+}
+
+func (l *ledger) setDiskFull(full, forLong bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, flushed := l.spool.Span()
+	if full != l.diskFull {
+		l.stewardDue.Ring()
+	}
+	stranded := forLong && l.synced >= flushed
+	if stranded != l.stranded {
+		l.strandedDue.Ring()
+	}
+	l.diskFull, l.stranded = full, stranded
+}
+
+// keepSilentWhileStranded lets the lease of a tractor with a full disk lapse, so that a server runs its subject.
+// An exit would not do, since each start that follows is heard.
+func (t *Tractor) keepSilentWhileStranded(ctx context.Context) {
+	l := t.ledger
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.strandedDue:
+		}
+		l.mu.Lock()
+		stranded := l.stranded
+		l.mu.Unlock()
+		if t.uplink.SetSilent(stranded); stranded {
+			t.cfg.Log.Error("this tractor has uploaded all that it could record, and leaves its site until its disk has room")
+		}
+	}
+}
