@@ -10,6 +10,8 @@
 **Fix.** The root command refuses any flag that is given empty, but for three where empty chooses nothing: `--by`, `--reason` and `--credential`.
 A setting's flag may be empty too, since that is the only way to undo the file's value, as a drill does with `--archive ""`.
 
+A later reading found the same in `tessel-edge --config ""`, which started on the environment alone, and in `tessel-sim`, where `--keep ""` kept nothing. They refuse every empty flag.
+
 **Cost.** A script that passed an empty flag for its default must leave it out.
 
-**Test.** `TestRulingOnManyDoubts`, `cli.TestExitCodesAndMessages`.
+**Test.** `TestRulingOnManyDoubts`, `cli.TestExitCodesAndMessages`, `TestAnEmptyConfigFlagIsRefused`, `TestAnEmptyFlagIsRefused`.

@@ -19,6 +19,11 @@ func main() {
 		flag.Usage()
 		os.Exit(2)
 	}
+	// A script's unset variable must not start a tractor on other settings.
+	if flag.NFlag() > 0 && *path == "" {
+		fmt.Fprintln(os.Stderr, "tessel-edge: --config is empty")
+		os.Exit(2)
+	}
 	if err := run(*path); err != nil {
 		fmt.Fprintln(os.Stderr, "tessel-edge:", err)
 		os.Exit(1)

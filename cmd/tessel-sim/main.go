@@ -9,10 +9,12 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tessel-freight/tessel/internal/sim/process"
 	"github.com/tessel-freight/tessel/internal/sim/report"
@@ -42,6 +44,7 @@ func execute(ctx context.Context, args []string, out, errOut io.Writer) int {
 			return process.Serve(cmd.Context(), args[0], startSteered)
 		},
 	})
+	root.PersistentPreRunE = refuseEmptyFlags
 	root.SetArgs(append([]string{}, args...)) // Given nil, cobra reads os.Args.
 	root.SetOut(out)
 	root.SetErr(errOut)
@@ -54,6 +57,20 @@ func execute(ctx context.Context, args []string, out, errOut io.Writer) int {
 	}
 	explain(errOut, err)
 	return report.ExitNoRun
+}
+
+// refuseEmptyFlags keeps a script's unset variable from choosing another folder, or from discarding a run's record.
+func refuseEmptyFlags(cmd *cobra.Command, _ []string) (err error) {
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		values := []string{flag.Value.String()}
+		if list, isList := flag.Value.(pflag.SliceValue); isList {
+			values = list.GetSlice()
+		}
+		if len(values) == 0 || slices.Contains(values, "") {
+			err = fmt.Errorf("--%s is empty", flag.Name)
+		}
+	})
+	return err
 }
 
 // explain ends with one line, as a run with a verdict does.

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/sim/report"
 )
 
 // TestMain lets the test binary stand in for tessel-sim, and so for its servers.
@@ -137,4 +139,12 @@ func scenarioFile(t *testing.T, text string) string {
 	file := filepath.Join(t.TempDir(), "test.yaml")
 	require.NoError(t, os.WriteFile(file, []byte(text), 0o600))
 	return file
+}
+
+func TestAnEmptyFlagIsRefused(t *testing.T) {
+	for _, args := range [][]string{{"run", "--keep"}, {"run", "--spools"}, {"load", "--site"}, {"load", "--servers"}, {"audit", "--fault"}} {
+		var errOut bytes.Buffer
+		require.Equal(t, report.ExitNoRun, execute(t.Context(), []string{args[0], "absent.yaml", args[1], ""}, &errOut, &errOut))
+		require.Contains(t, errOut.String(), args[1]+" is empty")
+	}
 }
