@@ -38,7 +38,7 @@ type incarnation struct {
 	run uint64
 	// epoch is the one that run holds, or 0.
 	epoch uint64
-	// saved is the highest position known to be saved. An image below it is stale.
+	// saved is the highest position known to be saved. An image below it may be stale.
 	saved uint64
 	// inboxRead is the sequence of the last inbox item that was read.
 	inboxRead uint64

@@ -124,7 +124,8 @@ func (a *incarnation) loaded(l *load, err error) {
 		a.fail(refusal.From(err))
 	case l.run != a.table.run.Load():
 		// The run ended meanwhile, so the next load starts afresh.
-	case l.image.Position < a.saved:
+	case l.image.Position < a.saved && (!l.strict || a.table.host.provisional != nil):
+		// A strict image is behind only if a forced recovery gave those steps up.
 		a.fail(refusal.New(refusal.Unavailable, "the shard's image of %s is behind what it has saved", a.id))
 	case a.leaving != nil && !l.bare:
 		// Only a strict load can tell a hand-over that there is nothing to do.

@@ -89,6 +89,7 @@ func Start(cfg Config) *Keeper {
 	k := &Keeper{Config: cfg, tasks: syncx.NewGroup(), sweeps: syncx.NewGroup()}
 	k.drainBegun, k.reportIsDue, k.steerIsDue = syncx.NewBell(), syncx.NewBell(), syncx.NewBell()
 	k.tasks.Go(k.report)
+	k.tasks.Go(k.followForcings)
 	k.sweeps.Go(k.handOverSubjects)
 	if cfg.Replicas != nil {
 		k.tasks.Go(k.keepReplicas)

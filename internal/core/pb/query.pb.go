@@ -1650,7 +1650,9 @@ type Held struct {
 	// Releases to the run that are still open, in subjects that it holds or not.
 	Releases uint32 `protobuf:"varint,3,opt,name=releases,proto3" json:"releases,omitempty"`
 	// Those of the subjects that are pinned to the run's host.
-	Pinned        []string `protobuf:"bytes,4,rep,name=pinned,proto3" json:"pinned,omitempty"`
+	Pinned []string `protobuf:"bytes,4,rep,name=pinned,proto3" json:"pinned,omitempty"`
+	// All of the shard's runs that have not been fenced, but for tractors'.
+	Runs          []*Run `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,6 +1711,13 @@ func (x *Held) GetReleases() uint32 {
 func (x *Held) GetPinned() []string {
 	if x != nil {
 		return x.Pinned
+	}
+	return nil
+}
+
+func (x *Held) GetRuns() []*Run {
+	if x != nil {
+		return x.Runs
 	}
 	return nil
 }
@@ -2803,12 +2812,13 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x0fread_at_unix_ms\x18\x05 \x01(\x03R\freadAtUnixMs\"2\n" +
 	"\bListHeld\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\tR\x05after\"j\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"\x93\x01\n" +
 	"\x04Held\x12\x1a\n" +
 	"\bsubjects\x18\x01 \x03(\tR\bsubjects\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x1a\n" +
 	"\breleases\x18\x03 \x01(\rR\breleases\x12\x16\n" +
-	"\x06pinned\x18\x04 \x03(\tR\x06pinned\"\xa2\x01\n" +
+	"\x06pinned\x18\x04 \x03(\tR\x06pinned\x12'\n" +
+	"\x04runs\x18\x05 \x03(\v2\x13.tessel.cluster.RunR\x04runs\"\xa2\x01\n" +
 	"\vGetStanding\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1f\n" +
@@ -3021,28 +3031,29 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	6,  // 53: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
 	51, // 54: tessel.cluster.Run.host:type_name -> tessel.v1.Host
 	54, // 55: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	5,  // 56: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 57: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	38, // 58: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 59: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	6,  // 60: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
-	53, // 61: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 62: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 63: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 64: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	24, // 65: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
-	23, // 66: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
-	55, // 67: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 68: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	55, // 69: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	47, // 70: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	28, // 71: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	38, // 72: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	6,  // 56: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
+	5,  // 57: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 58: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	38, // 59: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 60: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	6,  // 61: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
+	53, // 62: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 63: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 64: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 65: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	24, // 66: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
+	23, // 67: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
+	55, // 68: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 69: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	55, // 70: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	47, // 71: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	28, // 72: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	38, // 73: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }

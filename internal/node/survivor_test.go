@@ -1,0 +1,73 @@
+package node_test
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+)
+
+// A ring is under way on a worker when yard3 goes off. Its outcome, and all that follows, is given up.
+func TestAHostThatOutlivesAnAbandonmentForgetsWhatWasGivenUp(t *testing.T) {
+	for name, alsoGivenUp := range map[string]func(*nodetest.Site){
+		"steps": func(*nodetest.Site) {},
+		"a fence": func(s *nodetest.Site) {
+			s.Net.CutBoth("w1", fault.Anyone)
+			time.Sleep(5 * time.Second)
+			s.Net.HealAll()
+			time.Sleep(5 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				kinds := porches(t, tessel.Performer[int]{Do: func(context.Context, tessel.Call[int]) ([]byte, error) {
+					time.Sleep(2 * time.Second)
+					return nil, nil
+				}})
+				s := nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 3).Found()
+				worker, err := node.Start(node.Config{
+					Cluster: "test", Site: s.Name, Name: "w1", Servers: s.Founders, Shards: nodetest.Shards, Kinds: kinds,
+					Env: env.Env{Net: s.Net.Boot("w1"), Clock: fault.NewFakeClock()}, Log: slog.New(slog.DiscardHandler),
+				})
+				require.NoError(t, err)
+				defer worker.Close()
+				time.Sleep(time.Second)
+				c := s.Client()
+				visit := func() *tesselv1.Receipt {
+					receipt, err := c.Send(within(t, 10*time.Second), &tesselv1.SendRequest{Subject: porch, Command: "visit", Data: []byte("1")})
+					require.NoError(t, err)
+					return receipt
+				}
+				ring := &tesselv1.GetCommitmentRequest{Subject: porch, Id: visit().Commitments[0]}
+				time.Sleep(time.Second)
+				s.Kill("yard3")
+				time.Sleep(3 * time.Second)
+				alsoGivenUp(s)
+				visit()
+				time.Sleep(3 * time.Second)
+				s.Kill("yard1", "yard2")
+				s.Start("yard3")
+				awaitProblem(s, "no leader")
+				_, err = abandon(t, s, true, "yard1", "yard2")
+				require.NoError(t, err)
+
+				time.Sleep(5 * time.Second)
+				owed, err := c.API().GetCommitment(t.Context(), ring)
+				require.NoError(t, err)
+				require.Equal(t, tesselv1.CommitmentState_IN_DOUBT, owed.State, "nobody is left to report on it")
+				visit()
+			})
+		})
+	}
+}
