@@ -46,10 +46,11 @@ type groups struct {
 
 	backups *backup.Service
 	// archiver is nil unless the site has an archive.
-	archiver *archiver.Archiver
-	history  *history.Keeper
-	twins    *cloneguard.Guard
-	jury     *consistency.Jury
+	archiver     *archiver.Archiver
+	history      *history.Keeper
+	twins        *cloneguard.Guard
+	savingLedger atomic.Bool
+	jury         *consistency.Jury
 	// dissent is set once the other replicas have outvoted this server's.
 	dissent atomic.Pointer[string]
 }
@@ -86,7 +87,7 @@ func (g *groups) open() error {
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
 		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
 		Met: func(id multiraft.NodeID) bool { return g.twins.Met(g.transport().name(id)) }, HidesFork: g.hidesFork,
-		Forcings: g.earlierForcings,
+		Forcings: g.earlierForcings, Hung: g.hung,
 	})
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ import (
 // watchDisk has the site told how this server's disk stands.
 func (n *lifetime) watchDisk(files *diskhealth.FS) {
 	n.parts.AddStop(diskhealth.Watch(diskhealth.Config{
-		FS: files, FlushWait: n.groups.flushWait, OtherLags: n.otherLags, Log: n.cfg.Log,
+		FS: files, FlushWait: n.groups.flushWait, OtherLags: n.otherLags, Awaited: n.groups.savingLedger.Load, Log: n.cfg.Log,
 		Changed: func(health diskhealth.Health) {
 			n.groups.health.Store(&health)
 			n.roster.Announce(func(p *pb.Presence) { p.DiskFull, p.FlushLagMs = health.Full, uint32(health.Lag.Milliseconds()) })
@@ -38,6 +38,14 @@ func (g *groups) flushWait() time.Duration {
 		return engine.FlushWait()
 	}
 	return 0
+}
+
+// hungFlush is how long one flush must take before its server counts as away.
+const hungFlush = 2 * time.Second
+
+func (g *groups) hung(id multiraft.NodeID) bool {
+	lag := g.node.roster.View().Heard[g.transport().name(id)].GetFlushLagMs()
+	return time.Duration(lag)*time.Millisecond >= hungFlush
 }
 
 // full lets a disk spend half its reserve on a shard that cannot go on without it. That

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -240,4 +241,34 @@ func requireRefusedAtOnce(t *testing.T, s *nodetest.Site, server string) {
 	require.Equal(t, string(refusal.DiskFull), refused.GetCode(), err)
 	require.Contains(t, refused.Reason, "cannot save, since the disk is full")
 	require.True(t, refused.Retryable())
+}
+
+func TestAWitnessWhoseDiskHangsKeepsNoShardDownAfterAPowerCut(t *testing.T) {
+	for name, busy := range map[string]bool{"busy": true, "idle": false} {
+		t.Run(name, func(t *testing.T) {
+			inSickSite(t, 5, func(t *testing.T, s *sickSite) {
+				var ids []string
+				for i := range 30 {
+					ids = append(ids, fmt.Sprint("s/log/", i))
+				}
+				time.Sleep(5 * time.Second)
+				save(t, s.Client(), "before", ids...)
+				time.Sleep(2 * time.Second)
+				s.stall(time.Minute, "s1")
+				defer s.stall(0, "s1")
+				if busy {
+					save(t, s.Client(), "meanwhile", ids...)
+				}
+				others := s.Servers()[1:]
+				s.Kill(others...)
+				s.Start(others...)
+				c := s.Client()
+				for _, id := range ids {
+					_, err := trySend(t, c, id, "after", 15*time.Second)
+					require.NoError(t, err, id)
+					require.Equal(t, 1, count(nodetest.Events(t, c, id), "before"), id)
+				}
+			})
+		})
+	}
 }

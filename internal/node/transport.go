@@ -41,7 +41,7 @@ type raftTransport struct {
 
 func (g *groups) guardAgainstTwins() {
 	n := g.node
-	g.twins = &cloneguard.Guard{Mesh: n.mesh, Roster: n.roster, Clock: n.cfg.Env.Clock, Folder: g.data, Map: n.maps.Map}
+	g.twins = &cloneguard.Guard{Mesh: n.mesh, Roster: n.roster, Clock: n.cfg.Env.Clock, Folder: g.data, Map: n.maps.Map, Saving: g.savingLedger.Store}
 	n.spawn(func(ctx context.Context) {
 		if err := g.twins.Run(ctx); err != nil {
 			n.failed.Report(err)

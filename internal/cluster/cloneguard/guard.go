@@ -34,6 +34,8 @@ type Guard struct {
 	Folder *datadir.Folder
 	// Map returns nil until the site is known.
 	Map func() *pb.SiteMap
+	// Saving is told when a save of the ledger begins and ends. No new lifetime is believed meanwhile. It may be nil.
+	Saving func(bool)
 
 	trusted, met atomic.Pointer[map[string]uint64]
 }
@@ -115,6 +117,10 @@ func (g *Guard) commit(l *ledger) error {
 			still := maps.Clone(*before)
 			maps.DeleteFunc(still, func(name string, boot uint64) bool { return trusted[name] != boot })
 			g.trusted.Store(&still)
+		}
+		if g.Saving != nil {
+			g.Saving(true)
+			defer g.Saving(false)
 		}
 		if err := g.Folder.SaveWithoutRoom(ledgerFile, l.stored()); err != nil {
 			return err

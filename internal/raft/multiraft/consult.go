@@ -21,7 +21,7 @@ import (
 // spec/moves.pml checks this, and journal/two-forgetful-disks.md has the reasons.
 
 const (
-	// witnessPatience is how long a witness is waited for though it is silent.
+	// witnessPatience is how long a witness is waited for though it is silent, or its disk hangs.
 	witnessPatience = time.Second
 	// listenTime lets a server that joined the site after these disks were copied make itself known. It dials twice in that span.
 	listenTime = 220 * time.Millisecond
@@ -60,13 +60,15 @@ func (g *Group) awaited() []NodeID {
 	restarted := g.restartedTogether(r.answers)
 	awaited := g.possibleWitnesses()
 	if g.engine.now-r.consultation.began >= witnessPatience && len(g.unvouched()) == 0 {
-		awaited = slices.DeleteFunc(awaited, func(id NodeID) bool { return !restarted || g.engine.silent(id) })
+		awaited = slices.DeleteFunc(awaited, func(id NodeID) bool { return !restarted || g.engine.silent(id) || g.engine.hung(id) })
 	}
 	if restarted && g.view.mayMoveUnwitnessed() || g.tooFewAnswered() {
 		awaited = union(awaited, g.possibleWitnesses(), except(g.otherServers(), g.possibleVoters()...))
 	}
 	return except(awaited, r.consultation.answered...)
 }
+
+func (e *Engine) hung(id NodeID) bool { return e.config.Hung != nil && e.config.Hung(id) }
 
 // tooFewAnswered reports whether only the voters have answered, which may all have been given up in a forced recovery.
 func (g *Group) tooFewAnswered() bool {

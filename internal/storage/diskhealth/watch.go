@@ -44,6 +44,8 @@ type Config struct {
 	FlushWait func() time.Duration
 	// OtherLags is the Lag of each other server that is heard.
 	OtherLags func() []time.Duration
+	// Awaited, if set, says that something besides the log waits for the disk, so that it is probed.
+	Awaited func() bool
 	// Changed is called with each new Health, one call at a time.
 	Changed func(Health)
 	Log     *slog.Logger
@@ -91,7 +93,8 @@ func (w *Watcher) judge(ctx context.Context) {
 		others := w.OtherLags()
 		judge.sample(max(w.FlushWait(), probeWait), others)
 		// An idle disk is no evidence, either that it has recovered or that it is better than another.
-		w.probing.Store(judge.stalled() || slices.ContainsFunc(others, func(lag time.Duration) bool { return lag > 0 }))
+		awaited := w.Awaited != nil && w.Awaited()
+		w.probing.Store(awaited || judge.stalled() || slices.ContainsFunc(others, func(lag time.Duration) bool { return lag > 0 }))
 		w.report(&judge)
 	}
 }
