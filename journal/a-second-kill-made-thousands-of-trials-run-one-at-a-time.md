@@ -14,4 +14,7 @@ a server's alibi is for all its trials or none, and a worker has no marks. It wo
 
 **Cost.** A bystander can collect three deaths in company, and not one, so it is set aside somewhat sooner. It [comes back by itself](a-sound-subject-stayed-set-aside.md). A rebuild after a death reads its image twice.
 
+**On a starved machine** each batch takes two slow saves. With three servers and the load on two shared cores, the longest wait was 30 to 35 s in three runs, and 13 s in one with a later second kill and no such trials. No request failed.
+With 4,096 and 64 at once it was 61 and 63 s, since hundreds then collected a second death. With next to no bound on first deaths it was 16 and 22 s, but that bounds nothing for the next kill. The widths stay.
+
 **Tests.** `host.TestTheTrialsThatAKillLeftOpenDoNotRunOneAtATime`, `host.TestRebuildsThatWaitForTheirTrialsHoldUpNoOtherLoad`, `host.TestTheTrialThatCanSetASubjectAsideRunsAlone`.

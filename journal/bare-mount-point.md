@@ -15,4 +15,8 @@ Two other rules were set aside, since they refuse archives that follow the manua
 
 **Left.** A share that is mounted by hand, by a systemd unit or outside a container is not listed, so a site that first starts without it marks the bare folder. On several machines only the one that made the mark drops anything. The status fails as soon as the share is mounted over it. Writes under way at an unmount may leave stray objects, which count for nothing.
 
+A second look found one complete fix, and did not build it: drop nothing until an operator has confirmed the folder. The released manual says to name a folder inside the mount, which is absent while that is unmounted, so a site that follows it cannot meet this fault.
+Each such new site with `local_history_mib` would stop keeping its limit until it was confirmed, and gain nothing. Network file systems could be spared, but a sound folder on a local disk looks just like a bare mount point.
+Hard links from the data folder would keep the dropped segments at no cost in room, but only within one file system, and would keep that room after the archive has moved. The manual had lost that advice, and has it again.
+
 **Tests.** `archiver.TestNothingIsDroppedForAnEmptyFolderInTheArchivesPlace`, `archiver.TestARestoredSiteMarksOnlyTheStoreThatHasItsHistory`, `archiver.TestAnOperatorCanMarkANewArchive`, `archive.TestNothingIsWrittenToAMountPointThatIsListedAndNotMounted`.

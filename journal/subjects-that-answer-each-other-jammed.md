@@ -13,4 +13,4 @@ We had thought that this took handlers that send more than they take.
 
 **What stays.** A cycle that sends more than it takes, or that other subjects' messages keep feeding, can fill any bounded room. Only dropping a message, or having no bound, would end that.
 
-**Test.** `host.TestSubjectsThatAnswerEachOtherDrainTheirFullOutboxes`.
+**Test.** `host.TestSubjectsThatAnswerEachOtherDrainTheirFullOutboxes`. It is a long test, since filling outboxes with JSON takes 9 s. Under the race detector it passed in 118 s, so it had only seemed to hang there.
