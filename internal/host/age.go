@@ -44,8 +44,14 @@ const (
 	backlogWait  = 3 * time.Second
 )
 
-// shedBacklog spares the requests that asked to wait, and those that may have a result.
 func (a *incarnation) shedBacklog() {
+	a.shed(func() *tesselv1.Refusal {
+		return refusal.New(refusal.Overloaded, "%s has more requests than it can handle, and this one waited for over %v", a.id, backlogWait)
+	})
+}
+
+// shed spares the requests that asked to wait, and those that may have a result.
+func (a *incarnation) shed(why func() *tesselv1.Refusal) {
 	now := a.uptime()
 	var spared, shed requestList
 	for r := a.waiting.first; r != nil && now-r.since > backlogWait; r = a.waiting.first {
@@ -60,7 +66,7 @@ func (a *incarnation) shedBacklog() {
 		a.waiting = requestList{spared.first, cmp.Or(a.waiting.last, spared.last)}
 	}
 	for r := shed.pop(); r != nil; r = shed.pop() {
-		a.refuse(r, refusal.New(refusal.Overloaded, "%s has more requests than it can handle, and this one waited for over %v", a.id, backlogWait))
+		a.refuse(r, why())
 	}
 }
 

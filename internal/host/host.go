@@ -39,6 +39,8 @@ type Config struct {
 	Clock   env.Clock
 	Log     *slog.Logger
 	Memory  Memory
+	// Cores may be nil.
+	Cores env.Cores
 	// Build names the program, so that a subject which killed one is tried on another.
 	Build string
 	// MarkTrial leaves a sign that outlasts the process, until unmark is called. It is nil on a host without a disk.
@@ -103,6 +105,7 @@ type Host struct {
 	goroutines sync.WaitGroup
 	// helpers counts the goroutines that give turns beyond the first of each table.
 	helpers atomic.Int32
+	cores   coreShare
 	// kits are lent to the goroutines that give turns.
 	kits sync.Pool
 
@@ -149,6 +152,10 @@ func New(config Config) *Host {
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
 	h.trialRoom, h.startedAt, h.build, h.markTrial = semaphore.NewWeighted(mostTrials), h.clock.Uptime(), config.Build, config.MarkTrial
 	h.inquire, h.withoutBreakers = config.Inquire, config.WithoutBreakers
+	if config.Cores != nil {
+		h.cores.read, h.cores.began = config.Cores, map[likeness][]time.Duration{}
+		h.cores.count, _ = config.Cores()
+	}
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	for _, hosted := range config.Kinds {

@@ -123,8 +123,17 @@ func (a *incarnation) stepRequest() bool {
 		return false
 	}
 	behindInbox := a.items.Len() > 0 || a.moreItems || a.wakesRead < r.wakes
-	if r.known == nil && (behindInbox || !a.mayDecideRequest(r)) {
-		return false
+	if r.known == nil {
+		if behindInbox || !a.mayDecideRequest(r) {
+			return false
+		}
+		leave, ok := a.takeCore(r)
+		if !ok {
+			return false
+		}
+		if leave != nil {
+			defer leave()
+		}
 	}
 	a.waiting.pop()
 	switch {

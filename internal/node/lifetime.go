@@ -191,7 +191,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	awake, _ := cfg.cacheShares()
 	n.inquiries = &inquiries{node: n}
 	n.host = host.New(host.Config{
-		Inquire: n.inquiries.ask, Build: kind.Describe(nil).Build, MarkTrial: markTrial, Replicas: replicas,
+		Inquire: n.inquiries.ask, Build: kind.Describe(nil).Build, MarkTrial: markTrial, Replicas: replicas, Cores: cfg.Env.Cores,
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
 	})

@@ -21,9 +21,11 @@ type Env struct {
 	OpenFiles int
 	// CPUTime is how much the process has used, divided by the cores that it may use. It is nil where that is not known.
 	CPUTime func() time.Duration
-	FS      vfs.FS
-	Net     Network
-	Clock   Clock
+	// Cores is nil in a simulation, whose machines share one process.
+	Cores Cores
+	FS    vfs.FS
+	Net   Network
+	Clock Clock
 }
 
 // Network opens TCP connections.
@@ -68,7 +70,7 @@ type Clock interface {
 
 // Real returns the machine that this process is running on.
 func Real() Env {
-	return Env{Machine: machine(), Hardware: hardware(), OpenFiles: openFiles(), CPUTime: cpuTime, FS: Disk(), Net: tcp{}, Clock: systemClock{}}
+	return Env{Machine: machine(), Hardware: hardware(), OpenFiles: openFiles(), CPUTime: cpuTime, Cores: cores, FS: Disk(), Net: tcp{}, Clock: systemClock{}}
 }
 
 type tcp struct{}
