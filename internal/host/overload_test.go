@@ -11,8 +11,10 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // costly is a kind whose handlers each need 100 ms of one core, which they share in slices.
@@ -86,5 +88,25 @@ func TestFullCoresHoldBackOnlyLikeRequestsAndOnlyBehindYoungHandlers(t *testing.
 		a.save(other, script{Note: strings.Repeat("x", 1000)})
 		require.Less(t, time.Since(began), 20*time.Millisecond, "handlers that hang shut a like request out")
 		pass(20 * time.Second)
+	})
+}
+
+func TestMoreLargeRequestsThanTheirShardCanSaveAreRefusedInTime(t *testing.T) {
+	knownbug.Expect(t, "their server had given up on them")
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		a.refuse.Store(new(func(c *pb.Command) *pb.Result {
+			time.Sleep(time.Duration(c.SizeVT()) * time.Microsecond)
+			return nil
+		}))
+		var requests []pending
+		began := time.Now()
+		for i := range 100 {
+			requests = append(requests, a.begin(script{Note: strings.Repeat("x", 100_000)}.to(fmt.Sprint(box, i))))
+		}
+		for _, request := range requests {
+			request.wait(t)
+		}
+		require.Less(t, time.Since(began), 5*time.Second, "their server had given up on them")
 	})
 }

@@ -9,22 +9,28 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/shard/shardtest"
 	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
 // mislead gives a stopped server's replica of shard 0 a row that its log never held, under sound checksums.
 func mislead(t *testing.T, s *nodetest.Site, server string, run uint64) {
+	misleadWith(t, s, server, &pb.Command{Command: &pb.Command_Fence{Fence: &pb.Fence{Run: run, Reason: "stray"}}})
+}
+
+func misleadWith(t *testing.T, s *nodetest.Site, server string, stray *pb.Command) {
 	stored, err := store.Open(store.Config{FS: s.Disks[server], Dir: "/data/store", Site: s.Name})
 	require.NoError(t, err)
 	replica, err := stored.Shard(0)
 	require.NoError(t, err)
 	mark := replica.Mark()
 	require.NotZero(t, mark.Index)
-	fence := pb.Encode(&pb.Command{Command: &pb.Command_Fence{Fence: &pb.Fence{Run: run, Reason: "stray"}}})
-	_, err = replica.Apply([]*pb.Batch{{Format: shard.BatchFormat, Commands: [][]byte{fence}}}, mark)
+	_, err = replica.Apply([]*pb.Batch{{Format: shard.BatchFormat, Commands: [][]byte{pb.Encode(stray)}}}, mark)
 	require.NoError(t, err)
 	require.NoError(t, stored.Close())
 	// Opened without the server's guard, the manifest has moved on from its seal.
@@ -96,5 +102,33 @@ func TestSoundReplicasAgreeUnderLoadAndRestarts(t *testing.T) {
 			require.Empty(t, host.SetAside)
 		}
 		load.Verify()
+	})
+}
+
+func TestAReplicaThatDiffersGivesNoWrongAnswerBeforeItIsCompared(t *testing.T) {
+	knownbug.Expect(t, "nobody sent it")
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, _ *nodetest.Load) {
+		// The kind has no host, so the stray request stays in its inbox.
+		id := "s/unhosted/a"
+		for subject.Shard(id, nodetest.Shards) != 0 {
+			id += "a"
+		}
+		home := s.AwaitHealth().Shards[0].Leader
+		s.Kill(home)
+		misleadWith(t, s, home, shardtest.Queue(id, &tesselv1.RequestID{Name: "stray"}, nil))
+		s.Start(home)
+		s.AwaitHealth() // A new leader makes no comparison for 5 s.
+		for _, other := range s.Servers() {
+			if other != home {
+				_, err := s.Client().Admin().DrainServer(t.Context(), &tesselv1.ServerRequest{Server: other})
+				require.NoError(t, err)
+			}
+		}
+		api := s.Client().API()
+		for range 600 {
+			receipt, _ := api.GetOutcome(t.Context(), &tesselv1.GetOutcomeRequest{Subject: id, RequestId: "stray"})
+			require.Nil(t, receipt, "nobody sent it")
+			time.Sleep(50 * time.Millisecond)
+		}
 	})
 }
