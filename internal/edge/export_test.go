@@ -3,6 +3,7 @@ package edge
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/edge/dedup"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
 )
 
@@ -50,4 +51,11 @@ func (t *Tractor) HearOfQueued(count uint64) int {
 		t.ledger.queued.add("lane", i+1)
 	}
 	return len(t.ledger.queued)
+}
+
+// DoubtID leaves the mark of an id that has not run, as a rejected request does. The tractor must be idle.
+func (t *Tractor) DoubtID(name string) {
+	if err := t.ledger.seen.Add([]dedup.Mark{markOf(name, 0)}, t.cfg.Env.Clock.Uptime()); err != nil {
+		panic(err)
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/env"
@@ -279,10 +280,52 @@ func TestLargeRequestsThatADockedTractorForwardsTakeTurns(t *testing.T) {
 		errs := make(chan error, 3)
 		for _, id := range []string{"a", "b", "c"} {
 			go func() {
-				_, err := tr.Send(y.ctx, &tesselv1.SendRequest{Subject: tr.subject, RequestId: id, Command: "append.proto", Data: largeAppend(900_000)})
+				var err error
+				for range 3 {
+					var receipt *tesselv1.Receipt
+					if receipt, err = tr.Send(y.ctx, &tesselv1.SendRequest{Subject: tr.subject, RequestId: id, Command: "append.proto", Data: largeAppend(900_000)}); err == nil {
+						break
+					}
+					time.Sleep(receipt.Refusal.RetryAfter())
+				}
 				errs <- err
 			}()
 		}
 		require.NoError(t, errors.Join(<-errs, <-errs, <-errs))
+	})
+}
+
+func TestALargeForwardDoesNotWaitForOthersHandlers(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		large := func(id string) *tesselv1.SendRequest {
+			req := tr.request(id)
+			req.Subject, req.Data = "yard/log/"+id, append(req.Data, largeAppend(70_000)...)
+			return req
+		}
+		tr.Track(large("slow"), func(*tesselv1.Receipt) {})
+		time.Sleep(time.Second)
+		began := time.Now()
+		tr.mustSend(large("quick"))
+		took := time.Since(began)
+		time.Sleep(20 * time.Second)
+		require.Less(t, took, time.Second)
+	}, func(y *yard) {
+		y.Adjust = func(cfg *node.Config) {
+			cfg.Kinds, cfg.Shards = y.kinds(), 1
+			cfg.Kinds[0].Kind = sleepy{cfg.Kinds[0].Kind}
+		}
+	})
+}
+
+func TestARequestThatWaitsLongForTheSitesWordOnItsIDDoesNotRun(t *testing.T) {
+	inYard(t, 1, func(_ *testing.T, y *yard) {
+		tr := y.park("t1").startOver(func(n env.Network) env.Network { return slowDownNet{n, time.Second / 60_000} })
+		tr.awaitHolding().mustSend(&tesselv1.SendRequest{Subject: tr.subject, Command: "append.proto", Data: largeAppend(900_000)})
+		tr.awaitHolding().DoubtID("doubted")
+		go func() { _, _ = tr.ownAPI().ReadJournal(y.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject}) }()
+		time.Sleep(time.Second)
+		tr.requireRefused(tr.request("doubted"), refusal.Unavailable)
+		tr.record(saved, "doubted")
 	})
 }

@@ -2,8 +2,10 @@ package uplink
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/version"
@@ -33,8 +35,9 @@ type Session struct {
 	// lastLarge is the tag of the newest call that has several pieces, until it is answered.
 	lastLarge uint64
 
-	// largeSend holds a token while a large request is unanswered.
-	largeSend chan struct{}
+	// largeSend holds a token while a large request, of largeBytes, is crossing.
+	largeSend  chan struct{}
+	largeBytes atomic.Int64
 }
 
 type openCall struct {
@@ -127,11 +130,11 @@ func (s *Session) call(ctx context.Context, call *pb.Call, unanswered refusal.Co
 	return s.callThen(ctx, call, unanswered, func() {})
 }
 
-// callThen runs closed once the call is answered or was not made, even if nobody waits by then, unless the session ends first.
-func (s *Session) callThen(ctx context.Context, call *pb.Call, unanswered refusal.Code, closed func()) (*pb.Down, *tesselv1.Refusal) {
+// callThen runs sent before it waits, even if the call was not made.
+func (s *Session) callThen(ctx context.Context, call *pb.Call, unanswered refusal.Code, sent func()) (*pb.Down, *tesselv1.Refusal) {
 	answers := make(chan *pb.Down, 1)
-	if !s.start(split(call, false), call.SizeVT(), func(down *pb.Down) { closed(); answers <- down }) {
-		closed()
+	started := s.start(split(call, false), call.SizeVT(), func(down *pb.Down) { answers <- down })
+	if sent(); !started {
 		if s.ctx.Err() != nil {
 			return nil, Offline()
 		}
@@ -177,23 +180,46 @@ func (s *Session) Query(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 	return down.Answer, nil
 }
 
-// Send forwards a valid request that has an id. Large ones take turns, since a server allows each only the time for its own data.
-func (s *Session) Send(ctx context.Context, req *tesselv1.SendRequest) *tesselv1.Receipt {
-	closed := func() {}
-	if len(req.Data) > pieceBytes {
-		select {
-		case s.largeSend <- struct{}{}:
-			closed = func() { <-s.largeSend }
-		case <-ctx.Done():
-			return refusal.Receipt(refusal.New(refusal.Overloaded, "the request waited behind other large ones for the tractor's link"))
-		case <-s.ctx.Done():
-			return refusal.Receipt(Offline())
-		}
+// turnWait is how much of its hop's time a large request may spend behind others.
+const turnWait = limits.CommandAge / 2
+
+// awaitTurn lets one large request cross at a time. A server allows each only the time for its own data,
+// so one that went behind others would fill a slow link, and then be refused.
+func (s *Session) awaitTurn(ctx context.Context, bytes int) *tesselv1.Refusal {
+	ctx, cancel := context.WithTimeout(ctx, turnWait)
+	defer cancel()
+	select {
+	case s.largeSend <- struct{}{}:
+		s.largeBytes.Store(int64(bytes))
+		return nil
+	case <-s.ctx.Done():
+		return Offline()
+	case <-ctx.Done():
+		refused := refusal.New(refusal.Overloaded, "the tractor's link is busy with other large requests")
+		refused.RetryAfterMs = max(refused.RetryAfterMs, uint32(max(limits.Crossing(int(s.largeBytes.Load()))-turnWait, 0).Milliseconds()))
+		return refused
 	}
+}
+
+// endTurn frees the turn once all that was sent has crossed. A server refuses an empty command as soon as it has read that far.
+func (s *Session) endTurn() {
+	probe := &pb.Call{Call: &pb.Call_Command{Command: new(pb.Command)}}
+	s.start(split(probe, false), 0, func(*pb.Down) { <-s.largeSend })
+}
+
+// Send forwards a valid request that has an id.
+func (s *Session) Send(ctx context.Context, req *tesselv1.SendRequest) *tesselv1.Receipt {
 	s.client.mu.Lock()
 	heard := s.link.uptimeMS
 	s.client.mu.Unlock()
-	down, refused := s.callThen(ctx, &pb.Call{Call: &pb.Call_Send{Send: req}, HeardMs: heard}, refusal.Unknown, closed)
+	sent := func() {}
+	if len(req.Data) > pieceBytes {
+		if refused := s.awaitTurn(ctx, len(req.Data)); refused != nil {
+			return refusal.Receipt(refused)
+		}
+		sent = s.endTurn
+	}
+	down, refused := s.callThen(ctx, &pb.Call{Call: &pb.Call_Send{Send: req}, HeardMs: heard}, refusal.Unknown, sent)
 	if refused == nil && down.Receipt == nil {
 		refused = refusal.New(refusal.Unknown, "the server's answer has no receipt")
 	}
