@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -37,4 +38,19 @@ func TestAFailureOnAnOlderTractorSparesAQueuedCopy(t *testing.T) {
 	r := newRig(t)
 	r.ok(failOnBoard(r, 3))
 	require.Zero(t, r.inbox(job)[0].AnsweredAt, "the copy is used up")
+}
+
+func TestAParkedRequestThatRanOnBoardCannotBeDiscardedAndIsSoonGone(t *testing.T) {
+	r := newRig(t)
+	upload := failOnBoard(r, 4)
+	handled := &tesselv1.Handled{Id: &tesselv1.RequestID{Name: "x"}, Command: r.inbox(job)[0].GetRequest().Command}
+	handled.Digest = chain.Digest(job, handled.Command, nil)
+	r.ok(upload)
+	r.ok(r.park())
+	require.NotZero(t, r.parked()[0].RetryInMs)
+	r.ok(r.upload(&entry{Request: handled}))
+
+	parked := r.parked()[0]
+	require.Zero(t, parked.RetryInMs)
+	require.True(t, shard.IsAnsweredAt(r.refused(refusal.WrongState, discard(parked.Id)).Refusal))
 }

@@ -43,6 +43,9 @@ func (m *Machine) discard(h *head, id uint64, why *tesselv1.Refusal) *pb.Result 
 	row := m.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool {
 		return row.Id == id || id != 0 && row.InboxSequence == id
 	})
+	if at := m.answerTo(h, row, id); at != 0 && m.format >= 4 {
+		return refuse(AnsweredAt(at))
+	}
 	if m.setAside(h) != nil {
 		row = m.withdraw(h, row, id)
 	}
@@ -72,6 +75,14 @@ func (m *Machine) discard(h *head, id uint64, why *tesselv1.Refusal) *pb.Result 
 	}
 	m.save(h)
 	return result
+}
+
+// answerTo is the position at which a retry overtook an item that is to be discarded, or 0. row may be nil.
+func (m *Machine) answerTo(h *head, row *tesselv1.Parked, id uint64) uint64 {
+	if row != nil {
+		return row.Item.AnsweredAt
+	}
+	return read[tesselv1.InboxItem](m.view, inboxKey(h.subject, id)).GetAnsweredAt()
 }
 
 // withdraw takes an item that is to be discarded out of the inbox of a subject that no host runs. row may be nil.
