@@ -136,6 +136,9 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	}
 	m.wallUnixMS, m.term = batch.GetWallUnixMs(), batch.GetTerm()
 	m.beginBatch(batch)
+	if earlierRules < 4 && m.format >= 4 {
+		m.markSentByFirstRelease()
+	}
 	if batch.GetRestore() != nil {
 		m.restore(batch.Restore, earlierRules)
 	}

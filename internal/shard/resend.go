@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -88,6 +89,26 @@ func (m *Machine) markSent(q queue, ends span, last place, era uint64) {
 		m.write(q.parcelKey(placeOf(parcel.Position, parcel.Index)), parcel)
 	}
 	m.save(h)
+}
+
+// markSentByFirstRelease takes all that waits for a site whose era was never recorded to have set out, since the first release sent without a mark.
+func (m *Machine) markSentByFirstRelease() {
+	for _, subject := range m.subjectsIn(queueTable.key()) {
+		unmarked := map[queue]span{}
+		prefix := queueTable.of(subject).tag(toSubject)
+		m.scan(prefix, prefix.end(), func(key, ends []byte) bool {
+			if q := queueAt(key); q.abroad() {
+				unmarked[q] = slices.Clone(ends)
+			}
+			return true
+		})
+		for q, ends := range unmarked {
+			if m.site(SiteOf(q.to)) == nil {
+				m.markSent(q, ends, placeOf(math.MaxUint64, 0), FirstEra)
+			}
+		}
+		m.heads.endCommand()
+	}
 }
 
 // requeue puts a delivery back, ahead of all that its queue has had since.

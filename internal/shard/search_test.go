@@ -149,3 +149,14 @@ func TestASearchTellsEachErasMessagesByTheirEpochs(t *testing.T) {
 	}
 	require.Equal(t, [][4]uint64{{0, 1, 2, 1}, {5000, 3, 4, 1}, {9000, 5, 5, 1}}, got)
 }
+
+func TestMessagesThatWaitedAtAnUpgradeFromTheFirstReleaseMayHaveSetOut(t *testing.T) {
+	u := &upgraded{newRig(t), shard.FirstFormat}
+	u.do(u.begin(job, runA))
+	u.do(u.send(idleDock, 1, 1))
+	u.format = 4
+	u.do(u.send(idleDock, 1, 1))
+	parcels := u.fronts()[0].Parcels
+	require.EqualValues(t, shard.FirstEra, parcels[0].FirstSentIn)
+	require.Zero(t, parcels[1].FirstSentIn)
+}

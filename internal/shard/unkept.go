@@ -28,11 +28,13 @@ func (m *Machine) noteUnkept(delivery *pb.Parcels, era uint64) {
 
 // stretchTo adds a queue's next parcel to its stretches.
 func stretchTo(stretches []*pb.Unkept, parcel *pb.Parcel) []*pb.Unkept {
-	if n := len(stretches); n > 0 && sameStretch(stretches[n-1].Last, parcel) {
-		stretches[n-1].Last = bare(parcel)
+	last := bare(parcel)
+	last.FirstSentIn = parcel.FirstSentIn
+	if n := len(stretches); n > 0 && sameStretch(stretches[n-1].Last, last) && stretches[n-1].Last.FirstSentIn == last.FirstSentIn {
+		stretches[n-1].Last = last
 		return stretches
 	}
-	return append(stretches, &pb.Unkept{FirstPosition: parcel.Position, Last: bare(parcel)})
+	return append(stretches, &pb.Unkept{FirstPosition: parcel.Position, Last: last})
 }
 
 func (m *Machine) closeGap(q queue, era uint64) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -119,7 +120,8 @@ func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept,
 				if message.To == gap.Envelope.GetTo() && (entry.Position < last.Position || uint32(i) <= last.Index) {
 					parcels = append(parcels, &pb.Parcel{
 						Position: entry.Position, Index: uint32(i), Content: &pb.Parcel_Message{Message: message},
-						Era: last.Era, Leaps: last.Leaps, EchoMs: entry.EchoMs, EchoUntilUnixMs: entry.EchoUntilUnixMs, FirstSentIn: gap.Unkept.Era,
+						Era: last.Era, Leaps: last.Leaps, EchoMs: entry.EchoMs, EchoUntilUnixMs: entry.EchoUntilUnixMs,
+						FirstSentIn: cmp.Or(last.FirstSentIn, shard.FirstEra),
 					})
 				}
 			}

@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,6 +70,28 @@ func TestAMessageThatIsSentAgainEchoesFromTheBackupThatForgotIt(t *testing.T) {
 		y.Restore(y.Backup())
 		quay.Start(away...)
 		y.requireReopenedAfter(2 * time.Minute)
+	})
+}
+
+func TestAMessageThatIsSentFromAJournalEchoesFromTheBackupThatForgotIt(t *testing.T) {
+	inYard(t, func(_ *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		file := quay.Backup()
+		y.send(named("voice"), order{To: "quay/clerk/a", Then: &order{After: 100 * time.Second, Then: &order{Job: "job"}}})
+		for i := range 30 {
+			y.send(named("voice"), order{To: dock, Then: &order{Note: fmt.Sprint(i), Else: &order{Note: strings.Repeat("x", 200<<10)}}})
+		}
+		quay.awaitStart("job")
+		away := y.Servers()
+		y.Kill(away...)
+
+		quay.Restore(file)
+		file = quay.Backup()
+		y.Start(away...)
+		quay.awaitNote("29")
+		time.Sleep(5 * time.Second)
+		quay.Restore(file)
+		quay.requireReopenedAfter(2 * time.Minute)
 	})
 }
 
