@@ -105,8 +105,9 @@ func (r *receiver) take(parcel *pb.Parcel) {
 		r.mark = markOf(parcel)
 		return
 	}
-	r.marks.Last = slices.DeleteFunc(r.marks.Last, func(p *pb.Parcel) bool { return sameStretch(p, parcel) })
-	r.marks.Last = append(r.marks.Last, bare(parcel))
+	mark := bare(parcel)
+	mark.EchoMs = cmp.Or(LastTaken(r.marks, parcel).GetEchoMs(), parcel.EchoMs) // It says whether the stretch had an echo.
+	r.marks.Last = append(slices.DeleteFunc(r.marks.Last, func(p *pb.Parcel) bool { return sameStretch(p, parcel) }), mark)
 }
 
 func (m *Machine) saveMarks(r *receiver, front *pb.Parcels) {
@@ -128,9 +129,11 @@ func (r *receiver) shutsOut(front *pb.Parcels) *tesselv1.Refusal {
 
 // mayRepeat holds for an echo from a sender whose earlier site sent this receiver something that the backup lacks.
 // The echo may be that message again. Nothing can tell, since the sender may have handled its work in another order.
+// It holds the other way round too: a message that waited in the backup may have come already, as an echo from an older backup.
 func (r *receiver) mayRepeat(front *pb.Parcels, parcel *pb.Parcel) bool {
-	return parcel.EchoMs > 0 && front.FromFloor > 0 && slices.ContainsFunc(r.marks.GetLast(), func(last *pb.Parcel) bool {
-		return last.Era != parcel.Era && !inJournal(last, front.FromEras)
+	return front.FromFloor > 0 && slices.ContainsFunc(r.marks.GetLast(), func(last *pb.Parcel) bool {
+		eitherEchoes := parcel.EchoMs > 0 && last.Era != parcel.Era || last.EchoMs > 0 && last.Era > parcel.Era
+		return eitherEchoes && !inJournal(last, front.FromEras)
 	})
 }
 

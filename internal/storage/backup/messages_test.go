@@ -78,6 +78,28 @@ func TestAMessageInABackupIsTakenOnceThoughAnOlderBackupWasRestoredFirst(t *test
 	})
 }
 
+func TestAMessageInABackupThatMayRepeatItsEchoFromAnOlderOneAwaitsARuling(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		y.send(named("voice"), order{After: 10 * time.Second, Then: &order{To: dock, Then: &order{Note: "once"}}})
+		older, servers := y.Backup(), quay.Servers()
+		quay.Kill(servers...)
+		time.Sleep(15 * time.Second)
+		newer := y.Backup()
+		y.Kill(y.Servers()...)
+		quay.Start(servers...)
+
+		y.Restore(older)
+		quay.awaitNote("once")
+		y.ship("new")
+		quay.awaitNote("new")
+		y.Restore(newer)
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{"once", "new"}, quay.notes(dock))
+		quay.awaitHeld(dock)
+	})
+}
+
 func TestAnEchoThatMayRepeatAMessageAwaitsARuling(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		quay := y.foundWithQuay()
