@@ -466,10 +466,12 @@ type Delivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The sender's entry, and the message's place in it.
-	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Index         uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Command       string `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
-	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Index    uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Command  string `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
+	Data     []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// As in Message.
+	Diverged      bool `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +539,13 @@ func (x *Delivery) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Delivery) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
 }
 
 // SetTimer is a timer that the subject has not yet handled.
@@ -1137,13 +1146,14 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\aexpires\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x18\n" +
 	"\aseconds\x18\x05 \x01(\rR\aseconds\x12\x1b\n" +
 	"\tqueued_ms\x18\x06 \x01(\x04R\bqueuedMs\x12\x16\n" +
-	"\x06caller\x18\a \x01(\x06R\x06caller\"~\n" +
+	"\x06caller\x18\a \x01(\x06R\x06caller\"\x9b\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\x90\x01\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12\x1b\n" +
+	"\bdiverged\x18\x98\x02 \x01(\bR\bdiverged\"\x90\x01\n" +
 	"\bSetTimer\x12&\n" +
 	"\x05timer\x18\x01 \x01(\v2\x10.tessel.v1.TimerR\x05timer\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x17\n" +

@@ -798,10 +798,12 @@ func (x *Parking) GetFailure() *Refusal {
 
 // Message is a command for another subject.
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
-	Command       string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	To      string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Command string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// Set by an echo that would have decided otherwise when the earlier site ran it, or that follows from such a one.
+	Diverged      bool `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +859,13 @@ func (x *Message) GetData() []byte {
 	return nil
 }
 
+func (x *Message) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
 // Timer is a command that a subject will send to itself. Setting one replaces
 // the timer of the same name, and one with no due time only cancels it.
 type Timer struct {
@@ -869,6 +878,8 @@ type Timer struct {
 	When *TractorPresence `protobuf:"bytes,5,opt,name=when,proto3" json:"when,omitempty"`
 	// Set by an echo whose handler would have chosen a shorter wait when the earlier site ran it: that wait.
 	EarlierWaitMs uint64 `protobuf:"varint,220,opt,name=earlier_wait_ms,json=earlierWaitMs,proto3" json:"earlier_wait_ms,omitempty"`
+	// As in Message.
+	Diverged      bool `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +954,13 @@ func (x *Timer) GetEarlierWaitMs() uint64 {
 		return x.EarlierWaitMs
 	}
 	return 0
+}
+
+func (x *Timer) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
 }
 
 // TractorPresence says that the tractor of a subject in the same site is silent, or else that it is heard.
@@ -1144,18 +1162,20 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\aParking\x12&\n" +
 	"\x05cause\x18\x01 \x01(\v2\x10.tessel.v1.CauseR\x05cause\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.tessel.v1.RequestIDR\arequest\x12,\n" +
-	"\afailure\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"G\n" +
+	"\afailure\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"d\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xd0\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1b\n" +
+	"\bdiverged\x18\x98\x02 \x01(\bR\bdiverged\"\xed\x01\n" +
 	"\x05Timer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x03due\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03due\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12.\n" +
 	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\x12'\n" +
-	"\x0fearlier_wait_ms\x18\xdc\x01 \x01(\x04R\rearlierWaitMs\"C\n" +
+	"\x0fearlier_wait_ms\x18\xdc\x01 \x01(\x04R\rearlierWaitMs\x12\x1b\n" +
+	"\bdiverged\x18\x98\x02 \x01(\bR\bdiverged\"C\n" +
 	"\x0fTractorPresence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06silent\x18\x02 \x01(\bR\x06silent\"\xab\x01\n" +

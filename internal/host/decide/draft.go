@@ -67,6 +67,11 @@ type Draft struct {
 	now  time.Time
 	veto *tesselv1.Refusal
 
+	// diverged is as in tesselv1.Message, for the step so far.
+	diverged bool
+	// fired is the timer that it handles, or nil.
+	fired *tesselv1.Timer
+
 	// notBefore is from the report that the step records.
 	notBefore *timestamppb.Timestamp
 

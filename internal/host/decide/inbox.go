@@ -31,7 +31,7 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 	case *tesselv1.InboxItem_Message:
 		d.delivered(item.Message, discard)
 	case *tesselv1.InboxItem_Timer:
-		d.fired(item.Timer, discard)
+		d.timerFired(item.Timer, discard)
 	case *tesselv1.InboxItem_Overdue:
 		d.overdue(d.view.owed.get(item.Overdue))
 	case *tesselv1.InboxItem_Report:
@@ -79,10 +79,11 @@ func (d *Draft) expired(at string) *tesselv1.Refusal {
 
 func (d *Draft) delivered(message *tesselv1.Delivery, discard *tesselv1.Refusal) {
 	cause := &tesselv1.Cause{Command: message.Command, From: message.From, FromPosition: message.Position}
+	d.diverged = message.Diverged
 	d.command(kind.Input{Command: message.Command, Data: message.Data, From: message.From}, cause, discard)
 }
 
-func (d *Draft) fired(fired *tesselv1.FiredTimer, discard *tesselv1.Refusal) {
+func (d *Draft) timerFired(fired *tesselv1.FiredTimer, discard *tesselv1.Refusal) {
 	set := d.view.timers[fired.Name]
 	if set == nil || set.SetAt != fired.SetAt {
 		return
@@ -90,6 +91,7 @@ func (d *Draft) fired(fired *tesselv1.FiredTimer, discard *tesselv1.Refusal) {
 	d.view.dropTimer(fired.Name)
 	d.echo(shard.EchoIn(set))
 	timer := set.Timer
+	d.fired, d.diverged = timer, timer.Diverged
 	cause := &tesselv1.Cause{Command: timer.Command, Timer: timer.Name}
 	d.command(kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: timer.When == nil && d.now.Sub(timer.Due.AsTime()) > lateAfter}, cause, discard)
 	if d.step.Entry.Parked != nil {

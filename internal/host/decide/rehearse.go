@@ -7,8 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -18,22 +21,33 @@ const leastEarlierWait = time.Second
 func isSet(t *tesselv1.Timer) bool { return t.GetDue() != nil }
 
 // rehearse finds out how long an echo's timers waited at the earlier site. A handler that goes by a timetable chose other
-// waits there, so it is run once more, as of that time, and all else that it decides is dropped.
+// waits there, so it is run once more, as of that time. It may also leave the waiting to a later step, which is told so.
 func (d *Draft) rehearse() {
-	if d.step.Entry.EchoMs == 0 || !slices.ContainsFunc(d.out.Timers, isSet) {
+	if d.step.Entry.EchoMs == 0 || len(d.out.Timers)+len(d.out.Messages)+len(d.out.Opens) == 0 {
 		return
 	}
 	in := d.in
-	in.Now, in.NewID = shard.EarliestTime(&d.step.Entry).In(d.now.Location()), func() string { return "0" }
-	d.rehearseAs(&in)
+	in.Now = shard.EarliestTime(&d.step.Entry).In(d.now.Location())
+	diverged := d.rehearseAs(&in)
 	if in.Late { // The earlier site may have been late too, or on time.
 		in.Late = false
-		d.rehearseAs(&in)
+		diverged = d.rehearseAs(&in) || diverged
+	}
+	if d.diverged = diverged || d.inputDiverged(); d.diverged {
+		markDiverged(&d.out)
 	}
 }
 
-// rehearseAs keeps the shortest wait that it finds for each timer.
-func (d *Draft) rehearseAs(in *kind.Input) {
+// rehearseAs keeps the shortest wait that it finds for each timer, and reports whether the handler decided anything else otherwise.
+func (d *Draft) rehearseAs(in *kind.Input) (diverged bool) {
+	opens := d.out.Opens
+	in.NewID = func() (id string) { // The step's own, since payloads may hold them.
+		if len(opens) == 0 {
+			return "0"
+		}
+		id, opens = opens[0].ID, opens[1:]
+		return id
+	}
 	then, _ := d.outputFor(in) // If it fails, it has set none.
 	atOnce := doesMore(&then, &d.out)
 	for _, timer := range d.out.Timers {
@@ -41,12 +55,50 @@ func (d *Draft) rehearseAs(in *kind.Input) {
 			continue
 		}
 		wait := leastEarlierWait
-		if earlier := d.soonestFor(timer, then.Timers); earlier != nil && !atOnce {
+		if earlier := d.soonestFor(timer, then.Timers); earlier != nil && !atOnce && !d.mayBeHandedDown(timer, earlier) {
 			wait = max(wait, earlier.Due.AsTime().Sub(in.Now))
 		}
 		if ms := uint64(wait.Milliseconds()); wait < timer.Due.AsTime().Sub(d.now) {
 			timer.EarlierWaitMs = min(ms, cmp.Or(timer.EarlierWaitMs, ms))
 		}
+	}
+	return !sameButForWaits(&then, &d.out)
+}
+
+// inputDiverged reports whether the handler may read, in its input or its state, what it did not at the earlier site.
+func (d *Draft) inputDiverged() bool {
+	return d.diverged || cmp.Or(d.in.Settled, d.in.Overdue).GetPromise().GetDiverged()
+}
+
+// mayBeHandedDown reports whether an earlier echo may have chosen a timer's time, so that its rehearsal says nothing.
+// Rounds go on for ever by a subject's own timers and outcomes, and their echo must end. So after those, a wait
+// counts if it goes by the handler's own clock, or if it is the next round of the timer that fired.
+func (d *Draft) mayBeHandedDown(timer, rehearsed *tesselv1.Timer) bool {
+	nextRound := d.fired != nil && d.fired.Command == timer.Command
+	return d.inputDiverged() && (d.in.From != "" || !nextRound && equal(timer.Due, rehearsed.Due))
+}
+
+func sameButForWaits(then, now *kind.Output) bool {
+	return slices.EqualFunc(then.Events, now.Events, equal) && slices.EqualFunc(then.Messages, now.Messages, equal) &&
+		slices.EqualFunc(then.Opens, now.Opens, func(a, b kind.Open) bool { return equal(a.Promise, b.Promise) }) &&
+		slices.EqualFunc(then.Timers, now.Timers, sameWork)
+}
+
+func equal[M proto.Message](a, b M) bool { return proto.Equal(a, b) }
+
+func sameWork(a, b *tesselv1.Timer) bool {
+	return a.Name == b.Name && a.Command == b.Command && bytes.Equal(a.Data, b.Data)
+}
+
+func markDiverged(out *kind.Output) {
+	for _, message := range out.Messages {
+		message.Diverged = true
+	}
+	for _, timer := range out.Timers {
+		timer.Diverged = isSet(timer)
+	}
+	for _, open := range out.Opens {
+		open.Promise.Diverged = true
 	}
 }
 
@@ -55,7 +107,7 @@ func (d *Draft) rehearseAs(in *kind.Input) {
 func (d *Draft) soonestFor(timer *tesselv1.Timer, rehearsed []*tesselv1.Timer) (soonest *tesselv1.Timer) {
 	for _, t := range rehearsed {
 		isAnother := slices.ContainsFunc(d.out.Timers, func(other *tesselv1.Timer) bool {
-			return other != timer && isSet(other) && other.Name == t.Name && other.Command == t.Command && bytes.Equal(other.Data, t.Data)
+			return other != timer && isSet(other) && sameWork(other, t)
 		})
 		if isSet(t) && !isAnother && (soonest == nil || t.Due.AsTime().Before(soonest.Due.AsTime())) {
 			soonest = t
@@ -65,16 +117,17 @@ func (d *Draft) soonestFor(timer *tesselv1.Timer, rehearsed []*tesselv1.Timer) (
 }
 
 // doesMore reports whether a rehearsal owed or told anything that the step did not, and so may have left to a timer.
-// Payloads may hold the time, so they are not compared.
+// Payloads and receivers' names may hold the time, so they are not compared.
 func doesMore(then, now *kind.Output) bool {
-	type deed struct{ to, what string }
+	type deed struct{ kind, what string }
 	deeds := map[deed]int{}
 	count := func(out *kind.Output, by int) {
 		for _, open := range out.Opens {
 			deeds[deed{what: open.Promise.Action}] += by
 		}
 		for _, message := range out.Messages {
-			deeds[deed{message.To, message.Command}] += by
+			to, _ := subject.Parse(message.To)
+			deeds[deed{to.Kind, message.Command}] += by
 		}
 	}
 	count(then, 1)

@@ -36,8 +36,15 @@ type order struct {
 	To string
 	// After is how long a timer waits.
 	After time.Duration
+	// At has it wait until then instead, by a timer with another command.
+	At time.Time
 	// Timetable has it wait for the next of these times instead.
 	Timetable []time.Time
+	// Picks has it choose the next of these times, and write it into Then: as its At, or with AsWait as its After.
+	Picks  []time.Time
+	AsWait bool
+	// Logs has it tell a clerk that is named for the time.
+	Logs bool
 	// Rounds has it do Job after each wait, for ever, by timers that are named for their times.
 	Rounds bool
 	// Early is followed instead before the time Cutoff, and Also is followed as well.
@@ -55,8 +62,8 @@ type order struct {
 // clerk is a kind that obeys orders. Its state is its notes.
 type clerk struct {
 	*tessel.Kind[[]string]
-	obey *tessel.CommandType[order, tessel.None]
-	lift *tessel.ActionType[[]string, order]
+	obey, wake *tessel.CommandType[order, tessel.None]
+	lift       *tessel.ActionType[[]string, order]
 }
 
 func defineClerk(name string) *clerk {
@@ -75,6 +82,16 @@ func defineClerk(name string) *clerk {
 			return
 		}
 		follow(d, o.Also)
+		if len(o.Picks) > 0 {
+			if next := o.Picks[slices.IndexFunc(o.Picks, d.Now().Before)]; o.AsWait {
+				o.Then.After = next.Sub(d.Now())
+			} else {
+				o.Then.At = next
+			}
+		}
+		if o.Logs {
+			c.obey.Tell(d, named(d.Now().Format("150405")), order{})
+		}
 		switch {
 		case o.IfLate != nil && d.Late():
 			c.obey.Schedule(d, "next", d.Now().Add(o.IfLate.After), *o.IfLate.Then)
@@ -85,6 +102,8 @@ func defineClerk(name string) *clerk {
 			c.obey.Tell(d, o.To, *o.Then)
 		case o.After > 0:
 			c.obey.Schedule(d, cmp.Or(o.Timer, "next"), d.Now().Add(o.After), *o.Then)
+		case !o.At.IsZero():
+			c.wake.Schedule(d, "next", o.At, *o.Then)
 		case len(o.Timetable) > 0:
 			c.obey.Schedule(d, "next", o.Timetable[slices.IndexFunc(o.Timetable, d.Now().Before)], *o.Then)
 		case o.Key != "":
@@ -93,10 +112,11 @@ func defineClerk(name string) *clerk {
 			c.lift.Owe(d, *o)
 		}
 	}
-	c.obey = tessel.Command(c.Kind, "obey", func(d *tessel.Decision, _ []string, o order) error {
+	obey := func(d *tessel.Decision, _ []string, o order) error {
 		follow(d, &o)
 		return nil
-	})
+	}
+	c.obey, c.wake = tessel.Command(c.Kind, "obey", obey), tessel.Command(c.Kind, "wake", obey)
 	c.lift = tessel.Action(c.Kind, "lift", func(d *tessel.Decision, _ []string, outcome tessel.Outcome[order]) {
 		if outcome.Fulfilled {
 			follow(d, outcome.Payload.Then)
