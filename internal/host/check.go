@@ -49,7 +49,7 @@ func (a *incarnation) startChecks() {
 		if repeats || a.delayed(c.Id) {
 			continue
 		}
-		if _, taken := a.takeSlot(&action.checks.untried); !taken {
+		if _, taken := a.takeSlot(&action.checks.untried, nil); !taken {
 			continue
 		}
 		if a.checking == nil {

@@ -44,9 +44,45 @@ func TestANewCommitmentDoesNotWaitBehindADeadCranesBacklog(t *testing.T) {
 }
 
 func TestOneDeadCraneBehindASharedActionHoldsUpNoOther(t *testing.T) {
-	knownbug.Expect(t, "it waits behind the dead crane")
 	run(t, func(t *testing.T, s *site) {
 		require.Equal(t, fulfilled, s.oweAmongDead(50, 50), "it waits behind the dead crane")
+	})
+}
+
+// oweAmongCranes has some subjects owe 400 lifts, of which only the middle one is for a crane that works. It returns how many were done within a minute.
+func (s *site) oweAmongCranes(subjects, dead int) (done int) {
+	a, to := s.startWith(func(c *tesselv1.Commitment) kind.Result {
+		if strings.Contains(string(c.Promise.Data), `"crane":71,`) {
+			return kind.Result{Ending: kind.Done}
+		}
+		return kind.Result{Ending: kind.NotSent}
+	})
+	for i := range 400 {
+		crane := 7 + i%dead
+		if i == 200 {
+			crane = 71
+		}
+		data := fmt.Appendf(nil, `{"box":"b%d","crane":%d,"row":%d}`, i, crane, i/7%5)
+		a.save(fmt.Sprint(other, i%subjects), script{Opens: []*tesselv1.Promise{{Action: "lift", Data: data}}})
+		pass(time.Millisecond)
+	}
+	pass(time.Minute)
+	_, done, _ = to.record()
+	return done
+}
+
+func TestAProbeFindsTheCommitmentThatIsUnlikeThoseThatFailed(t *testing.T) {
+	for _, subjects := range []int{1, 30, 400} {
+		t.Run(fmt.Sprint(subjects), func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) { require.Equal(t, 1, s.oweAmongCranes(subjects, 1)) })
+		})
+	}
+}
+
+func TestTwoDeadCranesBehindASharedActionHoldUpNoOther(t *testing.T) {
+	knownbug.Expect(t, "it waits behind the dead cranes")
+	run(t, func(t *testing.T, s *site) {
+		require.Equal(t, 1, s.oweAmongCranes(400, 2), "it waits behind the dead cranes")
 	})
 }
 

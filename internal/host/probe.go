@@ -25,13 +25,17 @@ func (a *incarnation) observe(at *attempt, result kind.Result) (open bool) {
 	b, before := &s.breaker, s.breaker
 	b.saves.Add(at.saveTook, b.backlog && !b.open)
 	if result.Ending == kind.Done || result.Ending == kind.Failed {
+		s.failing = likeness{}
 		b.answered(at.ticket, s.waiting(), now)
 		if h.provisional == nil {
 			s.earn(at)
 		}
 		b.backlog = b.backlog && (b.open || b.window < b.most || s.waiting() > 0)
-	} else if gap := b.failed(at.ticket, result, now); gap > 0 {
-		s.probeAfter(gap)
+	} else {
+		s.failing.add(a.id, at.commitment.Promise.Data)
+		if gap := b.failed(at.ticket, result, now); gap > 0 {
+			s.probeAfter(gap)
+		}
 	}
 	if result.RetryAfter > 0 {
 		s.holdFor(h.clock, result)
@@ -82,10 +86,15 @@ func (s *slots) probeAfter(gap time.Duration) {
 	if s.probeTimer != nil {
 		s.probeTimer.Stop()
 	}
+	s.offers = 0
 	var timer *time.Timer
 	timer = time.AfterFunc(gap, func() {
 		s.mu.Lock()
-		s.breaker.probeDue = s.breaker.probeDue || s.probeTimer == timer
+		if s.probeTimer == timer {
+			if s.breaker.probeDue = true; s.breaker.open {
+				s.offerProbe()
+			}
+		}
 		s.mu.Unlock()
 		s.give(0)
 	})

@@ -42,7 +42,7 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	if c.Doubt != "" || a.retries[c.Id].failures > 0 {
 		line = &action.starts.retried
 	}
-	ticket, taken := a.takeSlot(line)
+	ticket, taken := a.takeSlot(line, c.Promise.Data)
 	if taken {
 		a.slotsHeld, a.tickets = a.slotsHeld+1, append(a.tickets, ticket)
 		a.table.ending.attempts.Add(1)

@@ -50,6 +50,9 @@ type slots struct {
 	untried, retried line
 	breaker          breaker
 	probeTimer       *time.Timer
+	// failing is of the calls that have failed since the last success. offers is one more than how many waiters may yet pass a probe on.
+	failing likeness
+	offers  int
 	// hold is nil unless the target has asked for no call yet. That outlasts whatever the breaker does meanwhile.
 	hold *hold
 	calls
@@ -70,7 +73,7 @@ func newSlots(most int) *slots {
 func (s *slots) waiting() int { return s.untried.waiters.Len() + s.retried.waiters.Len() }
 
 // takeSlot takes a slot, or else arranges for the subject's chores to run when one is free.
-func (a *incarnation) takeSlot(l *line) (_ ticket, taken bool) {
+func (a *incarnation) takeSlot(l *line, payload []byte) (_ ticket, taken bool) {
 	called, queued := slices.Contains(a.offeredSlots, l), slices.Contains(a.awaitedSlots, l)
 	if queued && !called {
 		return ticket{}, false
@@ -83,8 +86,9 @@ func (a *incarnation) takeSlot(l *line) (_ ticket, taken bool) {
 	}
 	// Only a subject that was called may pass those that wait before it.
 	first := called || l.waiting() == 0 || l == &l.untried && l.waiters.Len() == 0 && l.breaker.wary()
+	passes := called && l == &l.untried && l.breaker.open && l.offers > 0 && l.failing.fits(a.id, payload)
 	switch {
-	case first && l.hasRoom(l.used, l == &l.retried):
+	case first && !passes && l.hasRoom(l.used, l == &l.retried):
 		l.used++
 		t := l.breaker.issue(l == &l.retried)
 		if t.probe {
@@ -92,7 +96,7 @@ func (a *incarnation) takeSlot(l *line) (_ ticket, taken bool) {
 		}
 		return t, true
 	case queued:
-	case l.waiting() >= actionSlots && a.table.host.overBudget():
+	case !passes && l.waiting() >= actionSlots && a.table.host.overBudget():
 		// A waiter stays in memory. This one may leave it, and its shard's leader will wake it again.
 		a.setAlarm(a.uptime() + actionBackoff.Last)
 	default:
@@ -112,8 +116,8 @@ func (s *slots) give(n int) {
 		l = &s.untried
 	}
 	if s.hasRoom(s.used+s.breaker.gathered(), l == &s.retried) && l.waiters.Len() > 0 {
-		// Probes come from both ends in turn, so that a backlog for one dead crane does not take them all.
-		if s.breaker.open && s.breaker.failedProbes%2 == 1 && l == &s.untried {
+		// Probes that all have passed on come from both ends in turn, so that a backlog for dead cranes does not take them all.
+		if s.offers = max(s.offers-1, 0); s.offers == 0 && s.breaker.open && s.breaker.failedProbes%2 == 1 && l == &s.untried {
 			next = l.waiters.PopNewest()
 		} else {
 			next = l.waiters.Pop()
