@@ -1,13 +1,17 @@
-# One dead crane behind a shared action holds up the others
+# One dead crane behind a shared action held up the others
 
-**Found** by a model's reading of the code, in [breakers.md](breakers.md), and shown by the test below. It is **only partly fixed**.
+**Found** by a model's reading of the code, in [breakers.md](breakers.md), and shown on real processes. It is **only partly fixed**.
 
-**Cause.** A breaker is for a whole action. Each untried commitment for the dead crane takes one probe, up to 30 s apart, so a sound one behind 50 of them waits for over 20 minutes.
+**Cause.** A breaker is for a whole action. Each untried commitment for the dead crane took one probe, up to 30 s apart, so a sound one behind 50 of them waited for over 20 minutes.
 
-**What was done.** Probes now come from both ends of the line in turn, so a sound commitment that is among the newest is found within a minute or two. One with many dead ones on both sides still waits.
+**Fix.** The breaker keeps what all the calls that failed since the last success had in common: their subject, and pieces of their payloads between commas. A probe is offered down the line, for a second at most,
+to a commitment that lacks any of that. Failing one, probes come from both ends of the line in turn. Their gaps are as before.
+With 9 sound commitments among 900, all were done within 6 s of the first request. Before, none was after 65 s.
 
-**Why the rest stays.** Until it has called a sound crane, a host sees the same as in an outage of the whole target: every call fails. To find the sound commitment it must try them all.
-In a real outage that is what the breaker is there to prevent, since each call that gets a 503 is in doubt. Any other order of probes has an order of commitments that defeats it.
-A fix needs the application to name each commitment's destination. Today it does that by giving each an action of its own.
+**What failed.** Probing from both ends alone missed whatever had many dead ones on both sides. We then held that any order can be defeated unless the application names each destination, and overlooked that the payload mostly does.
 
-**Test.** `host.TestANewCommitmentDoesNotWaitBehindADeadCranesBacklog`, and `host.TestOneDeadCraneBehindASharedActionHoldsUpNoOther`, which is expected to fail.
+**Cost.** In an outage each probe gives every waiting subject a turn, which writes nothing, and may be a second late. A sound commitment still waits for the next probe.
+
+**Left.** Two dead cranes have no field in common, and a binary payload has no fields. The host then sees the same as in an outage of the whole target, in which trying all is what the breaker is there to prevent.
+
+**Tests.** `host.TestOneDeadCraneBehindASharedActionHoldsUpNoOther`, `host.TestAProbeFindsTheCommitmentThatIsUnlikeThoseThatFailed`. `host.TestTwoDeadCranesBehindASharedActionHoldUpNoOther` is expected to fail.
