@@ -15,18 +15,18 @@ const (
 	comparedBytes = 4 << 10
 )
 
-// likeness is what some calls have in common. Its zero value is that of no calls.
-type likeness struct {
+// common is what some calls have in common. Its zero value is that of no calls.
+type common struct {
 	begun bool
 	// subject is empty if they have several. fields are pieces of their payloads, each up to a comma.
 	subject string
 	fields  [][]byte
 }
 
-func (l *likeness) add(subject string, payload []byte) {
+func (l *common) add(subject string, payload []byte) {
 	payload = payload[:min(len(payload), comparedBytes)]
 	if !l.begun {
-		*l = likeness{true, subject, bytes.SplitAfter(bytes.Clone(payload), []byte(","))}
+		*l = common{true, subject, bytes.SplitAfter(bytes.Clone(payload), []byte(","))}
 	}
 	if l.subject != subject {
 		l.subject = ""
@@ -34,7 +34,7 @@ func (l *likeness) add(subject string, payload []byte) {
 	l.fields = slices.DeleteFunc(l.fields, func(field []byte) bool { return !bytes.Contains(payload, field) })
 }
 
-func (l *likeness) fits(subject string, payload []byte) bool {
+func (l *common) fits(subject string, payload []byte) bool {
 	payload = payload[:min(len(payload), comparedBytes)]
 	return (l.subject == "" || l.subject == subject) && !slices.ContainsFunc(l.fields, func(field []byte) bool { return !bytes.Contains(payload, field) })
 }

@@ -25,7 +25,7 @@ func (a *incarnation) observe(at *attempt, result kind.Result) (open bool) {
 	b, before := &s.breaker, s.breaker
 	b.saves.Add(at.saveTook, b.backlog && !b.open)
 	if result.Ending == kind.Done || result.Ending == kind.Failed {
-		s.failing = likeness{}
+		s.failing = common{}
 		b.answered(at.ticket, s.waiting(), now)
 		if h.provisional == nil {
 			s.earn(at)

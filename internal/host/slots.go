@@ -51,7 +51,7 @@ type slots struct {
 	breaker          breaker
 	probeTimer       *time.Timer
 	// failing is of the calls that have failed since the last success. offers is one more than how many waiters may yet pass a probe on.
-	failing likeness
+	failing common
 	offers  int
 	// hold is nil unless the target has asked for no call yet. That outlasts whatever the breaker does meanwhile.
 	hold *hold
