@@ -12,15 +12,15 @@ import (
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
-// withRemnant returns a replica that had three entries of a lost segment, and has taken a copy from some terms later.
-func withRemnant(t *testing.T, terms uint64) *rig {
+// withRemnant returns a replica that had three entries of a lost segment, and has taken a copy from some terms and indexes later.
+func withRemnant(t *testing.T, terms, indexes uint64) *rig {
 	r, follower, w := open(t, vfs.NewMem()), open(t, vfs.NewMem()), newWriter(job)
 	r.record(w, 3, 100)
 	follower.replay(r.log)
 	r.record(w, 2, 100)
 	r.sealAll()
 	later := r.Mark()
-	later.Index, later.Term = later.Index+1, later.Term+terms
+	later.Index, later.Term = later.Index+indexes, later.Term+terms
 	_, err := r.Apply(nil, later)
 	require.NoError(t, err)
 	mark, content := r.export()
@@ -29,7 +29,7 @@ func withRemnant(t *testing.T, terms uint64) *rig {
 }
 
 func TestWhatAReplicaKeptOfALostSegmentCanBeRead(t *testing.T) {
-	r := withRemnant(t, 1)
+	r := withRemnant(t, 1, 1)
 	answer := r.Query(st.Journal(&tesselv1.ReadJournalRequest{Subject: job}))
 	require.Len(t, answer.GetJournal().GetEntries(), 3, answer.GetRefusal())
 	require.NotNil(t, r.Query(st.Journal(&tesselv1.ReadJournalRequest{Subject: job, After: 3})).GetRefusal())
@@ -44,5 +44,10 @@ func TestWhatAReplicaKeptOfALostSegmentCanBeRead(t *testing.T) {
 }
 
 func TestARemnantFromBeforeAForcedRecoveryIsNotRead(t *testing.T) {
-	require.NotNil(t, withRemnant(t, 1e9).Query(st.Journal(&tesselv1.ReadJournalRequest{Subject: job, Limit: 3})).GetRefusal())
+	require.NotNil(t, withRemnant(t, 1e9, 1e12).Query(st.Journal(&tesselv1.ReadJournalRequest{Subject: job, Limit: 3})).GetRefusal())
+}
+
+func TestARemnantFromBeforeASealIsRead(t *testing.T) {
+	answer := withRemnant(t, 1e9, 1).Query(st.Journal(&tesselv1.ReadJournalRequest{Subject: job}))
+	require.Len(t, answer.GetJournal().GetEntries(), 3, answer.GetRefusal())
 }
