@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/shard/consistency"
 	"github.com/tessel-freight/tessel/internal/shard/replica"
@@ -50,6 +51,7 @@ type groups struct {
 	history      *history.Keeper
 	twins        *cloneguard.Guard
 	savingLedger atomic.Bool
+	thaw         thaw
 	jury         *consistency.Jury
 	// dissent is set once the other replicas have outvoted this server's.
 	dissent atomic.Pointer[string]
@@ -61,6 +63,8 @@ func (g *groups) attach(files vfs.FS, data *datadir.Folder, state *store.Store) 
 	g.health.Store(new(diskhealth.Health))
 	g.node.maps.Protect(g.forcings)
 	g.guardAgainstTwins()
+	g.thaw.began = syncx.NewBell()
+	g.node.spawn(g.followThaws)
 	g.compareReplicas()
 	g.archiver = g.newArchiver()
 	g.offerBackups()
@@ -87,7 +91,8 @@ func (g *groups) open() error {
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
 		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
 		Met: func(id multiraft.NodeID) bool { return g.twins.Met(g.transport().name(id)) }, HidesFork: g.hidesFork,
-		Forcings: g.earlierForcings, Hung: g.hung,
+		Forcings: g.earlierForcings, Hung: g.hung, Thawing: g.thawing,
+		ForcingsHeard: func(group multiraft.GroupID) uint64 { return n.roster.View().Forcings[group] },
 	})
 	if err != nil {
 		return err

@@ -56,6 +56,8 @@ type View struct {
 	Strangers []Member
 	// Leaders is indexed by shard, and ends with the control group's.
 	Leaders []Leader
+	// Forcings is indexed likewise. It has the most forced recoveries that any replica reports.
+	Forcings []uint64
 	// Routes is the same knowledge for clients.
 	Routes *tesselv1.Routes
 	// suspicions counts the servers that suspect each host.
@@ -121,8 +123,13 @@ func (v *View) outranksLeader(claimant Member, group uint32, term uint64) bool {
 func newView(site, self string, shards int, heard map[string]Member) *View {
 	view := &View{Heard: heard, Leaders: make([]Leader, shards+1), Routes: &tesselv1.Routes{Site: site}}
 	view.mixedKinds = sync.OnceValue(view.findMixedKinds)
-	view.suspicions = map[string]int{}
+	view.suspicions, view.Forcings = map[string]int{}, make([]uint64, shards+1)
 	for _, member := range heard {
+		for group, report := range member.Groups {
+			if int(group) <= shards {
+				view.Forcings[group] = max(view.Forcings[group], report.GetForcings())
+			}
+		}
 		for _, name := range member.Suspects {
 			view.suspicions[name]++
 		}

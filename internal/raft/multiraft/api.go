@@ -144,6 +144,10 @@ type Config struct {
 	HidesFork func(GroupID) bool
 	// Forcings, if set, counts a group's forced recoveries, which all its replicas may have forgotten.
 	Forcings func(GroupID) uint64
+	// ForcingsHeard, if set, is the most forced recoveries that any server which is heard has applied in a group. It must be cheap.
+	ForcingsHeard func(GroupID) uint64
+	// Thawing, if set, says that this server was frozen for so long that ForcingsHeard may be out of date. The loop calls it in each pass.
+	Thawing func() bool
 	// Met, if set, says that this disk has been told what a server knows of replaced copies of others. It must be cheap.
 	Met func(NodeID) bool
 }

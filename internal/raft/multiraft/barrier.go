@@ -73,7 +73,7 @@ func (g *Group) serveBarriers() {
 	case b.gathering.Load() == nil:
 	case !g.leads():
 		b.failAll(ErrNotLeader)
-	case b.confirming == nil && g.settled():
+	case b.confirming == nil && g.settled() && !g.mayBeGivenUp():
 		b.confirming = b.gathering.Swap(nil)
 		g.checkWithWitnesses(b.confirming)
 		g.raft().ReadIndex(nil)

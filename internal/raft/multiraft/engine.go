@@ -68,6 +68,7 @@ type Engine struct {
 	now          time.Duration
 	disk         diskWatch
 	flushWaiters []flushWaiter
+	thawing      bool
 	// logStart is the position of the oldest record that is still needed.
 	logStart wal.Position
 	// boot tells this run of a witness from the last.

@@ -275,6 +275,12 @@ func (g *Group) leap(s *survey, loss Loss) error {
 	})
 }
 
+// mayBeGivenUp keeps a leader from saving and from confirming reads. Abandoned servers that were only frozen or cut off are still a quorum.
+func (g *Group) mayBeGivenUp() bool {
+	heard := g.engine.config.ForcingsHeard
+	return g.engine.thawing || heard != nil && heard(g.log.id) > Forcings(g.log.lastIndex())
+}
+
 // tellOfForcing has every other server of the site witness that the group was forced.
 // Replicas that were given up then wait for this history, whichever of those they ask.
 func (g *Group) tellOfForcing() {

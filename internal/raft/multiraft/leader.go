@@ -82,7 +82,7 @@ func (g *Group) writable() bool {
 
 // pull proposes what the machine has, and reports whether there was anything.
 func (g *Group) pull() bool {
-	if !g.notified.Load() || !g.writable() {
+	if !g.notified.Load() || !g.writable() || g.mayBeGivenUp() {
 		return false
 	}
 	last, size := g.log.lastIndex(), g.log.bytesAfter(g.applied.index)

@@ -94,6 +94,8 @@ func (e *Engine) drainInbox() {
 	work := e.inbox
 	e.inbox = e.spare
 	e.mu.Unlock()
+	// After the swap, so that no message from after a freeze is taken for one from before.
+	e.thawing = e.config.Thawing != nil && e.config.Thawing()
 	for _, g := range work.stirred {
 		g.activate()
 		g.applier.report()

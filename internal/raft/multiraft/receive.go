@@ -63,7 +63,7 @@ func (g *Group) admit(m *raftpb.Message) bool {
 		g.hearLeader(m)
 		g.distrustHeartbeat(m)
 	case raftpb.MsgAppResp:
-		return !g.holdAck(m) && !g.futileRejection(m)
+		return !g.mayBeGivenUp() && !g.holdAck(m) && !g.futileRejection(m)
 	case raftpb.MsgHeartbeatResp:
 		return !g.probedJustNow(m)
 	case raftpb.MsgVote, raftpb.MsgPreVote:
