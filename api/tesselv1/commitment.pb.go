@@ -309,6 +309,8 @@ type Commitment struct {
 	EchoUntilUnixMs int64  `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
 	// It was opened by an echo, so the action may have run under another id and key.
 	Reopened bool `protobuf:"varint,41,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	// While it is in doubt: how often its shard has gone on without abandoned servers. It is in no journal.
+	Abandonments uint64 `protobuf:"varint,42,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
 	// A ruling that is saved, and waits for the subject's holder to apply it.
 	PendingRuling *Settlement `protobuf:"bytes,30,opt,name=pending_ruling,json=pendingRuling,proto3" json:"pending_ruling,omitempty"`
 	// The outside system answered its last call by asking for none before this time.
@@ -499,6 +501,13 @@ func (x *Commitment) GetReopened() bool {
 		return x.Reopened
 	}
 	return false
+}
+
+func (x *Commitment) GetAbandonments() uint64 {
+	if x != nil {
+		return x.Abandonments
+	}
+	return 0
 }
 
 func (x *Commitment) GetPendingRuling() *Settlement {
@@ -1173,7 +1182,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xab\a\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\a\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -1202,7 +1211,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12\x1a\n" +
-	"\breopened\x18) \x01(\bR\breopened\x12<\n" +
+	"\breopened\x18) \x01(\bR\breopened\x12\"\n" +
+	"\fabandonments\x18* \x01(\x04R\fabandonments\x12<\n" +
 	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\x129\n" +
 	"\n" +
 	"not_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\"\x97\x02\n" +

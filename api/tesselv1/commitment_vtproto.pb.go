@@ -50,6 +50,7 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.EchoMs = m.EchoMs
 	r.EchoUntilUnixMs = m.EchoUntilUnixMs
 	r.Reopened = m.Reopened
+	r.Abandonments = m.Abandonments
 	r.PendingRuling = m.PendingRuling.CloneVT()
 	r.NotBefore = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.NotBefore).CloneVT())
 	if len(m.unknownFields) > 0 {
@@ -335,6 +336,13 @@ func (m *Commitment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.Abandonments != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Abandonments))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Reopened {
 		i--
@@ -1238,6 +1246,9 @@ func (m *Commitment) SizeVT() (n int) {
 	}
 	if m.Reopened {
 		n += 3
+	}
+	if m.Abandonments != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Abandonments))
 	}
 	if m.EchoUntilUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoUntilUnixMs))
@@ -2185,6 +2196,25 @@ func (m *Commitment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reopened = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abandonments", wireType)
+			}
+			m.Abandonments = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Abandonments |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
@@ -4287,6 +4317,25 @@ func (m *Commitment) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reopened = bool(v != 0)
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abandonments", wireType)
+			}
+			m.Abandonments = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Abandonments |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)

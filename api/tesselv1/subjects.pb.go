@@ -1353,7 +1353,9 @@ type ResolveCommitmentRequest struct {
 	// The ruling is refused once the action has been released again. If it is not set, it stands for the key's first doubt.
 	ReleasedAt uint64 `protobuf:"varint,7,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
 	// The commitment's echo_ms when it was looked into. A restore changes that, and CANCELLED is then refused, since the earlier site may have run it.
-	EchoMs        uint64 `protobuf:"varint,8,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	EchoMs uint64 `protobuf:"varint,8,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
+	// The commitment's abandonments when it was looked into, even if 0. CANCELLED is refused after another, which takes positions back.
+	Abandonments  *uint64 `protobuf:"varint,9,opt,name=abandonments,proto3,oneof" json:"abandonments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,6 +1442,13 @@ func (x *ResolveCommitmentRequest) GetReleasedAt() uint64 {
 func (x *ResolveCommitmentRequest) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
+	}
+	return 0
+}
+
+func (x *ResolveCommitmentRequest) GetAbandonments() uint64 {
+	if x != nil && x.Abandonments != nil {
+		return *x.Abandonments
 	}
 	return 0
 }
@@ -1622,7 +1631,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x81\x02\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xbb\x02\n" +
 	"\x18ResolveCommitmentRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x120\n" +
@@ -1632,7 +1641,9 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
 	"\vreleased_at\x18\a \x01(\x04R\n" +
 	"releasedAt\x12\x17\n" +
-	"\aecho_ms\x18\b \x01(\x04R\x06echoMs\"Z\n" +
+	"\aecho_ms\x18\b \x01(\x04R\x06echoMs\x12'\n" +
+	"\fabandonments\x18\t \x01(\x04H\x00R\fabandonments\x88\x01\x01B\x0f\n" +
+	"\r_abandonments\"Z\n" +
 	"\aDecided\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
@@ -1794,6 +1805,7 @@ func file_tessel_v1_subjects_proto_init() {
 	file_tessel_v1_tractor_proto_init()
 	file_tessel_v1_subjects_proto_msgTypes[8].OneofWrappers = []any{}
 	file_tessel_v1_subjects_proto_msgTypes[11].OneofWrappers = []any{}
+	file_tessel_v1_subjects_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

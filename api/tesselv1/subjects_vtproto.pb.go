@@ -488,6 +488,10 @@ func (m *ResolveCommitmentRequest) CloneVT() *ResolveCommitmentRequest {
 	r.IdempotencyKey = m.IdempotencyKey
 	r.ReleasedAt = m.ReleasedAt
 	r.EchoMs = m.EchoMs
+	if rhs := m.Abandonments; rhs != nil {
+		tmpVal := *rhs
+		r.Abandonments = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1832,6 +1836,11 @@ func (m *ResolveCommitmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Abandonments != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Abandonments))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.EchoMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoMs))
 		i--
@@ -2490,6 +2499,9 @@ func (m *ResolveCommitmentRequest) SizeVT() (n int) {
 	}
 	if m.EchoMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoMs))
+	}
+	if m.Abandonments != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Abandonments))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6259,6 +6271,26 @@ func (m *ResolveCommitmentRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abandonments", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Abandonments = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10248,6 +10280,26 @@ func (m *ResolveCommitmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Abandonments", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Abandonments = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

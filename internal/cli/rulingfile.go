@@ -35,8 +35,9 @@ type rulingRow struct {
 	subject, id, key string
 	// wholeKey has any white space around the key, which may be part of it.
 	wholeKey string
-	// releasedAt and echoMS are as in ResolveCommitmentRequest.
+	// releasedAt, echoMS and abandonments are as in ResolveCommitmentRequest.
 	releasedAt, echoMS uint64
+	abandonments       *uint64
 	state              tesselv1.CommitmentState
 	reason             string
 }
@@ -96,7 +97,7 @@ func findHeader(text string) (*csv.Reader, []string, error) {
 			if err := checkTitles(titles, header); err != nil {
 				return nil, nil, err
 			}
-			for _, name := range []string{"subject", "id", "key", "released_at", "echo_ms", "ruling", "reason"} {
+			for _, name := range []string{"subject", "id", "key", "released_at", "echo_ms", "abandonments", "ruling", "reason"} {
 				if i := slices.Index(header, name); i >= 0 && slices.Contains(header[i+1:], name) {
 					line, _ := table.FieldPos(0)
 					return nil, nil, fmt.Errorf("line %d: two columns are named %s", line, name)
@@ -128,7 +129,7 @@ func checkTitles(titles []title, header []string) error {
 
 // writeRulings writes the planned rulings so that readRulings gives them back.
 func writeRulings(out io.Writer, plan []*ruling) error {
-	rows := [][]string{{"subject", "id", "key", "released_at", "ruling", "reason"}}
+	rows := [][]string{{"subject", "id", "key", "released_at", "abandonments", "ruling", "reason"}}
 	restored := slices.ContainsFunc(plan, func(r *ruling) bool { return r.echoMS > 0 })
 	if restored {
 		rows[0] = append(rows[0], "echo_ms")
@@ -139,7 +140,7 @@ func writeRulings(out io.Writer, plan []*ruling) error {
 			if r.releasedAt == 0 && shard.MayFollowADoubt(c) {
 				releasedAt = "" // The row is on the first doubt, and only the server can tell whether this is that one.
 			}
-			row := []string{c.Subject, c.Id, c.IdempotencyKey, releasedAt, render.State(r.state), r.reason}
+			row := []string{c.Subject, c.Id, c.IdempotencyKey, releasedAt, strconv.FormatUint(c.Abandonments, 10), render.State(r.state), r.reason}
 			if restored {
 				row = append(row, strconv.FormatUint(r.echoMS, 10))
 			}
@@ -171,12 +172,16 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 	if word := cell("ruling"); word != "" {
 		row.state = parseState(word)
 	}
-	var badRelease, badEcho error
+	var badRelease, badEcho, badCount error
 	if text := cell("released_at"); text != "" {
 		row.releasedAt, badRelease = strconv.ParseUint(text, 10, 64)
 	}
 	if text := cell("echo_ms"); text != "" {
 		row.echoMS, badEcho = strconv.ParseUint(text, 10, 64)
+	}
+	if text := cell("abandonments"); text != "" {
+		row.abandonments = new(uint64)
+		*row.abandonments, badCount = strconv.ParseUint(text, 10, 64)
 	}
 	// Other columns are ignored, unless one looks like a ruling under another name and disagrees.
 	other := slices.IndexFunc(cells[:min(len(cells), len(header))], func(text string) bool {
@@ -194,6 +199,8 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 		return row, fmt.Errorf("released_at must be a position, not %.50q", cell("released_at"))
 	case badEcho != nil:
 		return row, fmt.Errorf("echo_ms must be a whole number, not %.50q", cell("echo_ms"))
+	case badCount != nil:
+		return row, fmt.Errorf("abandonments must be a whole number, not %.50q", cell("abandonments"))
 	case cell("ruling") != "" && !row.state.Settled():
 		return row, fmt.Errorf("the ruling must be fulfilled or cancelled, not %.50q", cell("ruling"))
 	// A blank among other rulings is more likely undecided than meant to take the default.

@@ -89,3 +89,18 @@ func TestASavedPlanNamesTheRestoreThatItSaw(t *testing.T) {
 		require.Equal(t, want, row.progress)
 	}
 }
+
+func TestASavedPlanCancelsNothingAfterAnAbandonment(t *testing.T) {
+	c := &tesselv1.Commitment{Subject: "a/b/c", Id: "1", State: tesselv1.CommitmentState_IN_DOUBT, OpenedAt: 1}
+	row := &ruling{rulingRow: rulingRow{state: tesselv1.CommitmentState_CANCELLED, reason: "r"}}
+	row.plan(c)
+	var saved bytes.Buffer
+	require.NoError(t, writeRulings(&saved, []*ruling{row}))
+	rows, err := readRulings(&saved, rulingRow{})
+	require.NoError(t, err)
+	for abandonments, want := range []progress{planned, failed} {
+		c.Abandonments, row = uint64(abandonments), &ruling{rulingRow: rows[0]}
+		row.plan(c)
+		require.Equal(t, want, row.progress)
+	}
+}

@@ -112,7 +112,8 @@ func (r *ruling) plan(c *tesselv1.Commitment) {
 	if r.wholeKey == c.IdempotencyKey {
 		r.key = r.wholeKey
 	}
-	outdated := cmp.Or(shard.CheckRuledKey(c, r.key), shard.CheckRuledRelease(c, r.state, r.releasedAt), shard.CheckRuledEcho(c, r.state, r.echoMS))
+	outdated := cmp.Or(shard.CheckRuledKey(c, r.key), shard.CheckRuledRelease(c, r.state, r.releasedAt), shard.CheckRuledEcho(c, r.state, r.echoMS),
+		shard.CheckRuledHistory(c, r.state, r.abandonments))
 	switch first := cmp.Or(c.Settlement, c.PendingRuling); {
 	case outdated != nil:
 		r.fail(outdated)
@@ -244,6 +245,7 @@ func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
 			}
 			request := &tesselv1.ResolveCommitmentRequest{Subject: next.commitment.Subject, Id: next.commitment.Id, State: next.state, By: by, Reason: next.reason}
 			request.IdempotencyKey, request.ReleasedAt, request.EchoMs = next.key, next.releasedAt, next.echoMS
+			request.Abandonments = next.abandonments
 			switch decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request); {
 			case err != nil:
 				next.fail(err)

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
@@ -70,4 +72,32 @@ func TestAHostThatOutlivesAnAbandonmentForgetsWhatWasGivenUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFindingFromBeforeAnAbandonmentCancelsNothing(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, owed := withBell(t, tessel.Performer[int]{Do: func(context.Context, tessel.Call[int]) ([]byte, error) { return nil, errors.New("no answer") }})
+		time.Sleep(time.Second)
+		before := owed()
+		s.Kill("yard1", "yard2")
+		awaitProblem(s, "no leader")
+		_, err := abandon(t, s, true, "yard1", "yard2")
+		require.NoError(t, err)
+		api := s.Client().API()
+		cancel := func(seen *tesselv1.Commitment) error {
+			_, err := api.ResolveCommitment(t.Context(), &tesselv1.ResolveCommitmentRequest{
+				Subject: porch, Id: seen.Id, State: tesselv1.CommitmentState_CANCELLED, By: "kim", Reason: "it never rang",
+				ReleasedAt: seen.Release.Position, Abandonments: &seen.Abandonments,
+			})
+			return err
+		}
+		time.Sleep(time.Second)
+		require.True(t, refusal.Is(cancel(before), refusal.WrongState))
+
+		page, err := api.ListCommitments(t.Context(), new(tesselv1.ListCommitmentsRequest))
+		require.NoError(t, err)
+		require.EqualValues(t, 1, describe(t, s.Client(), porch).Owes[0].Abandonments)
+		require.NoError(t, cancel(page.Commitments[0]))
+	})
 }

@@ -244,7 +244,7 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	fields := c.ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		field := fields.Get(i)
-		require.Equal(t, field.Name() != "awaiting_key" && field.Name() != "wait" && field.Name() != "pending_ruling", c.ProtoReflect().Has(field), field.Name())
+		require.Equal(t, field.Name() != "awaiting_key" && field.Name() != "wait" && field.Name() != "abandonments" && field.Name() != "pending_ruling", c.ProtoReflect().Has(field), field.Name())
 	}
 }
 

@@ -78,6 +78,18 @@ func CheckRuledEcho(c *tesselv1.Commitment, state tesselv1.CommitmentState, echo
 	return wrongState("commitment %s is in doubt after a restore; find out whether the earlier site carried it out, and name its echo_ms, %d, in the ruling", c.Id, c.EchoMs)
 }
 
+// CheckRuledHistory refuses to cancel on a finding from before an abandonment. The steps that it gave up may have released c
+// again, and a later release may have the position of the one that was looked into. The rest is as in CheckRuledEcho.
+func CheckRuledHistory(c *tesselv1.Commitment, state tesselv1.CommitmentState, abandonments *uint64) *tesselv1.Refusal {
+	switch {
+	case abandonments == nil, c.Abandonments <= *abandonments, c.PendingRuling != nil:
+		return nil
+	case state == tesselv1.CommitmentState_FULFILLED, c.Promise.GetRepeat() == tesselv1.Repeat_HARMLESS:
+		return nil
+	}
+	return wrongState("servers were abandoned after commitment %s was looked into; find out whether it was carried out since, and name its abandonments, %d, in the ruling", c.Id, c.Abandonments)
+}
+
 // judgeRuling says whether a ruling is new.
 func (m *Machine) judgeRuling(h *head, row *pb.CommitmentRow, posted *tesselv1.Ruling) (bool, *tesselv1.Refusal) {
 	c, ruling := m.withRuling(h, shown(row)), posted.Settlement

@@ -67,7 +67,8 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 			return &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}}
 		},
 		applied: func(c *tesselv1.Commitment) (bool, error) {
-			outdated := cmp.Or(rules.CheckRuledKey(c, req.IdempotencyKey), rules.CheckRuledRelease(c, req.State, req.ReleasedAt), rules.CheckRuledEcho(c, req.State, req.EchoMs))
+			outdated := cmp.Or(rules.CheckRuledKey(c, req.IdempotencyKey), rules.CheckRuledRelease(c, req.State, req.ReleasedAt), rules.CheckRuledEcho(c, req.State, req.EchoMs),
+				rules.CheckRuledHistory(c, req.State, req.Abandonments))
 			if refused := cmp.Or(rules.CheckFirstRuling(c, settlement), outdated); refused != nil {
 				return false, refused
 			}
