@@ -12,6 +12,9 @@ The logs of a failed run ruled both out: no server had suspected the worker at a
 
 **Shown** on real processes, with 24 subjects on two workers, each sent a request every 200 ms at the same moment, and one worker frozen. The longest wait was 306, 307 and 325 ms before, and 41, 41 and 49 ms after.
 
-**Cost.** A worker with a short burst of work now sends a heartbeat every 5 ms for 3 s, and can be fenced needlessly if it stalls in that time, as a server can.
+**What failed.** At first one burst was enough. A model's test run, on a loaded machine, sent 60 requests every 5 s whose handlers computed for 20 ms. They held up the first quick heartbeats, and sound workers were fenced:
+215 subjects failed over in a minute. A worker's frames now count only after two busy windows in a row, and none failed over in two runs beside that one.
 
-**Test.** `transport.TestAWorkerIsSuspectedByHowMuchItSentAndNotByHowEvenly`.
+**Cost.** A worker is watched closely only after half a second of work, and is replaced as an idle one until then. After that it can be fenced needlessly if it stalls, as a server can.
+
+**Tests.** `transport.TestAWorkerIsSuspectedByHowMuchItSentAndNotByHowEvenly`, `transport.TestAWorkerThatStallsInOneBurstOfWorkIsNoSuspect`.

@@ -61,6 +61,7 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer, bris
 	defer m.mu.Unlock()
 	m.awake += counted
 	offered := m.offeredToAll()
+	workerBusy := m.cfg.Listener == nil && m.load.lasts(elapsed, offered)
 	for _, p := range m.peers {
 		if p.Silent || elapsed >= SilenceLimit { // One end has been away.
 			p.suspicion.settling = settleTime
@@ -78,7 +79,7 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer, bris
 			fallen = append(fallen, *p)
 		}
 		if p.link != nil {
-			if m.cfg.Listener == nil {
+			if workerBusy {
 				p.link.sentNow.Add(offered)
 			}
 			p.link.keepAlive(elapsed)

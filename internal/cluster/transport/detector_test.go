@@ -96,6 +96,22 @@ func TestAWorkerIsSuspectedByHowMuchItSentAndNotByHowEvenly(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatStallsInOneBurstOfWorkIsNoSuspect(t *testing.T) {
+	linked(t, pair, func(s *site, n []*node) {
+		worker := s.start("worker")
+		sleep(time.Second)
+		for range 30 {
+			for range 4 {
+				require.True(s.t, worker.Offer("a", numbers, make([]byte, 8)))
+			}
+			sleep(10 * ms)
+		}
+		s.PowerOff("worker")
+		sleep(200 * ms)
+		require.False(s.t, n[0].Suspect("worker") || n[1].Suspect("worker"))
+	})
+}
+
 func TestSilentWorkerIsForgotten(t *testing.T) {
 	linked(t, pair, func(s *site, n []*node) {
 		s.start("worker")

@@ -104,3 +104,24 @@ func (p *pulse) pass(span time.Duration, frames int64) {
 		p.window, p.frames = 0, 0
 	}
 }
+
+// lastingWindows is how many busy windows in a row show that a worker's load is no single burst.
+const lastingWindows = 2
+
+// streak tells a worker's load from one burst, whose handlers may hold up heartbeats for longer than its links have ever seen.
+type streak struct {
+	window time.Duration
+	frames int64
+	busy   int
+}
+
+// lasts accounts for some time, in which so many frames were offered.
+func (s *streak) lasts(span time.Duration, frames int64) bool {
+	if s.window, s.frames = s.window+span, s.frames+frames; s.window >= busyWindow {
+		if s.busy++; s.frames < busyFrames {
+			s.busy = 0
+		}
+		s.window, s.frames = 0, 0
+	}
+	return s.busy >= lastingWindows
+}

@@ -78,6 +78,7 @@ type Mesh struct {
 	status     []byte
 	changed    []string      // peers that the watchers have yet to hear about
 	awake      time.Duration // time since Start, less what was spent frozen
+	load       streak        // of a worker
 	generation uint64        // the last one given to any peer
 	serial     uint64        // the last one given to any link
 }
