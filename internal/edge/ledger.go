@@ -81,6 +81,8 @@ type durable struct {
 	// Until claimedAt is saved the subject may not be the tractor's, so it records nothing more.
 	claimedAt uint64
 	ousted    bool
+	// forcings is as in the last base.
+	forcings uint64
 	// lostEpoch is as in pb.Loss.
 	lostEpoch uint64
 	// Everything before the offset synced has its verdict, and the entries up to saved are saved.
@@ -188,11 +190,11 @@ func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied 
 // applyBase takes a base whose tail is whole, and encoded.
 func (l *ledger) applyBase(base *pb.Base) {
 	now := l.Env.Clock.Uptime()
-	if base.EpochFloor != l.epochFloor {
+	if base.EpochFloor != l.epochFloor || base.Forcings != l.forcings {
 		l.requests.keepOnlyRejected()
 	}
 	l.epochFloor, l.restored, l.unlearnt, l.forgotten = base.EpochFloor, false, base.Rest, 0
-	l.reserved = base.Reserved
+	l.reserved, l.forcings = base.Reserved, base.Forcings
 	clear(l.queued)
 	// Oldest first, since the first result of a request that ran twice stands.
 	for _, remembered := range slices.Backward(base.Requests) {
@@ -249,7 +251,7 @@ func (l *ledger) adopt(base *pb.Base) error {
 func (l *ledger) askBase() *pb.GetBase {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	ask := &pb.GetBase{Subject: l.Subject, RequestsAfter: l.saved, EpochFloor: l.epochFloor, Version: l.self.Version}
+	ask := &pb.GetBase{Subject: l.Subject, RequestsAfter: l.saved, EpochFloor: l.epochFloor, Forcings: l.forcings, Version: l.self.Version}
 	if l.unlearnt != nil {
 		ask.RequestsAfter = l.unlearnt.After
 	}

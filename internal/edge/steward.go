@@ -83,7 +83,7 @@ func (s *steward) keep(ctx context.Context, now glance) (time.Duration, error) {
 		}
 		pause = every
 	}
-	asked := s.cfg.Env.Clock.Uptime()
+	asked, strict := s.cfg.Env.Clock.Uptime(), s.tidies(now)
 	standing, err := s.look(ctx, now)
 	switch {
 	case err != nil:
@@ -91,7 +91,11 @@ func (s *steward) keep(ctx context.Context, now glance) (time.Duration, error) {
 	case standing.Authority.GetHolder().GetId() != now.run:
 		// This comes first, since the journal of a restored site is behind for good.
 		return retryPause, s.renew(ctx, now)
+	case standing.Position < now.saved && strict:
+		s.giveUpChain(now)
+		return retryPause, nil
 	case standing.Position < now.saved:
+		s.tidyDue = true
 		return 0, errors.New("the answer came from a replica that is behind")
 	}
 	readAt, err := host.WhenRead(s.cfg.Subject, standing.Inbox, asked, s.cfg.Env.Clock, func(q *pb.Query) (*pb.Answer, error) { return s.session.Query(ctx, q) })
@@ -106,6 +110,21 @@ func (s *steward) keep(ctx context.Context, now glance) (time.Duration, error) {
 		pause = min(pause, quietPoll)
 	}
 	return pause, nil
+}
+
+// giveUpChain is for one whose saved steps a forced recovery has lost. If it has others, their upload ends it.
+func (s *steward) giveUpChain(then glance) {
+	l := s.ledger
+	l.mu.Lock()
+	lost := l.still(then) && l.head == l.saved
+	if lost {
+		l.lose(new(pb.Loss))
+	}
+	l.unlock()
+	if lost {
+		s.cfg.Log.Warn("the site has given up steps that this tractor had synced, so it takes its subject up again")
+		s.endRun()
+	}
 }
 
 // stir has the host see to its inbox and to commitments that wait for a release.
@@ -134,7 +153,7 @@ func (s *steward) renew(ctx context.Context, then glance) error {
 		l.changed.Fire()
 	case l.head == l.saved:
 		lost = true
-		l.lose(&pb.Loss{Ousted: l.lostToTwin(result), LostEpoch: l.lostToRestore(result, l.mirror.Epoch())})
+		l.lose(&pb.Loss{Ousted: l.lostToTwin(result, l.mirror.Epoch()), LostEpoch: l.lostToRestore(result, l.mirror.Epoch())})
 	default:
 		// Only the upload can tell which of the steps were saved in time.
 		l.leaseUntil = 0
@@ -149,8 +168,9 @@ func (s *steward) renew(ctx context.Context, then glance) error {
 
 // lostToTwin reports whether a denial says that another run of this tractor has the subject, or took it from this one. Only then must this one stand by.
 // After a takeover the shard keeps it out, and a later holder of its name may well be its own earlier self.
-func (l *ledger) lostToTwin(denied *pb.Result) bool {
-	return denied.Holder == l.Name || denied.Rebooted
+// So is one with an earlier epoch, to which a forced recovery has gone back.
+func (l *ledger) lostToTwin(denied *pb.Result, epoch uint64) bool {
+	return denied.Holder == l.Name && denied.Epoch >= epoch || denied.Rebooted
 }
 
 // still reports whether the epoch of an earlier glance goes on.
@@ -158,10 +178,13 @@ func (l *ledger) still(then glance) bool {
 	return l.confirmed() && l.run == then.run && l.begunAt == then.begunAt
 }
 
+// tidies reports whether the next look lists the tractor's runs. That look is never stale.
+func (s *steward) tidies(now glance) bool { return s.tidyDue || s.tidyRun != now.run }
+
 // look asks how the tractor stands, and confirms the fence for its runs that have stopped.
 func (s *steward) look(ctx context.Context, now glance) (*pb.Standing, error) {
 	ask := &pb.GetStanding{Subject: s.cfg.Subject, InboxAfter: now.stocked}
-	tidy := s.tidyDue || s.tidyRun != now.run
+	tidy := s.tidies(now)
 	if tidy {
 		ask.Tractor = s.cfg.Name
 	}

@@ -284,5 +284,5 @@ func (l *ledger) lossAt(denied []byte, result *pb.Result) *pb.Loss {
 		return &pb.Loss{LostEpoch: l.lostToRestore(result, entry.Epoch-1)}
 	}
 	oldDisk := result.ListedBefore && entry.Run != l.run || result.Verdict == pb.Verdict_BROKEN_CHAIN
-	return &pb.Loss{Ousted: !oldDisk && l.lostToTwin(result), LostEpoch: l.lostToRestore(result, entry.Epoch)}
+	return &pb.Loss{Ousted: !oldDisk && l.lostToTwin(result, entry.Epoch), LostEpoch: l.lostToRestore(result, entry.Epoch)}
 }

@@ -2011,6 +2011,8 @@ type GetBase struct {
 	// The tractor remembers the requests up to this position, of the history with this floor; see Standing.
 	RequestsAfter uint64 `protobuf:"varint,2,opt,name=requests_after,json=requestsAfter,proto3" json:"requests_after,omitempty"`
 	EpochFloor    uint64 `protobuf:"varint,3,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// As in the last Base. Another count means another history too.
+	Forcings uint64 `protobuf:"varint,4,opt,name=forcings,proto3" json:"forcings,omitempty"`
 	// The tractor's, as in tessel.v1.Host.
 	Version       uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2068,6 +2070,13 @@ func (x *GetBase) GetEpochFloor() uint64 {
 	return 0
 }
 
+func (x *GetBase) GetForcings() uint64 {
+	if x != nil {
+		return x.Forcings
+	}
+	return 0
+}
+
 func (x *GetBase) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
@@ -2085,7 +2094,9 @@ type Base struct {
 	// As in Standing.
 	EpochFloor uint64 `protobuf:"varint,4,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// The digest of each request that is queued or parked, by the KeyOfID of its id.
-	Reserved      map[uint64]uint64 `protobuf:"bytes,5,rep,name=reserved,proto3" json:"reserved,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Reserved map[uint64]uint64 `protobuf:"bytes,5,rep,name=reserved,proto3" json:"reserved,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// How many forced recoveries the shard has had.
+	Forcings      uint64 `protobuf:"varint,6,opt,name=forcings,proto3" json:"forcings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2153,6 +2164,13 @@ func (x *Base) GetReserved() map[uint64]uint64 {
 		return x.Reserved
 	}
 	return nil
+}
+
+func (x *Base) GetForcings() uint64 {
+	if x != nil {
+		return x.Forcings
+	}
+	return 0
 }
 
 // Recall asks for the request ids of a stretch of a journal, from its end back to a day before the journal's head.
@@ -2840,20 +2858,22 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\bGetNeeds\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\".\n" +
 	"\x05Needs\x12%\n" +
-	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\"\x85\x01\n" +
+	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\"\xa1\x01\n" +
 	"\aGetBase\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12%\n" +
 	"\x0erequests_after\x18\x02 \x01(\x04R\rrequestsAfter\x12\x1f\n" +
 	"\vepoch_floor\x18\x03 \x01(\x04R\n" +
-	"epochFloor\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\xb5\x02\n" +
+	"epochFloor\x12\x1a\n" +
+	"\bforcings\x18\x04 \x01(\x04R\bforcings\x12\x18\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xd1\x02\n" +
 	"\x04Base\x12+\n" +
 	"\x05image\x18\x01 \x01(\v2\x15.tessel.cluster.ImageR\x05image\x126\n" +
 	"\brequests\x18\x02 \x03(\v2\x1a.tessel.cluster.RememberedR\brequests\x12*\n" +
 	"\x04rest\x18\x03 \x01(\v2\x16.tessel.cluster.RecallR\x04rest\x12\x1f\n" +
 	"\vepoch_floor\x18\x04 \x01(\x04R\n" +
 	"epochFloor\x12>\n" +
-	"\breserved\x18\x05 \x03(\v2\".tessel.cluster.Base.ReservedEntryR\breserved\x1a;\n" +
+	"\breserved\x18\x05 \x03(\v2\".tessel.cluster.Base.ReservedEntryR\breserved\x12\x1a\n" +
+	"\bforcings\x18\x06 \x01(\x04R\bforcings\x1a;\n" +
 	"\rReservedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xbc\x01\n" +

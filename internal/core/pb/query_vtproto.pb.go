@@ -1011,6 +1011,7 @@ func (m *GetBase) CloneVT() *GetBase {
 	r.Subject = m.Subject
 	r.RequestsAfter = m.RequestsAfter
 	r.EpochFloor = m.EpochFloor
+	r.Forcings = m.Forcings
 	r.Version = m.Version
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1031,6 +1032,7 @@ func (m *Base) CloneVT() *Base {
 	r.Image = m.Image.CloneVT()
 	r.Rest = m.Rest.CloneVT()
 	r.EpochFloor = m.EpochFloor
+	r.Forcings = m.Forcings
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Remembered, len(rhs))
 		for k, v := range rhs {
@@ -3948,6 +3950,11 @@ func (m *GetBase) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.Forcings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forcings))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.EpochFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochFloor))
 		i--
@@ -3997,6 +4004,11 @@ func (m *Base) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Forcings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forcings))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Reserved) > 0 {
 		for k := range m.Reserved {
@@ -5840,6 +5852,9 @@ func (m *GetBase) SizeVT() (n int) {
 	if m.EpochFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochFloor))
 	}
+	if m.Forcings != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Forcings))
+	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
@@ -5877,6 +5892,9 @@ func (m *Base) SizeVT() (n int) {
 			mapEntrySize := 1 + 8 + 1 + 8
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.Forcings != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Forcings))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11108,6 +11126,25 @@ func (m *GetBase) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
+			m.Forcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Forcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -11384,6 +11421,25 @@ func (m *Base) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reserved[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
+			m.Forcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Forcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17730,6 +17786,25 @@ func (m *GetBase) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
+			m.Forcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Forcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -18006,6 +18081,25 @@ func (m *Base) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Reserved[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
+			m.Forcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Forcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,7 @@ func (r *Replica) query(ctx context.Context, q *pb.Query) *pb.Answer {
 	}
 	read := q.GetJournal()
 	if read == nil || q.WaitMs == 0 {
-		return r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, t.courier.explain(r.withSurvivors(ctx, r.withAbandonments(r.askWithRuns(ctx, t, q)))))))
+		return r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, t.courier.explain(r.withSurvivors(ctx, r.withAbandonments(r.askWithRuns(ctx, t, r.inThisHistory(q))))))))
 	}
 	grown, leave := r.followers.join(read.Subject)
 	defer leave()
