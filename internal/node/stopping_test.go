@@ -63,6 +63,32 @@ func TestAStopWritesNothingInJournals(t *testing.T) {
 	})
 }
 
+// Fake time counts a stop's rounds and pauses, but not the processor's work.
+func TestAStopTakesNoLongerWithManySubjects(t *testing.T) {
+	t.Parallel()
+	stopWith := func(subjects int) (took time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			const callers = 300
+			s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3).Found()
+			c := s.Client()
+			var calling sync.WaitGroup
+			for first := range callers {
+				calling.Go(func() {
+					for i := first; i < subjects; i += callers {
+						_, err := c.Send(t.Context(), nodetest.Append(fmt.Sprint("s/log/", i), "before"))
+						assert.NoError(t, err)
+					}
+				})
+			}
+			calling.Wait()
+			took = stop(t, s, "s1")
+		})
+		return took
+	}
+	few, many := stopWith(30), stopWith(30_000)
+	require.Less(t, many, min(few+100*time.Millisecond, 500*time.Millisecond))
+}
+
 func TestAStopPassesPinsOn(t *testing.T) {
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		c := s.Client()

@@ -1,0 +1,123 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+)
+
+// reviveAbandoned abandons servers, and starts them while the survivors are off. A step that they acknowledge must last.
+func reviveAbandoned(t *testing.T, s *nodetest.Site, abandoned []string) {
+	s.Kill(abandoned...)
+	time.Sleep(2 * time.Second)
+	_, err := abandon(t, s, true, abandoned...)
+	require.NoError(t, err)
+	save(t, s.Client(), "since", precious)
+	survivors := s.Servers()
+	s.Kill(survivors...)
+
+	s.Start(abandoned...)
+	_, err = trySend(t, s.Client(), precious, "unheard", 20*time.Second)
+	s.Start(survivors...)
+	time.Sleep(time.Minute)
+	events := nodetest.Events(t, s.Client(), precious)
+	require.Equal(t, 1, count(events, "since"))
+	require.True(t, err != nil || count(events, "unheard") == 1, "an acknowledged step is gone")
+}
+
+func TestFourAbandonedServersSaveNothingThatTheSurvivorWouldUndo(t *testing.T) {
+	knownbug.Expect(t, "an acknowledged step is gone")
+	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
+		reviveAbandoned(t, s, slices.Concat(replicas[:2], witnesses))
+	})
+}
+
+// A server that stays away is replaced by a witness, and that leaves one.
+func TestTwoAbandonedReplicasAndTheirOnlyWitnessSaveNothingThatWouldBeUndone(t *testing.T) {
+	knownbug.Expect(t, "an acknowledged step is gone")
+	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
+		s.Kill(replicas[0])
+		time.Sleep(2 * placement.RepairAfter)
+		survivor := shardOf(s, precious).Replicas[0]
+		reviveAbandoned(t, s, slices.DeleteFunc(s.Servers(), func(name string) bool { return name == survivor }))
+	})
+}
+
+func restartAll(s *nodetest.Site) {
+	servers := s.Servers()
+	s.Kill(servers...)
+	s.Start(servers...)
+}
+
+func TestAfterAPowerCutThreeOfFiveNameTheTwoThatTheyWaitFor(t *testing.T) {
+	for name, goOn := range map[string]func(t *testing.T, s *nodetest.Site, dead []string){
+		"one returns": func(_ *testing.T, s *nodetest.Site, dead []string) { s.Start(dead[0]) },
+		"both are abandoned": func(t *testing.T, s *nodetest.Site, dead []string) {
+			_, err := abandon(t, s, true, dead...)
+			require.NoError(t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, _, witnesses []string) {
+				s.Kill(witnesses...)
+				save(t, s.Client(), "before", precious)
+				restartAll(s)
+				time.Sleep(10 * time.Second)
+				problems := awaitProblem(s, "shard 0: no leader").Problems
+				require.Contains(t, problems[len(problems)-1], "a restarted replica waits for "+strings.Join(witnesses, ", "))
+
+				goOn(t, s, witnesses)
+				save(t, s.Client(), "after", precious)
+				require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "before"))
+			})
+		})
+	}
+}
+
+// requireNoWaitFor follows a power cut after which only one server is missing.
+func requireNoWaitFor(t *testing.T, s *nodetest.Site, dead string) {
+	if _, err := trySend(t, s.Client(), precious, "after", 20*time.Second); err != nil {
+		awaitProblem(s, "waits for "+dead)
+		t.Error("four of five servers wait for the fifth")
+	}
+}
+
+// The shard has no witness for two of its leader's steps, of 100 ms each.
+func TestAPowerCutAtAnyMomentOfTwoRemovalsDoesNotWaitForTheDeadServer(t *testing.T) {
+	knownbug.Expect(t, "four of five servers wait for the fifth")
+	for after := time.Duration(0); after < 800*time.Millisecond; after += 100 * time.Millisecond {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
+				s.Kill(replicas[1])
+				time.Sleep(2 * time.Second)
+				remove(t, s, replicas[1])
+				time.Sleep(5 * time.Second)
+				remove(t, s, replicas[2])
+				time.Sleep(after)
+				restartAll(s)
+				requireNoWaitFor(t, s, replicas[1])
+			})
+		})
+	}
+}
+
+func TestAShardWhoseWitnessesBothStandInComesBackFromAPowerCutWithFourServers(t *testing.T) {
+	knownbug.Expect(t, "four of five servers wait for the fifth")
+	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
+		for _, name := range replicas[:2] {
+			s.Kill(name)
+			time.Sleep(2 * placement.RepairAfter)
+		}
+		restartAll(s)
+		s.Start(replicas[1])
+		requireNoWaitFor(t, s, replicas[0])
+	})
+}
