@@ -16,6 +16,17 @@
 A model read that the same held if a second, running server was removed too, and a test showed it. The three that stayed were all voters, so no witness was left. And the running server's removal ended first, which left a site of four.
 
 Servers that are leaving now serve as witnesses if no other can, and a running one is removed only after the silent ones. That makes it up to 30 s later.
-For the moment in which a group has all four running servers as voters it still has no witness, and a power cut then needs `abandon`.
 
 **Test.** `node.TestAPowerCutWhileTwoOfFiveAreRemovedDoesNotWaitForTheDeadOne`.
+
+## Still open: the last witness becomes a voter
+
+A witness that is promoted stops being one, and a dead server is never taken on in its place. A restart with no witness waits for every server. No step is lost, and the status names the server.
+
+- While a running server is removed beside a dead one, that lasts from the promotion until the server that left has become a witness. Power cuts 200 and 300 ms after the command hit it, and 18 at other times did not.
+  `node.TestAPowerCutAtAnyMomentOfTwoRemovalsDoesNotWaitForTheDeadServer`.
+- If two replicas die in turn and both witnesses stand in, it lasts until one of the dead is back. If that is only after a power cut, four servers wait for the fifth. A model found this while it tested the changelog's advice to start one of the two.
+  Real processes show it, at 72dbc1e too. `node.TestAShardWhoseWitnessesBothStandInComesBackFromAPowerCutWithFourServers`.
+
+**What a fix would need.** Before the last witness is promoted, the group would take on a dead server as another. `SetWitnesses` waits for each new witness to answer, so that rule and the models in spec/ would have to change.
+With two dead, such a shard would then need all three replicas to save. I did not build it. Putting off the promotion until the dead server is removed would mend only the first case, and that removal may itself wait for the group's move.
