@@ -7,8 +7,11 @@
 **Fix.** While it stops, an outcome that has waited over a second is recorded without its handler, which the shard has run again as after any failure.
 The handler that is running gets a second: as the stop begins, once no call is under way, and near the end of the minute. With no call under way, the subject takes no more requests or items.
 
+The first version skipped the overdue handler of a late outcome too, and nothing runs that after the settlement: a model's test run saw 4 of 20 run.
+It is now skipped only in the stop's last five seconds, when the other choice is a doubt. So slow overdue handlers can make a stop take its minute.
+
 **Not built.** Posting the outcomes as reports, as a server does. The run goes on meanwhile, and after a reload it would take those releases for orphans and hand them back, so they could start twice.
 
 **Cost.** Those handlers run after the next start, and need a link. A request whose handler takes over a second at that moment is refused as `handler_hung` or `unavailable`.
 
-**Tests.** `edge.TestATractorsStopDoubtsNoOutcomeThatWaitsForItsHandler`, `edge.TestATractorsStopWaitsOnlyASecondForHungRequests`.
+**Tests.** `edge.TestATractorsStopDoubtsNoOutcomeThatWaitsForItsHandler`, `edge.TestATractorsStopWaitsOnlyASecondForHungRequests`, `edge.TestATractorsStopRunsOverdueHandlersWhileItHasTime`.

@@ -2,10 +2,12 @@ package edge_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -79,4 +81,49 @@ func TestATractorsStopWaitsOnlyASecondForHungRequests(t *testing.T) {
 		require.Less(t, took, 5*time.Second)
 		tr.start().awaitHolding().requireNoDoubt()
 	})
+}
+
+// punctilious is a kind whose overdue handler takes a time, and records an event.
+type punctilious ponderous
+
+type punctiliousState ponderousState
+
+func (k punctilious) New() kind.State { return punctiliousState{k.Kind.New(), k.takes} }
+
+func (s punctiliousState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	if in.Overdue == nil {
+		return s.State.Decide(in, out)
+	}
+	time.Sleep(s.takes)
+	out.Events = []*tesselv1.Event{{Type: "overdue"}}
+	return nil
+}
+
+func TestATractorsStopRunsOverdueHandlersWhileItHasTime(t *testing.T) {
+	const takes = 800 * time.Millisecond
+	for calls, atLeast := range map[int]int{20: 20, 100: 50} {
+		t.Run(fmt.Sprint(calls, " calls"), func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr, kinds := y.park("t1"), y.kinds()
+				kinds[0].Kind = punctilious{kinds[0].Kind, takes}
+				y.crane.set(func() { y.crane.slow["job"] = true })
+				call := &tesselv1.Call{Target: "crane", Data: []byte("job"), Deadline: timestamppb.New(time.Now().Add(10 * time.Second))}
+				ids := tr.startWith(kinds...).awaitHolding().record(saved, "jobs", slices.Repeat([]*tesselv1.Call{call}, calls)...).Commitments
+				y.await("all have started", func() bool { return y.crane.started("job") == calls })
+				tr.goOffline()
+				time.Sleep(15 * time.Second)
+				time.AfterFunc(time.Second, func() { y.crane.set(func() { clear(y.crane.slow) }) })
+				require.NoError(t, tr.Stop())
+				tr.Net.PowerOff(tr.machine)
+				time.Sleep(takes)
+
+				tr.start().heal()
+				for _, id := range ids {
+					require.True(t, tr.awaitState(id, fulfilled).Overdue)
+				}
+				tr.requireNoDoubt()
+				require.GreaterOrEqual(t, len(tr.events())-1, atLeast)
+			})
+		})
+	}
 }

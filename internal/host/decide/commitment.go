@@ -100,7 +100,12 @@ func (d *Draft) flagIfLate(c *tesselv1.Commitment) {
 		return
 	}
 	d.bytes += changeBytes
-	if d.overdue(c); d.view.spoiled {
+	veto := d.veto
+	if veto != nil && d.host.ExemptsOverdue(veto) {
+		d.veto = nil
+	}
+	d.overdue(c)
+	if d.veto = veto; d.view.spoiled {
 		// The outcome handler runs again later, on a state that is whole.
 		d.Veto(refusal.New(refusal.HandlerFailed, "the decision of its overdue handler could not be applied"))
 	}

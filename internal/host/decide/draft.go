@@ -35,6 +35,8 @@ type Host interface {
 	OutboxFull() bool
 	// HandlerFailed tells of a handler that failed.
 	HandlerFailed(Failure)
+	// ExemptsOverdue reports whether the overdue handler of a late settlement runs in spite of a veto.
+	ExemptsOverdue(veto *tesselv1.Refusal) bool
 	// DecidingOnBoard comes before a tractor's handler runs. It returns nil, or a failure to stand in for it.
 	DecidingOnBoard(in *kind.Input, fromInbox bool) *tesselv1.Refusal
 }
