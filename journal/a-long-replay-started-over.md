@@ -16,3 +16,17 @@ The snapshot that [replaces a useless one](no-snapshot-after-one-was-passed-over
 clearing them at each snapshot would let a deadly event kill hosts for ever, if those snapshots did not restore.
 
 **Test.** `host.TestALongReplayKeepsItsProgress`, `edge.TestATractorsLongReplayOutlastsPowerCuts`, `host.TestSnapshotsThatReplaceUselessOnesGoAFewAtATime`.
+
+## On a tractor, past the spool's snapshot
+
+**Found by** a model's test on real processes: a tractor with a state of 3 MB, restarted every 7 s, did not finish a replay in 25 starts.
+
+**Cause.** A large state is seldom saved, so most of its journal comes after the spool's snapshot. Those entries reached the host without hashes, so it left no progress among them,
+and the tractor would have refused any that it did leave.
+
+**Fix.** The tail has hashes, and the file keeps progress at any position. At a load, progress that has reached the spool's snapshot takes its place, if its hash is that of the tractor's own chain there.
+The same tractor finished at its sixth start. A new spool record would have done too, but those are uploaded.
+
+**Cost.** A load hashes the tail. After a replay that was resumed there, the site gets a snapshot only when the next falls due.
+
+**Test.** `edge.TestATractorsReplayOfALongTailOutlastsPowerCuts`.

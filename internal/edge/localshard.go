@@ -148,6 +148,8 @@ func (s localShard) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answe
 		if own := s.keptReplay(); own.GetPosition() > older.GetPosition() && own.Position < q.GetLoad().SnapshotBefore {
 			older = own
 		}
+	} else if q.GetLoad() != nil {
+		s.resumeReplay()
 	}
 	for {
 		answer, err := s.answerHost(q, older)
@@ -236,12 +238,13 @@ func (l *ledger) image() *pb.Image {
 	return image
 }
 
-// tailAfter returns the entries after a position that is not before the snapshot, without their hashes.
+// tailAfter returns the entries after a position that is not before the snapshot.
 func (l *ledger) tailAfter(position uint64) (entries []*tesselv1.JournalEntry) {
-	for _, raw := range l.tail[min(position-l.snapshot.GetPosition(), uint64(len(l.tail))):] {
+	hashes := l.tailHashes()
+	for i := position - l.snapshot.GetPosition(); i < uint64(len(l.tail)); i++ {
 		entry := new(tesselv1.Entry)
-		_ = entry.UnmarshalVT(raw) // It was decoded when it was checked.
-		entries = append(entries, &tesselv1.JournalEntry{Entry: entry})
+		_ = entry.UnmarshalVT(l.tail[i]) // It was decoded when it was checked.
+		entries = append(entries, &tesselv1.JournalEntry{Entry: entry, Hash: hashes[i+1][:]})
 	}
 	return entries
 }

@@ -4,25 +4,24 @@ import (
 	"bytes"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
-// replayFile has the progress of a host that passed over the spool's snapshot, and replays the journal before it.
-// It is an Image with that progress, and with the hash of the spool's snapshot, which ties it to one chain. It is only a cache.
+// replayFile has the progress of a host that is slow to replay the journal. It is an Image with that progress, and with
+// the hash of the spool's snapshot, which ties it to one chain if it comes before that. It is only a cache.
 const replayFile = "replay"
 
 // keepReplay reports whether a snapshot is such progress. Any other ends the replay.
 func (l *ledger) keepReplay(snapshot *tesselv1.Snapshot) bool {
 	l.mu.Lock()
-	passedOver, head := l.snapshot, l.head
+	spooled, head := l.snapshot, l.head
 	l.mu.Unlock()
 	if snapshot.Position >= head {
 		_ = l.Env.FS.Remove(l.data.Path(replayFile)) // There is seldom one.
-	}
-	if snapshot.Position >= passedOver.GetPosition() {
 		return false
 	}
-	if err := l.data.Save(replayFile, &pb.Image{Hash: passedOver.Hash, Snapshot: snapshot}); err != nil {
+	if err := l.data.Save(replayFile, &pb.Image{Hash: spooled.GetHash(), Snapshot: snapshot}); err != nil {
 		l.Log.Warn("the progress of a replay cannot be kept", "error", err)
 	}
 	return true
@@ -38,4 +37,28 @@ func (l *ledger) keptReplay() *tesselv1.Snapshot {
 		return nil
 	}
 	return kept.Snapshot
+}
+
+// resumeReplay puts progress that has reached the spool's snapshot in its place, if that is of the same chain.
+func (l *ledger) resumeReplay() {
+	kept := new(pb.Image)
+	if err := l.data.Load(replayFile, kept); err != nil || kept.Snapshot == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	from, to := l.snapshot.GetPosition(), kept.Snapshot.Position
+	if to >= from && to < from+uint64(len(l.tail)) && bytes.Equal(l.tailHashes()[to-from][:], kept.Snapshot.Hash) {
+		l.snapshot, l.tail = kept.Snapshot, l.tail[to-from:]
+	}
+}
+
+// tailHashes has the hash of the snapshot's position, and then one for each entry of the tail.
+func (l *ledger) tailHashes() []chain.Hash {
+	hashes := append(make([]chain.Hash, 0, len(l.tail)+1), chain.Origin(l.Subject))
+	copy(hashes[0][:], l.snapshot.GetHash())
+	for i, raw := range l.tail {
+		hashes = append(hashes, chain.Next(hashes[i], raw))
+	}
+	return hashes
 }

@@ -37,21 +37,42 @@ func (s ploddingState) Apply(position uint64, event *tesselv1.Event) error {
 }
 
 func TestATractorsLongReplayOutlastsPowerCuts(t *testing.T) {
-	inYard(t, 16, func(t *testing.T, y *yard) {
+	inYard(t, 16, func(_ *testing.T, y *yard) {
 		const entries = 900
 		tr := y.tractor("t1")
 		tr.recordMany(saved, "e", entries)
-		var reached atomic.Uint64
-		for range 6 {
-			tr.kill()
-			cfg := tr.config()
-			cfg.Kinds[0].Kind = plodding{upgraded{cfg.Kinds[0].Kind}, &reached}
-			var err error
-			tr.Tractor, err = edge.Start(cfg)
-			require.NoError(t, err)
-			time.Sleep(8 * time.Second)
-		}
-		require.Greater(t, reached.Load(), uint64(entries))
-		tr.awaitHolding().record(saved, "after")
+		tr.plodThroughPowerCuts(entries)
 	})
+}
+
+// A large state is seldom saved, so most of its replay may come after the spool's snapshot.
+func TestATractorsReplayOfALongTailOutlastsPowerCuts(t *testing.T) {
+	inYard(t, 16, func(_ *testing.T, y *yard) {
+		const before, after = 300, 900
+		tr := y.tractor("t1")
+		tr.recordMany(saved, "before", before)
+		tr.restartWith(func(k kind.Kind) kind.Kind { return upgraded{k} })
+		time.Sleep(10 * time.Second) // Its new snapshot is synced first.
+		tr.awaitHolding().recordMany(saved, "e", after)
+		tr.plodThroughPowerCuts(before + after)
+	})
+}
+
+func (tr *tractor) restartWith(code func(kind.Kind) kind.Kind) {
+	tr.kill()
+	cfg := tr.config()
+	cfg.Kinds[0].Kind = code(cfg.Kinds[0].Kind)
+	var err error
+	tr.Tractor, err = edge.Start(cfg)
+	require.NoError(tr.T, err)
+}
+
+func (tr *tractor) plodThroughPowerCuts(entries uint64) {
+	var reached atomic.Uint64
+	for range 6 {
+		tr.restartWith(func(k kind.Kind) kind.Kind { return plodding{upgraded{k}, &reached} })
+		time.Sleep(8 * time.Second)
+	}
+	require.Greater(tr.T, reached.Load(), entries)
+	tr.awaitHolding().record(saved, "after")
 }
