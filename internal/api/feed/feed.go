@@ -8,6 +8,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +35,8 @@ type Site struct {
 	Shards        int
 	// Query asks a shard's leader, and fails with a refusal if none answers soon.
 	Query func(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error)
+	// Hold is told of each change in the memory that is kept for entries not yet sent. It may be nil.
+	Hold func(change int)
 }
 
 // Follow sends an empty page as soon as every shard has accepted the cursor, and then
@@ -44,6 +47,7 @@ func (s Site) Follow(ctx context.Context, req *tesselv1.FollowFeedRequest, send 
 		return err
 	}
 	ctx, fail := context.WithCancelCause(ctx)
+	defer func() { f.hold(-int(f.held.Load())) }()
 	var pullers sync.WaitGroup
 	defer pullers.Wait()
 	defer fail(nil)
@@ -62,10 +66,17 @@ type follower struct {
 	// A puller takes one of the room's places before it asks for a part.
 	room  chan struct{}
 	parts chan part
+	held  atomic.Int64
 
 	// The rest has an item for each shard, and belongs to run. Goals are the counts at the start.
 	places        []*pb.FeedPlace
 	counts, goals []uint64
+}
+
+func (f *follower) hold(change int) {
+	if f.held.Add(int64(change)); f.Hold != nil {
+		f.Hold(change)
+	}
 }
 
 func (s Site) open(ctx context.Context, req *tesselv1.FollowFeedRequest) (_ *follower, err error) {
@@ -144,7 +155,8 @@ func (f *follower) run(ctx context.Context, send func(*tesselv1.FeedPage) error)
 			}
 			silence.Reset(apiwire.FollowHeartbeat)
 		}
-		for range used {
+		for _, sent := range taken[:used] {
+			f.hold(-sent.bytes)
 			<-f.room
 		}
 		if due, taken = false, slices.Delete(taken, 0, used); len(taken) == 0 {

@@ -21,7 +21,11 @@ type part struct {
 	entries []*tesselv1.FeedEntry
 	through *pb.FeedPlace
 	count   uint64
+	bytes   int
 }
+
+// About what an entry, and each event, message and change in it, takes in memory beyond its encoded form.
+const entryMemory, itemMemory = 640, 112
 
 // pull follows one shard until it fails. Its reads are relaxed, since whatever
 // a leader has applied is saved, even if it has been deposed since.
@@ -59,12 +63,15 @@ func (f *follower) fetch(ctx context.Context, shard uint32, after *pb.FeedPlace)
 	if err != nil {
 		return part{}, err
 	}
-	p := part{shard, make([]*tesselv1.FeedEntry, len(found.Items)), found.Through, found.Count}
+	p := part{shard: shard, entries: make([]*tesselv1.FeedEntry, len(found.Items)), through: found.Through, count: found.Count}
 	for i, item := range found.Items {
 		p.entries[i] = &tesselv1.FeedEntry{Subject: item.Subject, Entry: new(tesselv1.Entry), Hash: item.Hash}
 		if err := p.entries[i].Entry.UnmarshalVTUnsafe(item.Raw); err != nil {
 			return part{}, refusal.New(refusal.Internal, "an entry of %s cannot be read: %v", item.Subject, err)
 		}
+		entry := p.entries[i].Entry
+		p.bytes += len(item.Raw) + entryMemory + itemMemory*(len(entry.Events)+len(entry.Messages)+len(entry.Commitments))
 	}
+	f.hold(p.bytes)
 	return p, nil
 }

@@ -89,6 +89,12 @@ func (r *rig) requireBoundedMemory() {
 	r.Helper()
 	settle()
 	require.InDelta(r, gateway.MaxHeldBytes*7/8, r.gateway.Held(), gateway.MaxHeldBytes/8)
+	heap := liveHeap()
+	r.Logf("the heap has %d MiB", heap/mib)
+	require.Less(r, heap, heapLimit)
+}
+
+func liveHeap() int {
 	// A bubble keeps a stopped timer, and the closed connection that it refers to, while a live timer is due before it.
 	// The gateway always has one, except at its tick.
 	time.Sleep(time.Until(time.Now().Truncate(gateway.FreezeTick).Add(gateway.FreezeTick)))
@@ -96,8 +102,7 @@ func (r *rig) requireBoundedMemory() {
 	runtime.GC()
 	runtime.GC() // The second empties the pools.
 	runtime.ReadMemStats(&stats)
-	r.Logf("the heap has %d MiB", stats.HeapAlloc/mib)
-	require.Less(r, stats.HeapAlloc, uint64(heapLimit))
+	return int(stats.HeapAlloc)
 }
 
 // rawGRPC speaks HTTP/2 by hand, reads nothing, and grants no window.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apijson"
@@ -44,21 +45,40 @@ func (s *service) feed(ctx context.Context, req *tesselv1.FollowFeedRequest, sen
 		}
 		return shard{now.Backend, id}.query(ctx, q)
 	}
-	return feed.Site{Cluster: at.Backend.Routes().GetCluster(), Name: at.Name, Shards: at.Shards, Query: query}.Follow(ctx, req, send)
+	from := feed.Site{Cluster: at.Backend.Routes().GetCluster(), Name: at.Name, Shards: at.Shards, Query: query, Hold: connOf(ctx).hold}
+	return from.Follow(ctx, req, send)
 }
 
-// pageEncoder puts a page on one line. What can fail for the page's own sake does so before it is written.
-type pageEncoder func(*tesselv1.FeedPage) (io.WriterTo, error)
+// pageEncoder puts a page on one line, after a head. What can fail for the page's own sake does so before it is written.
+type pageEncoder func(head []byte, page *tesselv1.FeedPage) (io.WriterTo, error)
+
+// headed is a line that is encoded as it is written.
+type headed struct {
+	head []byte
+	rest io.WriterTo
+}
+
+func (h headed) WriteTo(w io.Writer) (int64, error) {
+	n, err := w.Write(h.head)
+	if err != nil {
+		return int64(n), err
+	}
+	more, err := h.rest.WriteTo(w)
+	return int64(n) + more, err
+}
 
 func feedFormat(name string) (pageEncoder, error) {
 	switch name {
 	case "", "pages":
-		return func(page *tesselv1.FeedPage) (io.WriterTo, error) {
+		return func(head []byte, page *tesselv1.FeedPage) (io.WriterTo, error) {
 			line, err := apijson.Marshal(page)
-			return bytes.NewReader(line), err
+			// It is one write, so that all of it is counted while any of it waits.
+			return bytes.NewReader(slices.Concat(head, line)), err
 		}, nil
 	case "cloudevents":
-		return func(page *tesselv1.FeedPage) (io.WriterTo, error) { return cloudevents.Batch(page.Entries), nil }, nil
+		return func(head []byte, page *tesselv1.FeedPage) (io.WriterTo, error) {
+			return headed{head, cloudevents.Batch(page.Entries)}, nil
+		}, nil
 	}
 	return nil, refusal.New(refusal.Invalid, "format must be pages or cloudevents, not %.100q", name)
 }
@@ -76,12 +96,11 @@ func (s *service) serveFeed(w http.ResponseWriter, r *http.Request, _ map[string
 	startStream(w, "text/event-stream")
 	out, started, torn := bufio.NewWriterSize(w, feedBufferBytes), false, false
 	err = s.feed(r.Context(), req, func(page *tesselv1.FeedPage) error {
-		data, err := encode(page)
+		data, err := encode(fmt.Appendf(nil, "id: %s\ndata: ", page.Cursor), page)
 		if err != nil {
 			return err
 		}
 		started, torn = true, true
-		fmt.Fprintf(out, "id: %s\ndata: ", page.Cursor)
 		if _, err := data.WriteTo(out); err != nil {
 			return err
 		}

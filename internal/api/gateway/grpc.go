@@ -47,12 +47,10 @@ func newGRPCServer(subjects *service, calls *gate) *grpc.Server {
 			}
 			return reply, apiwire.ToStatus(err)
 		}),
-		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-			if arrived(stream.Context()); !call.IsClientStream {
-				keepUncompressed(stream.Context())
-				stream = pageStream{stream, connOf(stream.Context())}
-			}
-			return apiwire.ToStatus(handle(service, stream))
+		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+			arrived(stream.Context())
+			keepUncompressed(stream.Context())
+			return apiwire.ToStatus(handle(service, heldStream{stream, connOf(stream.Context())}))
 		}),
 	)
 	tesselv1.RegisterSubjectsServer(server, subjects)
@@ -90,13 +88,3 @@ func admitCall(ctx context.Context, method string, calls *gate) (context.Context
 }
 
 func arrived(ctx context.Context) { ctx.Value(arrivalKey{}).(*time.Timer).Stop() }
-
-// pageStream counts what it sends until that has been written.
-type pageStream struct {
-	grpc.ServerStream
-	conn *conn
-}
-
-func (s pageStream) SendMsg(m any) error {
-	return s.ServerStream.SendMsg(s.conn.queue(m))
-}

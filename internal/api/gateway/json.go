@@ -26,7 +26,11 @@ func (jsonMarshaler) ContentType(any) string { return "application/json" }
 
 func (jsonMarshaler) Marshal(v any) ([]byte, error) {
 	line, err := apijson.Marshal(v.(proto.Message))
-	return append(line, '\n'), err
+	// Spare room would be kept, and not counted, while the answer waits for its reader.
+	if line = append(line, '\n'); cap(line)-len(line) > smallAnswer {
+		line = bytes.Clone(line)
+	}
+	return line, err
 }
 
 func (jsonMarshaler) Unmarshal(body []byte, v any) error {

@@ -11,6 +11,13 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
+const (
+	// receiptMemory is about what a receipt takes beyond its encoded size, with its refusal.
+	receiptMemory = 256
+	// A backlog is charged in steps of heldStep, so that most receipts need no lock of the server's.
+	heldStep = 32 << 10
+)
+
 // outbox gathers one stream's receipts into batches. Putting one never blocks.
 type outbox struct {
 	// ready wakes the writer.
@@ -21,6 +28,7 @@ type outbox struct {
 	drained  sync.Cond
 	batches  []*sizedBatch
 	bytes    int
+	receipts int
 	held     int
 	expected int
 	// usual is about how many receipts the larger batches have had of late.
@@ -73,16 +81,14 @@ func (o *outbox) add(tag uint64, receipt *tesselv1.Receipt) {
 	batch := o.openBatch()
 	batch.Receipts, batch.Tags = append(batch.Receipts, receipt), append(batch.Tags, tag)
 	batch.bytes += size
-	o.bytes += size
+	o.bytes, o.receipts = o.bytes+size, o.receipts+1
 }
 
 // account charges the connection for a backlog of receipts, and for the requests that may be waiting behind it.
 func (o *outbox) account() {
-	held := 0
+	held := (o.bytes + o.receipts*receiptMemory) / heldStep * heldStep
 	if o.bytes > pauseReceiptBytes {
-		held = o.bytes + apiwire.WindowBytes
-	} else if o.bytes > apiwire.BatchBytes {
-		held = o.bytes
+		held += apiwire.WindowBytes
 	}
 	if held != o.held {
 		o.conn.hold(held - o.held)
@@ -119,6 +125,7 @@ func (o *outbox) take() (*tesselv1.ReceiptBatch, error) {
 	batch := o.batches[0]
 	o.batches[0], o.batches = nil, o.batches[1:]
 	o.bytes, o.usual = o.bytes-batch.bytes, max(len(batch.Tags), o.usual*3/4)
+	o.receipts -= len(batch.Tags)
 	o.account()
 	o.drained.Signal()
 	if len(o.batches) > 0 || over {
@@ -144,7 +151,7 @@ func (o *outbox) fail(err error) {
 
 func (o *outbox) failLocked(err error) {
 	if o.err == nil {
-		o.err, o.batches, o.bytes = err, nil, 0
+		o.err, o.batches, o.bytes, o.receipts = err, nil, 0, 0
 		o.account()
 		o.drained.Signal()
 		o.ready.Ring()

@@ -104,10 +104,12 @@ func (s *service) follow(ctx context.Context, req *tesselv1.ReadJournalRequest, 
 		if req, err = apiwire.Advance(req, page); err != nil {
 			return err
 		}
+		// Nothing uses the page after send, so that only its encoding is kept for a slow reader.
+		idle := len(page.GetEntries()) == 0
 		if err = send(page); err != nil {
 			return err
 		}
-		if len(page.GetEntries()) == 0 {
+		if idle {
 			s.polls.await(ctx)
 		}
 		page, err = s.nextPage(ctx, req)
