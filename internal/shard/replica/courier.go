@@ -43,6 +43,8 @@ type courier struct {
 	queues  map[shard.Queue]*outgoing
 	routes  map[string]*route
 	resting []*outgoing
+	// resends has, by restored site, the work of finding what that lost while it fails. No queue shows that until more is sent.
+	resends map[resending]*outgoing
 	// eras has what the log says of each other site.
 	eras map[string]uint64
 }
@@ -73,6 +75,7 @@ func newCourier(r *Replica, t *tenure) *courier {
 	return &courier{
 		Replica: r, tenure: t, gapsOpened: syncx.NewBell(), searchDue: searchDue,
 		asking: make(chan struct{}, maxAsking), queues: map[shard.Queue]*outgoing{}, routes: map[string]*route{}, eras: map[string]uint64{},
+		resends: map[resending]*outgoing{},
 	}
 }
 

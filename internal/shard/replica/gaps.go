@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,6 +49,7 @@ func finishAtEachRing(ctx context.Context, bell syncx.Bell, work func(context.Co
 // closeGaps sends restored sites, from the senders' journals, what they have lost and this shard no longer keeps. It reports whether no gap is left.
 func (c *courier) closeGaps(ctx context.Context) bool {
 	var left atomic.Bool
+	var failedSites sync.Map
 	var closing sync.WaitGroup
 	turns := make(chan struct{}, gapsAtOnce)
 	for after := (shard.Queue{}); ctx.Err() == nil; {
@@ -58,7 +61,12 @@ func (c *courier) closeGaps(ctx context.Context) bool {
 		for _, gap := range gaps {
 			turns <- struct{}{}
 			closing.Go(func() {
-				if err := c.closeGap(ctx, gap); err != nil && !left.Swap(true) && ctx.Err() == nil {
+				err := c.closeGap(ctx, gap)
+				if site := shard.SiteOf(gap.Envelope.GetTo()); err != nil {
+					failedSites.Store(site, nil)
+					c.noteResend(resending{site: site}, fmt.Errorf("%s: %w", gap.Envelope.From, err))
+				}
+				if err != nil && !left.Swap(true) && ctx.Err() == nil {
 					c.Log.Warn("a restored site has yet to be sent messages that it lost", "from", gap.Envelope.From, "to", gap.Envelope.GetTo(), "error", err)
 				}
 				<-turns
@@ -69,6 +77,12 @@ func (c *courier) closeGaps(ctx context.Context) bool {
 		}
 	}
 	closing.Wait()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.resends, func(work resending, _ *outgoing) bool {
+		_, failed := failedSites.Load(work.site)
+		return !work.search && !failed
+	})
 	return !left.Load()
 }
 

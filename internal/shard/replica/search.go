@@ -30,6 +30,7 @@ func (c *courier) searchWhenDue(ctx context.Context, site string) {
 		if err != nil && !failing && ctx.Err() == nil {
 			c.Log.Warn("messages to a restored site wait for a search of their senders' journals", "shard", c.shard, "site", site, "error", err)
 		}
+		c.noteResend(resending{site: site, search: true}, err)
 		failing = err != nil
 		return !failing
 	})
@@ -85,7 +86,9 @@ func (c *courier) searchPage(ctx context.Context, site string, journals []shard.
 			for after := uint64(0); after < journal.Position; {
 				entries, err := c.entriesAfter(ctx, journal.Subject, after)
 				if err != nil {
-					return fmt.Errorf("%s: %w", journal.Subject, err)
+					err = fmt.Errorf("%s: %w", journal.Subject, err)
+					c.noteResend(resending{site: site, search: true}, err) // A round of reads that hang takes long.
+					return err
 				}
 				for _, linked := range entries {
 					finders[i].See(linked.Entry)

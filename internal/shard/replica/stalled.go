@@ -53,14 +53,33 @@ func (q *outgoing) reason(now time.Duration) string {
 	return q.why
 }
 
+// resending is the search for a site's lost messages, or else the sending of them.
+type resending struct {
+	site   string
+	search bool
+}
+
+// noteResend takes why that work has failed, or nil once it has ended.
+func (c *courier) noteResend(work resending, failure error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if failure == nil {
+		delete(c.resends, work)
+		return
+	}
+	if c.resends[work] == nil {
+		c.resends[work] = &outgoing{Queue: shard.Queue{From: fmt.Sprint("shard ", c.shard), To: work.site}, movedAt: c.Clock.Uptime()}
+	}
+	c.resends[work].why = fmt.Sprintf("what the restore of %s lost cannot be sent again yet: %v", work.site, failure)
+}
+
 // stuck counts the queues that have not moved for long, and logs one line for those that it had not found so before.
 func (c *courier) stuck() *tesselv1.Stalled {
 	now, stalled := c.Clock.Uptime(), new(tesselv1.Stalled)
 	var oldest, news outgoing
-	c.mu.Lock()
-	for _, q := range c.queues {
+	count := func(q *outgoing) {
 		if now-q.movedAt < stuckAfter {
-			continue
+			return
 		}
 		stalled.StuckQueues++
 		// The same example each time, since a new one is news to the whole site.
@@ -70,6 +89,13 @@ func (c *courier) stuck() *tesselv1.Stalled {
 		if !q.logged {
 			q.logged, news = true, *q
 		}
+	}
+	c.mu.Lock()
+	for _, q := range c.queues {
+		count(q)
+	}
+	for _, q := range c.resends {
+		count(q)
 	}
 	c.mu.Unlock()
 	if oldest.From != "" {
