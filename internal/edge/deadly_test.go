@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -312,5 +313,43 @@ func TestATractorGoesOnWithoutAnEncoderThatKeepsKillingIt(t *testing.T) {
 		status, err := y.client.Admin().GetSite(y.ctx, new(tesselv1.GetSiteRequest))
 		require.NoError(t, err)
 		require.EqualValues(t, 1, status.Stalled.GetHungHandlers())
+	})
+}
+
+// deadlyCheck lasts until the test has killed its tractor.
+type deadlyCheck struct {
+	kind.Performer
+	entered chan struct{}
+}
+
+func (p deadlyCheck) Check(ctx context.Context, _ *tesselv1.Commitment) kind.Result {
+	p.entered <- struct{}{}
+	<-ctx.Done()
+	return kind.Result{}
+}
+
+func TestATractorRestsACheckThatKeepsKillingIt(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, deaths := y.tractor("t1"), 0
+		y.crane.set(func() { y.crane.answers = true })
+		job, finish := tr.underWay("job")
+		for end, over := time.After(9*time.Minute), false; !over; {
+			tr.kill()
+			finish()
+			kinds, entered := tr.kinds(), make(chan struct{}, 1)
+			kinds[0].Performers["crane"] = deadlyCheck{y.crane, entered}
+			tr.startWith(kinds...)
+			select {
+			case <-entered:
+				deaths++
+				require.Less(t, deaths, 20, "it is still killed")
+			case <-end:
+				over = true
+			}
+		}
+		require.Equal(t, 1+limits.Trials+1, deaths, "it gets one more try after a minute, and then none for ten")
+		tr.record(saved, "sound")
+		tr.kill()
+		tr.startNextBuild().awaitState(job, fulfilled)
 	})
 }

@@ -60,10 +60,13 @@ type deaths struct {
 	deciding [places]uint64
 	flushed  map[pb.TrialInput]int
 	warned   bool
+	// calling has the calls under way that counts includes.
+	calling map[uint64]bool
 }
 
 func openDeaths(cfg *Config, data *datadir.Folder, build string) *deaths {
 	d := &deaths{data: data, clock: cfg.Env.Clock, log: cfg.Log, startedAt: cfg.Env.Clock.Uptime(), counts: new(pb.Deaths), flushed: map[pb.TrialInput]int{}}
+	d.calling = map[uint64]bool{}
 	if err := data.Load(deathsFile, d.counts); !errors.Is(err, fs.ErrNotExist) {
 		d.warn(err)
 	}
@@ -221,6 +224,7 @@ func (d *deaths) warn(err error) {
 func (d *deaths) close() (err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.withdrawCalls()
 	if d.clear(); d.file != nil {
 		err = d.file.Close()
 	}

@@ -25,6 +25,8 @@ type attempt struct {
 	claimed atomic.Bool
 	ticket  ticket
 	lease
+	// trial is nil unless its first try is suspected.
+	trial *callTrial
 	// lapsed means that the performer was told that it had no lease, so its result says nothing of its target.
 	lapsed atomic.Bool
 
@@ -53,17 +55,23 @@ func (a *incarnation) perform(at *attempt, pause time.Duration) {
 	if pause > 0 {
 		await(ctx, time.After(pause))
 	}
+	trial := at.trial
+	at.trial = nil
+	trial.begin(ctx) // A shard that cannot save the note grants no lease either.
 	// A tractor keeps its release, since it could not get another offline.
 	if holds, denied := a.awaitLease(ctx, at); !holds || h.provisional == nil && !at.action.starts.honours(at.ticket) {
+		trial.end(false)
 		a.tell(func() { a.leaseDenied(at, denied) })
 		return
 	}
 	if at.claimed.Swap(true) {
+		trial.end(false)
 		return
 	}
 	h.actions.Add(1)
 	leased := kind.WithLease(h.ctx, func(ctx context.Context) error { return a.checkLease(ctx, at) })
 	guard(leased, at.action.Do, at.commitment, func(result kind.Result) {
+		trial.end(true)
 		h.actions.Add(-1)
 		at.took = a.uptime() - at.savedAt
 		a.tell(func() { a.end(at, result) })

@@ -44,9 +44,9 @@ func (a *incarnation) startChecks() {
 			if repeats || !ownEpoch || c.Repeats == 0 {
 				a.delay(c.Id)
 			}
-			a.firstCheckAt = a.retries[c.Id].at
+			a.firstCheckAt = max(a.firstCheckAt, a.retries[c.Id].at)
 		}
-		if repeats || a.delayed(c.Id) {
+		if repeats || a.rests(c, checkCall) || a.delayed(c.Id) {
 			continue
 		}
 		if _, taken := a.takeSlot(&action.checks.untried, nil); !taken {
@@ -56,7 +56,8 @@ func (a *incarnation) startChecks() {
 			a.checking = map[string]bool{}
 		}
 		a.checking[c.Id] = true
-		a.table.host.goroutines.Go(func() { a.check(action, c, ownEpoch) })
+		trial := a.trialOfCall(c, checkCall)
+		a.table.host.goroutines.Go(func() { a.check(action, c, ownEpoch, trial) })
 	}
 }
 
@@ -88,17 +89,20 @@ func (a *incarnation) MayHaveClosedKey(c *tesselv1.Commitment) bool {
 	return action == nil || action.canCheck && (!r.unasked || r.askedKey == c.IdempotencyKey || a.checking[c.Id] || heldBetween)
 }
 
-func (a *incarnation) check(action *action, c *tesselv1.Commitment, ownEpoch bool) {
+func (a *incarnation) check(action *action, c *tesselv1.Commitment, ownEpoch bool, trial *callTrial) {
 	h := a.table.host
+	noted := trial.begin(h.ctx)
 	ctx, cancel := context.WithTimeout(h.ctx, checkTimeout)
 	defer cancel()
 	ask := &pb.AskAtWork{Subject: a.id, Commitment: c.Id, Run: c.Release.GetRun(), Repeated: c.Repeats > 0}
-	if (!ownEpoch || ask.Repeated) && h.StillAtWork(ctx, ask) {
+	if !noted || (!ownEpoch || ask.Repeated) && h.StillAtWork(ctx, ask) {
+		trial.end(false)
 		action.checks.give(1)
 		a.tell(func() { a.checked(c, false, nil) })
 		return
 	}
 	guard(ctx, action.Check, c, func(result kind.Result) {
+		trial.end(true)
 		action.checks.give(1)
 		a.tell(func() { a.checked(c, true, h.settlement(result, tesselv1.Basis_LOOKUP)) })
 	})

@@ -47,6 +47,8 @@ type retry struct {
 	askedKey string
 	// refused means that a repeat was refused, so more repeats alone are unlikely to end the doubt.
 	refused bool
+	// rested means that the log has said that its performer rests.
+	rested bool
 }
 
 // choreCause is the cause of the steps that stepChores takes.

@@ -34,6 +34,11 @@ type Provisional interface {
 	// Encoding and Encoded are the same for the state's encoder, which may run within a step or between two.
 	Encoding() *tesselv1.Refusal
 	Encoded()
+	// Calling and Called come around a performer's call that may have killed before. Unless it is cleared, its count stays as it was.
+	Calling(suspect uint64)
+	Called(suspect uint64, cleared bool)
+	// RestOfCall says how long such a call must still wait.
+	RestOfCall(suspect uint64) (deaths uint32, left time.Duration)
 }
 
 // endPoll is how often EndActions looks.

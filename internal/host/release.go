@@ -25,7 +25,7 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	if action == nil && a.mayStart(c) {
 		a.noteUnperformed(c, "this host has no target or performer for it")
 	}
-	if action == nil || mayHaveRun && !a.repeats(c, action) || a.quiet() || a.delayed(c.Id) {
+	if action == nil || mayHaveRun && !a.repeats(c, action) || a.quiet() || a.rests(c, doCall) || a.delayed(c.Id) {
 		return false
 	}
 	if a.checking[c.Id] && (mayHaveRun || c.Promise.Key != "") {
@@ -75,7 +75,7 @@ func (a *incarnation) noteReleases(f *flight, released []*tesselv1.Commitment) {
 	}
 	for i, c := range released {
 		at := &attempt{of: a, commitment: c, action: a.kind.actions[c.Promise.Action], ticket: a.tickets[i], unwant: func() {}}
-		at.unconfirmed = c.Doubt != ""
+		at.unconfirmed, at.trial = c.Doubt != "", a.trialOfCall(c, doCall)
 		if h := a.table.host; h.provisional != nil {
 			at.wanted, at.unwant = context.WithCancel(h.ctx)
 			// The site may have saved a cancel while it waited, and a tractor has only the front of its inbox.

@@ -65,6 +65,8 @@ type suspicion struct {
 	trial   *trial
 	// paused holds the inputs for which a trial has had the pause that follows a death.
 	paused inputs
+	// clearedCalls holds the performers' calls that have returned on trial.
+	clearedCalls map[uint64]bool
 }
 
 type trial struct {
@@ -82,7 +84,7 @@ type trial struct {
 // checkTrials refuses a subject that has killed this build too often, until its next try is due, and has its shard show that.
 func (t *table) checkTrials(image *pb.Image) *tesselv1.Refusal {
 	for _, last := range image.Trials {
-		if last.Deaths() < limits.Trials || !slices.Contains(last.Builds, t.host.build) {
+		if last.Input == pb.TrialInput_PERFORMER_INPUT || last.Deaths() < limits.Trials || !slices.Contains(last.Builds, t.host.build) {
 			continue
 		}
 		now := t.host.clock.Now()
@@ -114,7 +116,7 @@ func (a *incarnation) suspect(image *pb.Image) {
 	h := a.table.host
 	if a.trial == nil && h.provisional == nil && (image.Fallen != nil || image.AnotherFell || len(image.Trials) > 0 || h.young()) {
 		a.suspected, a.inherited, a.unended = everyInput, image.Position, slices.Clone(image.Trials)
-		a.suspectUntil, a.paused = a.uptime()+suspectFor, 0
+		a.suspectUntil, a.paused, a.clearedCalls = a.uptime()+suspectFor, 0, nil
 		// What reaches the inbox from now on cannot have killed an earlier host.
 		if len(image.Trials) == 0 && len(image.Inbox.GetItems()) == 0 && !image.Inbox.GetMore() {
 			a.suspected &^= 1 << pb.TrialInput_INBOX_INPUT
@@ -202,11 +204,7 @@ func (t *table) beginTrial(note, last *pb.Trial, pause bool, saved func(*trial))
 		t.noteTrial(begun.note, pb.TrialStage_TRIAL_BEGUN, func() { saved(begun) })
 		return begun
 	}
-	if last.Deaths() > 0 {
-		builds := append(without(slices.Clone(last.Builds), h.build), h.build)
-		begun.note.Builds = builds[max(len(builds)-keptBuilds, 0):]
-	}
-	begun.note.Alibis = last.Alibis
+	begun.note.Builds, begun.note.Alibis = h.buildsAfter(last), last.Alibis
 	if h.markTrial != nil {
 		begun.note.Marking = []uint64{h.self.Boot}
 	}
@@ -229,6 +227,15 @@ func (t *table) beginTrial(note, last *pb.Trial, pause bool, saved func(*trial))
 		}
 	})
 	return begun
+}
+
+// buildsAfter gives the builds of the trial that follows another, which may be nil.
+func (h *Host) buildsAfter(last *pb.Trial) []string {
+	if last.Deaths() == 0 {
+		return nil
+	}
+	builds := append(without(slices.Clone(last.Builds), h.build), h.build)
+	return builds[max(len(builds)-keptBuilds, 0):]
 }
 
 // mark lets the trial go on if the disk fails it: a deadly handler then costs one more process.
@@ -362,8 +369,15 @@ func outlastsOthers(t *pb.Trial) bool {
 // dropMootTrials ends those whose inputs will not come again, and arranges to look at the rest later.
 func (a *incarnation) dropMootTrials() {
 	if a.trial == nil && a.epoch != 0 {
+		var owed map[uint64]bool
 		a.unended = slices.DeleteFunc(a.unended, func(t *pb.Trial) bool {
-			moot := outlastsOthers(t) && !a.mayComeAgain(t)
+			if owed == nil {
+				owed = a.owedSuspects()
+			}
+			moot := outlastsOthers(t) && !owed[t.Suspect]
+			if t.Input == pb.TrialInput_REQUEST_INPUT {
+				moot = !a.before(a.suspectUntil)
+			}
 			if moot {
 				a.table.noteTrial(t, pb.TrialStage_TRIAL_ENDED, func() {})
 			}
@@ -375,11 +389,12 @@ func (a *incarnation) dropMootTrials() {
 	}
 }
 
-func (a *incarnation) mayComeAgain(t *pb.Trial) bool {
-	if t.Input == pb.TrialInput_REQUEST_INPUT {
-		return a.before(a.suspectUntil)
+// owedSuspects has all that the subject's commitments may be tried as. That includes 0 if any is inherited.
+func (a *incarnation) owedSuspects() map[uint64]bool {
+	suspects := map[uint64]bool{}
+	for _, c := range a.view.Owed(func(*tesselv1.Commitment) bool { return true }) {
+		suspects[0] = suspects[0] || c.OpenedAt <= a.inherited
+		suspects[commitmentSuspect(c.Id)], suspects[doCall.suspect(c)], suspects[checkCall.suspect(c)] = true, true, true
 	}
-	return len(a.view.Owed(func(c *tesselv1.Commitment) bool {
-		return t.Suspect == 0 && c.OpenedAt <= a.inherited || t.Suspect == commitmentSuspect(c.Id)
-	})) > 0
+	return suspects
 }

@@ -30,9 +30,10 @@ func (r *Replica) withSurvivors(ctx context.Context, answer *pb.Answer) *pb.Answ
 	if image.GetFallen() != nil && !r.mayHaveDied(image.Fallen) {
 		image.Fallen = nil
 	}
+	fateKnown := time.Now().Add(dyingTime) // A subject may have hundreds of trials.
 	for _, trial := range image.GetTrials() {
 		if trial.Count >= limits.Trials && len(trial.Hosts) > 0 {
-			r.awaitFate(ctx, trial.Hosts[len(trial.Hosts)-1])
+			r.awaitFate(ctx, trial.Hosts[len(trial.Hosts)-1], fateKnown)
 		}
 		var alibis []uint64
 		for _, host := range trial.Hosts {
@@ -60,8 +61,8 @@ func (r *Replica) mayHaveDied(host *tesselv1.Host) bool {
 }
 
 // awaitFate returns once a host has died or is well again, or has had the time to.
-func (r *Replica) awaitFate(ctx context.Context, host *tesselv1.Host) {
-	ctx, cancel := context.WithTimeout(ctx, dyingTime)
+func (r *Replica) awaitFate(ctx context.Context, host *tesselv1.Host, until time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
 	for !r.Roster.Died(host) && r.Roster.View().Heard[r.Roster.Name()].Doubts(host.GetName()) && ctx.Err() == nil {
 		syncx.Sleep(ctx, dyingRecheck)

@@ -1,0 +1,170 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// A performer can end its process as a handler can, and the next host would check or repeat the same commitment.
+// So a host that suspects a subject makes its first such call of each commitment on trial; see trial.go.
+// Calls are long, so many are under way at any death, and they cannot be run one at a time. Their subjects are
+// therefore not set aside. Only the calls rest, each subject's for a time of its own, which parts the sound from the deadly.
+
+const (
+	// provenAfter is how long a call must go on to be cleared. One that takes hours would else be blamed for every kill.
+	provenAfter = 2 * time.Minute
+	// noteTime bounds the wait for a trial's note.
+	noteTime = 30 * time.Second
+)
+
+// callSort is one of a performer's two functions. Each has its own count, since a sound check may lead to a deadly call.
+type callSort string
+
+const (
+	doCall    callSort = "Do"
+	checkCall callSort = "Check"
+)
+
+func (s callSort) suspect(c *tesselv1.Commitment) uint64 {
+	return commitmentSuspect(string(s) + " " + c.Id)
+}
+
+// mayHaveBeenCalled spares a commitment's first call, which has killed nothing yet.
+func mayHaveBeenCalled(c *tesselv1.Commitment) bool {
+	return c.Doubt != "" || c.Repeats+c.FreshKeys > 0
+}
+
+// rests reports whether a call has killed too many processes to be made yet. If so it lists the subject, and arranges to look again.
+func (a *incarnation) rests(c *tesselv1.Commitment, sort callSort) bool {
+	if !mayHaveBeenCalled(c) {
+		return false
+	}
+	deaths, left := a.restOf(sort.suspect(c))
+	if left <= 0 {
+		return false
+	}
+	why := fmt.Sprintf("its process died %d times in a row during a performer's call, so this build puts off the %s of %s", deaths, sort, c.Id)
+	if r := a.retries[c.Id]; !r.rested {
+		r.rested = true
+		a.setRetry(c.Id, r)
+		a.table.host.log.Error("a performer rests", "subject", a.id, "reason", why, "left", left)
+	}
+	a.noteUnperformed(c, why)
+	a.setAlarm(a.uptime() + left)
+	// A subject that left memory would forget its trials.
+	a.firstCheckAt = max(a.firstCheckAt, a.uptime()+left+time.Second)
+	return true
+}
+
+// restOf gives a call that was under way at a death the longest rest of its subject's, so that many deadly ones cost little more than one.
+func (a *incarnation) restOf(suspect uint64) (deaths uint32, left time.Duration) {
+	h := a.table.host
+	if h.provisional != nil {
+		return h.provisional.RestOfCall(suspect)
+	}
+	if unendedTrialOf(a.unended, pb.TrialInput_PERFORMER_INPUT, suspect).Deaths() == 0 {
+		return 0, 0
+	}
+	stretch := 1 + float64(chain.Digest(a.id, "", nil))/math.MaxUint64
+	for _, t := range a.unended {
+		if t.Input != pb.TrialInput_PERFORMER_INPUT || t.Deaths() < limits.Trials || !slices.Contains(t.Builds, h.build) {
+			continue
+		}
+		began := time.UnixMilli(t.SetAsideUnixMs)
+		if rest := time.Duration(stretch*float64(t.NextTry().Sub(began))) - h.clock.Now().Sub(began).Abs(); rest > left {
+			deaths, left = t.Deaths(), rest
+		}
+	}
+	return deaths, left
+}
+
+// callTrial covers one call. A nil one is for a call that is not suspected.
+type callTrial struct {
+	of   *incarnation
+	note *pb.Trial
+	once sync.Once
+	// proven ends it while the call goes on.
+	proven *time.Timer
+}
+
+// trialOfCall runs in the subject's turn.
+func (a *incarnation) trialOfCall(c *tesselv1.Commitment, sort callSort) *callTrial {
+	h := a.table.host
+	if !mayHaveBeenCalled(c) || h.provisional == nil && (a.suspected == 0 || c.OpenedAt > a.inherited) {
+		return nil
+	}
+	suspect := sort.suspect(c)
+	firstCheck := sort == checkCall && a.retries[c.Id].unasked && c.Repeats+c.FreshKeys == 0
+	if firstCheck || a.clearedCalls[suspect] {
+		return nil
+	}
+	last := unendedTrialOf(a.unended, pb.TrialInput_PERFORMER_INPUT, suspect)
+	return &callTrial{of: a, note: &pb.Trial{
+		Subject: a.id, Input: pb.TrialInput_PERFORMER_INPUT, Suspect: suspect,
+		Id: rand.Uint64(), Count: last.GetCount() + 1, Hosts: []*tesselv1.Host{h.self}, Builds: h.buildsAfter(last),
+	}}
+}
+
+// begin reports whether a death would now be counted. Either way, end must follow.
+func (t *callTrial) begin(ctx context.Context) (noted bool) {
+	if t == nil {
+		return true
+	}
+	table, h := t.of.table, t.of.table.host
+	if noted = h.provisional != nil; noted {
+		h.provisional.Calling(t.note.Suspect)
+	} else {
+		ctx, cancel := context.WithTimeout(ctx, noteTime)
+		defer cancel()
+		saved := make(chan bool, 1)
+		t.note.SetAsideUnixMs = h.clock.Now().UnixMilli()
+		table.openTrials.Store(t.note, nil)
+		table.noteTrial(t.note, pb.TrialStage_TRIAL_BEGUN, func() { saved <- true })
+		noted = await(ctx, saved) && t.of.heldBy.Load() != 0
+	}
+	t.proven = time.AfterFunc(provenAfter, func() { t.finish(true) })
+	return noted
+}
+
+// end says whether the call was made and has returned. If not, its count stays as it was.
+func (t *callTrial) end(returned bool) {
+	if t != nil {
+		t.proven.Stop()
+		t.finish(returned && t.of.table.host.ctx.Err() == nil)
+	}
+}
+
+func (t *callTrial) finish(cleared bool) {
+	t.once.Do(func() {
+		a, suspect, how := t.of, t.note.Suspect, pb.TrialStage_TRIAL_WITHDRAWN
+		if cleared {
+			how = pb.TrialStage_TRIAL_ENDED
+			a.tell(func() { a.clearCall(suspect) })
+		}
+		if p := a.table.host.provisional; p != nil {
+			p.Called(suspect, cleared)
+		} else {
+			a.table.openTrials.Delete(t.note)
+			a.table.noteTrial(t.note, how, func() {})
+		}
+	})
+}
+
+func (a *incarnation) clearCall(suspect uint64) {
+	// A subject that is never idle would keep them all. One that is forgotten costs only another trial.
+	if a.clearedCalls == nil || len(a.clearedCalls) >= 2*limits.Unsettled {
+		a.clearedCalls = map[uint64]bool{}
+	}
+	a.clearedCalls[suspect] = true
+	a.unended = without(a.unended, unendedTrialOf(a.unended, pb.TrialInput_PERFORMER_INPUT, suspect))
+}
