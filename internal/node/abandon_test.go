@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
@@ -439,5 +441,42 @@ func TestAReturningServerKeepsItsReplacedCopyWhileTheShardHasNoLeader(t *testing
 		_, err := abandon(t, s, true, lost...)
 		require.NoError(t, err)
 		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), id), "before"))
+	})
+}
+
+func TestOneOfSeveralAbandonmentsAtOnceGoesAhead(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		var ids []string
+		for i := range 30 {
+			ids = append(ids, fmt.Sprint("s/log/", i))
+		}
+		save(t, s.Client(), "before", ids...)
+		time.Sleep(time.Second)
+		s.Kill(s.Servers()...)
+		s.Start("s3", "s4", "s5")
+		time.Sleep(4 * time.Second)
+		var commands sync.WaitGroup
+		var done, refused atomic.Int32
+		for _, name := range s.Servers() {
+			c, err := client.New([]string{name + ":2"}, client.WithDialer(s.Net.Boot("at-"+name).Dial), client.WithGivenAddressesOnly())
+			require.NoError(t, err)
+			defer c.Close()
+			commands.Go(func() {
+				_, err := c.Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true})
+				if err == nil {
+					done.Add(1)
+				} else if refusal.Is(err, refusal.WrongState) {
+					refused.Add(1)
+				}
+			})
+		}
+		commands.Wait()
+		require.Equal(t, []int32{1, 2}, []int32{done.Load(), refused.Load()})
+		for _, id := range ids {
+			require.Equal(t, 1, count(nodetest.Events(t, s.Client(), id), "before"), id)
+		}
+		for _, name := range s.Servers() {
+			require.Empty(t, s.Running[name].Failed(), name)
+		}
 	})
 }

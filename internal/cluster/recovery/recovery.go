@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -39,6 +40,7 @@ type Config struct {
 type Rescuer struct {
 	Config
 	tasks *syncx.Group
+	turn  turn
 
 	mu      sync.Mutex
 	awaited map[uint64]chan *pb.RescueReport
@@ -62,11 +64,16 @@ func (r *Rescuer) Abandon(ctx context.Context, servers []string, yes bool) (*tes
 	if err != nil {
 		return nil, err
 	}
-	asks := map[string]*pb.Rescue{}
+	asks, rescue := map[string]*pb.Rescue{}, rand.Uint64()|1
 	for name, member := range r.Roster.View().Heard {
 		if member.Class == tesselv1.HostClass_SERVER {
-			asks[name] = &pb.Rescue{Without: without}
+			asks[name] = &pb.Rescue{Turn: rescue, Without: without}
 		}
+	}
+	asked := slices.Collect(maps.Keys(asks))
+	defer r.endTurns(ctx, rescue, asked)
+	if err := r.takeTurns(ctx, rescue, asked); err != nil {
+		return nil, err
 	}
 	found, readings := r.askAll(ctx, asks)
 	losses := r.choose(m, found)
@@ -74,7 +81,7 @@ func (r *Rescuer) Abandon(ctx context.Context, servers []string, yes bool) (*tes
 		return nil, refusal.New(refusal.Invalid, "name the lost servers: no shard is stuck without a leader")
 	}
 	if yes {
-		r.force(ctx, without, losses, readings)
+		r.force(ctx, rescue, without, losses, readings)
 	}
 	result := new(tesselv1.Abandonment)
 	for _, group := range slices.Sorted(maps.Keys(losses)) {
@@ -123,11 +130,11 @@ func (r *Rescuer) choose(m *pb.SiteMap, found []*tesselv1.ShardLoss) map[uint32]
 	return losses
 }
 
-func (r *Rescuer) force(ctx context.Context, without []uint64, losses map[uint32]*tesselv1.ShardLoss, readings map[string]uint64) {
+func (r *Rescuer) force(ctx context.Context, rescue uint64, without []uint64, losses map[uint32]*tesselv1.ShardLoss, readings map[string]uint64) {
 	asks, list := map[string]*pb.Rescue{}, r.Maps.NextAbandonment()
 	for group, loss := range losses {
 		if loss.Obstacle == "" {
-			asks[loss.From] = &pb.Rescue{Without: without, Force: append(asks[loss.From].GetForce(), group), HeardMs: readings[loss.From], Abandonments: list}
+			asks[loss.From] = &pb.Rescue{Turn: rescue, Without: without, Force: append(asks[loss.From].GetForce(), group), HeardMs: readings[loss.From], Abandonments: list}
 			loss.Obstacle = loss.From + " did not say whether it went on"
 		}
 	}

@@ -99,6 +99,13 @@ func (r *Rescuer) serve(from string, frame []byte) {
 
 func (r *Rescuer) obey(ctx context.Context, ask *pb.Rescue) *pb.RescueReport {
 	report := &pb.RescueReport{Nonce: ask.Nonce, UptimeMs: limits.Reading(r.Clock.Uptime())}
+	if report.OutOfTurn = !r.turn.enter(ask, r.Clock.Uptime()); report.OutOfTurn {
+		return report
+	}
+	defer r.turn.leave()
+	if ask.TakesTurn || ask.EndsTurn {
+		return report
+	}
 	if err := r.prepare(ask, report.UptimeMs); err != nil {
 		for _, group := range ask.Force {
 			report.Groups = append(report.Groups, &tesselv1.ShardLoss{Shard: group, From: r.Roster.Name(), Obstacle: err.Error()})

@@ -774,7 +774,12 @@ type Rescue struct {
 	// With force, the RescueReport.uptime_ms of that server's assessment.
 	HeardMs uint64 `protobuf:"varint,4,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
 	// With force, the site's list with this one added.
-	Abandonments  *Abandonments `protobuf:"bytes,5,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
+	Abandonments *Abandonments `protobuf:"bytes,5,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
+	// Names the command. A server takes part in one at a time.
+	Turn uint64 `protobuf:"fixed64,6,opt,name=turn,proto3" json:"turn,omitempty"`
+	// With either, nothing is assessed.
+	TakesTurn     bool `protobuf:"varint,7,opt,name=takes_turn,json=takesTurn,proto3" json:"takes_turn,omitempty"`
+	EndsTurn      bool `protobuf:"varint,8,opt,name=ends_turn,json=endsTurn,proto3" json:"ends_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,6 +849,27 @@ func (x *Rescue) GetAbandonments() *Abandonments {
 	return nil
 }
 
+func (x *Rescue) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *Rescue) GetTakesTurn() bool {
+	if x != nil {
+		return x.TakesTurn
+	}
+	return false
+}
+
+func (x *Rescue) GetEndsTurn() bool {
+	if x != nil {
+		return x.EndsTurn
+	}
+	return false
+}
+
 // Abandonments has the rising times at which operators forced a site's groups to go on.
 type Abandonments struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -894,7 +920,9 @@ type RescueReport struct {
 	Nonce  uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	Groups []*tesselv1.ShardLoss  `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The server's clock when it was asked.
-	UptimeMs      uint64 `protobuf:"varint,3,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	UptimeMs uint64 `protobuf:"varint,3,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// The server did nothing, since this command does not have its turn.
+	OutOfTurn     bool `protobuf:"varint,4,opt,name=out_of_turn,json=outOfTurn,proto3" json:"out_of_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -948,6 +976,13 @@ func (x *RescueReport) GetUptimeMs() uint64 {
 		return x.UptimeMs
 	}
 	return 0
+}
+
+func (x *RescueReport) GetOutOfTurn() bool {
+	if x != nil {
+		return x.OutOfTurn
+	}
+	return false
 }
 
 // Inquiry asks a host whether it is still at work on a commitment's action. The answer is a copy, with at_work set if it is.
@@ -1235,19 +1270,24 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\areceipt\x18\x02 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x14\n" +
 	"\x05place\x18\x03 \x01(\tR\x05place\x12\x1b\n" +
 	"\tuptime_ms\x18\x04 \x01(\x04R\buptimeMs\x12\x14\n" +
-	"\x05stale\x18\x05 \x01(\bR\x05stale\"\xab\x01\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\"\xfb\x01\n" +
 	"\x06Rescue\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\x04R\awithout\x12\x14\n" +
 	"\x05force\x18\x03 \x03(\rR\x05force\x12\x19\n" +
 	"\bheard_ms\x18\x04 \x01(\x04R\aheardMs\x12@\n" +
-	"\fabandonments\x18\x05 \x01(\v2\x1c.tessel.cluster.AbandonmentsR\fabandonments\"'\n" +
+	"\fabandonments\x18\x05 \x01(\v2\x1c.tessel.cluster.AbandonmentsR\fabandonments\x12\x12\n" +
+	"\x04turn\x18\x06 \x01(\x06R\x04turn\x12\x1d\n" +
+	"\n" +
+	"takes_turn\x18\a \x01(\bR\ttakesTurn\x12\x1b\n" +
+	"\tends_turn\x18\b \x01(\bR\bendsTurn\"'\n" +
 	"\fAbandonments\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"o\n" +
+	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"\x8f\x01\n" +
 	"\fRescueReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x06groups\x18\x02 \x03(\v2\x14.tessel.v1.ShardLossR\x06groups\x12\x1b\n" +
-	"\tuptime_ms\x18\x03 \x01(\x04R\buptimeMs\"\xfc\x01\n" +
+	"\tuptime_ms\x18\x03 \x01(\x04R\buptimeMs\x12\x1e\n" +
+	"\vout_of_turn\x18\x04 \x01(\bR\toutOfTurn\"\xfc\x01\n" +
 	"\aInquiry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1e\n" +
