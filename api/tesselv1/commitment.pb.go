@@ -538,8 +538,8 @@ type Promise struct {
 	OnBoard bool `protobuf:"varint,7,opt,name=on_board,json=onBoard,proto3" json:"on_board,omitempty"`
 	// If set, the action is to ask the outside system about this chosen key, which closes the key if it is unused.
 	LooksUp string `protobuf:"bytes,8,opt,name=looks_up,json=looksUp,proto3" json:"looks_up,omitempty"`
-	// As in Message.
-	Diverged      bool `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// As in Timer.
+	Diverged      uint32 `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,11 +630,11 @@ func (x *Promise) GetLooksUp() string {
 	return ""
 }
 
-func (x *Promise) GetDiverged() bool {
+func (x *Promise) GetDiverged() uint32 {
 	if x != nil {
 		return x.Diverged
 	}
-	return false
+	return 0
 }
 
 // Wait says why a commitment has not started.
@@ -1225,7 +1225,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x06repeat\x18\x06 \x01(\x0e2\x11.tessel.v1.RepeatR\x06repeat\x12\x19\n" +
 	"\bon_board\x18\a \x01(\bR\aonBoard\x12\x19\n" +
 	"\blooks_up\x18\b \x01(\tR\alooksUp\x12\x1b\n" +
-	"\bdiverged\x18\x98\x02 \x01(\bR\bdiverged\"\xde\x01\n" +
+	"\bdiverged\x18\x98\x02 \x01(\rR\bdiverged\"\xde\x01\n" +
 	"\x04Wait\x12+\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x15.tessel.v1.Wait.CauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

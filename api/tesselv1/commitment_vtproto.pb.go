@@ -578,13 +578,8 @@ func (m *Promise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Diverged {
-		i--
-		if m.Diverged {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Diverged != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Diverged))
 		i--
 		dAtA[i] = 0x11
 		i--
@@ -1292,8 +1287,8 @@ func (m *Promise) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Diverged {
-		n += 3
+	if m.Diverged != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Diverged))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2513,7 +2508,7 @@ func (m *Promise) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
-			var v int
+			m.Diverged = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2523,12 +2518,11 @@ func (m *Promise) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Diverged |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4643,7 +4637,7 @@ func (m *Promise) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
-			var v int
+			m.Diverged = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4653,12 +4647,11 @@ func (m *Promise) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Diverged |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

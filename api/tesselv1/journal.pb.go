@@ -878,8 +878,8 @@ type Timer struct {
 	When *TractorPresence `protobuf:"bytes,5,opt,name=when,proto3" json:"when,omitempty"`
 	// Set by an echo whose handler would have chosen a shorter wait when the earlier site ran it: that wait.
 	EarlierWaitMs uint64 `protobuf:"varint,220,opt,name=earlier_wait_ms,json=earlierWaitMs,proto3" json:"earlier_wait_ms,omitempty"`
-	// As in Message.
-	Diverged      bool `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// Above 0 as in Message. It counts the timers and commitments in a row since then, up to 4.
+	Diverged      uint32 `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -956,11 +956,11 @@ func (x *Timer) GetEarlierWaitMs() uint64 {
 	return 0
 }
 
-func (x *Timer) GetDiverged() bool {
+func (x *Timer) GetDiverged() uint32 {
 	if x != nil {
 		return x.Diverged
 	}
-	return false
+	return 0
 }
 
 // TractorPresence says that the tractor of a subject in the same site is silent, or else that it is heard.
@@ -1175,7 +1175,7 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12.\n" +
 	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\x12'\n" +
 	"\x0fearlier_wait_ms\x18\xdc\x01 \x01(\x04R\rearlierWaitMs\x12\x1b\n" +
-	"\bdiverged\x18\x98\x02 \x01(\bR\bdiverged\"C\n" +
+	"\bdiverged\x18\x98\x02 \x01(\rR\bdiverged\"C\n" +
 	"\x0fTractorPresence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06silent\x18\x02 \x01(\bR\x06silent\"\xab\x01\n" +

@@ -1109,13 +1109,8 @@ func (m *Timer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Diverged {
-		i--
-		if m.Diverged {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Diverged != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Diverged))
 		i--
 		dAtA[i] = 0x11
 		i--
@@ -1607,8 +1602,8 @@ func (m *Timer) SizeVT() (n int) {
 	if m.EarlierWaitMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierWaitMs))
 	}
-	if m.Diverged {
-		n += 3
+	if m.Diverged != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Diverged))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3799,7 +3794,7 @@ func (m *Timer) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
-			var v int
+			m.Diverged = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3809,12 +3804,11 @@ func (m *Timer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Diverged |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6298,7 +6292,7 @@ func (m *Timer) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
-			var v int
+			m.Diverged = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6308,12 +6302,11 @@ func (m *Timer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Diverged |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

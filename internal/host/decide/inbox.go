@@ -91,7 +91,7 @@ func (d *Draft) timerFired(fired *tesselv1.FiredTimer, discard *tesselv1.Refusal
 	d.view.dropTimer(fired.Name)
 	d.echo(shard.EchoIn(set))
 	timer := set.Timer
-	d.fired, d.diverged = timer, timer.Diverged
+	d.fired = timer
 	cause := &tesselv1.Cause{Command: timer.Command, Timer: timer.Name}
 	d.command(kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: timer.When == nil && d.now.Sub(timer.Due.AsTime()) > lateAfter}, cause, discard)
 	if d.step.Entry.Parked != nil {

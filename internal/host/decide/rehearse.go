@@ -18,6 +18,9 @@ import (
 // leastEarlierWait makes every chain of echoes end.
 const leastEarlierWait = time.Second
 
+// handDowns is for how many of a subject's timers and commitments in a row any wait may be one that an earlier step chose.
+const handDowns = 3
+
 func isSet(t *tesselv1.Timer) bool { return t.GetDue() != nil }
 
 // rehearse finds out how long an echo's timers waited at the earlier site. A handler that goes by a timetable chose other
@@ -34,7 +37,7 @@ func (d *Draft) rehearse() {
 		diverged = d.rehearseAs(&in) || diverged
 	}
 	if d.diverged = diverged || d.inputDiverged(); d.diverged {
-		markDiverged(&d.out)
+		markDiverged(&d.out, min(d.sinceDiverged(), handDowns)+1)
 	}
 }
 
@@ -66,16 +69,24 @@ func (d *Draft) rehearseAs(in *kind.Input) (diverged bool) {
 }
 
 // inputDiverged reports whether the handler may read, in its input or its state, what it did not at the earlier site.
-func (d *Draft) inputDiverged() bool {
-	return d.diverged || cmp.Or(d.in.Settled, d.in.Overdue).GetPromise().GetDiverged()
+func (d *Draft) inputDiverged() bool { return d.diverged || d.sinceDiverged() > 0 }
+
+// sinceDiverged is the count on the timer or commitment that the handler is told of. A harmless action has run again, so its answer diverges too.
+func (d *Draft) sinceDiverged() uint32 {
+	c := cmp.Or(d.in.Settled, d.in.Overdue)
+	count := max(d.fired.GetDiverged(), c.GetPromise().GetDiverged())
+	if c.GetEchoMs() > 0 && c.Promise.GetRepeat() == tesselv1.Repeat_HARMLESS && len(c.Settlement.GetData()) > 0 {
+		return max(count, 1)
+	}
+	return count
 }
 
 // mayBeHandedDown reports whether an earlier echo may have chosen a timer's time, so that its rehearsal says nothing.
-// Rounds go on for ever by a subject's own timers and outcomes, and their echo must end. So after those, a wait
-// counts if it goes by the handler's own clock, or if it is the next round of the timer that fired.
+// Rounds go on for ever by a subject's own timers and outcomes, and their echo must end. So after a few of those,
+// a wait counts if it goes by the handler's own clock, or if it is the next round of the timer that fired.
 func (d *Draft) mayBeHandedDown(timer, rehearsed *tesselv1.Timer) bool {
-	nextRound := d.fired != nil && d.fired.Command == timer.Command
-	return d.inputDiverged() && (d.in.From != "" || !nextRound && equal(timer.Due, rehearsed.Due))
+	isRound := d.fired.GetCommand() == timer.Command || !equal(timer.Due, rehearsed.Due)
+	return d.inputDiverged() && (d.sinceDiverged() <= handDowns || !isRound)
 }
 
 func sameButForWaits(then, now *kind.Output) bool {
@@ -90,15 +101,17 @@ func sameWork(a, b *tesselv1.Timer) bool {
 	return a.Name == b.Name && a.Command == b.Command && bytes.Equal(a.Data, b.Data)
 }
 
-func markDiverged(out *kind.Output) {
+func markDiverged(out *kind.Output, count uint32) {
 	for _, message := range out.Messages {
 		message.Diverged = true
 	}
 	for _, timer := range out.Timers {
-		timer.Diverged = isSet(timer)
+		if isSet(timer) {
+			timer.Diverged = count
+		}
 	}
 	for _, open := range out.Opens {
-		open.Promise.Diverged = true
+		open.Promise.Diverged = count
 	}
 }
 

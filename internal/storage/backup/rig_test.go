@@ -36,8 +36,9 @@ type order struct {
 	To string
 	// After is how long a timer waits.
 	After time.Duration
-	// At has it wait until then instead, by a timer with another command.
-	At time.Time
+	// At has it wait until then instead, by a timer with another command unless Same is set.
+	At   time.Time
+	Same bool
 	// Timetable has it wait for the next of these times instead.
 	Timetable []time.Time
 	// Picks has it choose the next of these times, and write it into Then: as its At, or with AsWait as its After.
@@ -54,6 +55,8 @@ type order struct {
 	Timer string
 	// IfLate is the wait that a late timer begins instead.
 	IfLate *order
+	// Asks has the crane answer Job with the next of these times, which becomes Then's At.
+	Asks []time.Time
 	// Job is owed to the crane. Then follows if it is fulfilled, and Else if it is cancelled.
 	Job, Key   string
 	Then, Else *order
@@ -102,6 +105,8 @@ func defineClerk(name string) *clerk {
 			c.obey.Tell(d, o.To, *o.Then)
 		case o.After > 0:
 			c.obey.Schedule(d, cmp.Or(o.Timer, "next"), d.Now().Add(o.After), *o.Then)
+		case !o.At.IsZero() && o.Same:
+			c.obey.Schedule(d, "next", o.At, *o.Then)
 		case !o.At.IsZero():
 			c.wake.Schedule(d, "next", o.At, *o.Then)
 		case len(o.Timetable) > 0:
@@ -118,6 +123,9 @@ func defineClerk(name string) *clerk {
 	}
 	c.obey, c.wake = tessel.Command(c.Kind, "obey", obey), tessel.Command(c.Kind, "wake", obey)
 	c.lift = tessel.Action(c.Kind, "lift", func(d *tessel.Decision, _ []string, outcome tessel.Outcome[order]) {
+		if outcome.Fulfilled && len(outcome.Answer) > 0 {
+			_ = outcome.Payload.Then.At.UnmarshalText(outcome.Answer)
+		}
 		if outcome.Fulfilled {
 			follow(d, outcome.Payload.Then)
 		} else {
@@ -152,6 +160,9 @@ func (c *crane) started() (starts map[string]int) {
 }
 
 func (c *crane) do(_ context.Context, call tessel.Call[order]) (_ []byte, err error) {
+	if asks := call.Payload.Asks; len(asks) > 0 {
+		return asks[slices.IndexFunc(asks, time.Now().Before)].MarshalText()
+	}
 	c.locked(func() {
 		if c.away {
 			err = tessel.NotSent(errors.New("away"))

@@ -2,17 +2,22 @@ package backup_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
+func departures() []time.Time {
+	return []time.Time{time.Now().Add(20 * time.Second), time.Now().Add(5 * time.Minute)}
+}
+
 // restoreAfterDeparture has a plan pending in a backup. The earlier site lifts at the first departure, and the restored one picks the second.
 func (y *yard) restoreAfterDeparture(plan order) {
-	plan.Picks, plan.Then = []time.Time{time.Now().Add(20 * time.Second), time.Now().Add(5 * time.Minute)}, &order{Then: &order{Job: "job"}}
 	y.hosted = false
 	y.found().send(named("planner"), plan, tessel.Queue(time.Hour))
 	file := y.Backup()
@@ -22,16 +27,25 @@ func (y *yard) restoreAfterDeparture(plan order) {
 	y.Restore(file)
 }
 
+// picking has a plan pick a departure, and hand it on to the step that waits for it.
+func picking(plan order) order {
+	plan.Picks, plan.Then = departures(), &order{Same: plan.Same, Then: &order{Job: "job"}}
+	return plan
+}
+
 func TestADepartureThatOneStepPicksAndAnotherAwaitsStartsNothingTwice(t *testing.T) {
 	for name, plan := range map[string]order{
-		"a time in a message":    {To: named("a")},
-		"a wait in a message":    {To: named("a"), AsWait: true},
-		"a time in a timer":      {After: time.Second},
-		"a time in a commitment": {Job: "book"},
+		"a time in a message":                     {To: named("a")},
+		"a wait in a message":                     {To: named("a"), AsWait: true},
+		"a time in a timer":                       {After: time.Second},
+		"a time in a timer with the same command": {After: time.Second, Same: true},
+		"a wait in a timer":                       {After: time.Second, AsWait: true},
+		"a time in a commitment":                  {Job: "book"},
+		"a wait in a commitment":                  {Job: "book", AsWait: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inYard(t, func(_ *testing.T, y *yard) {
-				y.restoreAfterDeparture(plan)
+				y.restoreAfterDeparture(picking(plan))
 				if plan.Job != "" {
 					y.rule(y.awaitState(plan.Job, inDoubt), fulfilled)
 				}
@@ -41,10 +55,26 @@ func TestADepartureThatOneStepPicksAndAnotherAwaitsStartsNothingTwice(t *testing
 	}
 }
 
-func TestAWaitThatASubjectPicksAndKeepsForALaterStepStartsNothingTwice(t *testing.T) {
+func TestADepartureThatAHarmlessActionReadsDoesNotEndAnEcho(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		clerks := defineClerk("clerk")
+		clerks.lift.Harmless()
+		y := newYardOf(nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 3), clerks)
+		y.restoreAfterDeparture(order{Job: "read", Asks: departures(), Then: &order{Then: &order{Job: "job"}}})
+		time.Sleep(5 * time.Minute)
+		require.True(t, y.awaitState("job", fulfilled).Reopened, "any other action would have been in doubt")
+	})
+}
+
+func TestAWaitThatIsPickedAfterSeveralRoundsStartsNothingTwice(t *testing.T) {
 	knownbug.Expect(t, "lifted twice")
 	inYard(t, func(t *testing.T, y *yard) {
-		y.restoreAfterDeparture(order{After: time.Second, AsWait: true})
+		plan := picking(order{After: time.Second, AsWait: true})
+		for range 3 {
+			plan = order{Logs: true, After: time.Second, Then: new(plan)}
+		}
+		y.restoreAfterDeparture(plan)
 		time.Sleep(5 * time.Minute)
 		require.Equal(t, 1, y.crane.started()["job"], "lifted twice")
 	})
