@@ -364,7 +364,7 @@ func TestAClosedKeyThatTheRuntimeMadeLeavesARestoredCommitmentInDoubt(t *testing
 func TestHarmlessWorkStartsAgainAtOnceAfterARestore(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		clerks := defineClerk("clerk")
+		clerks := defineClerk()
 		clerks.lift.Harmless()
 		y := newYardOf(nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 3), clerks)
 		y.found().crane.setAway(true)

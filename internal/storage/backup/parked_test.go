@@ -16,7 +16,7 @@ import (
 func TestParkedWorkComesBackFromABackupAndStartsNothing(t *testing.T) {
 	t.Parallel()
 	var broken atomic.Bool
-	clerks := defineClerk("clerk")
+	clerks := defineClerk()
 	owe := tessel.Command(clerks.Kind, "owe", func(d *tessel.Decision, _ []string, job string) error {
 		if broken.Load() {
 			panic("a bug")

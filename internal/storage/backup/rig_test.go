@@ -69,8 +69,8 @@ type clerk struct {
 	lift       *tessel.ActionType[[]string, order]
 }
 
-func defineClerk(name string) *clerk {
-	c := &clerk{Kind: tessel.Define[[]string](name)}
+func defineClerk() *clerk {
+	c := &clerk{Kind: tessel.Define[[]string]("clerk")}
 	noted := tessel.Event(c.Kind, "noted", func(notes *[]string, note string) { *notes = append(*notes, note) })
 	var follow func(*tessel.Decision, *order)
 	follow = func(d *tessel.Decision, o *order) {
@@ -202,7 +202,7 @@ func inYard(t *testing.T, test func(*testing.T, *yard)) {
 }
 
 func newYard(site *nodetest.Site) *yard {
-	return newYardOf(site, defineClerk("clerk"))
+	return newYardOf(site, defineClerk())
 }
 
 func newYardOf(site *nodetest.Site, clerks *clerk) *yard {

@@ -58,7 +58,7 @@ func TestADepartureThatOneStepPicksAndAnotherAwaitsStartsNothingTwice(t *testing
 func TestADepartureThatAHarmlessActionReadsDoesNotEndAnEcho(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		clerks := defineClerk("clerk")
+		clerks := defineClerk()
 		clerks.lift.Harmless()
 		y := newYardOf(nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 3), clerks)
 		y.restoreAfterDeparture(order{Job: "read", Asks: departures(), Then: &order{Then: &order{Job: "job"}}})
