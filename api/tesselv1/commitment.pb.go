@@ -538,7 +538,7 @@ type Promise struct {
 	OnBoard bool `protobuf:"varint,7,opt,name=on_board,json=onBoard,proto3" json:"on_board,omitempty"`
 	// If set, the action is to ask the outside system about this chosen key, which closes the key if it is unused.
 	LooksUp string `protobuf:"bytes,8,opt,name=looks_up,json=looksUp,proto3" json:"looks_up,omitempty"`
-	// As in Timer.
+	// As in Message.
 	Diverged      uint32 `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

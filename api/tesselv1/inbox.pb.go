@@ -471,7 +471,7 @@ type Delivery struct {
 	Command  string `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
 	Data     []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// As in Message.
-	Diverged      bool `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	Diverged      uint32 `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,11 +541,11 @@ func (x *Delivery) GetData() []byte {
 	return nil
 }
 
-func (x *Delivery) GetDiverged() bool {
+func (x *Delivery) GetDiverged() uint32 {
 	if x != nil {
 		return x.Diverged
 	}
-	return false
+	return 0
 }
 
 // SetTimer is a timer that the subject has not yet handled.
@@ -1153,7 +1153,7 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x1b\n" +
-	"\bdiverged\x18\x98\x02 \x01(\bR\bdiverged\"\x90\x01\n" +
+	"\bdiverged\x18\x98\x02 \x01(\rR\bdiverged\"\x90\x01\n" +
 	"\bSetTimer\x12&\n" +
 	"\x05timer\x18\x01 \x01(\v2\x10.tessel.v1.TimerR\x05timer\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x17\n" +

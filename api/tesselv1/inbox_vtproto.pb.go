@@ -900,13 +900,8 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Diverged {
-		i--
-		if m.Diverged {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Diverged != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Diverged))
 		i--
 		dAtA[i] = 0x11
 		i--
@@ -1711,8 +1706,8 @@ func (m *Delivery) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Diverged {
-		n += 3
+	if m.Diverged != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Diverged))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3074,7 +3069,7 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
-			var v int
+			m.Diverged = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3084,12 +3079,11 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Diverged |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5456,7 +5450,7 @@ func (m *Delivery) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
 			}
-			var v int
+			m.Diverged = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5466,12 +5460,11 @@ func (m *Delivery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Diverged |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

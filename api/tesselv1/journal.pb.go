@@ -802,8 +802,9 @@ type Message struct {
 	To      string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
 	Command string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	// Set by an echo that would have decided otherwise when the earlier site ran it, or that follows from such a one.
-	Diverged      bool `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// Set by an echo that may have decided otherwise at the earlier site, or that follows from such a one.
+	// It counts the steps since then, up to 4.
+	Diverged      uint32 `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,11 +860,11 @@ func (x *Message) GetData() []byte {
 	return nil
 }
 
-func (x *Message) GetDiverged() bool {
+func (x *Message) GetDiverged() uint32 {
 	if x != nil {
 		return x.Diverged
 	}
-	return false
+	return 0
 }
 
 // Timer is a command that a subject will send to itself. Setting one replaces
@@ -878,7 +879,7 @@ type Timer struct {
 	When *TractorPresence `protobuf:"bytes,5,opt,name=when,proto3" json:"when,omitempty"`
 	// Set by an echo whose handler would have chosen a shorter wait when the earlier site ran it: that wait.
 	EarlierWaitMs uint64 `protobuf:"varint,220,opt,name=earlier_wait_ms,json=earlierWaitMs,proto3" json:"earlier_wait_ms,omitempty"`
-	// Above 0 as in Message. It counts the timers and commitments in a row since then, up to 4.
+	// As in Message.
 	Diverged      uint32 `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1167,7 +1168,7 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1b\n" +
-	"\bdiverged\x18\x98\x02 \x01(\bR\bdiverged\"\xed\x01\n" +
+	"\bdiverged\x18\x98\x02 \x01(\rR\bdiverged\"\xed\x01\n" +
 	"\x05Timer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x03due\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03due\x12\x18\n" +

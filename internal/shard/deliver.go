@@ -89,8 +89,11 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 		if to.lacks(parcel) {
 			item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
 				From: q.from, Position: parcel.Position, Index: parcel.Index,
-				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data, Diverged: m.format >= 4 && parcel.GetMessage().Diverged,
+				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
 			}}}
+			if m.format >= 4 {
+				item.GetMessage().Diverged = parcel.GetMessage().Diverged
+			}
 			item.EchoMs, item.EchoUntilUnixMs = m.echoOfParcel(parcel).Fields()
 			if full = in.check(item); full != nil {
 				break

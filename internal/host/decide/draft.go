@@ -70,7 +70,7 @@ type Draft struct {
 	veto *tesselv1.Refusal
 
 	// diverged is as in tesselv1.Message, for the step so far.
-	diverged bool
+	diverged uint32
 	// fired is the timer that it handles, or nil.
 	fired *tesselv1.Timer
 

@@ -18,7 +18,7 @@ import (
 // leastEarlierWait makes every chain of echoes end.
 const leastEarlierWait = time.Second
 
-// handDowns is for how many of a subject's timers and commitments in a row any wait may be one that an earlier step chose.
+// handDowns is for how many steps after a divergence any wait may be one that an earlier step chose.
 const handDowns = 3
 
 func isSet(t *tesselv1.Timer) bool { return t.GetDue() != nil }
@@ -31,18 +31,17 @@ func (d *Draft) rehearse() {
 	}
 	in := d.in
 	in.Now = shard.EarliestTime(&d.step.Entry).In(d.now.Location())
-	diverged := d.rehearseAs(&in)
+	d.diverged = max(d.diverged, divergenceOf(cmp.Or(d.in.Settled, d.in.Overdue)))
+	rehearsals := []kind.Output{d.rehearseAs(&in)}
 	if in.Late { // The earlier site may have been late too, or on time.
 		in.Late = false
-		diverged = d.rehearseAs(&in) || diverged
+		rehearsals = append(rehearsals, d.rehearseAs(&in))
 	}
-	if d.diverged = diverged || d.inputDiverged(); d.diverged {
-		markDiverged(&d.out, min(d.sinceDiverged(), handDowns)+1)
-	}
+	d.markDiverged(rehearsals)
 }
 
-// rehearseAs keeps the shortest wait that it finds for each timer, and reports whether the handler decided anything else otherwise.
-func (d *Draft) rehearseAs(in *kind.Input) (diverged bool) {
+// rehearseAs keeps the shortest wait that it finds for each timer, and returns what the handler decided.
+func (d *Draft) rehearseAs(in *kind.Input) kind.Output {
 	opens := d.out.Opens
 	in.NewID = func() (id string) { // The step's own, since payloads may hold them.
 		if len(opens) == 0 {
@@ -65,28 +64,23 @@ func (d *Draft) rehearseAs(in *kind.Input) (diverged bool) {
 			timer.EarlierWaitMs = min(ms, cmp.Or(timer.EarlierWaitMs, ms))
 		}
 	}
-	return !sameButForWaits(&then, &d.out)
+	return then
 }
 
-// inputDiverged reports whether the handler may read, in its input or its state, what it did not at the earlier site.
-func (d *Draft) inputDiverged() bool { return d.diverged || d.sinceDiverged() > 0 }
-
-// sinceDiverged is the count on the timer or commitment that the handler is told of. A harmless action has run again, so its answer diverges too.
-func (d *Draft) sinceDiverged() uint32 {
-	c := cmp.Or(d.in.Settled, d.in.Overdue)
-	count := max(d.fired.GetDiverged(), c.GetPromise().GetDiverged())
+// divergenceOf is the count on a commitment, which may be nil. A harmless action has run again, so its answer diverges too.
+func divergenceOf(c *tesselv1.Commitment) uint32 {
 	if c.GetEchoMs() > 0 && c.Promise.GetRepeat() == tesselv1.Repeat_HARMLESS && len(c.Settlement.GetData()) > 0 {
-		return max(count, 1)
+		return max(c.Promise.Diverged, 1)
 	}
-	return count
+	return c.GetPromise().GetDiverged()
 }
 
 // mayBeHandedDown reports whether an earlier echo may have chosen a timer's time, so that its rehearsal says nothing.
-// Rounds go on for ever by a subject's own timers and outcomes, and their echo must end. So after a few of those,
+// Rounds go on for ever, and their echo must end. So after a few steps,
 // a wait counts if it goes by the handler's own clock, or if it is the next round of the timer that fired.
 func (d *Draft) mayBeHandedDown(timer, rehearsed *tesselv1.Timer) bool {
 	isRound := d.fired.GetCommand() == timer.Command || !equal(timer.Due, rehearsed.Due)
-	return d.inputDiverged() && (d.sinceDiverged() <= handDowns || !isRound)
+	return d.diverged > 0 && (d.diverged <= handDowns || !isRound)
 }
 
 func sameButForWaits(then, now *kind.Output) bool {
@@ -101,10 +95,20 @@ func sameWork(a, b *tesselv1.Timer) bool {
 	return a.Name == b.Name && a.Command == b.Command && bytes.Equal(a.Data, b.Data)
 }
 
-func markDiverged(out *kind.Output, count uint32) {
-	for _, message := range out.Messages {
-		message.Diverged = true
+// markDiverged counts one more step on all that the handler hands on. A message that itself differs starts the count again.
+func (d *Draft) markDiverged(rehearsals []kind.Output) {
+	out := &d.out
+	if d.diverged == 0 && !slices.ContainsFunc(rehearsals, func(then kind.Output) bool { return !sameButForWaits(&then, out) }) {
+		return
 	}
+	count := min(d.diverged, handDowns) + 1
+	toldOtherwise := slices.ContainsFunc(rehearsals, func(then kind.Output) bool { return !slices.EqualFunc(then.Messages, out.Messages, equal) })
+	for _, message := range out.Messages {
+		if message.Diverged = count; toldOtherwise {
+			message.Diverged = 1
+		}
+	}
+	d.diverged = max(d.diverged, 1) // For the step's later handlers.
 	for _, timer := range out.Timers {
 		if isSet(timer) {
 			timer.Diverged = count

@@ -44,6 +44,8 @@ type order struct {
 	// Picks has it choose the next of these times, and write it into Then: as its At, or with AsWait as its After.
 	Picks  []time.Time
 	AsWait bool
+	// Books gives Then, as its At, the next free one of these times. Each note uses one up.
+	Books []time.Time
 	// Logs has it tell a clerk that is named for the time.
 	Logs bool
 	// Rounds has it do Job after each wait, for ever, by timers that are named for their times.
@@ -117,7 +119,10 @@ func defineClerk() *clerk {
 			c.lift.Owe(d, *o)
 		}
 	}
-	obey := func(d *tessel.Decision, _ []string, o order) error {
+	obey := func(d *tessel.Decision, notes []string, o order) error {
+		if len(o.Books) > 0 {
+			o.Then.At = o.Books[len(notes)]
+		}
 		follow(d, &o)
 		return nil
 	}

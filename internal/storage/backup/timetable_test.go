@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -80,11 +81,33 @@ func TestAWaitThatIsPickedAfterSeveralRoundsStartsNothingTwice(t *testing.T) {
 	})
 }
 
+// Overdue timers fire together, so some planners take their two bookings in the other order.
+func TestBookingsThatComeInAnotherOrderStartNothingTwice(t *testing.T) {
+	inYard(t, func(_ *testing.T, y *yard) {
+		y.found()
+		times := departures()
+		for planner := range 8 {
+			for _, after := range []time.Duration{10 * time.Second, 12 * time.Second} {
+				job := fmt.Sprint("job-", planner, "-", after)
+				book := &order{Note: job, Books: times, To: named(job), Then: &order{Then: &order{Job: job}}}
+				y.send(named(job), order{After: after, Then: &order{To: named(fmt.Sprint("planner-", planner)), Then: book}})
+			}
+		}
+		file := y.Backup()
+		time.Sleep(30 * time.Second)
+		require.Len(y.T, y.crane.started(), 8)
+
+		y.Restore(file)
+		time.Sleep(5 * time.Minute)
+		y.requireNoRepeat()
+	})
+}
+
 func TestAnEchoEndsAtATimeThatWasPassedOnUnchanged(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		y.hosted = false
 		at := time.Now().Add(5 * time.Minute)
-		y.found().send(named("planner"), order{To: named("a"), Then: &order{At: at, Then: &order{Job: "job"}}}, tessel.Queue(time.Hour))
+		y.found().send(named("planner"), order{After: time.Second, Then: &order{At: at, Then: &order{Job: "job"}}}, tessel.Queue(time.Hour))
 		file := y.Backup()
 		y.hosted = true
 		y.Restore(file)
