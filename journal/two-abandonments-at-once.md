@@ -8,6 +8,6 @@
 
 **Fix.** A command first takes the turn of every server that it hears, in the order of their names. The others are refused. A server obeys only the command that has its turn, and keeps that until it has answered.
 
-**Cost.** A command is refused while another runs, a dry run too, and for up to 16 s if that one's server died. Survivors that do not hear each other can still each be forced.
+**Cost.** A command is refused while another runs, a dry run too, and for up to 20 s if that one's server died. Survivors that do not hear each other can still each be forced.
 
 **Test.** `node.TestOneOfSeveralAbandonmentsAtOnceGoesAhead`.

@@ -480,3 +480,26 @@ func TestOneOfSeveralAbandonmentsAtOnceGoesAhead(t *testing.T) {
 		}
 	})
 }
+
+func TestAShardThatOnlyWaitsForTheControlGroupIsNotForced(t *testing.T) {
+	inSite(t, 7, func(t *testing.T, s *nodetest.Site) {
+		time.Sleep(5 * time.Second)
+		emptied := s.AwaitHealth().Control.Replicas
+		s.Kill(s.Servers()...)
+		for _, name := range emptied {
+			delete(s.Disks, name)
+		}
+		for i := range 7 {
+			s.Start(s.Server(i + 1))
+		}
+		time.Sleep(10 * time.Second)
+		stuck := awaitProblem(s, "no leader").Shards
+		losses, err := abandon(t, s, true)
+		require.NoError(t, err)
+		for _, loss := range losses {
+			require.True(t, loss.Control || len(stuck[loss.Shard].LostCopies) > 0, "it could recover by itself: %v", loss)
+			require.True(t, loss.Forced, loss)
+		}
+		s.AwaitHealth()
+	})
+}

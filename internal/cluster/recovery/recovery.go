@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,6 +25,9 @@ import (
 
 // roundTime bounds the wait for a server, which watches its groups for two seconds.
 const roundTime = 4 * time.Second
+
+// mapTime bounds the wait for the first map of a control group that was forced.
+const mapTime = 2 * time.Second
 
 // Config is a rescuer's surroundings.
 type Config struct {
@@ -81,7 +85,7 @@ func (r *Rescuer) Abandon(ctx context.Context, servers []string, yes bool) (*tes
 		return nil, refusal.New(refusal.Invalid, "name the lost servers: no shard is stuck without a leader")
 	}
 	if yes {
-		r.force(ctx, rescue, without, losses, readings)
+		r.forceInOrder(ctx, &pb.Rescue{Turn: rescue, Without: without, Abandonments: r.Maps.NextAbandonment()}, losses, readings)
 	}
 	result := new(tesselv1.Abandonment)
 	for _, group := range slices.Sorted(maps.Keys(losses)) {
@@ -130,12 +134,44 @@ func (r *Rescuer) choose(m *pb.SiteMap, found []*tesselv1.ShardLoss) map[uint32]
 	return losses
 }
 
-func (r *Rescuer) force(ctx context.Context, rescue uint64, without []uint64, losses map[uint32]*tesselv1.ShardLoss, readings map[string]uint64) {
-	asks, list := map[string]*pb.Rescue{}, r.Maps.NextAbandonment()
+// forceInOrder begins with the control group. A shard may only be waiting for a new map, and then recovers more by itself than forcing would keep.
+func (r *Rescuer) forceInOrder(ctx context.Context, how *pb.Rescue, losses map[uint32]*tesselv1.ShardLoss, readings map[string]uint64) {
+	before := r.Maps.Map()
+	control := uint32(len(before.Groups) - 1)
+	if loss := losses[control]; loss != nil {
+		first := map[uint32]*tesselv1.ShardLoss{control: loss}
+		r.force(ctx, how, first, readings)
+		defer maps.Copy(losses, first)
+		if delete(losses, control); first[control].Forced && len(losses) > 0 {
+			r.awaitMapAfter(ctx, before)
+		}
+	}
+	r.force(ctx, how, losses, readings)
+	leaders := r.Roster.View().Leaders
+	maps.DeleteFunc(losses, func(group uint32, loss *tesselv1.ShardLoss) bool {
+		return !loss.Forced && leaders[group].Term != 0 && before != r.Maps.Map() && !strings.HasSuffix(loss.Obstacle, unanswered)
+	})
+}
+
+func (r *Rescuer) awaitMapAfter(ctx context.Context, before *pb.SiteMap) {
+	if m, changed := r.Maps.Watch(); m == before {
+		select {
+		case <-changed:
+		case <-time.After(mapTime):
+		case <-ctx.Done():
+		}
+	}
+}
+
+const unanswered = " did not say whether it went on"
+
+func (r *Rescuer) force(ctx context.Context, how *pb.Rescue, losses map[uint32]*tesselv1.ShardLoss, readings map[string]uint64) {
+	asks := map[string]*pb.Rescue{}
 	for group, loss := range losses {
 		if loss.Obstacle == "" {
-			asks[loss.From] = &pb.Rescue{Turn: rescue, Without: without, Force: append(asks[loss.From].GetForce(), group), HeardMs: readings[loss.From], Abandonments: list}
-			loss.Obstacle = loss.From + " did not say whether it went on"
+			ask := how.CloneVT()
+			ask.Force, ask.HeardMs = append(asks[loss.From].GetForce(), group), readings[loss.From]
+			asks[loss.From], loss.Obstacle = ask, loss.From+unanswered
 		}
 	}
 	forced, _ := r.askAll(ctx, asks)

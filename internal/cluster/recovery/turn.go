@@ -13,8 +13,8 @@ import (
 // Two rescues at once would each force some groups, and begin two histories. So a rescue first takes the turn of every server that it will ask.
 
 const (
-	// turnLife frees a turn whose rescue has died. It outlasts the three rounds of one that has not.
-	turnLife = 4 * roundTime
+	// turnLife frees a turn whose rescue has died. It outlasts the rounds of one that has not.
+	turnLife = 5 * roundTime
 	// endTime bounds the wait for servers to free a turn.
 	endTime = time.Second
 )
