@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // ponderous is a kind whose outcome handler takes a time.
@@ -126,4 +127,28 @@ func TestATractorsStopRunsOverdueHandlersWhileItHasTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOverdueHandlersThatATractorsStopHadNoTimeForRunLater(t *testing.T) {
+	knownbug.Expect(t, "overdue handlers never ran")
+	const calls, takes = 100, 800 * time.Millisecond
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, kinds := y.park("t1"), y.kinds()
+		kinds[0].Kind = punctilious{kinds[0].Kind, takes}
+		y.crane.set(func() { y.crane.slow["job"] = true })
+		call := &tesselv1.Call{Target: "crane", Data: []byte("job"), Deadline: timestamppb.New(time.Now().Add(10 * time.Second))}
+		tr.startWith(kinds...).awaitHolding().record(saved, "jobs", slices.Repeat([]*tesselv1.Call{call}, calls)...)
+		y.await("all have started", func() bool { return y.crane.started("job") == calls })
+		tr.goOffline()
+		time.Sleep(15 * time.Second)
+		time.AfterFunc(time.Second, func() { y.crane.set(func() { clear(y.crane.slow) }) })
+		require.NoError(t, tr.Stop())
+		tr.Net.PowerOff(tr.machine)
+		time.Sleep(takes)
+
+		tr.startWith(kinds...).heal()
+		time.Sleep(3 * time.Minute)
+		tr.awaitHolding().requireNoDoubt()
+		require.GreaterOrEqual(t, len(tr.events())-1, calls, "overdue handlers never ran")
+	})
 }

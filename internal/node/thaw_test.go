@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -54,5 +55,33 @@ func TestServersThatWereFrozenThroughTheirAbandonmentAcknowledgeNothingThatIsLos
 			require.NoError(t, err)
 			require.Equal(t, 1, count(nodetest.Events(t, survivor, fmt.Sprint("s/log/", i)), "thawed"), i)
 		}
+	})
+}
+
+func TestAbandonedServersThatAreStillCutOffAcknowledgeNothingThatIsLost(t *testing.T) {
+	knownbug.Expect(t, "an acknowledged step is gone")
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Found()
+		only := func(server string) *client.Client {
+			c, err := client.New([]string{server + ":2"}, client.WithDialer(s.Net.Boot("at-"+server).Dial), client.WithGivenAddressesOnly())
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = c.Close() })
+			return c
+		}
+		abandoned, survivor := only("s1"), only("s3")
+		s.Net.CutBoth("s1", "s3")
+		s.Net.CutBoth("s2", "s3")
+		time.Sleep(5 * time.Second)
+		_, err := survivor.Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true})
+		require.NoError(t, err)
+		save(t, survivor, "since", precious)
+
+		_, err = trySend(t, abandoned, precious, "unheard", 20*time.Second)
+		s.Net.HealAll()
+		time.Sleep(time.Minute)
+		events := nodetest.Events(t, survivor, precious)
+		require.Equal(t, 1, count(events, "since"))
+		require.True(t, err != nil || count(events, "unheard") == 1, "an acknowledged step is gone")
 	})
 }

@@ -8,15 +8,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
 // withRemnant returns a replica that had three entries of a lost segment, and has taken a copy from some terms and indexes later.
-func withRemnant(t *testing.T, terms, indexes uint64) *rig {
+func withRemnant(t *testing.T, terms, indexes uint64, prepare ...func(follower *rig)) *rig {
 	r, follower, w := open(t, vfs.NewMem()), open(t, vfs.NewMem()), newWriter(job)
 	r.record(w, 3, 100)
 	follower.replay(r.log)
+	for _, step := range prepare {
+		step(follower)
+	}
 	r.record(w, 2, 100)
 	r.sealAll()
 	later := r.Mark()
@@ -50,4 +54,17 @@ func TestARemnantFromBeforeAForcedRecoveryIsNotRead(t *testing.T) {
 func TestARemnantFromBeforeASealIsRead(t *testing.T) {
 	answer := withRemnant(t, 1e9, 1).Query(st.Journal(&tesselv1.ReadJournalRequest{Subject: job}))
 	require.Len(t, answer.GetJournal().GetEntries(), 3, answer.GetRefusal())
+}
+
+func TestARemnantFromBetweenAForcedRecoveryAndASealIsRead(t *testing.T) {
+	knownbug.Expect(t, "the remnant is not read")
+	force := func(r *rig) {
+		forced := r.Mark()
+		forced.Index, forced.Term = forced.Index+1e12, forced.Term+1e9
+		_, err := r.Apply(nil, forced)
+		require.NoError(t, err)
+	}
+	read := st.Journal(&tesselv1.ReadJournalRequest{Subject: job})
+	require.Len(t, withRemnant(t, 1e9, 1e12, force).Query(read).GetJournal().GetEntries(), 3, "with no seal")
+	require.Len(t, withRemnant(t, 2e9, 1e12, force).Query(read).GetJournal().GetEntries(), 3, "the remnant is not read")
 }
