@@ -24,3 +24,5 @@ where it used to be refused whole.
 A model's reading found that a seal leaps terms too, which made a sound remnant unreadable. So one is also read if neither log's index shows any forced recovery: `store.TestARemnantFromBeforeASealIsRead`.
 
 **Left.** In a shard that was once forced, a later seal still leaves a remnant kept but unread. Entries that were only in this server's log, and that it did not know to be saved, are not in a remnant.
+
+The unread remnant is a known issue: `store.TestARemnantFromBetweenAForcedRecoveryAndASealIsRead` is expected to fail.

@@ -12,3 +12,5 @@ A death within a step counts against that step's input too, since the encoder ma
 **Left.** Code that kills while it replays saved events still does so at each start. The tractor could not go on without it, and power cuts in a long replay would be taken for it.
 
 **Test.** `edge.TestATractorGoesOnWithoutAnEncoderThatKeepsKillingIt`.
+
+A deadly replay is a known issue: `edge.TestATractorStopsReplayingAnEventThatKeepsKillingIt` is expected to fail.

@@ -12,3 +12,5 @@
 - **Cost.** After a death, and in a host's first 30 s, each such check or repeat waits for one more save. On a tractor it costs two flushes. A sound call that was under way at four kills in a row waits one to two minutes.
 - **Not covered.** A call that kills only after two minutes, or only some of the times, costs a process each time. A tractor's resting call shows only in its log.
 - **Tests.** `host.TestAPerformerThatKeepsKillingItsHostIsCalledAtGrowingGaps`, `host.TestACallThatOutlastsManyKillsIsNotBlamedForThem`, `edge.TestATractorRestsACheckThatKeepsKillingIt`.
+
+A death after two minutes is a known issue: `edge.TestACheckThatKillsItsTractorAfterTwoMinutesIsBlamed` is expected to fail.

@@ -15,3 +15,5 @@ It is now skipped only in the stop's last five seconds, when the other choice is
 **Cost.** Those handlers run after the next start, and need a link. A request whose handler takes over a second at that moment is refused as `handler_hung` or `unavailable`.
 
 **Tests.** `edge.TestATractorsStopDoubtsNoOutcomeThatWaitsForItsHandler`, `edge.TestATractorsStopWaitsOnlyASecondForHungRequests`, `edge.TestATractorsStopRunsOverdueHandlersWhileItHasTime`.
+
+The skip in the last five seconds is a known issue: `edge.TestOverdueHandlersThatATractorsStopHadNoTimeForRunLater` is expected to fail.

@@ -20,3 +20,5 @@ A new build tries it once, and a run that survives clears the count. On real pro
 **Left.** Each deadly input with other content costs its own deaths. A handler that ends the process only after it was given up as hung is not blamed.
 
 **Tests.** `edge.TestATractorSetsAsideTwoRequestsThatKeepKillingIt`, `edge.TestATractorGoesOnWithoutAnOutcomeHandlerThatKeepsKillingIt`, `edge.TestATractorRefusesACallerThatKeepsKillingItAndTriesAgainAtGrowingGaps`, `edge.TestAnInputThatSurvivesIsClearedOfTheDeathsBeforeIt`.
+
+A death after a hang is a known issue: `edge.TestAHandlerThatKillsItsTractorAfterItHungIsBlamed` is expected to fail.
