@@ -27,6 +27,9 @@ and the tractor would have refused any that it did leave.
 **Fix.** The tail has hashes, and the file keeps progress at any position. At a load, progress that has reached the spool's snapshot takes its place, if its hash is that of the tractor's own chain there.
 The same tractor finished at its sixth start. A new spool record would have done too, but those are uploaded.
 
+**What failed.** At first any build took up that progress. A model's test rolled a tractor back in the middle of a replay: the old code could not read the progress, had lost its own snapshot to it, and needed a link.
+Now only the build that made it does. `edge.TestATractorThatIsRolledBackInAReplayWorksOffline` shows it.
+
 **Cost.** A load hashes the tail. After a replay that was resumed there, the site gets a snapshot only when the next falls due.
 
 **Test.** `edge.TestATractorsReplayOfALongTailOutlastsPowerCuts`.

@@ -148,7 +148,8 @@ func (t *Tractor) start(site string) (err error) {
 	}
 	t.parts.Add(t.ledger.close)
 	t.code = newOwnCode(cfg)
-	t.deaths = openDeaths(cfg, t.data, cmp.Or(cfg.Build, t.code.described.Build))
+	cfg.Build = cmp.Or(cfg.Build, t.code.described.Build)
+	t.deaths = openDeaths(cfg, t.data, cfg.Build)
 	t.parts.Add(t.deaths.close)
 	t.uplink = uplink.Start(uplink.Config{
 		Servers: cfg.Servers, Net: cfg.Env.Net, Keys: keys, Log: cfg.Log, Code: t.code.described,

@@ -8,8 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
-// replayFile has the progress of a host that is slow to replay the journal. It is an Image with that progress, and with
-// the hash of the spool's snapshot, which ties it to one chain if it comes before that. It is only a cache.
+// replayFile has the progress of a host that is slow to replay the journal, as a pb.Replay. It is only a cache.
 const replayFile = "replay"
 
 // keepReplay reports whether a snapshot is such progress. Any other ends the replay.
@@ -21,7 +20,7 @@ func (l *ledger) keepReplay(snapshot *tesselv1.Snapshot) bool {
 		_ = l.Env.FS.Remove(l.data.Path(replayFile)) // There is seldom one.
 		return false
 	}
-	if err := l.data.Save(replayFile, &pb.Image{Hash: spooled.GetHash(), Snapshot: snapshot}); err != nil {
+	if err := l.data.Save(replayFile, &pb.Replay{Hash: spooled.GetHash(), Snapshot: snapshot, Build: l.Build}); err != nil {
 		l.Log.Warn("the progress of a replay cannot be kept", "error", err)
 	}
 	return true
@@ -29,7 +28,7 @@ func (l *ledger) keepReplay(snapshot *tesselv1.Snapshot) bool {
 
 // keptReplay returns nil unless there is progress towards the spool's snapshot.
 func (l *ledger) keptReplay() *tesselv1.Snapshot {
-	kept := new(pb.Image)
+	kept := new(pb.Replay)
 	err := l.data.Load(replayFile, kept)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -40,9 +39,10 @@ func (l *ledger) keptReplay() *tesselv1.Snapshot {
 }
 
 // resumeReplay puts progress that has reached the spool's snapshot in its place, if that is of the same chain.
+// Another build may be unable to read it, and would then have lost the one that it can.
 func (l *ledger) resumeReplay() {
-	kept := new(pb.Image)
-	if err := l.data.Load(replayFile, kept); err != nil || kept.Snapshot == nil {
+	kept := new(pb.Replay)
+	if err := l.data.Load(replayFile, kept); err != nil || kept.Snapshot == nil || kept.Build != l.Build {
 		return
 	}
 	l.mu.Lock()

@@ -76,3 +76,28 @@ func (tr *tractor) plodThroughPowerCuts(entries uint64) {
 	require.Greater(tr.T, reached.Load(), entries)
 	tr.awaitHolding().record(saved, "after")
 }
+
+func TestATractorThatIsRolledBackInAReplayWorksOffline(t *testing.T) {
+	inYard(t, 16, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.recordMany(saved, "before", 900)
+		tr.dock()
+		tr.awaitAshore()
+		tr.call("ashore")
+		tr.undock()
+		tr.awaitHolding().recordMany(saved, "e", 100)
+		tr.kill()
+		var reached atomic.Uint64
+		cfg := tr.config()
+		cfg.Build, cfg.Kinds[0].Kind = "next", plodding{upgraded{cfg.Kinds[0].Kind}, &reached}
+		var err error
+		tr.Tractor, err = edge.Start(cfg)
+		require.NoError(t, err)
+		for reached.Load() < 990 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		tr.cut()
+		tr.restartWith(func(k kind.Kind) kind.Kind { return k })
+		tr.record(provisional, "offline")
+	})
+}

@@ -1405,6 +1405,69 @@ func (x *Deaths) GetByInput() map[uint64]uint32 {
 	return nil
 }
 
+// Replay is how far a tractor's replay has come.
+type Replay struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot *tesselv1.Snapshot     `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The hash of the spool's snapshot, which ties it to one chain if it comes before that.
+	Hash []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The build that made it.
+	Build         string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replay) Reset() {
+	*x = Replay{}
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replay) ProtoMessage() {}
+
+func (x *Replay) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replay.ProtoReflect.Descriptor instead.
+func (*Replay) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Replay) GetSnapshot() *tesselv1.Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *Replay) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Replay) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
 // MarkFile lists a file of request ids' marks. Ages count only the tractor's running time.
 type MarkFile struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1418,7 +1481,7 @@ type MarkFile struct {
 
 func (x *MarkFile) Reset() {
 	*x = MarkFile{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1493,7 @@ func (x *MarkFile) String() string {
 func (*MarkFile) ProtoMessage() {}
 
 func (x *MarkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1506,7 @@ func (x *MarkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFile.ProtoReflect.Descriptor instead.
 func (*MarkFile) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{14}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MarkFile) GetNumber() uint64 {
@@ -1598,7 +1661,11 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\bby_input\x18\x02 \x03(\v2#.tessel.cluster.Deaths.ByInputEntryR\abyInput\x1a:\n" +
 	"\fByInputEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x94\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"c\n" +
+	"\x06Replay\x12/\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
+	"\x05build\x18\x03 \x01(\tR\x05build\"\x94\x01\n" +
 	"\bMarkFile\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05marks\x18\x02 \x01(\rR\x05marks\x12*\n" +
@@ -1617,7 +1684,7 @@ func file_tessel_cluster_tractor_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_tractor_proto_rawDescData
 }
 
-var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Up)(nil),                   // 0: tessel.cluster.Up
 	(*RequestQuestion)(nil),      // 1: tessel.cluster.RequestQuestion
@@ -1633,61 +1700,63 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Progress)(nil),             // 11: tessel.cluster.Progress
 	(*Checkpoint)(nil),           // 12: tessel.cluster.Checkpoint
 	(*Deaths)(nil),               // 13: tessel.cluster.Deaths
-	(*MarkFile)(nil),             // 14: tessel.cluster.MarkFile
-	nil,                          // 15: tessel.cluster.Deaths.ByInputEntry
-	(*Command)(nil),              // 16: tessel.cluster.Command
-	(*Query)(nil),                // 17: tessel.cluster.Query
-	(*tesselv1.SendRequest)(nil), // 18: tessel.v1.SendRequest
-	(*Result)(nil),               // 19: tessel.cluster.Result
-	(*Answer)(nil),               // 20: tessel.cluster.Answer
-	(*tesselv1.Receipt)(nil),     // 21: tessel.v1.Receipt
-	(*tesselv1.Refusal)(nil),     // 22: tessel.v1.Refusal
-	(*tesselv1.Code)(nil),        // 23: tessel.v1.Code
-	(*tesselv1.Snapshot)(nil),    // 24: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),      // 25: tessel.v1.Report
-	(*Base)(nil),                 // 26: tessel.cluster.Base
-	(*Remembered)(nil),           // 27: tessel.cluster.Remembered
-	(*tesselv1.InboxItem)(nil),   // 28: tessel.v1.InboxItem
-	(*tesselv1.Commitment)(nil),  // 29: tessel.v1.Commitment
-	(*tesselv1.RequestID)(nil),   // 30: tessel.v1.RequestID
+	(*Replay)(nil),               // 14: tessel.cluster.Replay
+	(*MarkFile)(nil),             // 15: tessel.cluster.MarkFile
+	nil,                          // 16: tessel.cluster.Deaths.ByInputEntry
+	(*Command)(nil),              // 17: tessel.cluster.Command
+	(*Query)(nil),                // 18: tessel.cluster.Query
+	(*tesselv1.SendRequest)(nil), // 19: tessel.v1.SendRequest
+	(*Result)(nil),               // 20: tessel.cluster.Result
+	(*Answer)(nil),               // 21: tessel.cluster.Answer
+	(*tesselv1.Receipt)(nil),     // 22: tessel.v1.Receipt
+	(*tesselv1.Refusal)(nil),     // 23: tessel.v1.Refusal
+	(*tesselv1.Code)(nil),        // 24: tessel.v1.Code
+	(*tesselv1.Snapshot)(nil),    // 25: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),      // 26: tessel.v1.Report
+	(*Base)(nil),                 // 27: tessel.cluster.Base
+	(*Remembered)(nil),           // 28: tessel.cluster.Remembered
+	(*tesselv1.InboxItem)(nil),   // 29: tessel.v1.InboxItem
+	(*tesselv1.Commitment)(nil),  // 30: tessel.v1.Commitment
+	(*tesselv1.RequestID)(nil),   // 31: tessel.v1.RequestID
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	4,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
 	1,  // 1: tessel.cluster.Up.answered:type_name -> tessel.cluster.RequestQuestion
-	16, // 2: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
-	17, // 3: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
-	18, // 4: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
-	19, // 5: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
-	20, // 6: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
-	21, // 7: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
-	22, // 8: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
+	17, // 2: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
+	18, // 3: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
+	19, // 4: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
+	20, // 5: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
+	21, // 6: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
+	22, // 7: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
+	23, // 8: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
 	1,  // 9: tessel.cluster.Down.question:type_name -> tessel.cluster.RequestQuestion
-	23, // 10: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
+	24, // 10: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
 	4,  // 11: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
 	4,  // 12: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
 	7,  // 13: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
 	8,  // 14: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
-	24, // 15: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
-	25, // 16: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
+	25, // 15: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
+	26, // 16: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
 	9,  // 17: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
-	26, // 18: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
+	27, // 18: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
 	10, // 19: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
 	11, // 20: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
-	27, // 21: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
-	27, // 22: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
-	28, // 23: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	29, // 24: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	28, // 21: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
+	28, // 22: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
+	29, // 23: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	30, // 24: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
 	11, // 25: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	26, // 26: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	27, // 26: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
 	9,  // 27: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	14, // 28: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
-	30, // 29: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
-	15, // 30: tessel.cluster.Deaths.by_input:type_name -> tessel.cluster.Deaths.ByInputEntry
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	15, // 28: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
+	31, // 29: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
+	16, // 30: tessel.cluster.Deaths.by_input:type_name -> tessel.cluster.Deaths.ByInputEntry
+	25, // 31: tessel.cluster.Replay.snapshot:type_name -> tessel.v1.Snapshot
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }
@@ -1720,7 +1789,7 @@ func file_tessel_cluster_tractor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_tractor_proto_rawDesc), len(file_tessel_cluster_tractor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
