@@ -13,5 +13,6 @@ With 9 sound commitments among 900, all were done within 6 s of the first reques
 **Cost.** In an outage each probe gives every waiting subject a turn, which writes nothing, and may be a second late. A sound commitment still waits for the next probe.
 
 **Left.** Two dead cranes have no field in common, and a binary payload has no fields. The host then sees the same as in an outage of the whole target, in which trying all is what the breaker is there to prevent.
+A model's test run found two more cases, which have no test of their own. A sound crane that failed once at the outage's start erases the common field, and payloads with ten rarely set flags use up a probe for each. After 100 s, none and one of five sound commitments were done.
 
 **Tests.** `host.TestOneDeadCraneBehindASharedActionHoldsUpNoOther`, `host.TestAProbeFindsTheCommitmentThatIsUnlikeThoseThatFailed`. `host.TestTwoDeadCranesBehindASharedActionHoldUpNoOther` is expected to fail.
