@@ -12,4 +12,4 @@
 
 **Test.** `node.TestAShardThatOnlyWaitsForTheControlGroupIsNotForced`. It checks which shards the command touches; the lost step was checked on real processes only.
 
-**What is left.** A shard that needs longer than that, or whose control group cannot be forced, is still forced. Refusing while a replica waits for a map would close that, and was not tried. A dry run still lists such shards.
+**What is left.** A shard that needs longer than that, or whose control group cannot be forced, is still forced. Refusing while a replica waits for a map would close that, and was not tried. A dry run still lists such shards, which `node.TestAShardThatOnlyWaitsForTheControlGroupIsNotTakenForStuck` shows. It is expected to fail.

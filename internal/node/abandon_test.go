@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -481,19 +482,24 @@ func TestOneOfSeveralAbandonmentsAtOnceGoesAhead(t *testing.T) {
 	})
 }
 
+// loseControlGroup cuts the power of seven servers, and brings the control group's back empty.
+func loseControlGroup(s *nodetest.Site) (stuck []*tesselv1.ShardStatus) {
+	time.Sleep(5 * time.Second)
+	emptied := s.AwaitHealth().Control.Replicas
+	s.Kill(s.Servers()...)
+	for _, name := range emptied {
+		delete(s.Disks, name)
+	}
+	for i := range 7 {
+		s.Start(s.Server(i + 1))
+	}
+	time.Sleep(10 * time.Second)
+	return awaitProblem(s, "no leader").Shards
+}
+
 func TestAShardThatOnlyWaitsForTheControlGroupIsNotForced(t *testing.T) {
 	inSite(t, 7, func(t *testing.T, s *nodetest.Site) {
-		time.Sleep(5 * time.Second)
-		emptied := s.AwaitHealth().Control.Replicas
-		s.Kill(s.Servers()...)
-		for _, name := range emptied {
-			delete(s.Disks, name)
-		}
-		for i := range 7 {
-			s.Start(s.Server(i + 1))
-		}
-		time.Sleep(10 * time.Second)
-		stuck := awaitProblem(s, "no leader").Shards
+		stuck := loseControlGroup(s)
 		losses, err := abandon(t, s, true)
 		require.NoError(t, err)
 		for _, loss := range losses {
@@ -501,5 +507,18 @@ func TestAShardThatOnlyWaitsForTheControlGroupIsNotForced(t *testing.T) {
 			require.True(t, loss.Forced, loss)
 		}
 		s.AwaitHealth()
+	})
+}
+
+// Only the order of forcing, and a short wait, spare such a shard.
+func TestAShardThatOnlyWaitsForTheControlGroupIsNotTakenForStuck(t *testing.T) {
+	knownbug.Expect(t, "it could recover by itself")
+	inSite(t, 7, func(t *testing.T, s *nodetest.Site) {
+		stuck := loseControlGroup(s)
+		losses, err := abandon(t, s, false)
+		require.NoError(t, err)
+		for _, loss := range losses {
+			require.True(t, loss.Control || loss.Obstacle != "" || len(stuck[loss.Shard].LostCopies) > 0, "it could recover by itself: %v", loss)
+		}
 	})
 }
