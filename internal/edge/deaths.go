@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
@@ -53,7 +53,7 @@ type deaths struct {
 	// encoderBarredUntil is an uptime. It is read without the lock, which a flush may hold for long.
 	encoderBarredUntil time.Duration
 
-	mu     sync.Mutex
+	mu     syncx.Lock
 	counts *pb.Deaths
 	// file is nil if it could not be opened, and deciding is what it holds.
 	file     vfs.File
@@ -66,7 +66,7 @@ type deaths struct {
 
 func openDeaths(cfg *Config, data *datadir.Folder, build string) *deaths {
 	d := &deaths{data: data, clock: cfg.Env.Clock, log: cfg.Log, startedAt: cfg.Env.Clock.Uptime(), counts: new(pb.Deaths), flushed: map[pb.TrialInput]int{}}
-	d.calling = map[uint64]bool{}
+	d.mu, d.calling = syncx.NewLock(), map[uint64]bool{}
 	if err := data.Load(deathsFile, d.counts); !errors.Is(err, fs.ErrNotExist) {
 		d.warn(err)
 	}

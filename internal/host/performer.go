@@ -6,7 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -90,9 +90,9 @@ func (a *incarnation) restOf(suspect uint64) (deaths uint32, left time.Duration)
 
 // callTrial covers one call. A nil one is for a call that is not suspected.
 type callTrial struct {
-	of   *incarnation
-	note *pb.Trial
-	once sync.Once
+	of       *incarnation
+	note     *pb.Trial
+	finished atomic.Bool
 	// proven ends it while the call goes on.
 	proven *time.Timer
 }
@@ -145,19 +145,20 @@ func (t *callTrial) end(returned bool) {
 }
 
 func (t *callTrial) finish(cleared bool) {
-	t.once.Do(func() {
-		a, suspect, how := t.of, t.note.Suspect, pb.TrialStage_TRIAL_WITHDRAWN
-		if cleared {
-			how = pb.TrialStage_TRIAL_ENDED
-			a.tell(func() { a.clearCall(suspect) })
-		}
-		if p := a.table.host.provisional; p != nil {
-			p.Called(suspect, cleared)
-		} else {
-			a.table.openTrials.Delete(t.note)
-			a.table.noteTrial(t.note, how, func() {})
-		}
-	})
+	if t.finished.Swap(true) {
+		return
+	}
+	a, suspect, how := t.of, t.note.Suspect, pb.TrialStage_TRIAL_WITHDRAWN
+	if cleared {
+		how = pb.TrialStage_TRIAL_ENDED
+		a.tell(func() { a.clearCall(suspect) })
+	}
+	if p := a.table.host.provisional; p != nil {
+		p.Called(suspect, cleared)
+	} else {
+		a.table.openTrials.Delete(t.note)
+		a.table.noteTrial(t.note, how, func() {})
+	}
 }
 
 func (a *incarnation) clearCall(suspect uint64) {

@@ -85,7 +85,7 @@ type Keeper struct {
 	stored   syncx.Signal
 
 	// noting is held while a list of abandonments is stored.
-	noting sync.Mutex
+	noting syncx.Lock
 
 	mu      sync.Mutex
 	offered *pb.SiteMap
@@ -94,7 +94,7 @@ type Keeper struct {
 
 // Start loads the stored map, if there is one, and follows the site from then on.
 func Start(cfg Config) (*Keeper, error) {
-	k := &Keeper{cfg: cfg, tasks: syncx.NewGroup(), offers: syncx.NewBell(), storeDue: syncx.NewBell()}
+	k := &Keeper{cfg: cfg, tasks: syncx.NewGroup(), offers: syncx.NewBell(), storeDue: syncx.NewBell(), noting: syncx.NewLock()}
 	cfg.Mesh.SetPeers(cfg.Addresses)
 	if cfg.Folder != nil {
 		if err := k.load(); err != nil {

@@ -48,6 +48,18 @@ func (b Bell) Ring() {
 	}
 }
 
+// Lock is a mutex that may be held while a disk flushes. A wait for a sync.Mutex would stop the fake time that such a flush takes in a simulation.
+type Lock chan struct{}
+
+// NewLock returns a lock that is free.
+func NewLock() Lock { return make(Lock, 1) }
+
+// Lock implements sync.Locker.
+func (l Lock) Lock() { l <- struct{}{} }
+
+// Unlock implements sync.Locker.
+func (l Lock) Unlock() { <-l }
+
 // Sleep waits for d, and reports false if ctx ended first.
 func Sleep(ctx context.Context, d time.Duration) bool {
 	select {
