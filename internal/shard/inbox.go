@@ -82,10 +82,20 @@ func checkInboxRoom(h *head, item *tesselv1.InboxItem) *tesselv1.Refusal {
 	return nil
 }
 
+// leapSequences is how far sequences leap at a forced recovery, since a tractor may hold a step that took one which was given up.
+const leapSequences = 1 << 32
+
+func (m *Machine) nextSequence(h *head) uint64 {
+	if m.format >= 4 {
+		h.LastSequence = max(h.LastSequence, pb.Leaps(m.term)*leapSequences)
+	}
+	h.LastSequence++
+	return h.LastSequence
+}
+
 // enqueue gives an item its sequence and stores it. The caller saves the head.
 func (m *Machine) enqueue(h *head, item *tesselv1.InboxItem) {
-	h.LastSequence++
-	item.Sequence = h.LastSequence
+	item.Sequence = m.nextSequence(h)
 	m.write(inboxKey(h.subject, item.Sequence), item)
 	if t := about(item); t != nil {
 		m.put(waitingKey(h.subject, t), encodeNumber(item.Sequence))

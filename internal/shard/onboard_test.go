@@ -54,3 +54,21 @@ func TestAParkedRequestThatRanOnBoardCannotBeDiscardedAndIsSoonGone(t *testing.T
 	require.Zero(t, parked.RetryInMs)
 	require.True(t, shard.IsAnsweredAt(r.refused(refusal.WrongState, discard(parked.Id)).Refusal))
 }
+
+func TestAStepThatTookAnAbandonedItemUsesUpNoNewOne(t *testing.T) {
+	lost, survivor := newRig(t), newRig(t)
+	for _, r := range []*rig{lost, survivor} {
+		r.ok(r.begin(job, runA))
+	}
+	lost.ok(mail(other, 1, 1))
+	step := lost.take(job)
+
+	forced := st.Batch(survivor.clock, survivor.wall, mail(other, 1, 1))
+	forced.Term = 1
+	for pb.Leaps(forced.Term) == 0 {
+		forced.Term *= 2
+	}
+	require.Equal(t, pb.Verdict_ACCEPTED, survivor.apply(forced)[0].Verdict)
+	survivor.refused(refusal.WrongState, step)
+	require.Len(t, survivor.inbox(job), 1)
+}

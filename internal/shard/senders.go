@@ -158,8 +158,7 @@ func (in *intake) take(item *tesselv1.InboxItem) {
 		}
 		return
 	}
-	h.LastSequence++
-	item.Sequence = h.LastSequence
+	item.Sequence = m.nextSequence(h)
 	if h.InboxItems == 0 {
 		h.InboxFloor = h.LastSequence
 	}
