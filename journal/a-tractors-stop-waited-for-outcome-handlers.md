@@ -17,3 +17,5 @@ It is now skipped only in the stop's last five seconds, when the other choice is
 **Tests.** `edge.TestATractorsStopDoubtsNoOutcomeThatWaitsForItsHandler`, `edge.TestATractorsStopWaitsOnlyASecondForHungRequests`, `edge.TestATractorsStopRunsOverdueHandlersWhileItHasTime`.
 
 The skip in the last five seconds is a known issue: `edge.TestOverdueHandlersThatATractorsStopHadNoTimeForRunLater` is expected to fail.
+
+A model's test run then found that an overdue handler which takes over a second is dropped at any time in a stop: 4 and 6 of 8, at 1.5 s each. `ExemptsOverdue` takes one that was given up for hung. Giving it its usual time while the stop has time left was not tried.
