@@ -296,6 +296,8 @@ type Commitment struct {
 	HandlerFailure string `protobuf:"bytes,14,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
 	// How many times in a row.
 	HandlerFailures uint32 `protobuf:"varint,15,opt,name=handler_failures,json=handlerFailures,proto3" json:"handler_failures,omitempty"`
+	// Its overdue handler was skipped or cut short for no fault of its own, as by a stop. It runs before the outcome handler.
+	OverduePutOff bool `protobuf:"varint,16,opt,name=overdue_put_off,json=overduePutOff,proto3" json:"overdue_put_off,omitempty"`
 	// How many times it has gone on under a fresh key.
 	FreshKeys uint32 `protobuf:"varint,20,opt,name=fresh_keys,json=freshKeys,proto3" json:"fresh_keys,omitempty"`
 	// How many times it was released under its present key although it may have run. See Repeat.
@@ -452,6 +454,13 @@ func (x *Commitment) GetHandlerFailures() uint32 {
 		return x.HandlerFailures
 	}
 	return 0
+}
+
+func (x *Commitment) GetOverduePutOff() bool {
+	if x != nil {
+		return x.OverduePutOff
+	}
+	return false
 }
 
 func (x *Commitment) GetFreshKeys() uint32 {
@@ -861,6 +870,8 @@ type CommitmentChange struct {
 	// Set if the subject's handler for this settlement or missed deadline failed,
 	// so that the step lacks its decision and it will run again. It says why.
 	HandlerFailure string `protobuf:"bytes,11,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
+	// With handler_failure: as in Commitment.
+	OverduePutOff bool `protobuf:"varint,15,opt,name=overdue_put_off,json=overduePutOff,proto3" json:"overdue_put_off,omitempty"`
 	// With cancel_requested: who asked.
 	By string `protobuf:"bytes,12,opt,name=by,proto3" json:"by,omitempty"`
 	// With hand_back, doubt or fresh_key: the outside system asked for no further call before this time.
@@ -1017,6 +1028,13 @@ func (x *CommitmentChange) GetHandlerFailure() string {
 		return x.HandlerFailure
 	}
 	return ""
+}
+
+func (x *CommitmentChange) GetOverduePutOff() bool {
+	if x != nil {
+		return x.OverduePutOff
+	}
+	return false
 }
 
 func (x *CommitmentChange) GetBy() string {
@@ -1182,7 +1200,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\a\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf7\a\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -1202,7 +1220,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"settlement\x12;\n" +
 	"\rcontradiction\x18\r \x01(\v2\x15.tessel.v1.SettlementR\rcontradiction\x12'\n" +
 	"\x0fhandler_failure\x18\x0e \x01(\tR\x0ehandlerFailure\x12)\n" +
-	"\x10handler_failures\x18\x0f \x01(\rR\x0fhandlerFailures\x12\x1d\n" +
+	"\x10handler_failures\x18\x0f \x01(\rR\x0fhandlerFailures\x12&\n" +
+	"\x0foverdue_put_off\x18\x10 \x01(\bR\roverduePutOff\x12\x1d\n" +
 	"\n" +
 	"fresh_keys\x18\x14 \x01(\rR\tfreshKeys\x12\x18\n" +
 	"\arepeats\x18\x15 \x01(\rR\arepeats\x12\x1f\n" +
@@ -1250,7 +1269,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05basis\x18\x02 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xd2\x04\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xfa\x04\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -1268,7 +1287,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"contradict\x12)\n" +
 	"\x0fhandler_retried\x18\r \x01(\bH\x00R\x0ehandlerRetried\x122\n" +
 	"\tfresh_key\x18\x14 \x01(\v2\x13.tessel.v1.FreshKeyH\x00R\bfreshKey\x12'\n" +
-	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12\x0e\n" +
+	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12&\n" +
+	"\x0foverdue_put_off\x18\x0f \x01(\bR\roverduePutOff\x12\x0e\n" +
 	"\x02by\x18\f \x01(\tR\x02by\x129\n" +
 	"\n" +
 	"not_before\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\tnotBeforeB\b\n" +

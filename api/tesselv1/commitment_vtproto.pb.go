@@ -43,6 +43,7 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.Contradiction = m.Contradiction.CloneVT()
 	r.HandlerFailure = m.HandlerFailure
 	r.HandlerFailures = m.HandlerFailures
+	r.OverduePutOff = m.OverduePutOff
 	r.FreshKeys = m.FreshKeys
 	r.Repeats = m.Repeats
 	r.HandedBack = m.HandedBack
@@ -163,6 +164,7 @@ func (m *CommitmentChange) CloneVT() *CommitmentChange {
 	r := new(CommitmentChange)
 	r.Id = m.Id
 	r.HandlerFailure = m.HandlerFailure
+	r.OverduePutOff = m.OverduePutOff
 	r.By = m.By
 	r.NotBefore = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.NotBefore).CloneVT())
 	if m.Change != nil {
@@ -424,6 +426,18 @@ func (m *Commitment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.OverduePutOff {
+		i--
+		if m.OverduePutOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.HandlerFailures != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandlerFailures))
@@ -850,6 +864,16 @@ func (m *CommitmentChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.OverduePutOff {
+		i--
+		if m.OverduePutOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.NotBefore != nil {
 		size, err := (*timestamppb1.Timestamp)(m.NotBefore).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1215,6 +1239,9 @@ func (m *Commitment) SizeVT() (n int) {
 	if m.HandlerFailures != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandlerFailures))
 	}
+	if m.OverduePutOff {
+		n += 3
+	}
 	if m.FreshKeys != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FreshKeys))
 	}
@@ -1386,6 +1413,9 @@ func (m *CommitmentChange) SizeVT() (n int) {
 	if m.NotBefore != nil {
 		l = (*timestamppb1.Timestamp)(m.NotBefore).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OverduePutOff {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1986,6 +2016,26 @@ func (m *Commitment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverduePutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OverduePutOff = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreshKeys", wireType)
@@ -3407,6 +3457,26 @@ func (m *CommitmentChange) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverduePutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OverduePutOff = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreshKey", wireType)
@@ -4106,6 +4176,26 @@ func (m *Commitment) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverduePutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OverduePutOff = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreshKeys", wireType)
@@ -5565,6 +5655,26 @@ func (m *CommitmentChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverduePutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OverduePutOff = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FreshKey", wireType)

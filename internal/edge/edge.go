@@ -229,7 +229,6 @@ func (t *Tractor) Stop() error {
 	l.mu.Unlock()
 	ctx, cancel := context.WithTimeout(t.tasks.Context(), stopTime)
 	defer cancel()
-	t.host.StopWithin(t.cfg.Subject, stopTime)
 	t.host.EndActions(ctx, t.cfg.Subject)
 	// A takeover while it is off would doubt what the site has not heard of.
 	ctx, cancel = context.WithTimeout(ctx, lastSyncTime)

@@ -3,6 +3,7 @@ package edge_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // ponderous is a kind whose outcome handler takes a time.
@@ -84,7 +84,7 @@ func TestATractorsStopWaitsOnlyASecondForHungRequests(t *testing.T) {
 	})
 }
 
-// punctilious is a kind whose overdue handler takes a time, and records an event.
+// punctilious is a kind whose overdue handler takes a time. That and its outcome handler each record an event.
 type punctilious ponderous
 
 type punctiliousState ponderousState
@@ -92,63 +92,66 @@ type punctiliousState ponderousState
 func (k punctilious) New() kind.State { return punctiliousState{k.Kind.New(), k.takes} }
 
 func (s punctiliousState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
-	if in.Overdue == nil {
+	switch {
+	case in.Overdue != nil:
+		time.Sleep(s.takes)
+		out.Events = []*tesselv1.Event{{Type: "overdue " + in.Overdue.Id}}
+	case in.Settled != nil:
+		out.Events = []*tesselv1.Event{{Type: "settled " + in.Settled.Id}}
+	default:
 		return s.State.Decide(in, out)
 	}
-	time.Sleep(s.takes)
-	out.Events = []*tesselv1.Event{{Type: "overdue"}}
 	return nil
 }
 
-func TestATractorsStopRunsOverdueHandlersWhileItHasTime(t *testing.T) {
-	const takes = 800 * time.Millisecond
-	for calls, atLeast := range map[int]int{20: 20, 100: 50} {
-		t.Run(fmt.Sprint(calls, " calls"), func(t *testing.T) {
-			inYard(t, 1, func(t *testing.T, y *yard) {
-				tr, kinds := y.park("t1"), y.kinds()
-				kinds[0].Kind = punctilious{kinds[0].Kind, takes}
-				y.crane.set(func() { y.crane.slow["job"] = true })
-				call := &tesselv1.Call{Target: "crane", Data: []byte("job"), Deadline: timestamppb.New(time.Now().Add(10 * time.Second))}
-				ids := tr.startWith(kinds...).awaitHolding().record(saved, "jobs", slices.Repeat([]*tesselv1.Call{call}, calls)...).Commitments
-				y.await("all have started", func() bool { return y.crane.started("job") == calls })
-				tr.goOffline()
-				time.Sleep(15 * time.Second)
-				time.AfterFunc(time.Second, func() { y.crane.set(func() { clear(y.crane.slow) }) })
-				require.NoError(t, tr.Stop())
-				tr.Net.PowerOff(tr.machine)
-				time.Sleep(takes)
+// stopWithLateCalls stops a tractor whose calls end after their deadline, and starts it again.
+func (y *yard) stopWithLateCalls(calls int, takes time.Duration, online bool) (_ *tractor, ids []string) {
+	tr, kinds := y.park("t1"), y.kinds()
+	kinds[0].Kind = punctilious{kinds[0].Kind, takes}
+	y.crane.set(func() { y.crane.slow["job"] = true })
+	deadline := time.Now().Add(10 * time.Second)
+	call := &tesselv1.Call{Target: "crane", Data: []byte("job"), Deadline: timestamppb.New(deadline)}
+	ids = tr.startWith(kinds...).awaitHolding().record(saved, "jobs", slices.Repeat([]*tesselv1.Call{call}, calls)...).Commitments
+	y.await("all have started", func() bool { return y.crane.started("job") == calls })
+	if !online {
+		tr.goOffline()
+	}
+	time.Sleep(time.Until(deadline) + 2*time.Second)
+	time.AfterFunc(time.Second, func() { y.crane.set(func() { clear(y.crane.slow) }) })
+	require.NoError(y.T, tr.Stop())
+	tr.Net.PowerOff(tr.machine)
+	tr.startWith(kinds...).heal()
+	return tr, ids
+}
 
-				tr.start().heal()
+func TestOverdueHandlersThatATractorsStopHadNoTimeForRunLater(t *testing.T) {
+	for _, c := range []struct {
+		calls  int
+		takes  time.Duration
+		online bool
+	}{{20, 800 * time.Millisecond, false}, {100, 800 * time.Millisecond, false}, {8, 4 * time.Second, false}, {8, 4 * time.Second, true}} {
+		t.Run(fmt.Sprintf("%d of %v, online %v", c.calls, c.takes, c.online), func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr, ids := y.stopWithLateCalls(c.calls, c.takes, c.online)
+				time.Sleep(time.Duration(c.calls)*c.takes + 10*time.Second)
+				tr.awaitHolding().requireNoDoubt()
+				events := tr.events()
 				for _, id := range ids {
 					require.True(t, tr.awaitState(id, fulfilled).Overdue)
+					heard := slices.DeleteFunc(slices.Clone(events), func(event string) bool { return !strings.HasSuffix(event, " "+id) })
+					require.Equal(t, []string{"overdue " + id, "settled " + id}, heard)
 				}
-				tr.requireNoDoubt()
-				require.GreaterOrEqual(t, len(tr.events())-1, atLeast)
 			})
 		})
 	}
 }
 
-func TestOverdueHandlersThatATractorsStopHadNoTimeForRunLater(t *testing.T) {
-	knownbug.Expect(t, "overdue handlers never ran")
-	const calls, takes = 100, 800 * time.Millisecond
+func TestAnOverdueHandlerThatWasPutOffAndHangsDoesNotHoldUpTheOutcome(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
-		tr, kinds := y.park("t1"), y.kinds()
-		kinds[0].Kind = punctilious{kinds[0].Kind, takes}
-		y.crane.set(func() { y.crane.slow["job"] = true })
-		call := &tesselv1.Call{Target: "crane", Data: []byte("job"), Deadline: timestamppb.New(time.Now().Add(10 * time.Second))}
-		tr.startWith(kinds...).awaitHolding().record(saved, "jobs", slices.Repeat([]*tesselv1.Call{call}, calls)...)
-		y.await("all have started", func() bool { return y.crane.started("job") == calls })
-		tr.goOffline()
-		time.Sleep(15 * time.Second)
-		time.AfterFunc(time.Second, func() { y.crane.set(func() { clear(y.crane.slow) }) })
-		require.NoError(t, tr.Stop())
-		tr.Net.PowerOff(tr.machine)
-		time.Sleep(takes)
-
-		tr.startWith(kinds...).heal()
-		time.Sleep(3 * time.Minute)
-		tr.awaitHolding().requireNoDoubt()
-		require.GreaterOrEqual(t, len(tr.events())-1, calls, "overdue handlers never ran")
+		const takes = 70 * time.Second
+		tr, ids := y.stopWithLateCalls(1, takes, false)
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{"jobs", "settled " + ids[0]}, tr.events())
+		time.Sleep(takes - time.Minute + 10*time.Second)
 	})
 }

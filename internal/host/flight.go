@@ -80,6 +80,8 @@ type setbacks struct {
 type refusals struct {
 	count int
 	why   *tesselv1.Refusal
+	// blamed is for decide.Draft.Blame.
+	blamed string
 }
 
 func (a *incarnation) flightsFull() bool {
@@ -97,6 +99,7 @@ func (a *incarnation) draftStep(cause any) *flight {
 	if refused, found := a.refusals[cause]; found && !refused.why.Retryable() {
 		if _, isRequest := cause.(*request); isRequest || refused.count >= vetoAfter {
 			a.draft.Veto(refused.why)
+			a.draft.Blame(refused.blamed)
 		}
 	}
 	return f
@@ -233,7 +236,7 @@ func (a *incarnation) judge(f *flight, result *pb.Result) {
 		if a.refusals == nil {
 			a.refusals = map[any]refusals{}
 		}
-		a.refusals[f.cause] = refusals{a.refusals[f.cause].count + 1, why}
+		a.refusals[f.cause] = refusals{a.refusals[f.cause].count + 1, why, f.retried()}
 		if why.Retryable() && !a.outboxFullFor(f.answers) {
 			if a.outboxFullUntil = a.uptime() + outboxWait; f.answers {
 				a.answersFullUntil = a.outboxFullUntil
@@ -243,6 +246,15 @@ func (a *incarnation) judge(f *flight, result *pb.Result) {
 		a.table.host.log.Warn("the shard refused a step", "subject", a.id, "position", f.position, "reason", why)
 	}
 	a.fail(why)
+}
+
+// retried names the commitment whose handlers the step ran again, if any. An overdue handler
+// that was put off must be blamed if that step is refused too, or the outcome would wait for ever.
+func (f *flight) retried() string {
+	if len(f.changes) > 0 && f.changes[0].GetHandlerRetried() {
+		return f.changes[0].Id
+	}
+	return ""
 }
 
 // mayBeSaved holds for a repeated step that its shard could not compare with the journal.

@@ -128,7 +128,7 @@ func (t *table) giveUp(m *member, after time.Duration) {
 	// This goroutine takes the member's place, so that a stop does not wait for the handler.
 	go func() {
 		defer t.host.goroutines.Done()
-		t.finishTurn(a, refusal.New(refusal.HandlerHung, "the handler did not return within %v", after))
+		t.finishTurn(a, refusal.New(refusal.HandlerHung, "the handler did not return within %v", after), after < giveUpAfter)
 	}()
 }
 
@@ -146,13 +146,13 @@ func (t *table) depart(m *member) {
 	}
 	defer t.host.goroutines.Done()
 	if a != nil {
-		t.finishTurn(a, refusal.New(refusal.HandlerFailed, "the handler ended its goroutine"))
+		t.finishTurn(a, refusal.New(refusal.HandlerFailed, "the handler ended its goroutine"), false)
 	}
 }
 
 // finishTurn ends the turn of a member that was lost in a handler, and gives up its place in the crew.
-func (t *table) finishTurn(a *incarnation, why *tesselv1.Refusal) {
-	a.dropStep(why)
+func (t *table) finishTurn(a *incarnation, why *tesselv1.Refusal, hurried bool) {
+	a.dropStep(why, hurried)
 	how := a.endTurn(true)
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -161,7 +161,7 @@ func (t *table) finishTurn(a *incarnation, why *tesselv1.Refusal) {
 }
 
 // dropStep takes back the step that was being decided. Its input is decided again, with why in place of the handler.
-func (a *incarnation) dropStep(why *tesselv1.Refusal) {
+func (a *incarnation) dropStep(why *tesselv1.Refusal, hurried bool) {
 	f := a.drafted
 	a.HandlerFailed(decide.Failure{Handler: a.draft.Handler(), Why: why})
 	a.noteReleases(f, a.draft.Step().Released)
@@ -169,7 +169,11 @@ func (a *incarnation) dropStep(why *tesselv1.Refusal) {
 	if a.refusals == nil {
 		a.refusals = map[any]refusals{}
 	}
-	a.refusals[f.cause] = refusals{vetoAfter, why}
+	refused := refusals{count: vetoAfter, why: why}
+	if !hurried {
+		refused.blamed = a.draft.InOverdue()
+	}
+	a.refusals[f.cause] = refused
 	if f.request != nil && f.cause == any(f.request) { // A queued one is still in the inbox.
 		a.redo.push(f.request)
 		a.requeue()

@@ -34,6 +34,8 @@ type script struct {
 	Cancels  []string            `json:",omitempty"`
 	Messages []*tesselv1.Message `json:",omitempty"`
 	Timers   []*tesselv1.Timer   `json:",omitempty"`
+	// OverdueTakes is for a promise's script.
+	OverdueTakes time.Duration `json:",omitempty"`
 }
 
 var lift = script{Opens: []*tesselv1.Promise{{Action: "lift"}}}
@@ -118,7 +120,8 @@ func (c *counter) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 		s.Note = in.Settled.State.String()
 		_ = json.Unmarshal(in.Settled.Promise.Data, &s) // A promise may carry the script for its end.
 	case in.Overdue != nil:
-		s.Note = "overdue"
+		_ = json.Unmarshal(in.Overdue.Promise.Data, &s)
+		s = script{Note: "overdue", Sleep: s.OverdueTakes}
 	case json.Unmarshal(in.Data, &s) != nil:
 		return &tesselv1.Refusal{Code: "unknown_command"}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -184,4 +185,55 @@ func TestPayloadsThatDoNotDecodeHoldBackNoOtherCall(t *testing.T) {
 		require.Empty(t, a.Breakers())
 		require.Contains(t, a.Stalled().NoPerformerExample, "does not decode")
 	})
+}
+
+func TestAnOverdueHandlerThatAMoveCutsShortRunsOnTheNextHost(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		s.crane.busy.shut()
+		due := timestamppb.New(time.Now().Add(2 * time.Second))
+		a.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Deadline: due, Data: script{OverdueTakes: 5 * time.Second}.data()}}})
+		pass(1500 * time.Millisecond)
+		time.AfterFunc(time.Second, s.crane.busy.open)
+		s.post(queued("slow", script{Sleep: 2 * time.Second}, time.Hour))
+		pass(3 * time.Second)
+		s.start("b")
+		s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: 1, HandOver: new(tesselv1.HandOver)}}})
+		pass(time.Minute)
+		require.Equal(t, []string{"overdue", "FULFILLED"}, s.notes(box))
+	})
+}
+
+func TestAnOverdueHandlerIsNotLostWithAStepWhoseOutcomeHandlerHangs(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		var hung atomic.Bool
+		a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Kind = hangsAtFirstOutcome{cfg.Kinds[0].Kind, &hung} })
+		s.crane.busy.shut()
+		due := timestamppb.New(time.Now().Add(2 * time.Second))
+		a.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Deadline: due}}})
+		pass(1500 * time.Millisecond)
+		time.AfterFunc(time.Second, s.crane.busy.open)
+		a.save(box, script{Sleep: 2 * time.Second})
+		pass(2 * time.Minute)
+		require.Equal(t, []string{"overdue", "FULFILLED"}, s.notes(box))
+	})
+}
+
+type hangsAtFirstOutcome struct {
+	kind.Kind
+	hung *atomic.Bool
+}
+
+type hangsAtFirstOutcomeState struct {
+	kind.State
+	hung *atomic.Bool
+}
+
+func (k hangsAtFirstOutcome) New() kind.State { return hangsAtFirstOutcomeState{k.Kind.New(), k.hung} }
+
+func (s hangsAtFirstOutcomeState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	if in.Settled != nil && !s.hung.Swap(true) {
+		time.Sleep(time.Minute)
+	}
+	return s.State.Decide(in, out)
 }

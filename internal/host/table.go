@@ -18,8 +18,6 @@ import (
 type table struct {
 	// endingActions keeps every turn to one step, since a tractor's stop waits for what is in the mail.
 	endingActions atomic.Bool
-	// stopBy is the uptime at which that stop gives up.
-	stopBy atomic.Int64
 
 	host         *Host
 	shard        uint32

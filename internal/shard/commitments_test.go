@@ -233,7 +233,7 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	require.Equal(t, "site/k/k", c.IdempotencyKey)
 	require.Equal(t, "site/c/d", shard.Fold(nil, job, plain("d"), at).IdempotencyKey)
 	unhandled := st.Settle("c", fulfilled, byRuling)
-	unhandled.HandlerFailure, unhandled.NotBefore = "it panicked", timestamppb.Now()
+	unhandled.HandlerFailure, unhandled.OverduePutOff, unhandled.NotBefore = "it panicked", true, timestamppb.Now()
 	for _, change := range (changes{freshKey(1), st.Doubt("c"), st.HandBack("c"), st.Release("c"), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
 		unhandled, st.Contradict("c", cancelled, byLookup), st.Overdue("c")}) {
 		input, before := c, c.String()

@@ -39,9 +39,10 @@ func fold(c *tesselv1.Commitment, release *tesselv1.Release, owner string, chang
 	}
 	if change.HandlerFailure != "" {
 		c.HandlerFailure, c.HandlerFailures = change.HandlerFailure, c.HandlerFailures+1
+		c.OverduePutOff = change.OverduePutOff
 	} else if change.GetSettle() != nil || change.GetHandlerRetried() {
 		// A subject that has heard how it ended need not hear that it was late.
-		c.HandlerFailure, c.HandlerFailures = "", 0
+		c.HandlerFailure, c.HandlerFailures, c.OverduePutOff = "", 0, false
 	}
 	if change.NotBefore != nil || change.GetRelease() || change.GetSettle() != nil {
 		c.NotBefore = change.NotBefore
@@ -96,6 +97,7 @@ func copyCommitment(to, c *tesselv1.Commitment) {
 		Contradiction:   c.Contradiction,
 		HandlerFailure:  c.HandlerFailure,
 		HandlerFailures: c.HandlerFailures,
+		OverduePutOff:   c.OverduePutOff,
 		FreshKeys:       c.FreshKeys,
 		Repeats:         c.Repeats,
 		HandedBack:      c.HandedBack,

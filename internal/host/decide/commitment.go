@@ -2,6 +2,7 @@ package decide
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -100,14 +101,22 @@ func (d *Draft) flagIfLate(c *tesselv1.Commitment) {
 		return
 	}
 	d.bytes += changeBytes
-	veto := d.veto
-	if veto != nil && d.host.ExemptsOverdue(veto) {
-		d.veto = nil
-	}
 	d.overdue(c)
-	if d.veto = veto; d.view.spoiled {
-		// The outcome handler runs again later, on a state that is whole.
-		d.Veto(refusal.New(refusal.HandlerFailed, "the decision of its overdue handler could not be applied"))
+	d.afterOverdue(c)
+}
+
+// catchUpOverdue runs an overdue handler that was put off, just ahead of the outcome handler.
+func (d *Draft) catchUpOverdue(c *tesselv1.Commitment) {
+	d.in = kind.Input{Overdue: c}
+	d.echo(shard.EchoIn(c))
+	_, _ = d.handle() // If it fails, the settlement ends its tries.
+	d.afterOverdue(c)
+}
+
+// afterOverdue has the outcome handler run later if it cannot now. A veto that was for a hang must not count against it.
+func (d *Draft) afterOverdue(c *tesselv1.Commitment) {
+	if d.view.spoiled || d.blamed == c.Id {
+		d.veto, d.blamed = refusal.New(refusal.HandlerFailed, "the step was lost to its overdue handler"), c.Id
 	}
 }
 

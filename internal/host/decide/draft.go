@@ -35,8 +35,6 @@ type Host interface {
 	OutboxFull() bool
 	// HandlerFailed tells of a handler that failed.
 	HandlerFailed(Failure)
-	// ExemptsOverdue reports whether the overdue handler of a late settlement runs in spite of a veto.
-	ExemptsOverdue(veto *tesselv1.Refusal) bool
 	// DecidingOnBoard comes before a tractor's handler runs. It returns nil, or a failure to stand in for it.
 	DecidingOnBoard(in *kind.Input, fromInbox bool) *tesselv1.Refusal
 }
@@ -68,6 +66,8 @@ type Draft struct {
 	step Step
 	now  time.Time
 	veto *tesselv1.Refusal
+	// blamed is as in Blame.
+	blamed string
 
 	// diverged is as in tesselv1.Message, for the step so far.
 	diverged uint32
@@ -114,6 +114,10 @@ func (d *Draft) Step() *Step { return &d.step }
 // Veto runs no handler in this step, and stands as their failure. It is the way
 // past an input whose step the shard refuses, or whose handler does not return.
 func (d *Draft) Veto(why *tesselv1.Refusal) { d.veto = why }
+
+// Blame names a commitment, or none, whose overdue handler is the cause of the veto. A settlement
+// ends that one's tries. Any other that the veto skips is put off, and runs before its outcome handler.
+func (d *Draft) Blame(commitment string) { d.blamed = commitment }
 
 // Empty reports whether the draft has changed no commitment, and plans no change.
 func (d *Draft) Empty() bool { return len(d.step.Entry.Commitments)+len(d.cancels) == 0 }

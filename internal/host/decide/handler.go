@@ -49,6 +49,9 @@ func (d *Draft) record(r Request) *tesselv1.Handled {
 // If the handler fails the change stands, and says so. The shard then asks for it to run again.
 func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) {
 	c := d.changeFrom(before, change)
+	if c.State.Settled() && before.GetOverduePutOff() {
+		d.catchUpOverdue(before)
+	}
 	if d.in = (kind.Input{Overdue: c}); c.State.Settled() {
 		d.in = kind.Input{Settled: c}
 	}
@@ -57,12 +60,16 @@ func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentC
 	if refused == nil {
 		return
 	}
+	change.OverduePutOff = (before.GetOverduePutOff() || !c.State.Settled()) && d.veto != nil && d.blamed != c.Id
 	change.HandlerFailure = string(refusal.HandlerFailed) // changeBytes has room for this much.
 	if why := refusal.Clip(refused.Error()); d.bytes+len(why) <= decisionBytes {
 		change.HandlerFailure, d.bytes = why, d.bytes+len(why)
 	}
 	d.view.owed.put(shard.Fold(before, d.view.subject, change, &d.step.Entry))
 }
+
+// InOverdue names the commitment whose overdue handler the draft last called, unless it has called another since.
+func (d *Draft) InOverdue() string { return d.in.Overdue.GetId() }
 
 // Handler names the handler that the draft last called.
 func (d *Draft) Handler() string {
