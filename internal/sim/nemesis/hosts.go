@@ -88,7 +88,7 @@ func (t *Timeline) Write(part *record.Writer, hosts [][]audit.Tenure) {
 		if s.at == 0 {
 			continue
 		}
-		subjects := slices.Concat(s.members.AllSubjects(), runBy(hosts, serverNames(t.plan, s.members.Servers), s.at))
+		subjects := slices.Concat(s.members.AllSubjects(), struck(t.plan, hosts, serverNames(t.plan, s.members.Servers), s.at))
 		slices.Sort(subjects)
 		offline := hit.Offline
 		if len(hit.Members.Subjects) > 0 {
@@ -134,7 +134,7 @@ func WriteHosts(part *record.Writer, plan *scenario.Plan, start record.Time, hos
 		names = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool { return name == "" })
 		part.Write(&record.Fault{
 			Hit: uint32(i), At: at, Verb: string(hit.Fault.Verb), Targets: names,
-			Subjects: runBy(hosts, names, at), Offline: plan.Offline(hit.Fault, hit.Members),
+			Subjects: struck(plan, hosts, names, at), Offline: plan.Offline(hit.Fault, hit.Members),
 		})
 		if !planned {
 			part.Write(&record.Lifted{Hit: uint32(i), At: start.Add(hit.Until)})
@@ -163,6 +163,16 @@ func runBy(hosts [][]audit.Tenure, names []string, at record.Time) (subjects []u
 		}
 	}
 	return subjects
+}
+
+// struck lists the subjects that a fault of some hosts meets. One that is between two hosts needs
+// some server of its site, so a fault of them all meets it too.
+func struck(plan *scenario.Plan, hosts [][]audit.Tenure, names []string, at record.Time) []uint32 {
+	spared := func(name string) bool { return !slices.Contains(names, name) }
+	between := slices.DeleteFunc(runBy(hosts, []string{""}, at), func(subject uint32) bool {
+		return slices.ContainsFunc(serverNames(plan, plan.Sites[plan.SiteOf(subject)].Servers), spared)
+	})
+	return slices.Sorted(slices.Values(append(between, runBy(hosts, names, at)...)))
 }
 
 // correctClocks takes the jumps of their writers' clocks out of the times of tenures.

@@ -132,3 +132,12 @@ func TestHostsAreFoundDespiteJumpsOfTheClock(t *testing.T) {
 	require.Equal(t, []uint32{0}, runBy(hosts, []string{"a"}, 4))
 	require.Equal(t, []uint32{2}, runBy(hosts, []string{"a"}, 6))
 }
+
+func TestAFaultOfAWholeSiteStrikesItsSubjectsBetweenTwoHosts(t *testing.T) {
+	plan, err := scenario.Parse([]byte("seed: 1\nduration: 2s\nfleet: {sites: 2, servers: 6, subjects: 4}\nload: [{to: subjects, rate: 1}]\n"))
+	require.NoError(t, err)
+	handedOver := func(by string) []audit.Tenure { return []audit.Tenure{{Host: by, From: 1}, {From: 3}} }
+	hosts := [][]audit.Tenure{{{Host: "server1", From: 1}}, handedOver("server2"), handedOver("server4"), handedOver("server5")}
+	require.Equal(t, []uint32{0, 1}, struck(plan, hosts, []string{"server1", "server2", "server3"}, 4))
+	require.Equal(t, []uint32{0}, struck(plan, hosts, []string{"server1", "server2"}, 4))
+}
