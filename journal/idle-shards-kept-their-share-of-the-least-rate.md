@@ -12,3 +12,5 @@ Sharing only within a server needs no announcement, but gains nothing where a se
 A backlog in every shard goes as before, so 100,000 timers with no room still take longer than in that earlier release.
 
 **Test.** `node.TestTheShardsThatHaveABacklogShareTheSitesLeastRate`.
+It first replaced `replica.TestABacklogWithNoRoomEndsAsSoonAsInEarlierReleases`, and a model's review found it less strict. That test is back, and is expected to fail:
+it could pass only with the higher least rate, which doubled to quadrupled callers' p99. Nothing is lost meanwhile, and timers fire late.

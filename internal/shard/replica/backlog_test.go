@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
@@ -67,6 +68,13 @@ func TestABacklogTakesTheRoomThatCallersLeave(t *testing.T) {
 
 	took, _ = workOff(t, 10_000, true, always(time.Millisecond))
 	require.InDelta(t, 24, took.Seconds(), 2, "and the same with hosts that lag")
+}
+
+func TestABacklogWithNoRoomEndsAsSoonAsInEarlierReleases(t *testing.T) {
+	knownbug.Expect(t, "the backlog is late")
+	noRoom, _ := workOff(t, 10_000, false, func(n int) time.Duration { return time.Duration(1+9*min(n, 1)) * time.Millisecond })
+	lagging, _ := workOff(t, 10_000, true, func(int) time.Duration { return time.Millisecond })
+	require.LessOrEqual(t, max(noRoom, lagging), 14*time.Second, "the backlog is late")
 }
 
 type rightClock struct{ env.Clock }
