@@ -67,10 +67,11 @@ func CheckRuledRelease(c *tesselv1.Commitment, state tesselv1.CommitmentState, r
 }
 
 // CheckRuledEcho refuses to cancel on a finding from before c's latest restore, since the earlier site may have released it again.
+// That goes for a harmless action too, since what follows from the cancel is no echo.
 // Positions cannot tell, as a restore uses them again. Work that was found done stays so. A commitment that has a ruling passes, as in CheckRuledKey.
 func CheckRuledEcho(c *tesselv1.Commitment, state tesselv1.CommitmentState, echoMS uint64) *tesselv1.Refusal {
 	switch {
-	case c.EchoMs == 0, c.EchoMs == echoMS, state == tesselv1.CommitmentState_FULFILLED, c.Promise.GetRepeat() == tesselv1.Repeat_HARMLESS:
+	case c.EchoMs == 0, c.EchoMs == echoMS, state == tesselv1.CommitmentState_FULFILLED:
 		return nil
 	case c.PendingRuling != nil, c.State != tesselv1.CommitmentState_IN_DOUBT:
 		return nil
