@@ -13,10 +13,14 @@
 **The first start.** Nothing in an empty folder tells a bare mount point from a new archive, but the machine may know. A folder takes no first write while `/etc/fstab` lists a mount point at or above it that is not mounted.
 Two other rules were set aside, since they refuse archives that follow the manual: that an operator makes every mark, and that the folder is on another device than its parent or the data.
 
-**Left.** A share that is mounted by hand, by a systemd unit or outside a container is not listed, so a site that first starts without it marks the bare folder. On several machines only the one that made the mark drops anything. The status fails as soon as the share is mounted over it. Writes under way at an unmount may leave stray objects, which count for nothing.
+**The confirmation.** A share that is mounted by hand, by a systemd unit or outside a container is not listed, so a site that first started without it still marked the bare folder, and dropped its history there.
+Now a mark that the site makes in a folder says that it is doubtful. Until an operator makes `archive.confirmed` in that folder, segments and backups go there, but no copy is dropped, and a repaired server fetches all.
+A bucket, a folder that has the site's segments from before an upgrade or a restore, and a mark that an operator made need no confirmation.
 
-A second look found one complete fix, and did not build it: drop nothing until an operator has confirmed the folder. The released manual says to name a folder inside the mount, which is absent while that is unmounted, so a site that follows it cannot meet this fault.
-Each such new site with `local_history_mib` would stop keeping its limit until it was confirmed, and gain nothing. Network file systems could be spared, but a sound folder on a local disk looks just like a bare mount point.
-Hard links from the data folder would keep the dropped segments at no cost in room, but only within one file system, and would keep that room after the archive has moved. The manual had lost that advice, and has it again.
+That costs each new site with a folder and `local_history_mib` one step, without which its disks grow past the limit and its status warns. The same goes for an upgraded site that had archived no segment yet.
+Network file systems could be spared, but a sound folder on a local disk looks just like a bare mount point.
+Hard links from the data folder would keep the dropped segments at no cost in room, but only within one file system, and would keep that room after the archive has moved.
 
-**Tests.** `archiver.TestNothingIsDroppedForAnEmptyFolderInTheArchivesPlace`, `archiver.TestARestoredSiteMarksOnlyTheStoreThatHasItsHistory`, `archiver.TestAnOperatorCanMarkANewArchive`, `archive.TestNothingIsWrittenToAMountPointThatIsListedAndNotMounted`.
+**Left.** Writes under way at an unmount may leave stray objects, which count for nothing. A restore from a file trusts the folder that it is given, so keep the file until the share is seen to have the history.
+
+**Tests.** `archiver.TestASiteThatFirstStartsOnABareMountPointDropsNothing`, `archiver.TestHistoryIsDroppedOnceANewFolderIsConfirmed`, `archiver.TestNothingIsDroppedForAnEmptyFolderInTheArchivesPlace`, `archiver.TestARestoredSiteMarksOnlyTheStoreThatHasItsHistory`, `archiver.TestAnOperatorCanMarkANewArchive`, `archive.TestNothingIsWrittenToAMountPointThatIsListedAndNotMounted`.

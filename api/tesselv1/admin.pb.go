@@ -1508,6 +1508,8 @@ type ArchiveStatus struct {
 	BackedUp *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	// Why that backup cannot go on, if it cannot.
 	BackupFailure string `protobuf:"bytes,9,opt,name=backup_failure,json=backupFailure,proto3" json:"backup_failure,omitempty"`
+	// The archive is a new folder that no operator has confirmed, so servers keep history past their limits.
+	Unconfirmed   bool `protobuf:"varint,410,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1603,6 +1605,13 @@ func (x *ArchiveStatus) GetBackupFailure() string {
 		return x.BackupFailure
 	}
 	return ""
+}
+
+func (x *ArchiveStatus) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 var File_tessel_v1_admin_proto protoreflect.FileDescriptor
@@ -1737,7 +1746,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06moving\x18\x06 \x01(\bR\x06moving\x12\x1f\n" +
 	"\vlost_copies\x18\n" +
 	" \x03(\tR\n" +
-	"lostCopies\"\xf7\x02\n" +
+	"lostCopies\"\x9a\x03\n" +
 	"\rArchiveStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x11archived_segments\x18\x02 \x01(\x04R\x10archivedSegments\x12)\n" +
@@ -1748,7 +1757,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\afailure\x18\x06 \x01(\tR\afailure\x12+\n" +
 	"\x11continuous_backup\x18\a \x01(\bR\x10continuousBackup\x127\n" +
 	"\tbacked_up\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\bbackedUp\x12%\n" +
-	"\x0ebackup_failure\x18\t \x01(\tR\rbackupFailure*_\n" +
+	"\x0ebackup_failure\x18\t \x01(\tR\rbackupFailure\x12!\n" +
+	"\vunconfirmed\x18\x9a\x03 \x01(\bR\vunconfirmed*_\n" +
 	"\vServerState\x12\x1c\n" +
 	"\x18SERVER_STATE_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +

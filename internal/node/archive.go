@@ -158,6 +158,7 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 			all.Failure = host.Name + ": " + own.Failure
 		}
 		all.ArchivedSegments, all.WaitingSegments, all.BadObjects = all.ArchivedSegments+own.ArchivedSegments, all.WaitingSegments+own.WaitingSegments, all.BadObjects+own.BadObjects
+		all.Unconfirmed = all.Unconfirmed || own.Unconfirmed
 		all.BadObjectExample, all.BackupFailure = cmp.Or(all.BadObjectExample, own.BadObjectExample), cmp.Or(all.BackupFailure, own.BackupFailure)
 		if all.ContinuousBackup = all.ContinuousBackup || own.ContinuousBackup; own.BackedUp != nil {
 			all.BackedUp = timestamppb.New(backup.Later(all.BackedUp.AsTime(), own.BackedUp.AsTime(), now))
@@ -169,6 +170,10 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 	}
 	for _, name := range without {
 		status.Warnings = append(status.Warnings, name+" has no archive in its settings, and other servers have")
+	}
+	if all.Unconfirmed {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("no history is dropped until the archive %s is confirmed; see that it is mounted, and then make an empty file there named %s",
+			all.Address, archiver.Confirmation))
 	}
 	if all.Failure != "" {
 		problem("the archive %s fails, so %d segments wait for it, no local copy is dropped, and dropped entries cannot be read: %s", all.Address, all.WaitingSegments, all.Failure)

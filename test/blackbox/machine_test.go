@@ -47,7 +47,7 @@ func startMachine(t *testing.T, built programs, dir string, sh shape) *machine {
 	m := &machine{programs: built, network: &network{}, processes: map[string]*process{}}
 	if sh.archive {
 		archive, err := filepath.Abs(dir + "/archive")
-		must(errors.Join(err, os.Mkdir(archive, 0o700)))
+		must(errors.Join(err, os.Mkdir(archive, 0o700), os.WriteFile(archive+"/archive.confirmed", nil, 0o600)))
 		l.Archive = "file://" + archive
 	}
 	add := func(name, command string, env ...string) {

@@ -46,3 +46,12 @@ func resolved(path string) string {
 	}
 	return path
 }
+
+// MayBeBare reports whether a new store may be an empty mount point, which the real one will hide.
+func MayBeBare(store Store) bool {
+	_, is := store.(interface{ CanBeMountedOver() })
+	return is
+}
+
+// CanBeMountedOver is for MayBeBare.
+func (*folder) CanBeMountedOver() {}

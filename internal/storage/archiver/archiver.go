@@ -188,12 +188,12 @@ func (a *Archiver) Holds(info segment.Info) bool {
 
 // Evicts reports whether this server does without a copy of a segment.
 func (a *Archiver) Evicts(info segment.Info) bool {
-	return a.surveys[info.Shard].Load().evicts(info) && !a.isBad(info)
+	return a.surveys[info.Shard].Load().evicts(info) && !a.isBad(info) && !a.marked.unconfirmed.Load()
 }
 
 // Status counts the segments of the shards that this server leads, and says what it has found wrong.
 func (a *Archiver) Status() *tesselv1.ArchiveStatus {
-	status := &tesselv1.ArchiveStatus{Address: a.Store.String()}
+	status := &tesselv1.ArchiveStatus{Address: a.Store.String(), Unconfirmed: a.marked.unconfirmed.Load()}
 	for shard := range a.surveys {
 		if s := a.surveys[shard].Load(); s != nil && a.Leads(uint32(shard)) {
 			status.ArchivedSegments += uint64(s.archived)

@@ -46,13 +46,18 @@ type site struct {
 	events  int
 }
 
+func newSite(t *testing.T, limit int64) *site {
+	s := &site{Site: nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), archive: fault.NewArchive(1), limit: limit, random: rand.NewChaCha8([32]byte{})}
+	s.Adjust = func(cfg *node.Config) {
+		cfg.Shards, cfg.SegmentBytes, cfg.Archive, cfg.LocalHistoryBytes = 1, 64<<10, s.archive, s.limit
+	}
+	return s
+}
+
 func onSite(t *testing.T, limit int64, test func(*testing.T, *site)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s := &site{Site: nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), archive: fault.NewArchive(1), limit: limit, random: rand.NewChaCha8([32]byte{})}
-		s.Adjust = func(cfg *node.Config) {
-			cfg.Shards, cfg.SegmentBytes, cfg.Archive, cfg.LocalHistoryBytes = 1, 64<<10, s.archive, s.limit
-		}
+		s := newSite(t, limit)
 		s.client = s.Found().Client()
 		test(t, s)
 	})

@@ -117,7 +117,7 @@ func (a *Archiver) put(ctx context.Context, info segment.Info) error {
 // drop goes from each shard's oldest copy on, and stops at the first that the archive cannot stand in for.
 func (a *Archiver) drop(ctx context.Context) error {
 	return a.eachShard(func(shard uint32, s *survey) error {
-		if s.evicted == 0 || s.dropped.Load() == int64(a.Local.Count(shard)) {
+		if s.evicted == 0 || a.marked.unconfirmed.Load() || s.dropped.Load() == int64(a.Local.Count(shard)) {
 			return nil
 		}
 		doomed := slices.DeleteFunc(a.Local.Of(shard), func(info segment.Info) bool { return !s.evicts(info) })
@@ -132,7 +132,7 @@ func (a *Archiver) drop(ctx context.Context) error {
 		}
 		// Each check ends with a look for the mark. With this one, the store is the archive on both sides of the read.
 		if len(doomed) > 0 {
-			if err := a.marked.confirm(ctx); err != nil {
+			if err := a.marked.confirm(ctx); err != nil || a.marked.unconfirmed.Load() {
 				return err
 			}
 		}

@@ -19,9 +19,18 @@ type marked struct {
 	owner *Archiver
 	// seen says that the last look found the mark, and everSeen that any did.
 	seen, everSeen atomic.Bool
+	// unconfirmed says that the store may have been a bare mount point when it was marked, so every copy stays.
+	unconfirmed atomic.Bool
 }
 
-const markText = "A site of Tessel writes here only while this object exists.\n"
+// A mark's first letter says whether the store needs an operator's Confirmation.
+const (
+	markText     = "A site of Tessel writes here only while this object exists.\n"
+	doubtfulText = "Until " + Confirmation + " exists, no history is dropped. " + markText
+)
+
+// Confirmation is the object by which an operator says that a folder is the real archive. Nothing else can tell.
+const Confirmation = "archive.confirmed"
 
 // Unmarked begins the failure of an archive that lacks the mark.
 const Unmarked = "it lacks the site's mark"
@@ -36,9 +45,12 @@ func (m *marked) confirm(ctx context.Context) error {
 		return errNoSite
 	}
 	name := fmt.Sprintf("%s/mark-%x", a.Site, id)
-	_, err := m.Store.Get(ctx, name, 0, 1)
+	start, err := m.Store.Get(ctx, name, 0, 1)
 	if errors.Is(err, archive.ErrMissing) && !m.everSeen.Load() && a.MustMark(id) {
-		err = m.putMark(ctx, name)
+		start, err = m.putMark(ctx, name)
+	}
+	if err == nil {
+		err = m.lookForConfirmation(ctx, start)
 	}
 	if err == nil {
 		m.everSeen.Store(true)
@@ -47,6 +59,18 @@ func (m *marked) confirm(ctx context.Context) error {
 		return fmt.Errorf("%s, so it may not be mounted; only if it is a new archive for the site, make an empty object there named %s", Unmarked, name)
 	}
 	return err
+}
+
+func (m *marked) lookForConfirmation(ctx context.Context, mark []byte) (err error) {
+	if m.owner.Limit > 0 && len(mark) > 0 && mark[0] == doubtfulText[0] {
+		_, err = m.Store.Get(ctx, Confirmation, 0, 1)
+	}
+	missing := errors.Is(err, archive.ErrMissing)
+	if err != nil && !missing {
+		return err
+	}
+	m.unconfirmed.Store(missing)
+	return nil
 }
 
 // record has the log say that the mark is made. No call waits for that, since a full disk may take no entry until segments are dropped.
@@ -60,8 +84,12 @@ func (m *marked) record(ctx context.Context) error {
 }
 
 // putMark refuses a store that has none of the segments that the site has archived before an upgrade or a restore.
-func (m *marked) putMark(ctx context.Context, name string) error {
+// One that has some needs no confirmation.
+func (m *marked) putMark(ctx context.Context, name string) (mark []byte, _ error) {
 	a := m.owner
+	if mark = []byte(markText); archive.MayBeBare(m.Store) {
+		mark = []byte(doubtfulText)
+	}
 	var absent error
 	for shard := range uint32(a.Shards) {
 		if state := a.State(shard); state == nil || state.Archived() == 0 {
@@ -69,17 +97,17 @@ func (m *marked) putMark(ctx context.Context, name string) error {
 		}
 		sizes, err := Segments{m.Store, a.Site}.Sizes(ctx, shard)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if absent = archive.ErrMissing; len(sizes) > 0 {
-			absent = nil
+			absent, mark = nil, []byte(markText)
 			break
 		}
 	}
 	if absent != nil {
-		return absent
+		return nil, absent
 	}
-	return archive.PutChecked(ctx, m.Store, name, archive.Bytes([]byte(markText)), sha256.Sum256([]byte(markText)))
+	return mark, archive.PutChecked(ctx, m.Store, name, archive.Bytes(mark), sha256.Sum256(mark))
 }
 
 // Put looks for the mark afterwards, since only that shows where the object went.

@@ -15,16 +15,18 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archive/archivetest"
+	"github.com/tessel-freight/tessel/internal/storage/archiver"
 )
 
 // mount is an address at which one store can take another's place.
 type mount struct{ atomic.Pointer[fault.Archive] }
 
 func (m *mount) String() string { return "mount" }
+
+func (m *mount) CanBeMountedOver() {}
 
 func (m *mount) Put(ctx context.Context, name string, content *io.SectionReader) error {
 	return m.Load().Put(ctx, name, content)
@@ -46,10 +48,16 @@ func (s *site) restart() {
 	s.Start(servers...)
 }
 
-func (s *site) useMount() *mount {
-	m, adjust := new(mount), s.Adjust
+func (s *site) mount(m *mount) {
+	adjust := s.Adjust
 	m.Store(s.archive)
 	s.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Archive = m }
+}
+
+func (s *site) useMount() *mount {
+	require.NoError(s.T, s.archive.Put(s.T.Context(), archiver.Confirmation, archive.Bytes(nil)))
+	m := new(mount)
+	s.mount(m)
 	s.restart()
 	s.AwaitHealth()
 	return m
@@ -106,6 +114,7 @@ func TestARestoredSiteMarksOnlyTheStoreThatHasItsHistory(t *testing.T) {
 		s.Kill(s.Servers()...)
 		clear(s.Disks)
 		require.NoError(t, s.TryRestore("s1", file))
+		require.NoError(t, s.archive.Delete(t.Context(), archiver.Confirmation)) // A store that has the site's history needs none.
 		m.Store(fault.NewArchive(2))
 		s.Start("s1", "s2", "s3")
 		time.Sleep(20 * time.Second)
@@ -118,16 +127,40 @@ func TestARestoredSiteMarksOnlyTheStoreThatHasItsHistory(t *testing.T) {
 	})
 }
 
+// onNewMount founds a site whose archive is an empty folder.
+func onNewMount(t *testing.T, test func(*testing.T, *site, *mount)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, m := newSite(t, limit), new(mount)
+		s.mount(m)
+		s.client = s.Found().Client()
+		test(t, s, m)
+	})
+}
+
 func TestASiteThatFirstStartsOnABareMountPointDropsNothing(t *testing.T) {
-	knownbug.Expect(t, "history is hidden under the mount")
-	onSite(t, limit, func(t *testing.T, s *site) {
-		m := s.useMount()
+	onNewMount(t, func(t *testing.T, s *site, m *mount) {
 		s.write(60)
+		time.Sleep(10 * time.Second)
+		s.restart()
 		time.Sleep(10 * time.Second)
 		m.Store(fault.NewArchive(2))
 		s.awaitProblem("lacks the site's mark")
 		_, err := s.read()
 		require.NoError(t, err, "history is hidden under the mount")
+	})
+}
+
+func TestHistoryIsDroppedOnceANewFolderIsConfirmed(t *testing.T) {
+	onNewMount(t, func(t *testing.T, s *site, _ *mount) {
+		s.write(60)
+		s.Await("a warning", func(status *tesselv1.SiteStatus) bool {
+			return strings.Contains(strings.Join(status.Warnings, ""), archiver.Confirmation)
+		})
+		require.NoError(t, s.archive.Put(t.Context(), archiver.Confirmation, archive.Bytes(nil)))
+		s.awaitLevelling()
+		s.Await("no warning", func(status *tesselv1.SiteStatus) bool { return len(status.Warnings) == 0 })
+		s.requireAllEvents()
 	})
 }
 
