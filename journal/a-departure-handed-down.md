@@ -2,17 +2,33 @@
 
 - **Found by** a model's test run on real processes, with plain use and one restore.
 - **How it showed.** A planner picked the next departure by the clock and told a job, which set the timer. The earlier site caught a departure 7 s away. The restored planner picked the next, past the echo's end, and the crane lifted twice.
-- **Cause.** [The rehearsal](timetable-ended-an-echo.md) covered one handler. The job's rehearsal read the restored planner's time, and so found the same long wait.
-- **Fix.** Every echo that tells, owes or sets anything is rehearsed. If it would have decided otherwise, what it hands on is marked `diverged`, and so is all that follows. Two inputs always count so: a message, since senders may have come in another order, and the answer of a harmless action, which has run again. For three steps after that, any timer counts as a second. Later it does only if its time did not come from the handler's clock, and it is not the next round of the timer that fired.
-- **What failed.** The first fix trusted a message that the rehearsal did not change, any answer, and any timer with the command of the one that fired. Another model's test run lifted twice by each: two bookings that came in the other order, a departure that a harmless action read, and a job with one command for all its phases.
-- **Cost.** A timer that is set on an echoed message is an echo however far off it is, so its action needs a ruling. The same goes for one that follows from a step which recorded the time. Such a ticking subject has three more rounds in doubt, and rounds that pass the time between two subjects lose only a second of echo each. More of an echo's handlers run twice.
-- **Tests.** `backup.TestADepartureThatOneStepPicksAndAnotherAwaitsStartsNothingTwice`, `backup.TestADepartureThatAHarmlessActionReadsDoesNotEndAnEcho`, `backup.TestBookingsThatComeInAnotherOrderStartNothingTwice`, and `backup.TestAnEchoEndsAtATimeThatWasPassedOnUnchanged` for the other side. That one first passed its time in a message, which is no longer trusted.
+- **Cause.** An echo ended by itself once its timers had waited for as long as the earlier site ran on. That assumes that both sites chose the same waits.
+- **Fix.** No echo ends by itself. One that has used up its time is *spent*, with `echo_ms` 1, and goes on. Every timer in a backup is an echo too, since the earlier site may have brought it forward.
+  So a restored site starts an action only if its causes go back to a new request or to an operator's ruling. `tessel subject end-echo` is the ruling for timers.
+  It ends only spent echoes, so an operator who ends all at once is as safe as under the released rule.
+- **Cost.** After a restore, no timer starts an action that is not harmless until an operator has ended its echo. A ticking subject puts each round in doubt until then, and its messages to other sites may be parked. There is one more call in the API.
+  Handlers run once again, not up to three times. A tractor of version 3 or earlier still lets its timers' echoes run out, and so do the echoes of a restore that such a version made.
+- **Tests.** Those in `internal/storage/backup/timetable_test.go`, `edge.TestAnEchoOnBoardGoesOnUntilAnOperatorEndsIt` and `shard.TestOnlyARulingFromAfterTheLastRestoreEndsAnEcho`.
 
-## Left
+## Why no rule can end one
 
-Past those three steps, a wait that a subject has kept, or a time that it hands to the same command, looks just like a round. Work that does not follow from the picking step, and reads its time from the state, has no mark at all.
-`backup.TestAWaitThatIsPickedAfterSeveralRoundsStartsNothingTwice` shows the first, and is expected to fail. These ways were weighed and not built:
+Take two subjects that wake each second. One lifts each time, and the other lifts once, at the next departure. The restored site must start the first's lifts again some day. It must never start the second's, however far off that departure is.
+Only their code tells them apart, and what it would have done depends on an order of messages and on answers that were lost with the site.
 
-- Counting a second for every marked timer. Most ticking subjects record the time, so an hour's outage would put 3,660 rounds in doubt.
-- A second state for the rehearsal, with its own events, messages and payloads. It is exact, but must be saved to outlast a failover, and doubles what an echo stores.
-- Giving an echo the earlier site's clock, in place of any rehearsal. It is exact too, and the simplest. But a subject's time would go back between new work and an echo, each deadline would be past when it is set, and missed rounds would all fire at once.
+## What failed
+
+Each of these was built, and then broken by a model's test run.
+
+| Rule | Broken by |
+| --- | --- |
+| Take the timer's wait off the echo | [A timetable](timetable-ended-an-echo.md) |
+| Rehearse the handler as of the earlier time, and take the shorter wait | [A late timer](late-timer-ended-an-echo.md), and a time that another step had picked. It also [prolonged](renamed-timers-echoed-on.md) sound [rounds](dated-receivers-echoed-on.md). |
+| Mark what a diverging rehearsal hands on | Bookings that came in the other order, a departure that a harmless action read, and a job with one command for all its phases |
+| Trust no timer for three steps after such a mark | A fourth step, and a time that was read from the state |
+
+These were weighed and not built:
+
+- Counting a second for every timer. A subject that polls for its departure uses that up.
+- Letting a `cancelled` ruling end the subject's timers too. It vouches for one commitment, and a step may set a timer for other work. A subject that only ticks and tells has no commitment to rule on.
+- Parking a timer whose echo is spent. That stops harmless work too, and a parked item cannot be ruled done.
+- A second state for the rehearsal, or the earlier site's clock for an echo. Neither knows the order in which messages came there.

@@ -25,7 +25,7 @@ Doubting the backup's open commitments is not enough. A queued request, a messag
 and the handler of a settlement opens the next one. So the mark, an *echo*, passes to all that follows from pending work.
 
 - **Ending it.** A timer that sets itself again would stay an echo for ever. So an echo carries how long the earlier site may have run on,
-  and a timer takes its wait off that. A handler that tries again after each cancellation would loop, so an operator's `cancelled` ends the echo.
+  and a timer takes its wait off that. That proved unsafe, and [an operator now ends it](a-departure-handed-down.md). A handler that tries again after each cancellation would loop, so an operator's `cancelled` ends the echo.
 - **Checks.** A crane has truly never seen a reopened commitment's new key. Believing it would cancel work that was done, and the
   application would then order it again. So a check cannot cancel a reopened commitment.
 - **Two restores.** A timer's echo was first added to the new one and reduced by its wait, which took that wait off twice. Echoes now combine by `max`.

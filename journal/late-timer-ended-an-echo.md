@@ -6,3 +6,5 @@
 - **Fix.** A late timer is rehearsed both as late and as on time, since the earlier site may have been either. The shortest wait counts, and a second if it would have owed or told more on time.
 - **Cost.** Such a handler runs three times.
 - **Test.** `backup.TestAnEchoThatIsLateStartsNothingTwice`.
+
+The rehearsal has since been removed: [only an operator ends an echo](a-departure-handed-down.md).

@@ -6,4 +6,6 @@
 - **Fix.** The soonest of the rehearsal's timers counts, whatever its name, unless the step set that very timer as well, with the same name, command and data. A second counts if there is none, or if the rehearsal owed or told something more than the step, since it may have done the timer's work at once.
 - **What failed.** The first fix tried the name first. A handler that did the work at once, or under another name, and used the same name for a later timer, ended its echo, and the crane lifted twice. A model's reading found that.
 - **Cost.** If a handler sets a short timer whose name or data is made from the time, its long timers shrink the echo only by the short wait, so more rounds are in doubt.
-- **Tests.** `backup.TestAnEchoEndsThoughEachTimerHasANewName`, `backup.TestAnEchoGoesOnIfItsTimerHadAnotherUseAtTheEarlierSite`.
+- **Test.** `backup.TestAnEchoGoesOnIfItsTimerHadAnotherUseAtTheEarlierSite`.
+
+The rehearsal has since been removed: [only an operator ends an echo](a-departure-handed-down.md).

@@ -8,3 +8,5 @@
 - **Test.** `backup.TestAnEchoThatGoesByATimetableStartsNothingTwice`.
 
 Sparing the first timer of each name fails on a timetable with two close departures. Never shortening an echo would put a ticking subject's actions in doubt for ever.
+
+The rehearsal has since been removed: [only an operator ends an echo](a-departure-handed-down.md).

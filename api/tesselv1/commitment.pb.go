@@ -546,9 +546,7 @@ type Promise struct {
 	// Only a tractor may start it.
 	OnBoard bool `protobuf:"varint,7,opt,name=on_board,json=onBoard,proto3" json:"on_board,omitempty"`
 	// If set, the action is to ask the outside system about this chosen key, which closes the key if it is unused.
-	LooksUp string `protobuf:"bytes,8,opt,name=looks_up,json=looksUp,proto3" json:"looks_up,omitempty"`
-	// As in Message.
-	Diverged      uint32 `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	LooksUp       string `protobuf:"bytes,8,opt,name=looks_up,json=looksUp,proto3" json:"looks_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,13 +635,6 @@ func (x *Promise) GetLooksUp() string {
 		return x.LooksUp
 	}
 	return ""
-}
-
-func (x *Promise) GetDiverged() uint32 {
-	if x != nil {
-		return x.Diverged
-	}
-	return 0
 }
 
 // Wait says why a commitment has not started.
@@ -1234,7 +1225,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\fabandonments\x18* \x01(\x04R\fabandonments\x12<\n" +
 	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\x129\n" +
 	"\n" +
-	"not_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\"\x97\x02\n" +
+	"not_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\"\xfa\x01\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -1243,8 +1234,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\bdeadline\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12)\n" +
 	"\x06repeat\x18\x06 \x01(\x0e2\x11.tessel.v1.RepeatR\x06repeat\x12\x19\n" +
 	"\bon_board\x18\a \x01(\bR\aonBoard\x12\x19\n" +
-	"\blooks_up\x18\b \x01(\tR\alooksUp\x12\x1b\n" +
-	"\bdiverged\x18\x98\x02 \x01(\rR\bdiverged\"\xde\x01\n" +
+	"\blooks_up\x18\b \x01(\tR\alooksUp\"\xde\x01\n" +
 	"\x04Wait\x12+\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x15.tessel.v1.Wait.CauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

@@ -77,7 +77,6 @@ func (m *Promise) CloneVT() *Promise {
 	r.Repeat = m.Repeat
 	r.OnBoard = m.OnBoard
 	r.LooksUp = m.LooksUp
-	r.Diverged = m.Diverged
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -591,13 +590,6 @@ func (m *Promise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Diverged != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Diverged))
-		i--
-		dAtA[i] = 0x11
-		i--
-		dAtA[i] = 0xc0
 	}
 	if len(m.LooksUp) > 0 {
 		i -= len(m.LooksUp)
@@ -1313,9 +1305,6 @@ func (m *Promise) SizeVT() (n int) {
 	l = len(m.LooksUp)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Diverged != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Diverged))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2554,25 +2543,6 @@ func (m *Promise) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LooksUp = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 280:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
-			}
-			m.Diverged = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Diverged |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4723,25 +4693,6 @@ func (m *Promise) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LooksUp = stringValue
 			iNdEx = postIndex
-		case 280:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
-			}
-			m.Diverged = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Diverged |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,6 +41,7 @@ type InboxItem struct {
 	//	*InboxItem_RunEnded
 	//	*InboxItem_Move
 	//	*InboxItem_HandlerRetry
+	//	*InboxItem_EndEcho
 	Item isInboxItem_Item `protobuf_oneof:"item"`
 	// As in Entry.
 	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
@@ -200,6 +201,15 @@ func (x *InboxItem) GetHandlerRetry() *HandlerRetry {
 	return nil
 }
 
+func (x *InboxItem) GetEndEcho() *EchoEnding {
+	if x != nil {
+		if x, ok := x.Item.(*InboxItem_EndEcho); ok {
+			return x.EndEcho
+		}
+	}
+	return nil
+}
+
 func (x *InboxItem) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
@@ -291,6 +301,10 @@ type InboxItem_HandlerRetry struct {
 	HandlerRetry *HandlerRetry `protobuf:"bytes,13,opt,name=handler_retry,json=handlerRetry,proto3,oneof"`
 }
 
+type InboxItem_EndEcho struct {
+	EndEcho *EchoEnding `protobuf:"bytes,410,opt,name=end_echo,json=endEcho,proto3,oneof"`
+}
+
 func (*InboxItem_Request) isInboxItem_Item() {}
 
 func (*InboxItem_Message) isInboxItem_Item() {}
@@ -312,6 +326,8 @@ func (*InboxItem_RunEnded) isInboxItem_Item() {}
 func (*InboxItem_Move) isInboxItem_Item() {}
 
 func (*InboxItem_HandlerRetry) isInboxItem_Item() {}
+
+func (*InboxItem_EndEcho) isInboxItem_Item() {}
 
 // HandlerRetry asks for a commitment's failed handler to run again. It counts only while the commitment has so many failures.
 type HandlerRetry struct {
@@ -466,12 +482,10 @@ type Delivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The sender's entry, and the message's place in it.
-	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Index    uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Command  string `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
-	Data     []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
-	// As in Message.
-	Diverged      uint32 `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Index         uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Command       string `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
+	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,13 +553,6 @@ func (x *Delivery) GetData() []byte {
 		return x.Data
 	}
 	return nil
-}
-
-func (x *Delivery) GetDiverged() uint32 {
-	if x != nil {
-		return x.Diverged
-	}
-	return 0
 }
 
 // SetTimer is a timer that the subject has not yet handled.
@@ -1111,7 +1118,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8f\x06\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xc4\x06\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -1125,7 +1132,8 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\trun_ended\x18\n" +
 	" \x01(\v2\x13.tessel.v1.RunEndedH\x00R\brunEnded\x12)\n" +
 	"\x04move\x18\v \x01(\v2\x13.tessel.v1.MoveWishH\x00R\x04move\x12>\n" +
-	"\rhandler_retry\x18\r \x01(\v2\x17.tessel.v1.HandlerRetryH\x00R\fhandlerRetry\x12\x17\n" +
+	"\rhandler_retry\x18\r \x01(\v2\x17.tessel.v1.HandlerRetryH\x00R\fhandlerRetry\x123\n" +
+	"\bend_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingH\x00R\aendEcho\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12\x1f\n" +
 	"\vanswered_at\x18\f \x01(\x04R\n" +
@@ -1146,14 +1154,13 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\aexpires\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x18\n" +
 	"\aseconds\x18\x05 \x01(\rR\aseconds\x12\x1b\n" +
 	"\tqueued_ms\x18\x06 \x01(\x04R\bqueuedMs\x12\x16\n" +
-	"\x06caller\x18\a \x01(\x06R\x06caller\"\x9b\x01\n" +
+	"\x06caller\x18\a \x01(\x06R\x06caller\"~\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\x12\x1b\n" +
-	"\bdiverged\x18\x98\x02 \x01(\rR\bdiverged\"\x90\x01\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\x90\x01\n" +
 	"\bSetTimer\x12&\n" +
 	"\x05timer\x18\x01 \x01(\v2\x10.tessel.v1.TimerR\x05timer\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x17\n" +
@@ -1232,13 +1239,14 @@ var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*KeyVerdict)(nil),            // 9: tessel.v1.KeyVerdict
 	(*MoveWish)(nil),              // 10: tessel.v1.MoveWish
 	(*RunEnded)(nil),              // 11: tessel.v1.RunEnded
-	(*Refusal)(nil),               // 12: tessel.v1.Refusal
-	(*RequestID)(nil),             // 13: tessel.v1.RequestID
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
-	(*Timer)(nil),                 // 15: tessel.v1.Timer
-	(*Release)(nil),               // 16: tessel.v1.Release
-	(*Settlement)(nil),            // 17: tessel.v1.Settlement
-	(*HandOver)(nil),              // 18: tessel.v1.HandOver
+	(*EchoEnding)(nil),            // 12: tessel.v1.EchoEnding
+	(*Refusal)(nil),               // 13: tessel.v1.Refusal
+	(*RequestID)(nil),             // 14: tessel.v1.RequestID
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*Timer)(nil),                 // 16: tessel.v1.Timer
+	(*Release)(nil),               // 17: tessel.v1.Release
+	(*Settlement)(nil),            // 18: tessel.v1.Settlement
+	(*HandOver)(nil),              // 19: tessel.v1.HandOver
 }
 var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	2,  // 0: tessel.v1.InboxItem.request:type_name -> tessel.v1.QueuedRequest
@@ -1251,20 +1259,21 @@ var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	11, // 7: tessel.v1.InboxItem.run_ended:type_name -> tessel.v1.RunEnded
 	10, // 8: tessel.v1.InboxItem.move:type_name -> tessel.v1.MoveWish
 	1,  // 9: tessel.v1.InboxItem.handler_retry:type_name -> tessel.v1.HandlerRetry
-	12, // 10: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
-	13, // 11: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
-	14, // 12: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
-	15, // 13: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
-	16, // 14: tessel.v1.Report.release:type_name -> tessel.v1.Release
-	17, // 15: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
-	14, // 16: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
-	17, // 17: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
-	18, // 18: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 10: tessel.v1.InboxItem.end_echo:type_name -> tessel.v1.EchoEnding
+	13, // 11: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
+	14, // 12: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
+	15, // 13: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
+	16, // 14: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
+	17, // 15: tessel.v1.Report.release:type_name -> tessel.v1.Release
+	18, // 16: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
+	15, // 17: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
+	18, // 18: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
+	19, // 19: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_inbox_proto_init() }
@@ -1287,6 +1296,7 @@ func file_tessel_v1_inbox_proto_init() {
 		(*InboxItem_RunEnded)(nil),
 		(*InboxItem_Move)(nil),
 		(*InboxItem_HandlerRetry)(nil),
+		(*InboxItem_EndEcho)(nil),
 	}
 	file_tessel_v1_inbox_proto_msgTypes[6].OneofWrappers = []any{
 		(*Report_Settled)(nil),

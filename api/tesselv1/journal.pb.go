@@ -101,13 +101,16 @@ type Entry struct {
 	Cause *Cause `protobuf:"bytes,13,opt,name=cause,proto3" json:"cause,omitempty"`
 	// If not 0 the step is an echo: a site that was restored from a backup may have
 	// taken it before, and then run on for up to this long. No action that it opens is started.
+	// It is 1 once the echo is spent: that site had no time for the step, unless it chose shorter waits.
 	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	// When that site had stopped at the latest. So it took the step no sooner than echo_ms before this. Echoes of version 3 or earlier lack it.
 	EchoUntilUnixMs int64 `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
 	// Set if the inbox item was not used up, but parked for another try. The step then has no request and no cause.
 	Parked *Parking `protobuf:"bytes,50,opt,name=parked,proto3" json:"parked,omitempty"`
 	// One of its events may be the journal's first of that type and version. From then on only a host that reads them is given the subject.
-	NewForm       bool `protobuf:"varint,77,opt,name=new_form,json=newForm,proto3" json:"new_form,omitempty"`
+	NewForm bool `protobuf:"varint,77,opt,name=new_form,json=newForm,proto3" json:"new_form,omitempty"`
+	// Set if the subject's timers whose echoes were spent are new work from this step on.
+	EndsEcho      *EchoEnding `protobuf:"bytes,410,opt,name=ends_echo,json=endsEcho,proto3" json:"ends_echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +264,66 @@ func (x *Entry) GetNewForm() bool {
 	return false
 }
 
+func (x *Entry) GetEndsEcho() *EchoEnding {
+	if x != nil {
+		return x.EndsEcho
+	}
+	return nil
+}
+
+// EchoEnding is an operator's finding that no earlier site did the work of a subject's timers.
+type EchoEnding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EchoEnding) Reset() {
+	*x = EchoEnding{}
+	mi := &file_tessel_v1_journal_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EchoEnding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EchoEnding) ProtoMessage() {}
+
+func (x *EchoEnding) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_journal_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EchoEnding.ProtoReflect.Descriptor instead.
+func (*EchoEnding) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EchoEnding) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *EchoEnding) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // JournalEntry is an entry with its link in the chain.
 type JournalEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -276,7 +339,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[1]
+	mi := &file_tessel_v1_journal_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +351,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[1]
+	mi := &file_tessel_v1_journal_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +364,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{1}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *JournalEntry) GetEntry() *Entry {
@@ -337,7 +400,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[2]
+	mi := &file_tessel_v1_journal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +412,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[2]
+	mi := &file_tessel_v1_journal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +425,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{2}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Event) GetType() string {
@@ -401,7 +464,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[3]
+	mi := &file_tessel_v1_journal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +476,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[3]
+	mi := &file_tessel_v1_journal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +489,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{3}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Begin) GetHost() *Host {
@@ -467,7 +530,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[4]
+	mi := &file_tessel_v1_journal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +542,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[4]
+	mi := &file_tessel_v1_journal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +555,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{4}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Host) GetName() string {
@@ -542,7 +605,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[5]
+	mi := &file_tessel_v1_journal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +617,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[5]
+	mi := &file_tessel_v1_journal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +630,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{5}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HandOver) GetTo() string {
@@ -600,7 +663,7 @@ type Handled struct {
 
 func (x *Handled) Reset() {
 	*x = Handled{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[6]
+	mi := &file_tessel_v1_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +675,7 @@ func (x *Handled) String() string {
 func (*Handled) ProtoMessage() {}
 
 func (x *Handled) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[6]
+	mi := &file_tessel_v1_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +688,7 @@ func (x *Handled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handled.ProtoReflect.Descriptor instead.
 func (*Handled) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{6}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Handled) GetId() *RequestID {
@@ -678,7 +741,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[7]
+	mi := &file_tessel_v1_journal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +753,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[7]
+	mi := &file_tessel_v1_journal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +766,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{7}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Cause) GetCommand() string {
@@ -747,7 +810,7 @@ type Parking struct {
 
 func (x *Parking) Reset() {
 	*x = Parking{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	mi := &file_tessel_v1_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +822,7 @@ func (x *Parking) String() string {
 func (*Parking) ProtoMessage() {}
 
 func (x *Parking) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	mi := &file_tessel_v1_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +835,7 @@ func (x *Parking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parking.ProtoReflect.Descriptor instead.
 func (*Parking) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Parking) GetCause() *Cause {
@@ -798,20 +861,17 @@ func (x *Parking) GetFailure() *Refusal {
 
 // Message is a command for another subject.
 type Message struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	To      string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
-	Command string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
-	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	// Set by an echo that may have decided otherwise at the earlier site, or that follows from such a one.
-	// It counts the steps since then, up to 4.
-	Diverged      uint32 `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Command       string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[9]
+	mi := &file_tessel_v1_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +883,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[9]
+	mi := &file_tessel_v1_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +896,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Message) GetTo() string {
@@ -860,13 +920,6 @@ func (x *Message) GetData() []byte {
 	return nil
 }
 
-func (x *Message) GetDiverged() uint32 {
-	if x != nil {
-		return x.Diverged
-	}
-	return 0
-}
-
 // Timer is a command that a subject will send to itself. Setting one replaces
 // the timer of the same name, and one with no due time only cancels it.
 type Timer struct {
@@ -876,18 +929,14 @@ type Timer struct {
 	Command string                 `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
 	Data    []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// If set, a timer that is due also waits for this.
-	When *TractorPresence `protobuf:"bytes,5,opt,name=when,proto3" json:"when,omitempty"`
-	// Set by an echo whose handler would have chosen a shorter wait when the earlier site ran it: that wait.
-	EarlierWaitMs uint64 `protobuf:"varint,220,opt,name=earlier_wait_ms,json=earlierWaitMs,proto3" json:"earlier_wait_ms,omitempty"`
-	// As in Message.
-	Diverged      uint32 `protobuf:"varint,280,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	When          *TractorPresence `protobuf:"bytes,5,opt,name=when,proto3" json:"when,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[10]
+	mi := &file_tessel_v1_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +948,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[10]
+	mi := &file_tessel_v1_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +961,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Timer) GetName() string {
@@ -950,20 +999,6 @@ func (x *Timer) GetWhen() *TractorPresence {
 	return nil
 }
 
-func (x *Timer) GetEarlierWaitMs() uint64 {
-	if x != nil {
-		return x.EarlierWaitMs
-	}
-	return 0
-}
-
-func (x *Timer) GetDiverged() uint32 {
-	if x != nil {
-		return x.Diverged
-	}
-	return 0
-}
-
 // TractorPresence says that the tractor of a subject in the same site is silent, or else that it is heard.
 type TractorPresence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -975,7 +1010,7 @@ type TractorPresence struct {
 
 func (x *TractorPresence) Reset() {
 	*x = TractorPresence{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[11]
+	mi := &file_tessel_v1_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1022,7 @@ func (x *TractorPresence) String() string {
 func (*TractorPresence) ProtoMessage() {}
 
 func (x *TractorPresence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[11]
+	mi := &file_tessel_v1_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1035,7 @@ func (x *TractorPresence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TractorPresence.ProtoReflect.Descriptor instead.
 func (*TractorPresence) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{11}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TractorPresence) GetSubject() string {
@@ -1034,7 +1069,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[12]
+	mi := &file_tessel_v1_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1081,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[12]
+	mi := &file_tessel_v1_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1094,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{12}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Snapshot) GetPosition() uint64 {
@@ -1108,7 +1143,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\"\x92\x05\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\"\xc7\x05\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1127,7 +1162,12 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12*\n" +
 	"\x06parked\x182 \x01(\v2\x12.tessel.v1.ParkingR\x06parked\x12\x19\n" +
-	"\bnew_form\x18M \x01(\bR\anewForm\"\\\n" +
+	"\bnew_form\x18M \x01(\bR\anewForm\x123\n" +
+	"\tends_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingR\bendsEcho\"4\n" +
+	"\n" +
+	"EchoEnding\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\\\n" +
 	"\fJournalEntry\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.tessel.v1.EntryR\x05entry\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x10\n" +
@@ -1163,20 +1203,17 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\aParking\x12&\n" +
 	"\x05cause\x18\x01 \x01(\v2\x10.tessel.v1.CauseR\x05cause\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.tessel.v1.RequestIDR\arequest\x12,\n" +
-	"\afailure\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"d\n" +
+	"\afailure\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"G\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1b\n" +
-	"\bdiverged\x18\x98\x02 \x01(\rR\bdiverged\"\xed\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xa7\x01\n" +
 	"\x05Timer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x03due\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03due\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12.\n" +
-	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\x12'\n" +
-	"\x0fearlier_wait_ms\x18\xdc\x01 \x01(\x04R\rearlierWaitMs\x12\x1b\n" +
-	"\bdiverged\x18\x98\x02 \x01(\rR\bdiverged\"C\n" +
+	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\"C\n" +
 	"\x0fTractorPresence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06silent\x18\x02 \x01(\bR\x06silent\"\xab\x01\n" +
@@ -1208,53 +1245,55 @@ func file_tessel_v1_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tessel_v1_journal_proto_goTypes = []any{
 	(HostClass)(0),                // 0: tessel.v1.HostClass
 	(*Entry)(nil),                 // 1: tessel.v1.Entry
-	(*JournalEntry)(nil),          // 2: tessel.v1.JournalEntry
-	(*Event)(nil),                 // 3: tessel.v1.Event
-	(*Begin)(nil),                 // 4: tessel.v1.Begin
-	(*Host)(nil),                  // 5: tessel.v1.Host
-	(*HandOver)(nil),              // 6: tessel.v1.HandOver
-	(*Handled)(nil),               // 7: tessel.v1.Handled
-	(*Cause)(nil),                 // 8: tessel.v1.Cause
-	(*Parking)(nil),               // 9: tessel.v1.Parking
-	(*Message)(nil),               // 10: tessel.v1.Message
-	(*Timer)(nil),                 // 11: tessel.v1.Timer
-	(*TractorPresence)(nil),       // 12: tessel.v1.TractorPresence
-	(*Snapshot)(nil),              // 13: tessel.v1.Snapshot
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
-	(*CommitmentChange)(nil),      // 15: tessel.v1.CommitmentChange
-	(*RequestID)(nil),             // 16: tessel.v1.RequestID
-	(*Refusal)(nil),               // 17: tessel.v1.Refusal
+	(*EchoEnding)(nil),            // 2: tessel.v1.EchoEnding
+	(*JournalEntry)(nil),          // 3: tessel.v1.JournalEntry
+	(*Event)(nil),                 // 4: tessel.v1.Event
+	(*Begin)(nil),                 // 5: tessel.v1.Begin
+	(*Host)(nil),                  // 6: tessel.v1.Host
+	(*HandOver)(nil),              // 7: tessel.v1.HandOver
+	(*Handled)(nil),               // 8: tessel.v1.Handled
+	(*Cause)(nil),                 // 9: tessel.v1.Cause
+	(*Parking)(nil),               // 10: tessel.v1.Parking
+	(*Message)(nil),               // 11: tessel.v1.Message
+	(*Timer)(nil),                 // 12: tessel.v1.Timer
+	(*TractorPresence)(nil),       // 13: tessel.v1.TractorPresence
+	(*Snapshot)(nil),              // 14: tessel.v1.Snapshot
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*CommitmentChange)(nil),      // 16: tessel.v1.CommitmentChange
+	(*RequestID)(nil),             // 17: tessel.v1.RequestID
+	(*Refusal)(nil),               // 18: tessel.v1.Refusal
 }
 var file_tessel_v1_journal_proto_depIdxs = []int32{
-	14, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	4,  // 1: tessel.v1.Entry.begin:type_name -> tessel.v1.Begin
-	7,  // 2: tessel.v1.Entry.request:type_name -> tessel.v1.Handled
-	3,  // 3: tessel.v1.Entry.events:type_name -> tessel.v1.Event
-	15, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
-	10, // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
-	11, // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
-	6,  // 7: tessel.v1.Entry.hand_over:type_name -> tessel.v1.HandOver
-	8,  // 8: tessel.v1.Entry.cause:type_name -> tessel.v1.Cause
-	9,  // 9: tessel.v1.Entry.parked:type_name -> tessel.v1.Parking
-	1,  // 10: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
-	5,  // 11: tessel.v1.Begin.host:type_name -> tessel.v1.Host
-	0,  // 12: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
-	16, // 13: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
-	17, // 14: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
-	8,  // 15: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
-	16, // 16: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
-	17, // 17: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
-	14, // 18: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
-	12, // 19: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	5,  // 1: tessel.v1.Entry.begin:type_name -> tessel.v1.Begin
+	8,  // 2: tessel.v1.Entry.request:type_name -> tessel.v1.Handled
+	4,  // 3: tessel.v1.Entry.events:type_name -> tessel.v1.Event
+	16, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
+	11, // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
+	12, // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
+	7,  // 7: tessel.v1.Entry.hand_over:type_name -> tessel.v1.HandOver
+	9,  // 8: tessel.v1.Entry.cause:type_name -> tessel.v1.Cause
+	10, // 9: tessel.v1.Entry.parked:type_name -> tessel.v1.Parking
+	2,  // 10: tessel.v1.Entry.ends_echo:type_name -> tessel.v1.EchoEnding
+	1,  // 11: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
+	6,  // 12: tessel.v1.Begin.host:type_name -> tessel.v1.Host
+	0,  // 13: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
+	17, // 14: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
+	18, // 15: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
+	9,  // 16: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
+	17, // 17: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
+	18, // 18: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
+	15, // 19: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	13, // 20: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_journal_proto_init() }
@@ -1270,7 +1309,7 @@ func file_tessel_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_journal_proto_rawDesc), len(file_tessel_v1_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

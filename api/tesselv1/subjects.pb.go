@@ -1506,6 +1506,128 @@ func (x *Decided) GetPending() bool {
 	return false
 }
 
+type EndEchoRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndEchoRequest) Reset() {
+	*x = EndEchoRequest{}
+	mi := &file_tessel_v1_subjects_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndEchoRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndEchoRequest) ProtoMessage() {}
+
+func (x *EndEchoRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_subjects_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndEchoRequest.ProtoReflect.Descriptor instead.
+func (*EndEchoRequest) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *EndEchoRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *EndEchoRequest) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *EndEchoRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type EndEchoResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The timers whose echoes are spent. If there are any, the ruling is saved in the subject's inbox.
+	Ending uint32 `protobuf:"varint,2,opt,name=ending,proto3" json:"ending,omitempty"`
+	// The timers that stay echoes, since an earlier site had the time to fire them.
+	Staying       uint32 `protobuf:"varint,3,opt,name=staying,proto3" json:"staying,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndEchoResponse) Reset() {
+	*x = EndEchoResponse{}
+	mi := &file_tessel_v1_subjects_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndEchoResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndEchoResponse) ProtoMessage() {}
+
+func (x *EndEchoResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_subjects_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndEchoResponse.ProtoReflect.Descriptor instead.
+func (*EndEchoResponse) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *EndEchoResponse) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *EndEchoResponse) GetEnding() uint32 {
+	if x != nil {
+		return x.Ending
+	}
+	return 0
+}
+
+func (x *EndEchoResponse) GetStaying() uint32 {
+	if x != nil {
+		return x.Staying
+	}
+	return 0
+}
+
 var File_tessel_v1_subjects_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_subjects_proto_rawDesc = "" +
@@ -1648,7 +1770,15 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
 	"commitment\x12\x18\n" +
-	"\apending\x18\x02 \x01(\bR\apending2\xfc\b\n" +
+	"\apending\x18\x02 \x01(\bR\apending\"R\n" +
+	"\x0eEndEchoRequest\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"]\n" +
+	"\x0fEndEchoResponse\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
+	"\x06ending\x18\x02 \x01(\rR\x06ending\x12\x18\n" +
+	"\astaying\x18\x03 \x01(\rR\astaying2\xbe\t\n" +
 	"\bSubjects\x122\n" +
 	"\x04Send\x12\x16.tessel.v1.SendRequest\x1a\x12.tessel.v1.Receipt\x12?\n" +
 	"\n" +
@@ -1665,7 +1795,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x0fListCommitments\x12!.tessel.v1.ListCommitmentsRequest\x1a\x19.tessel.v1.CommitmentPage\x12G\n" +
 	"\rGetCommitment\x12\x1f.tessel.v1.GetCommitmentRequest\x1a\x15.tessel.v1.Commitment\x12J\n" +
 	"\x10CancelCommitment\x12\".tessel.v1.CancelCommitmentRequest\x1a\x12.tessel.v1.Decided\x12L\n" +
-	"\x11ResolveCommitment\x12#.tessel.v1.ResolveCommitmentRequest\x1a\x12.tessel.v1.Decided\x12A\n" +
+	"\x11ResolveCommitment\x12#.tessel.v1.ResolveCommitmentRequest\x1a\x12.tessel.v1.Decided\x12@\n" +
+	"\aEndEcho\x12\x19.tessel.v1.EndEchoRequest\x1a\x1a.tessel.v1.EndEchoResponse\x12A\n" +
 	"\n" +
 	"ListParked\x12\x1c.tessel.v1.ListParkedRequest\x1a\x15.tessel.v1.ParkedPage\x12L\n" +
 	"\vRetryParked\x12\x1d.tessel.v1.RetryParkedRequest\x1a\x1e.tessel.v1.RetryParkedResponse\x12R\n" +
@@ -1683,7 +1814,7 @@ func file_tessel_v1_subjects_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_subjects_proto_rawDescData
 }
 
-var file_tessel_v1_subjects_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_tessel_v1_subjects_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*SendBatch)(nil),                // 0: tessel.v1.SendBatch
 	(*ReceiptBatch)(nil),             // 1: tessel.v1.ReceiptBatch
@@ -1702,89 +1833,93 @@ var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*CancelCommitmentRequest)(nil),  // 14: tessel.v1.CancelCommitmentRequest
 	(*ResolveCommitmentRequest)(nil), // 15: tessel.v1.ResolveCommitmentRequest
 	(*Decided)(nil),                  // 16: tessel.v1.Decided
-	(*SendRequest)(nil),              // 17: tessel.v1.SendRequest
-	(*Receipt)(nil),                  // 18: tessel.v1.Receipt
-	(*Host)(nil),                     // 19: tessel.v1.Host
-	(*JournalEntry)(nil),             // 20: tessel.v1.JournalEntry
-	(*Commitment)(nil),               // 21: tessel.v1.Commitment
-	(*InboxItem)(nil),                // 22: tessel.v1.InboxItem
-	(*SetTimer)(nil),                 // 23: tessel.v1.SetTimer
-	(*TractorStatus)(nil),            // 24: tessel.v1.TractorStatus
-	(*Parked)(nil),                   // 25: tessel.v1.Parked
-	(*Undelivered)(nil),              // 26: tessel.v1.Undelivered
-	(*timestamppb.Timestamp)(nil),    // 27: google.protobuf.Timestamp
-	(*Snapshot)(nil),                 // 28: tessel.v1.Snapshot
-	(*RejectedStep)(nil),             // 29: tessel.v1.RejectedStep
-	(CommitmentState)(0),             // 30: tessel.v1.CommitmentState
-	(*FollowFeedRequest)(nil),        // 31: tessel.v1.FollowFeedRequest
-	(*ListSubjectsRequest)(nil),      // 32: tessel.v1.ListSubjectsRequest
-	(*ListParkedRequest)(nil),        // 33: tessel.v1.ListParkedRequest
-	(*RetryParkedRequest)(nil),       // 34: tessel.v1.RetryParkedRequest
-	(*DiscardParkedRequest)(nil),     // 35: tessel.v1.DiscardParkedRequest
-	(*FeedPage)(nil),                 // 36: tessel.v1.FeedPage
-	(*SubjectPage)(nil),              // 37: tessel.v1.SubjectPage
-	(*ParkedPage)(nil),               // 38: tessel.v1.ParkedPage
-	(*RetryParkedResponse)(nil),      // 39: tessel.v1.RetryParkedResponse
-	(*DiscardParkedResponse)(nil),    // 40: tessel.v1.DiscardParkedResponse
+	(*EndEchoRequest)(nil),           // 17: tessel.v1.EndEchoRequest
+	(*EndEchoResponse)(nil),          // 18: tessel.v1.EndEchoResponse
+	(*SendRequest)(nil),              // 19: tessel.v1.SendRequest
+	(*Receipt)(nil),                  // 20: tessel.v1.Receipt
+	(*Host)(nil),                     // 21: tessel.v1.Host
+	(*JournalEntry)(nil),             // 22: tessel.v1.JournalEntry
+	(*Commitment)(nil),               // 23: tessel.v1.Commitment
+	(*InboxItem)(nil),                // 24: tessel.v1.InboxItem
+	(*SetTimer)(nil),                 // 25: tessel.v1.SetTimer
+	(*TractorStatus)(nil),            // 26: tessel.v1.TractorStatus
+	(*Parked)(nil),                   // 27: tessel.v1.Parked
+	(*Undelivered)(nil),              // 28: tessel.v1.Undelivered
+	(*timestamppb.Timestamp)(nil),    // 29: google.protobuf.Timestamp
+	(*Snapshot)(nil),                 // 30: tessel.v1.Snapshot
+	(*RejectedStep)(nil),             // 31: tessel.v1.RejectedStep
+	(CommitmentState)(0),             // 32: tessel.v1.CommitmentState
+	(*FollowFeedRequest)(nil),        // 33: tessel.v1.FollowFeedRequest
+	(*ListSubjectsRequest)(nil),      // 34: tessel.v1.ListSubjectsRequest
+	(*ListParkedRequest)(nil),        // 35: tessel.v1.ListParkedRequest
+	(*RetryParkedRequest)(nil),       // 36: tessel.v1.RetryParkedRequest
+	(*DiscardParkedRequest)(nil),     // 37: tessel.v1.DiscardParkedRequest
+	(*FeedPage)(nil),                 // 38: tessel.v1.FeedPage
+	(*SubjectPage)(nil),              // 39: tessel.v1.SubjectPage
+	(*ParkedPage)(nil),               // 40: tessel.v1.ParkedPage
+	(*RetryParkedResponse)(nil),      // 41: tessel.v1.RetryParkedResponse
+	(*DiscardParkedResponse)(nil),    // 42: tessel.v1.DiscardParkedResponse
 }
 var file_tessel_v1_subjects_proto_depIdxs = []int32{
-	17, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
-	18, // 1: tessel.v1.ReceiptBatch.receipts:type_name -> tessel.v1.Receipt
+	19, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
+	20, // 1: tessel.v1.ReceiptBatch.receipts:type_name -> tessel.v1.Receipt
 	2,  // 2: tessel.v1.ReceiptBatch.routes:type_name -> tessel.v1.Routes
-	19, // 3: tessel.v1.Description.holder:type_name -> tessel.v1.Host
-	20, // 4: tessel.v1.Description.recent:type_name -> tessel.v1.JournalEntry
-	21, // 5: tessel.v1.Description.owes:type_name -> tessel.v1.Commitment
-	22, // 6: tessel.v1.Description.inbox:type_name -> tessel.v1.InboxItem
-	23, // 7: tessel.v1.Description.timers:type_name -> tessel.v1.SetTimer
-	24, // 8: tessel.v1.Description.tractor:type_name -> tessel.v1.TractorStatus
+	21, // 3: tessel.v1.Description.holder:type_name -> tessel.v1.Host
+	22, // 4: tessel.v1.Description.recent:type_name -> tessel.v1.JournalEntry
+	23, // 5: tessel.v1.Description.owes:type_name -> tessel.v1.Commitment
+	24, // 6: tessel.v1.Description.inbox:type_name -> tessel.v1.InboxItem
+	25, // 7: tessel.v1.Description.timers:type_name -> tessel.v1.SetTimer
+	26, // 8: tessel.v1.Description.tractor:type_name -> tessel.v1.TractorStatus
 	6,  // 9: tessel.v1.Description.action_wait:type_name -> tessel.v1.ActionWait
-	25, // 10: tessel.v1.Description.parked:type_name -> tessel.v1.Parked
-	26, // 11: tessel.v1.Description.undelivered:type_name -> tessel.v1.Undelivered
-	27, // 12: tessel.v1.ActionWait.until:type_name -> google.protobuf.Timestamp
-	20, // 13: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
-	28, // 14: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
-	20, // 15: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
-	29, // 16: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
-	30, // 17: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
-	27, // 18: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
-	27, // 19: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
-	21, // 20: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
-	30, // 21: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
-	21, // 22: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
-	17, // 23: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
+	27, // 10: tessel.v1.Description.parked:type_name -> tessel.v1.Parked
+	28, // 11: tessel.v1.Description.undelivered:type_name -> tessel.v1.Undelivered
+	29, // 12: tessel.v1.ActionWait.until:type_name -> google.protobuf.Timestamp
+	22, // 13: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
+	30, // 14: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
+	22, // 15: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
+	31, // 16: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
+	32, // 17: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
+	29, // 18: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
+	29, // 19: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
+	23, // 20: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
+	32, // 21: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
+	23, // 22: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
+	19, // 23: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
 	0,  // 24: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
 	3,  // 25: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
 	4,  // 26: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
 	7,  // 27: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
 	7,  // 28: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	31, // 29: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
+	33, // 29: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
 	9,  // 30: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
-	32, // 31: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
+	34, // 31: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
 	11, // 32: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
 	13, // 33: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
 	14, // 34: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
 	15, // 35: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	33, // 36: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
-	34, // 37: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
-	35, // 38: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
-	18, // 39: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	1,  // 40: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	18, // 41: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	5,  // 42: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	8,  // 43: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	8,  // 44: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	36, // 45: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
-	10, // 46: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	37, // 47: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	12, // 48: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	21, // 49: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	16, // 50: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	16, // 51: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	38, // 52: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
-	39, // 53: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
-	40, // 54: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
-	39, // [39:55] is the sub-list for method output_type
-	23, // [23:39] is the sub-list for method input_type
+	17, // 36: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
+	35, // 37: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
+	36, // 38: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
+	37, // 39: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
+	20, // 40: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	1,  // 41: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	20, // 42: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	5,  // 43: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	8,  // 44: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	8,  // 45: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	38, // 46: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	10, // 47: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	39, // 48: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	12, // 49: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	23, // 50: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	16, // 51: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	16, // 52: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	18, // 53: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
+	40, // 54: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
+	41, // 55: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
+	42, // 56: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
+	40, // [40:57] is the sub-list for method output_type
+	23, // [23:40] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -1812,7 +1947,7 @@ func file_tessel_v1_subjects_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_subjects_proto_rawDesc), len(file_tessel_v1_subjects_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

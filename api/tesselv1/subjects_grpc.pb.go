@@ -32,6 +32,7 @@ const (
 	Subjects_GetCommitment_FullMethodName     = "/tessel.v1.Subjects/GetCommitment"
 	Subjects_CancelCommitment_FullMethodName  = "/tessel.v1.Subjects/CancelCommitment"
 	Subjects_ResolveCommitment_FullMethodName = "/tessel.v1.Subjects/ResolveCommitment"
+	Subjects_EndEcho_FullMethodName           = "/tessel.v1.Subjects/EndEcho"
 	Subjects_ListParked_FullMethodName        = "/tessel.v1.Subjects/ListParked"
 	Subjects_RetryParked_FullMethodName       = "/tessel.v1.Subjects/RetryParked"
 	Subjects_DiscardParked_FullMethodName     = "/tessel.v1.Subjects/DiscardParked"
@@ -69,6 +70,8 @@ type SubjectsClient interface {
 	// ResolveCommitment settles a commitment in doubt by an operator's ruling. If another
 	// ruling came first, it is refused as wrong_state, with who made that one and why.
 	ResolveCommitment(ctx context.Context, in *ResolveCommitmentRequest, opts ...grpc.CallOption) (*Decided, error)
+	// EndEcho rules that no earlier site did the work of a subject's timers, so that those whose echoes are spent start actions again.
+	EndEcho(ctx context.Context, in *EndEchoRequest, opts ...grpc.CallOption) (*EndEchoResponse, error)
 	// ListParked lists the accepted work that subjects' code could not decide, and the subjects that are set aside.
 	ListParked(ctx context.Context, in *ListParkedRequest, opts ...grpc.CallOption) (*ParkedPage, error)
 	// RetryParked has all of a subject's parked work tried at once, and brings it back if it is set aside.
@@ -236,6 +239,16 @@ func (c *subjectsClient) ResolveCommitment(ctx context.Context, in *ResolveCommi
 	return out, nil
 }
 
+func (c *subjectsClient) EndEcho(ctx context.Context, in *EndEchoRequest, opts ...grpc.CallOption) (*EndEchoResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EndEchoResponse)
+	err := c.cc.Invoke(ctx, Subjects_EndEcho_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *subjectsClient) ListParked(ctx context.Context, in *ListParkedRequest, opts ...grpc.CallOption) (*ParkedPage, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ParkedPage)
@@ -298,6 +311,8 @@ type SubjectsServer interface {
 	// ResolveCommitment settles a commitment in doubt by an operator's ruling. If another
 	// ruling came first, it is refused as wrong_state, with who made that one and why.
 	ResolveCommitment(context.Context, *ResolveCommitmentRequest) (*Decided, error)
+	// EndEcho rules that no earlier site did the work of a subject's timers, so that those whose echoes are spent start actions again.
+	EndEcho(context.Context, *EndEchoRequest) (*EndEchoResponse, error)
 	// ListParked lists the accepted work that subjects' code could not decide, and the subjects that are set aside.
 	ListParked(context.Context, *ListParkedRequest) (*ParkedPage, error)
 	// RetryParked has all of a subject's parked work tried at once, and brings it back if it is set aside.
@@ -352,6 +367,9 @@ func (UnimplementedSubjectsServer) CancelCommitment(context.Context, *CancelComm
 }
 func (UnimplementedSubjectsServer) ResolveCommitment(context.Context, *ResolveCommitmentRequest) (*Decided, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveCommitment not implemented")
+}
+func (UnimplementedSubjectsServer) EndEcho(context.Context, *EndEchoRequest) (*EndEchoResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method EndEcho not implemented")
 }
 func (UnimplementedSubjectsServer) ListParked(context.Context, *ListParkedRequest) (*ParkedPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListParked not implemented")
@@ -592,6 +610,24 @@ func _Subjects_ResolveCommitment_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Subjects_EndEcho_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EndEchoRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SubjectsServer).EndEcho(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Subjects_EndEcho_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SubjectsServer).EndEcho(ctx, req.(*EndEchoRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Subjects_ListParked_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListParkedRequest)
 	if err := dec(in); err != nil {
@@ -692,6 +728,10 @@ var Subjects_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ResolveCommitment",
 			Handler:    _Subjects_ResolveCommitment_Handler,
+		},
+		{
+			MethodName: "EndEcho",
+			Handler:    _Subjects_EndEcho_Handler,
 		},
 		{
 			MethodName: "ListParked",

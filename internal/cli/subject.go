@@ -22,7 +22,8 @@ import (
 
 func subjectCommand() *cobra.Command {
 	return group("subject", "Send to a subject, and see who it is, what it did and what it owes",
-		listSubjectsCommand(), sendCommand(), describeCommand(), journalCommand(), outcomeCommand(), rejectedCommand(), moveCommand(), takeoverCommand())
+		listSubjectsCommand(), sendCommand(), describeCommand(), journalCommand(), outcomeCommand(), rejectedCommand(), moveCommand(), takeoverCommand(),
+		endEchoCommand())
 }
 
 func listSubjectsCommand() *cobra.Command {

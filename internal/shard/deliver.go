@@ -91,9 +91,6 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 				From: q.from, Position: parcel.Position, Index: parcel.Index,
 				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
 			}}}
-			if m.format >= 4 {
-				item.GetMessage().Diverged = parcel.GetMessage().Diverged
-			}
 			item.EchoMs, item.EchoUntilUnixMs = m.echoOfParcel(parcel).Fields()
 			if full = in.check(item); full != nil {
 				break

@@ -5,12 +5,17 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // After a backup its site runs on, and does the work that is pending in the backup. The
 // restored site does that work again, which is an echo, and so is all that follows from it:
 // messages, timers and what handlers make of settlements. An echo starts only harmless actions.
-// Each carries for how long the earlier site may have run on after it, so a chain of timers ends.
+//
+// Only an operator ends an echo. No rule can: a subject that ticks looks just like one that waits
+// for a departure which the earlier site caught. See journal/a-departure-handed-down.md.
+// Each echo carries for how long the earlier site may have run on after it, and timers use that up.
+// It is then spent, and an operator may end it.
 
 // Echo is the time in which an earlier site may have taken a step, and run on. The zero value is that of new work.
 type Echo struct {
@@ -27,35 +32,44 @@ type echoing interface {
 // EchoIn returns the echo of an entry, item, timer, commitment or parcel.
 func EchoIn(e echoing) Echo { return Echo{e.GetEchoMs(), e.GetEchoUntilUnixMs()} }
 
+// spentMS is the length of an echo for which the earlier site had no time, unless it chose shorter waits.
+const spentMS = 1
+
+func (e Echo) spent() bool { return e.MS == spentMS }
+
 // Join spans two echoes, since either site may have done the work.
 func (e Echo) Join(other Echo) Echo {
 	if e.MS == 0 || other.MS == 0 {
 		return cmp.Or(e.after(0), other.after(0))
 	}
 	until := max(e.UntilUnixMS, other.UntilUnixMS)
+	if e.spent() || other.spent() {
+		return Echo{max(e.MS, other.MS), until}
+	}
 	length := func(e Echo) uint64 { return e.MS + uint64(until-cmp.Or(e.UntilUnixMS, until)) }
 	return Echo{max(length(e), length(other)), until}
 }
 
-// after is what is left of an echo after a wait.
+// after is what is left of an echo after a wait. Version 3 and earlier let theirs run out.
 func (e Echo) after(waitMS int64) Echo {
-	if e.MS -= min(e.MS, uint64(max(waitMS, 0))); e.MS == 0 {
+	switch wait := uint64(max(waitMS, 0)); {
+	case wait < e.MS:
+		return Echo{e.MS - wait, e.UntilUnixMS}
+	case e.MS == 0 || e.UntilUnixMS == 0:
 		return Echo{}
+	default:
+		return Echo{spentMS, e.UntilUnixMS}
 	}
-	return e
 }
 
 // Fields returns the values for echo_ms and echo_until_unix_ms.
 func (e Echo) Fields() (ms uint64, untilUnixMS int64) { return e.MS, e.UntilUnixMS }
 
-// SetBy returns a timer as an entry sets it. The earlier site cannot have fired one that waits for longer than it ran on.
+// SetBy returns a timer as an entry sets it.
 func SetBy(entry *tesselv1.Entry, timer *tesselv1.Timer) *tesselv1.SetTimer {
 	set := &tesselv1.SetTimer{Timer: timer, SetAt: entry.Position}
 	if entry.EchoMs > 0 && timer.Due != nil {
 		wait := timer.Due.AsTime().UnixMilli() - entry.Time.AsTime().UnixMilli()
-		if timer.EarlierWaitMs > 0 {
-			wait = min(wait, int64(timer.EarlierWaitMs))
-		}
 		set.EchoMs, set.EchoUntilUnixMs = EchoIn(entry).after(wait).Fields()
 	}
 	return set
@@ -64,17 +78,49 @@ func SetBy(entry *tesselv1.Entry, timer *tesselv1.Timer) *tesselv1.SetTimer {
 // RestoreSlack is for how long after a restore the earlier site is taken to have run on, since their clocks may differ.
 const RestoreSlack = time.Minute
 
-// EarliestTime is when the earlier site can first have taken the step of which an entry is the echo.
-func EarliestTime(entry *tesselv1.Entry) time.Time {
-	if entry.EchoUntilUnixMs != 0 {
-		return time.UnixMilli(entry.EchoUntilUnixMs - int64(entry.EchoMs))
+// Ended returns a timer as a step that ends its subject's echo leaves it, or nil if that changes nothing.
+func Ended(set *tesselv1.SetTimer) *tesselv1.SetTimer {
+	if !EchoIn(set).spent() {
+		return nil
 	}
-	// A restored site's epochs count on from the time of its restore. In any other, the entry's own time has to stand for that.
-	restored := entry.Time.AsTime()
-	if entry.Epoch > mostPlainEpochs {
-		restored = time.UnixMilli(int64(entry.Epoch))
+	return &tesselv1.SetTimer{Timer: set.Timer, SetAt: set.SetAt}
+}
+
+// postEchoEnding leaves the ruling for the subject's holder, if there is anything to end.
+func (m *Machine) postEchoEnding(subject string, item *tesselv1.InboxItem) *pb.Result {
+	ending := item.GetEndEcho()
+	if refused := cmp.Or(checkSubject(subject), checkID("who ends the echo", ending.By), checkReason(ending.Reason)); refused != nil {
+		return refuse(refused)
 	}
-	return restored.Add(RestoreSlack - time.Duration(entry.EchoMs)*time.Millisecond)
+	h, result := m.head(subject), &pb.Result{Verdict: pb.Verdict_ACCEPTED}
+	if refused := h.checkExists(); refused != nil {
+		return refuse(refused)
+	}
+	m.timers(h, func(set *tesselv1.SetTimer) bool {
+		if EchoIn(set).spent() {
+			result.EchoesEnding++
+		} else if set.EchoMs > 0 {
+			result.EchoesStaying++
+		}
+		return true
+	})
+	if result.EchoesEnding > 0 {
+		m.enqueueOnce(h, item)
+		m.save(h)
+	}
+	return result
+}
+
+// commitEchoEnding leaves the timers' alarms alone, since some may have fired.
+func (m *Machine) commitEchoEnding(d *draft) {
+	if d.entry.EndsEcho == nil {
+		return
+	}
+	for key, set := range rowsUnder[tesselv1.SetTimer](m.view, timerTable.of(d.head.subject)) {
+		if ended := Ended(set); ended != nil {
+			m.write(rowKey(key), ended)
+		}
+	}
 }
 
 // EchoOf is the echo of a step that tells a subject of a commitment as a change leaves it. An operator who rules that
@@ -127,6 +173,9 @@ func (d *draft) forbidsOfEcho(c *tesselv1.Commitment, change *tesselv1.Commitmen
 // checkEcho refuses a step that follows from an echo, and does not say so.
 func (d *draft) checkEcho() *tesselv1.Refusal {
 	least := d.taken.GetEchoMs()
+	if d.entry.EndsEcho != nil && d.taken.GetEndEcho() == nil {
+		return wrongState("only an operator's ruling ends an echo")
+	}
 	if fired := d.taken.GetTimer(); fired != nil {
 		if set := d.timers.find(fired.Name).before; set.GetSetAt() == fired.SetAt {
 			least = max(least, set.GetEchoMs())

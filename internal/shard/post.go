@@ -23,6 +23,9 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	if refused := m.checkInTime(p); refused != nil {
 		return refuse(refused)
 	}
+	if p.Item.GetEndEcho() != nil && m.format >= 4 {
+		return m.postEchoEnding(p.Subject, p.Item)
+	}
 	id, refused := checkNote(p.Item)
 	if refused = cmp.Or(checkSubject(p.Subject), refused, checkCommitmentID(id), checkSize("the item", p.Item.SizeVT(), limits.EntryBytes)); refused != nil {
 		return refuse(refused)

@@ -178,8 +178,10 @@ func (m *Machine) echoOfParcel(parcel *pb.Parcel) Echo {
 		if resent && parcel.FirstSentIn < r.EpochFloor+FirstEra {
 			echo = echo.Join(echoOfRestore(r))
 		} else if r.TakenUnixMs < echo.UntilUnixMS && echo.UntilUnixMS < r.UntilUnixMs {
-			echo = echo.Join(Echo{1, r.UntilUnixMs})
+			echo = Echo{echo.MS + uint64(r.UntilUnixMs-echo.UntilUnixMS), r.UntilUnixMs}
 		}
 	}
+	// An older tractor has dropped its date, without which it would run out.
+	echo.UntilUnixMS = cmp.Or(echo.UntilUnixMS, m.restored.GetUntilUnixMs())
 	return echo
 }

@@ -136,8 +136,11 @@ func rowsUnder[T any, P decodable[T]](v *view, prefix rowKey) map[string]P {
 
 func (m *Machine) echoPending(h *head, again reecho) {
 	for key, item := range rowsUnder[tesselv1.InboxItem](m.view, inboxTable.of(h.subject)) {
-		// A timer's echo is in its own row, and a move runs no handler.
-		if item.GetTimer() == nil && item.GetMove() == nil {
+		switch {
+		case item.GetEndEcho() != nil: // It is a finding about an earlier restore.
+			m.dequeue(h, item)
+			m.save(h)
+		case item.GetTimer() == nil && item.GetMove() == nil: // A timer's echo is in its own row, and a move runs no handler.
 			item.EchoMs, item.EchoUntilUnixMs = again.of(item)
 			m.write(rowKey(key), item)
 		}

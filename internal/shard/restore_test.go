@@ -132,12 +132,43 @@ func TestATimersEchoShrinksByItsWaitAndOutlastsAnotherRestore(t *testing.T) {
 	timer := func(name string, dueMS int64) *tesselv1.Timer {
 		return &tesselv1.Timer{Name: name, Due: timestamppb.New(time.UnixMilli(dueMS))}
 	}
-	r.ok(r.step(job, &entry{EchoMs: ranOnMS, Time: timestamppb.New(time.UnixMilli(0)), Timers: []*tesselv1.Timer{timer("a", 40_000), timer("b", 90_000)}}))
+	r.ok(r.step(job, &entry{EchoMs: ranOnMS, EchoUntilUnixMs: ranOnMS, Time: timestamppb.New(time.UnixMilli(0)), Timers: []*tesselv1.Timer{timer("a", 40_000), timer("b", 90_000)}}))
 	for range 2 {
 		timers := r.image(job).Timers
-		require.Equal(t, []uint64{20_000, 0}, []uint64{timers[0].EchoMs, timers[1].EchoMs})
+		require.Equal(t, []uint64{20_000, 1}, []uint64{timers[0].EchoMs, timers[1].EchoMs})
 		r.restore(2*floor, 1000)
 	}
+}
+
+func TestOnlyARulingFromAfterTheLastRestoreEndsAnEcho(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	timer := func(name string, dueMS int64) *tesselv1.Timer {
+		return &tesselv1.Timer{Name: name, Due: timestamppb.New(time.UnixMilli(dueMS))}
+	}
+	r.ok(r.step(job, &entry{Timers: []*tesselv1.Timer{timer("a", 40_000), timer("b", 90_000)}}))
+	requireEchoes := func(a, b uint64) {
+		timers := r.image(job).Timers
+		require.Equal(t, []uint64{a, b}, []uint64{timers[0].EchoMs, timers[1].EchoMs})
+	}
+	ending := &tesselv1.EchoEnding{By: "ops"}
+	rule := st.Post(job, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_EndEcho{EndEcho: ending}})
+	r.restore(floor, ranOnMS)
+	r.ok(rule)
+	r.restore(2*floor, ranOnMS)
+	require.Empty(t, r.inbox(job))
+	r.ok(r.beginAt(job, 2*floor+1))
+	requireEchoes(20_000, 1)
+
+	r.ok(st.Queue(job, &tesselv1.RequestID{Name: "r"}, nil))
+	r.ok(rule)
+	r.ok(rule)
+	inbox := r.inbox(job)
+	require.Len(t, inbox, 2)
+	handled := &tesselv1.Handled{Id: inbox[0].GetRequest().Id, Digest: chain.Digest(job, inbox[0].GetRequest().Command, inbox[0].GetRequest().Data)}
+	r.refused(refusal.WrongState, r.step(job, &entry{Takes: inbox[0].Sequence, Request: handled, EndsEcho: ending}))
+	r.ok(r.step(job, &entry{Takes: inbox[1].Sequence, EndsEcho: ending}))
+	requireEchoes(20_000, 0)
 }
 
 // forged gives another entry under the hash of the second.

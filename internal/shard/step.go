@@ -157,6 +157,7 @@ func (m *Machine) commit(d *draft, link Link) {
 		m.commitTake(d)
 	}
 	m.commitCommitments(d)
+	m.commitEchoEnding(d)
 	m.commitTimers(d)
 	m.commitGrant(d)
 	m.noteEra(h, entry)

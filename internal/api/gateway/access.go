@@ -57,6 +57,7 @@ var access = map[string]pki.Role{
 	tesselv1.Subjects_CancelCommitment_FullMethodName: pki.Send,
 
 	tesselv1.Subjects_ResolveCommitment_FullMethodName: pki.Operate,
+	tesselv1.Subjects_EndEcho_FullMethodName:           pki.Operate,
 	tesselv1.Subjects_RetryParked_FullMethodName:       pki.Operate,
 	tesselv1.Subjects_DiscardParked_FullMethodName:     pki.Operate,
 	tesselv1.Admin_DrainServer_FullMethodName:          pki.Operate,

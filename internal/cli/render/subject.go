@@ -68,7 +68,7 @@ func describe(d *tesselv1.Description, title string) string {
 	s.add("inbox", list(d.Inbox, d.InboxCount, func(item *tesselv1.InboxItem) string {
 		return fmt.Sprintf("%d  %s", item.Sequence, inboxItem(item))
 	})...)
-	s.add("timers", list(d.Timers, 0, func(t *tesselv1.SetTimer) string { return timer(t.Timer) })...)
+	s.add("timers", list(d.Timers, 0, setTimer)...)
 	return s.text()
 }
 
@@ -138,6 +138,9 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 	for _, t := range e.Timers {
 		facts = append(facts, "timer "+timer(t))
 	}
+	if e.EndsEcho != nil {
+		facts = append(facts, because("echo ended by "+Text(e.EndsEcho.By), e.EndsEcho.Reason))
+	}
 	if e.HandOver != nil {
 		facts = append(facts, because(strings.TrimSuffix("handed over to "+Text(e.HandOver.To), " to "), e.HandOver.Reason))
 	}
@@ -158,6 +161,13 @@ func timer(t *tesselv1.Timer) string {
 	return fmt.Sprintf("%s, due %s%s: %s", Text(t.Name), moment(t.Due), awaited(t.When), named(t.Command, t.Data))
 }
 
+func setTimer(t *tesselv1.SetTimer) string {
+	if t.EchoMs > 0 {
+		return timer(t.Timer) + " (an echo)"
+	}
+	return timer(t.Timer)
+}
+
 func inboxItem(item *tesselv1.InboxItem) string {
 	switch what := item.Item.(type) {
 	case *tesselv1.InboxItem_Request:
@@ -176,6 +186,8 @@ func inboxItem(item *tesselv1.InboxItem) string {
 		return "ruling on commitment " + Text(what.Ruling.GetCommitment()) + ": " + settlement(what.Ruling.GetSettlement())
 	case *tesselv1.InboxItem_Cancel:
 		return because("wish to cancel commitment "+Text(what.Cancel.GetCommitment()), what.Cancel.GetReason())
+	case *tesselv1.InboxItem_EndEcho:
+		return because("ruling that ends its echo", what.EndEcho.GetReason())
 	case *tesselv1.InboxItem_Verdict:
 		return "verdict on the key of commitment " + Text(what.Verdict.GetCommitment())
 	case *tesselv1.InboxItem_Move:

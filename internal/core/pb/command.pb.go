@@ -2321,6 +2321,9 @@ type Result struct {
 	Marks *Marks `protobuf:"bytes,220,opt,name=marks,proto3" json:"marks,omitempty"`
 	// With FENCED and RUN_ENDED: another run of the same tractor ended this one.
 	Rebooted bool `protobuf:"varint,330,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
+	// For a Post that ends an echo: as in tessel.v1.EndEchoResponse.
+	EchoesEnding  uint32 `protobuf:"varint,410,opt,name=echoes_ending,json=echoesEnding,proto3" json:"echoes_ending,omitempty"`
+	EchoesStaying uint32 `protobuf:"varint,411,opt,name=echoes_staying,json=echoesStaying,proto3" json:"echoes_staying,omitempty"`
 	// With those: as in Standing.
 	EpochFloor uint64 `protobuf:"varint,331,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// For an Upload: the positions of saved steps that took the id of another request, which was queued.
@@ -2504,6 +2507,20 @@ func (x *Result) GetRebooted() bool {
 		return x.Rebooted
 	}
 	return false
+}
+
+func (x *Result) GetEchoesEnding() uint32 {
+	if x != nil {
+		return x.EchoesEnding
+	}
+	return 0
+}
+
+func (x *Result) GetEchoesStaying() uint32 {
+	if x != nil {
+		return x.EchoesStaying
+	}
+	return 0
 }
 
 func (x *Result) GetEpochFloor() uint64 {
@@ -3002,7 +3019,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdicts\x12\x16\n" +
 	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEraB\r\n" +
-	"\vdestination\"\xce\x06\n" +
+	"\vdestination\"\x9c\a\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -3025,7 +3042,9 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05token\x18\x1e \x01(\v2\x18.tessel.v1.DecisionTokenR\x05token\x12.\n" +
 	"\x05lacks\x18\xa0\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\x05lacks\x12,\n" +
 	"\x05marks\x18\xdc\x01 \x01(\v2\x15.tessel.cluster.MarksR\x05marks\x12\x1b\n" +
-	"\brebooted\x18\xca\x02 \x01(\bR\brebooted\x12 \n" +
+	"\brebooted\x18\xca\x02 \x01(\bR\brebooted\x12$\n" +
+	"\rechoes_ending\x18\x9a\x03 \x01(\rR\fechoesEnding\x12&\n" +
+	"\x0eechoes_staying\x18\x9b\x03 \x01(\rR\rechoesStaying\x12 \n" +
 	"\vepoch_floor\x18\xcb\x02 \x01(\x04R\n" +
 	"epochFloor\x12\x1a\n" +
 	"\btook_ids\x18\xcc\x02 \x03(\x04R\atookIds\"\xd6\x01\n" +

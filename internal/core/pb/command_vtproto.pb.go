@@ -861,6 +861,8 @@ func (m *Result) CloneVT() *Result {
 	r.QueuedAs = m.QueuedAs
 	r.Marks = m.Marks.CloneVT()
 	r.Rebooted = m.Rebooted
+	r.EchoesEnding = m.EchoesEnding
+	r.EchoesStaying = m.EchoesStaying
 	r.EpochFloor = m.EpochFloor
 	if rhs := m.Refusal; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Refusal }); ok {
@@ -3283,6 +3285,20 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EchoesStaying != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoesStaying))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.EchoesEnding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoesEnding))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.TookIds) > 0 {
 		var pksize2 int
 		for _, num := range m.TookIds {
@@ -4947,6 +4963,12 @@ func (m *Result) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.EchoesEnding != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoesEnding))
+	}
+	if m.EchoesStaying != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoesStaying))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10755,6 +10777,44 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TookIds", wireType)
+			}
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoesEnding", wireType)
+			}
+			m.EchoesEnding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoesEnding |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoesStaying", wireType)
+			}
+			m.EchoesStaying = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoesStaying |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -17285,6 +17345,44 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TookIds", wireType)
+			}
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoesEnding", wireType)
+			}
+			m.EchoesEnding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoesEnding |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoesStaying", wireType)
+			}
+			m.EchoesStaying = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoesStaying |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -69,11 +69,6 @@ type Draft struct {
 	// blamed is as in Blame.
 	blamed string
 
-	// diverged is as in tesselv1.Message, for the step so far.
-	diverged uint32
-	// fired is the timer that it handles, or nil.
-	fired *tesselv1.Timer
-
 	// notBefore is from the report that the step records.
 	notBefore *timestamppb.Timestamp
 

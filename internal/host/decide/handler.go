@@ -125,7 +125,6 @@ func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
 		refused = final(refused)
 		return refused, !d.out.Unreadable && !refusal.Is(refused, refusal.HandlerFailed), nil
 	}
-	d.rehearse()
 	if refused := d.admit(&d.out); refused != nil {
 		return refused, false, nil
 	}

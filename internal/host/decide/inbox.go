@@ -47,6 +47,9 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 		}
 	case *tesselv1.InboxItem_Cancel:
 		d.cancel(d.view.owed.get(item.Cancel.Commitment), item.Cancel.By, item.Cancel.Reason)
+	case *tesselv1.InboxItem_EndEcho:
+		d.step.Entry.EndsEcho = item.EndEcho
+		d.view.endEcho()
 	case *tesselv1.InboxItem_Verdict:
 		d.verdict(item.Verdict)
 	case *tesselv1.InboxItem_RunEnded:
@@ -79,7 +82,6 @@ func (d *Draft) expired(at string) *tesselv1.Refusal {
 
 func (d *Draft) delivered(message *tesselv1.Delivery, discard *tesselv1.Refusal) {
 	cause := &tesselv1.Cause{Command: message.Command, From: message.From, FromPosition: message.Position}
-	d.diverged = max(message.Diverged, 1) // The earlier site may have taken its senders in another order.
 	d.command(kind.Input{Command: message.Command, Data: message.Data, From: message.From}, cause, discard)
 }
 
@@ -91,7 +93,6 @@ func (d *Draft) timerFired(fired *tesselv1.FiredTimer, discard *tesselv1.Refusal
 	d.view.dropTimer(fired.Name)
 	d.echo(shard.EchoIn(set))
 	timer := set.Timer
-	d.fired, d.diverged = timer, timer.Diverged
 	cause := &tesselv1.Cause{Command: timer.Command, Timer: timer.Name}
 	d.command(kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: timer.When == nil && d.now.Sub(timer.Due.AsTime()) > lateAfter}, cause, discard)
 	if d.step.Entry.Parked != nil {

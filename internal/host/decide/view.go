@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // View is a subject as it will stand once every step decided so far is saved.
@@ -174,6 +175,14 @@ func (v *View) putTimer(set *tesselv1.SetTimer) {
 	}
 	v.timers[set.Timer.Name] = set
 	v.timerBytes += set.Timer.SizeVT()
+}
+
+func (v *View) endEcho() {
+	for name, set := range v.timers {
+		if ended := shard.Ended(set); ended != nil {
+			v.timers[name] = ended
+		}
+	}
 }
 
 func (v *View) dropTimer(name string) {

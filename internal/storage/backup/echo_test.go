@@ -86,6 +86,8 @@ func TestPendingWorkIsHandledAgainAndStartsNothing(t *testing.T) {
 		y.send(named("request"), order{Job: "fresh"})
 		y.awaitStart("fresh")
 		// The earlier site was gone before these were due.
+		y.endEcho(named("later"))
+		y.endEcho(named("far"))
 		time.Sleep(time.Minute)
 		y.awaitStart("later")
 		y.awaitStart("far")

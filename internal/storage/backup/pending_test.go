@@ -27,6 +27,8 @@ func TestAnEchoThatGoesByATimetableStartsNothingTwice(t *testing.T) {
 		time.Sleep(5 * time.Second)
 
 		y.Restore(file)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, []uint32{1, 0}, y.endEcho(named("b")))
 		time.Sleep(time.Until(timetable[3]) + 5*time.Second)
 		require.Equal(t, map[string]int{"caught": 1, "missed": 1}, y.crane.started(), "the earlier site was gone before the third departure")
 		require.True(t, y.awaitState("caught", inDoubt).Reopened)
@@ -72,21 +74,6 @@ func TestACheckDoesNotFulfilAClaimWhoseRivalUsedTheKey(t *testing.T) {
 	})
 }
 
-func TestAnEchoEndsThoughEachTimerHasANewName(t *testing.T) {
-	inYard(t, func(t *testing.T, y *yard) {
-		y.found().send(named("a"), order{Rounds: true, After: 10 * time.Second, Job: "round"})
-		y.awaitState("round", fulfilled)
-		file := y.Backup()
-		y.Kill(y.Servers()...)
-		time.Sleep(15 * time.Second)
-
-		y.Restore(file)
-		time.Sleep(50 * time.Second)
-		require.Equal(t, 1, y.crane.started()["round"])
-		y.await("rounds lift again", func() bool { return y.crane.started()["round"] > 1 })
-	})
-}
-
 func TestAnEchoThatIsLateStartsNothingTwice(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		nextSlot := &order{After: 100 * time.Second, Then: &order{Job: "job"}}
@@ -123,4 +110,23 @@ func TestAnEchoGoesOnIfItsTimerHadAnotherUseAtTheEarlierSite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A tractor may hold a step that took an item which was given up, and that must name no new one.
+func TestInboxSequencesLeapAtEachAbandonmentThroughARestore(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.hosted = false
+		y.found()
+		leapsAfterAbandoning := func() uint64 {
+			y.Kill("yard1", "yard2")
+			y.abandonDisks("yard1", "yard2")
+			y.send(named("a"), order{}, tessel.Queue(time.Hour))
+			described, err := y.client.API().Describe(t.Context(), &tesselv1.DescribeRequest{Subject: named("a")})
+			require.NoError(t, err)
+			return described.Inbox[len(described.Inbox)-1].Sequence >> 30
+		}
+		before := leapsAfterAbandoning()
+		y.Restore(y.Backup())
+		require.Greater(t, leapsAfterAbandoning(), before)
+	})
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func departures() []time.Time {
@@ -69,7 +69,6 @@ func TestADepartureThatAHarmlessActionReadsDoesNotEndAnEcho(t *testing.T) {
 }
 
 func TestAWaitThatIsPickedAfterSeveralRoundsStartsNothingTwice(t *testing.T) {
-	knownbug.Expect(t, "lifted twice")
 	inYard(t, func(t *testing.T, y *yard) {
 		plan := picking(order{After: time.Second, AsWait: true})
 		for range 3 {
@@ -103,20 +102,31 @@ func TestBookingsThatComeInAnotherOrderStartNothingTwice(t *testing.T) {
 	})
 }
 
-func TestAnEchoEndsAtATimeThatWasPassedOnUnchanged(t *testing.T) {
-	inYard(t, func(t *testing.T, y *yard) {
-		y.hosted = false
-		at := time.Now().Add(5 * time.Minute)
-		y.found().send(named("planner"), order{After: time.Second, Then: &order{At: at, Then: &order{Job: "job"}}}, tessel.Queue(time.Hour))
+// endEcho returns how many of a subject's timers become new work, and how many stay echoes.
+func (y *yard) endEcho(subject string) []uint32 {
+	y.T.Helper()
+	answer, err := y.client.API().EndEcho(y.T.Context(), &tesselv1.EndEchoRequest{Subject: subject, By: "ops", Reason: "I looked"})
+	require.NoError(y.T, err)
+	return []uint32{answer.Ending, answer.Staying}
+}
+
+// The earlier site did the work at once, in place of the timer that is in the backup. The restored site comes too late for that.
+func TestATimerThatTheEarlierSiteBroughtForwardStartsNothingTwice(t *testing.T) {
+	inYard(t, func(_ *testing.T, y *yard) {
+		job := &order{Job: "job"}
+		y.found().send(named("a"), order{After: 100 * time.Second, Then: job})
+		hurry := &order{Cutoff: time.Now().Add(13 * time.Second), Early: &order{After: time.Second, Then: job}}
+		y.send(named("b"), order{After: 10 * time.Second, Then: &order{To: named("a"), Then: hurry}})
 		file := y.Backup()
-		y.hosted = true
+		y.awaitStart("job")
+		time.Sleep(5 * time.Second)
+
 		y.Restore(file)
-		time.Sleep(time.Until(at) + 5*time.Second)
-		require.Equal(t, 1, y.crane.started()["job"])
+		y.requireReopenedAfter(90 * time.Second)
 	})
 }
 
-func TestAnEchoEndsThoughEachRoundTellsAnotherSubject(t *testing.T) {
+func TestRoundsStayEchoesUntilTheirEchoIsSpentAndAnOperatorEndsIt(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		y.found().send(named("a"), order{Rounds: true, Logs: true, After: 10 * time.Second, Job: "round"})
 		y.awaitState("round", fulfilled)
@@ -125,7 +135,12 @@ func TestAnEchoEndsThoughEachRoundTellsAnotherSubject(t *testing.T) {
 		time.Sleep(15 * time.Second)
 
 		y.Restore(file)
+		require.Equal(t, []uint32{0, 1}, y.endEcho(named("a")), "the earlier site had the time for more rounds")
 		time.Sleep(2 * time.Minute)
-		require.Greater(t, y.crane.started()["round"], 1)
+		require.Equal(t, 1, y.crane.started()["round"])
+		require.Equal(t, []uint32{1, 0}, y.endEcho(named("a")))
+		time.Sleep(21 * time.Second)
+		require.Equal(t, 3, y.crane.started()["round"])
+		require.Equal(t, []uint32{0, 0}, y.endEcho(named("a")))
 	})
 }

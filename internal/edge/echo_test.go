@@ -1,0 +1,45 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/pki"
+)
+
+var radioTick *tessel.CommandType[tessel.None, tessel.None]
+
+func init() {
+	radioTick = tessel.Command(radio, "tick", func(d *tessel.Decision, _ int, _ tessel.None) error {
+		radioTick.Schedule(d, "tick", d.Now().Add(20*time.Second), tessel.None{})
+		return nil
+	})
+}
+
+func TestAnEchoOnBoardGoesOnUntilAnOperatorEndsIt(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.radioTractor(pki.Everywhere)
+		_, _, err := radioTick.Send(y.ctx, tr, tr.subject, tessel.None{})
+		require.NoError(t, err)
+		y.Restore(y.Backup())
+		time.Sleep(100 * time.Second)
+		require.True(t, tr.describe().Holder.IsTractor())
+		require.EqualValues(t, 1, tr.describe().Timers[0].EchoMs)
+
+		tr.goOffline()
+		_, err = y.client.API().EndEcho(y.ctx, &tesselv1.EndEchoRequest{Subject: tr.subject, By: "ops", Reason: "I looked"})
+		require.NoError(t, err)
+		time.Sleep(25 * time.Second)
+		tr.heal()
+		time.Sleep(45 * time.Second)
+		now := tr.describe()
+		require.True(t, now.Holder.IsTractor())
+		require.Zero(t, now.Timers[0].EchoMs)
+		require.Zero(t, now.Recent[len(now.Recent)-1].Entry.EchoMs)
+		require.Zero(t, now.RejectedCount)
+	}, withTLS, withRadios)
+}
