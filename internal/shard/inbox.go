@@ -87,7 +87,8 @@ func checkInboxRoom(h *head, item *tesselv1.InboxItem) *tesselv1.Refusal {
 }
 
 // leapSequences is how far sequences leap at a forced recovery, since a tractor may hold a step that took one which was given up.
-const leapSequences = 1 << 32
+// Forced terms come from the wall clock, so a larger leap would overflow.
+const leapSequences = 1 << 30
 
 func (m *Machine) nextSequence(h *head) uint64 {
 	if m.format >= 4 {

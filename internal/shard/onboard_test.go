@@ -72,3 +72,16 @@ func TestAStepThatTookAnAbandonedItemUsesUpNoNewOne(t *testing.T) {
 	survivor.refused(refusal.WrongState, step)
 	require.Len(t, survivor.inbox(job), 1)
 }
+
+// A forced term is the time in seconds, times 2³⁰.
+func TestSequencesStillLeapAfter2038(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	for i, seconds := range []uint64{1<<31 - 1, 1<<31 + 1} {
+		forced := st.Batch(r.clock, r.wall, mail(other, uint64(i+1), 1))
+		forced.Term = seconds << 30
+		require.Equal(t, pb.Verdict_ACCEPTED, r.apply(forced)[0].Verdict)
+	}
+	inbox := r.inbox(job)
+	require.Greater(t, inbox[1].Sequence-inbox[0].Sequence, uint64(1<<30))
+}
