@@ -29,8 +29,10 @@ const dissentFile = "outvoted"
 func (g *groups) compareReplicas() {
 	n, outvoted := g.node, syncx.NewBell()
 	var differs atomic.Uint32
+	g.outvotedIn = make([]atomic.Bool, n.cfg.Shards)
 	dissent := func(shard uint32) {
 		differs.Store(shard)
+		g.outvotedIn[shard].Store(true)
 		g.dissent.Store(new(fmt.Sprintf("its replica of shard %d differs from the other two, and is to be rebuilt", shard)))
 		outvoted.Ring()
 	}
@@ -38,8 +40,9 @@ func (g *groups) compareReplicas() {
 		Others:   g.otherReplicas,
 		Found:    func(found map[uint32]string) { n.roster.Announce(func(p *pb.Presence) { p.Findings = found }) },
 		Outvoted: dissent,
+		Weighed:  func(shard uint32, agreed bool) { g.shards.Weighed(shard, agreed) },
 	})
-	if stored := new(wrapperspb.UInt32Value); g.data.Load(dissentFile, stored) == nil {
+	if stored := new(wrapperspb.UInt32Value); g.data.Load(dissentFile, stored) == nil && int(stored.Value) < n.cfg.Shards {
 		dissent(stored.Value)
 	}
 	n.mesh.Handle(membership.DigestChannel, func(from string, frame []byte) {
@@ -69,6 +72,8 @@ func (g *groups) otherReplicas(shard uint32) []string {
 	}
 	return nil
 }
+
+func (g *groups) outvoted(shard uint32) bool { return g.outvotedIn[shard].Load() }
 
 func (g *groups) digested(digest *pb.Digest, lap uint64) {
 	for _, server := range g.otherReplicas(digest.Shard) {

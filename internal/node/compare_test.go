@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/shard/shardtest"
 	"github.com/tessel-freight/tessel/internal/storage/store"
@@ -70,12 +69,11 @@ func TestAReplicaThatWasOutvotedRemembersThatAfterARestart(t *testing.T) {
 
 func TestReplicasThatAllDifferAreReportedAndKept(t *testing.T) {
 	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
-		for i, server := range []string{"s1", "s2"} {
-			s.Kill(server)
-			mislead(t, s, server, uint64(7+i))
-			s.Start(server)
-			s.AwaitHealth()
-		}
+		s.Kill("s1", "s2")
+		mislead(t, s, "s1", 7)
+		mislead(t, s, "s2", 8)
+		s.Start("s1")
+		s.Start("s2")
 		for _, host := range awaitProblem(s, "s3: shard 0: its replica differs").Hosts {
 			require.Empty(t, host.SetAside)
 		}
@@ -106,7 +104,6 @@ func TestSoundReplicasAgreeUnderLoadAndRestarts(t *testing.T) {
 }
 
 func TestAReplicaThatDiffersGivesNoWrongAnswerBeforeItIsCompared(t *testing.T) {
-	knownbug.Expect(t, "nobody sent it")
 	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, _ *nodetest.Load) {
 		// The kind has no host, so the stray request stays in its inbox.
 		id := "s/unhosted/a"

@@ -12,7 +12,7 @@ import (
 )
 
 // DigestFormat must rise whenever one log may give other rows, or other digests of them.
-const DigestFormat = 7
+const DigestFormat = 8
 
 // What a slice takes in, of rows and again of entries. The last one may take it over the bytes.
 const (
@@ -99,12 +99,15 @@ func (v *view) journalAfter(subject string) *pb.Stretch {
 	return &pb.Stretch{Subject: next[0], Through: head}
 }
 
-// Digest sums up a slice, and checks its entries against their chains. Replicas
-// that have applied the same log give the same digest.
+// Digest sums up the trail and a slice, and checks its entries against their chains. A slice with no
+// beginning asks for the trail alone. Replicas that have applied the same log give the same digest.
 func Digest(tables Reader, slice *pb.Slice) (*pb.Digest, error) {
 	d := digester{sum: xxhash.New()}
 	err := guard(func() {
 		d.view = newView(tables)
+		if d.lookUp(trailTable.key()); slice.GetFrom() == nil {
+			return
+		}
 		sealed := d.sealedThrough() > 0
 		d.scanRows(slice.GetFrom().GetRow(), slice.GetTo().GetRow())
 		for _, key := range slice.Keys {

@@ -14,6 +14,7 @@ const (
 	clockTable    table = 'T' // → the shard's clock
 	outageTable   table = 'O' // → that clock at the last outage that no server timed
 	rulesTable    table = 'V' // → the newest format of batch that was applied, if above the first
+	trailTable    table = 'J' // → the sum of all writes since format 4
 	upgradedTable table = 'B' // →, if the shard had subjects before format 4
 	segmentTable  table = 'S' // → the number of the last sealed entry; and ordinal → Segment
 	restoreTable  table = 'F' // → the latest Restoration
@@ -78,7 +79,7 @@ const (
 // Scanned reports whether every scan comes upon a key. Other rows are seldom put in order, so a scan that goes beyond their table may miss them.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
-	case clockTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, marksTable, callerTable, parkedCountTable, requestTable:
+	case clockTable, trailTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, marksTable, callerTable, parkedCountTable, requestTable:
 		return false
 	default:
 		return true

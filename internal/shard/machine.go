@@ -50,6 +50,7 @@ type Applied struct {
 type Machine struct {
 	*view
 	out     Tables
+	trail   trail
 	applied Applied
 	// runs has the live ones, and those in yielded.
 	runs, yielded []*pb.Run
@@ -79,6 +80,7 @@ func Open(tables Reader) (*Machine, error) {
 		m.view = newView(tables)
 		m.heads, m.lanes = &heads{cached: new(cache[tip])}, new(cache[lane])
 		m.loadRules()
+		m.loadTrail()
 		m.loadArchived()
 		m.loadRuns()
 		m.loadSegments()
@@ -95,21 +97,26 @@ func Open(tables Reader) (*Machine, error) {
 // and keeps about cacheBytes of rows in memory. After an error, neither the
 // machine nor what it wrote in this call may be used.
 func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (Applied, error) {
-	m.tables, m.out, m.spare = tables, tables, sparePool.Get().(*spares)
+	m.tables, m.trail.Tables, m.out, m.spare = tables, tables, &m.trail, sparePool.Get().(*spares)
 	defer func() {
 		sparePool.Put(m.spare)
-		m.tables, m.out, m.applied, m.spare = nil, nil, Applied{}, nil
+		m.tables, m.trail.Tables, m.out, m.applied, m.spare = nil, nil, nil, Applied{}, nil
 		// They point into the last batch, and queries from memory would read them.
 		m.history.excerpts = nil
 	}()
 	err := guard(func() {
-		before := m.clock
+		clock, sum := m.clock, m.trail.sum
 		m.applied.Results = make([][]*pb.Result, len(batches))
 		for i, batch := range batches {
 			m.applied.Results[i] = m.applyBatch(batch, cacheBytes)
 		}
-		if m.clock != before {
+		// Replicas differ in how many batches they apply at once, so these writes leave no trail.
+		m.trail.counts = false
+		if m.clock != clock {
 			m.put(clockTable.key(), encodeNumber(m.clock))
+		}
+		if m.trail.sum != sum {
+			m.put(trailTable.key(), encodeNumber(m.trail.sum))
 		}
 		m.tightenDue()
 	})
@@ -129,6 +136,7 @@ func (m *Machine) HeadBytes() int {
 
 func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	earlierRules := m.rules
+	m.trail.counts = LeavesTrail(batch.GetFormat())
 	m.adoptRules(batch.GetFormat())
 	m.advanceClock(batch.GetClockMs())
 	if outage := batch.GetOutageMs(); outage > 0 {

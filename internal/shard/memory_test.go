@@ -15,12 +15,12 @@ type memory struct {
 	keys     []string
 	rows     map[string][]byte
 	journals map[string][]shard.Link
-	// digest changes whenever the content does. It leaves out the shard's clock.
+	// digest changes whenever the content does. It leaves out the shard's clock and trail.
 	digest        uint64
 	reads, writes int
 }
 
-const clockKey = "T"
+const clockKey, trailKey = "T", "J"
 
 var digestSeed = maphash.MakeSeed()
 
@@ -29,7 +29,7 @@ func newMemory() *memory {
 }
 
 func (m *memory) toggle(key string) {
-	if value, found := m.rows[key]; found && key != clockKey {
+	if value, found := m.rows[key]; found && key != clockKey && key != trailKey {
 		m.digest ^= maphash.String(digestSeed, key+"="+string(value))
 	}
 }
@@ -65,7 +65,9 @@ func (m *memory) Scan(from, to []byte, visit func(key, value []byte) bool) error
 }
 
 func (m *memory) Put(key, value []byte) {
-	m.writes++
+	if string(key) != trailKey { // It is written once for many commands.
+		m.writes++
+	}
 	if i, found := slices.BinarySearch(m.keys, string(key)); !found {
 		m.keys = slices.Insert(m.keys, i, string(key))
 	}

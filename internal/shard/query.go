@@ -118,7 +118,7 @@ func (v *view) recent(h *head) (recent []*tesselv1.JournalEntry) {
 	var last []*tesselv1.JournalEntry
 	// It goes on after those that cannot be read now.
 	for after := h.position - min(h.position, describedEntries); last == nil && after < h.position; {
-		after = unlessSealed(func() { last = v.entries(h, after, page{items: describedEntries, bytes: unbounded}, false) })
+		after = unlessSealed(func() { last = v.entries(h, after, nil, page{items: describedEntries, bytes: unbounded}, false) })
 	}
 	room := pageOf(0)
 	for _, entry := range slices.Backward(last) {
@@ -130,8 +130,8 @@ func (v *view) recent(h *head) (recent []*tesselv1.JournalEntry) {
 	return recent
 }
 
-func (v *view) entries(h *head, after uint64, room page, raw bool) (entries []*tesselv1.JournalEntry) {
-	v.links(h, after, func(link Link) bool {
+func (v *view) entries(h *head, after uint64, previous []byte, room page, raw bool) (entries []*tesselv1.JournalEntry) {
+	v.checkedLinks(h, after, previous, func(link Link) bool {
 		entry := &tesselv1.JournalEntry{Entry: decode[tesselv1.Entry](link.Entry), Hash: slices.Clone(link.Hash[:])}
 		if raw {
 			entry.Raw = slices.Clone(link.Entry)
@@ -143,6 +143,7 @@ func (v *view) entries(h *head, after uint64, room page, raw bool) (entries []*t
 
 func (v *view) readJournal(h *head, q *tesselv1.ReadJournalRequest) *pb.Answer {
 	journal, after := &tesselv1.JournalPage{Head: h.position, RestoredAfter: v.restoredAfter(h, q)}, q.After
+	previous := q.AfterHash
 	switch {
 	case q.FromHead:
 		after, journal.StartHash = h.position, slices.Clone(h.hash[:])
@@ -151,10 +152,11 @@ func (v *view) readJournal(h *head, q *tesselv1.ReadJournalRequest) *pb.Answer {
 	case len(q.AfterHash) > 0 && !v.hasHash(h, after, q.AfterHash):
 		return Refused(refusal.New(refusal.WrongCursor, "entry %d of %s has another hash than the cursor's", after, h.subject))
 	case q.FromSnapshot:
-		journal.Snapshot = v.newestSnapshot(h, after, math.MaxUint64)
-		after = max(after, journal.Snapshot.GetPosition())
+		if journal.Snapshot = v.newestSnapshot(h, after, math.MaxUint64); journal.Snapshot.GetPosition() > after {
+			after, previous = journal.Snapshot.Position, journal.Snapshot.Hash
+		}
 	}
-	journal.Entries = v.entries(h, after, pageOf(q.Limit), q.Raw)
+	journal.Entries = v.entries(h, after, previous, pageOf(q.Limit), q.Raw)
 	return &pb.Answer{Answer: &pb.Answer_Journal{Journal: journal}}
 }
 
@@ -186,10 +188,12 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 		Authority: v.authority(h.SubjectRow), Position: h.position, Hash: slices.Clone(h.hash[:]), QuietMs: v.quiet(h),
 		Inbox: v.inbox(h, 0, pageOf(0)), Takeover: h.Ouster.GetReason(),
 	}
+	previous := q.AfterHash
 	if v.continues(h, q) {
 		image.After = q.After
 	} else {
 		image.Snapshot = v.newestSnapshot(h, 0, cmp.Or(q.SnapshotBefore, math.MaxUint64))
+		previous = image.Snapshot.GetHash()
 	}
 	after := max(image.After, image.Snapshot.GetPosition())
 	if image.After == 0 || after < h.position {
@@ -198,9 +202,9 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 	v.noteRestoration(h, image)
 	v.noteTrials(h, image)
 	if q.EventsOnly {
-		image.Tail = v.recorded(h, after)
+		image.Tail = v.recorded(h, after, previous)
 	} else {
-		image.Tail = v.entries(h, after, pageOf(0), false)
+		image.Tail = v.entries(h, after, previous, pageOf(0), false)
 	}
 	// An image must fit in one message, and no host decides anything by a reason.
 	reasons := page{items: unbounded, bytes: limits.PageBytes}
@@ -229,9 +233,9 @@ func (v *view) continues(h *head, q *pb.Load) bool {
 }
 
 // recorded is a page of entries, with only what a replay needs.
-func (v *view) recorded(h *head, after uint64) (entries []*tesselv1.JournalEntry) {
+func (v *view) recorded(h *head, after uint64, previous []byte) (entries []*tesselv1.JournalEntry) {
 	room := pageOf(0)
-	v.links(h, after, func(link Link) bool {
+	v.checkedLinks(h, after, previous, func(link Link) bool {
 		parts := &struct {
 			listed tesselv1.JournalEntry
 			entry  tesselv1.Entry

@@ -21,6 +21,8 @@ type Config struct {
 	Others func(shard uint32) []string
 	// Outvoted says that this server differs from both others, which agree.
 	Outvoted func(shard uint32)
+	// Weighed says whether this server's latest digest agrees with another's, as soon as it does, or it is known that none will.
+	Weighed func(shard uint32, agreed bool)
 	// Found gives all that is amiss and cannot be mended, by shard, whenever that changes.
 	Found func(map[uint32]string)
 }
@@ -101,8 +103,15 @@ func (j *Jury) judge(d *docket, lastChance bool) {
 			}
 		}
 	}
+	agreed := len(differing) < len(theirs)
+	if agreed {
+		j.cfg.Weighed(own.Shard, true)
+	}
 	if len(theirs) < 2 && !lastChance {
 		return
+	}
+	if !agreed && len(differing) > 0 {
+		defer j.cfg.Weighed(own.Shard, false)
 	}
 	finding := own.Broken
 	switch d.own = nil; {

@@ -32,6 +32,7 @@ func TestVerdicts(t *testing.T) {
 			j := consistency.New(consistency.Config{
 				Others:   func(uint32) []string { return []string{"a", "b"} },
 				Outvoted: func(uint32) { outvoted = true },
+				Weighed:  func(uint32, bool) {},
 				Found:    func(now map[uint32]string) { found = now },
 			})
 			j.Theirs("a", c.a)

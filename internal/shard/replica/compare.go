@@ -19,8 +19,15 @@ type comparison struct {
 	// bookmark comes from the log, so that a new leader goes on from there.
 	bookmark atomic.Pointer[pb.Bookmark]
 	// due is the slice that the leader is about to propose.
-	due  atomic.Pointer[pb.Slice]
-	busy atomic.Bool
+	due atomic.Pointer[pb.Slice]
+	// busy is full while a digest is made.
+	busy chan struct{}
+
+	// doubted rings when this replica may not lead as it is, and weighed when unvouched is set anew.
+	doubted, weighed     syncx.Bell
+	unvouched, trailsDue atomic.Bool
+	// unprovenInTerm is the last term in which it gave up waiting for a voucher.
+	unprovenInTerm atomic.Uint64
 }
 
 // compareSlices puts one slice after another in the log, for every replica to digest at that very entry.
@@ -39,15 +46,22 @@ func (r *Replica) compareSlices(ctx context.Context, _ *tenure) {
 }
 
 // digest holds up the next Apply only until it has a view of the shard. A replica
-// that is still busy with an earlier slice, as when it catches up, skips this one.
+// that is still busy with an earlier slice, as when it catches up, skips this one, unless a leader waits for it.
 func (r *Replica) digest(index uint64, slice *pb.Slice) {
-	r.comparison.bookmark.Store(slice.To.CloneVT())
-	if r.comparison.busy.Swap(true) {
+	c, lap := &r.comparison, slice.From.GetLap()
+	if slice.From == nil {
+		lap = c.bookmark.Load().GetLap()
+	} else if c.bookmark.Store(slice.To.CloneVT()); len(c.busy) > 0 {
+		return
+	}
+	select {
+	case c.busy <- struct{}{}:
+	case <-r.tasks.Context().Done():
 		return
 	}
 	viewing, viewed := context.WithCancel(r.tasks.Context())
 	r.tasks.Go(func(context.Context) {
-		defer r.comparison.busy.Store(false)
+		defer func() { <-c.busy }()
 		defer viewed()
 		var digest *pb.Digest
 		if r.state.InspectLive(func(tables shard.Reader) (err error) {
@@ -56,7 +70,7 @@ func (r *Replica) digest(index uint64, slice *pb.Slice) {
 			return err
 		}) == nil && r.tasks.Context().Err() == nil {
 			digest.Shard, digest.Index = r.shard, index
-			r.Digested(digest, slice.From.GetLap())
+			r.Digested(digest, lap)
 		}
 	})
 	<-viewing.Done()

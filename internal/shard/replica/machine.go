@@ -34,6 +34,9 @@ func (m machine) Led(leadership multiraft.Leadership) {
 }
 
 func (m machine) NextProposal(term uint64) ([]byte, multiraft.Waiter) {
+	if !m.mayLead(term) {
+		return m.askForTrails(), nil
+	}
 	if !m.knowsTime.Load() || !m.gapIsKnown(term) {
 		return nil, nil
 	}

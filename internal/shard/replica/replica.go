@@ -88,6 +88,8 @@ type tenure struct {
 func newReplica(cfg *Config, shard uint32, state *store.Shard) *Replica {
 	r := &Replica{Config: cfg, shard: shard, state: state, tasks: syncx.NewGroup(), elected: syncx.NewBell(), ready: syncx.NewBell()}
 	r.unsure, r.clockReports = syncx.NewBell(), make(chan clockReport, 4)
+	r.comparison.busy, r.comparison.doubted, r.comparison.weighed = make(chan struct{}, 1), syncx.NewBell(), syncx.NewBell()
+	r.comparison.unvouched.Store(state.Mark().Index > 0)
 	r.watch.set(state.Mark().Index, state.Clock())
 	return r
 }
@@ -107,6 +109,8 @@ func (r *Replica) run(ctx context.Context) {
 			return
 		case <-r.elected:
 			r.group.Notify()
+		case <-r.comparison.doubted:
+			r.seekVoucher(ctx)
 		case <-r.unsure:
 			r.askAboutGap(ctx)
 		case <-r.ready:

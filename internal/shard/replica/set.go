@@ -51,6 +51,8 @@ type Config struct {
 	Grant func(subject, commitment string, done func(recorded bool)) bool
 	// Digested takes the replica's digest of a slice, with the lap of the comparison.
 	Digested func(digest *pb.Digest, lap uint64)
+	// Outvoted says that the other two have found this replica of a shard to differ. It must be quick.
+	Outvoted func(shard uint32) bool
 	// Imported follows each copy that a replica takes, before its leader hears of it. It may be nil.
 	Imported func()
 	// Paused says that a shard has no room for more. Whoever ends a pause notifies the shard's Raft group.

@@ -40,6 +40,9 @@ func (s *Shard) unpin(now *state, d *disk, outcome error) error {
 	if sealed, ok := errors.AsType[*shard.SealedError](outcome); ok && failed == nil {
 		return refusal.New(refusal.Unavailable, "%v", sealed)
 	}
+	if errors.Is(outcome, shard.ErrBrokenChain) && failed == nil {
+		return refusal.New(refusal.Unavailable, "%v", outcome)
+	}
 	if err := errors.Join(outcome, failed); err != nil {
 		return s.fail(err)
 	}
