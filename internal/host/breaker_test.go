@@ -57,47 +57,68 @@ func (to *target) record() (calls []time.Time, done, most int) {
 }
 
 func TestAnOutageCostsAFewProbesAndLosesNothing(t *testing.T) {
-	for name, ending := range map[string]kind.Ending{"refusing": kind.NotSent, "no answer": kind.Unknown} {
-		t.Run(name, func(t *testing.T) {
-			run(t, func(t *testing.T, s *site) {
-				const subjects, total = 30, 1500
-				back := time.Now().Add(5 * time.Minute)
-				a, to := s.startWith(func(*tesselv1.Commitment) kind.Result {
-					if time.Now().Before(back) {
-						return kind.Result{Ending: ending, Reason: "down"}
-					}
-					return kind.Result{Ending: kind.Done}
-				})
-				for i := range total {
-					a.save(fmt.Sprint(box, i%subjects), lift)
-					time.Sleep(199 * time.Millisecond)
-				}
-				failed, _, _ := to.record()
-				require.InDelta(t, 18, len(failed), 2)
-				require.InDelta(t, 30, failed[len(failed)-1].Sub(failed[len(failed)-2]).Seconds(), 0.1)
-				require.Len(t, a.Breakers(), 1)
-				require.Equal(t, "down", a.Breakers()[0].Reason)
-
-				pass(40 * time.Second)
-				calls, done, _ := to.record()
-				owed, entries := 0, 0
-				for i := range subjects {
-					owed, entries = owed+int(s.describe(fmt.Sprint(box, i)).OwesCount), entries+len(s.journal(fmt.Sprint(box, i)))
-				}
-				require.Equal(t, total, done+owed)
-				require.Len(t, calls, done+len(failed))
-				if ending == kind.NotSent {
-					require.Zero(t, owed)
-				} else {
-					require.Len(t, failed, owed, "only a call that was made is in doubt")
-				}
-				require.Less(t, float64(entries), 1.1*2*total)
-				require.Empty(t, a.Breakers())
-				first := calls[len(failed):]
-				require.GreaterOrEqual(t, first[30].Sub(first[0]), 40*time.Millisecond, "it comes back by degrees")
-			})
+	run(t, func(t *testing.T, s *site) {
+		const subjects, total = 30, 1500
+		back := time.Now().Add(5 * time.Minute)
+		a, to := s.startWith(func(*tesselv1.Commitment) kind.Result {
+			if time.Now().Before(back) {
+				return kind.Result{Ending: kind.Unknown, Reason: "down"}
+			}
+			return kind.Result{Ending: kind.Done}
 		})
-	}
+		for i := range total {
+			a.save(fmt.Sprint(box, i%subjects), lift)
+			time.Sleep(199 * time.Millisecond)
+		}
+		failed, _, _ := to.record()
+		require.InDelta(t, 18, len(failed), 2)
+		require.InDelta(t, 30, failed[len(failed)-1].Sub(failed[len(failed)-2]).Seconds(), 0.1)
+		require.Len(t, a.Breakers(), 1)
+		require.Equal(t, "down", a.Breakers()[0].Reason)
+
+		pass(40 * time.Second)
+		calls, done, _ := to.record()
+		owed, entries := 0, 0
+		for i := range subjects {
+			owed, entries = owed+int(s.describe(fmt.Sprint(box, i)).OwesCount), entries+len(s.journal(fmt.Sprint(box, i)))
+		}
+		require.Equal(t, total, done+owed)
+		require.Len(t, calls, done+len(failed))
+		require.Len(t, failed, owed, "only a call that was made is in doubt")
+		require.Less(t, float64(entries), 1.1*2*total)
+		require.Empty(t, a.Breakers())
+		first := calls[len(failed):]
+		require.GreaterOrEqual(t, first[30].Sub(first[0]), 40*time.Millisecond, "it comes back by degrees")
+	})
+}
+
+func TestATargetThatCannotBeReachedIsTriedAtASteadyPaceAndLosesNothing(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		const subjects, total = 30, 600
+		back := time.Now().Add(20 * time.Second)
+		a, to := s.startWith(func(*tesselv1.Commitment) kind.Result {
+			if time.Now().Before(back) {
+				return kind.Result{Ending: kind.NotSent, Reason: "down"}
+			}
+			return kind.Result{Ending: kind.Done}
+		})
+		for i := range total {
+			a.save(fmt.Sprint(box, i%subjects), lift)
+			time.Sleep(33 * time.Millisecond)
+		}
+		require.Len(t, a.Breakers(), 1)
+		require.Equal(t, "down", a.Breakers()[0].Reason)
+		pass(time.Until(back))
+		failed, _, most := to.record()
+		require.Less(t, len(failed), 20*50+20)
+		require.LessOrEqual(t, most, 3)
+
+		pass(30 * time.Second)
+		calls, done, _ := to.record()
+		require.Equal(t, total, done)
+		require.InDelta(t, done+len(failed), len(calls), 1)
+		require.Empty(t, a.Breakers())
+	})
 }
 
 func TestATargetIsLeftAloneForAsLongAsItAsks(t *testing.T) {

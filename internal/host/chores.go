@@ -25,6 +25,7 @@ type commitments struct {
 	firstCheckAt time.Duration
 
 	awaitedSlots, offeredSlots []*line
+	longestWaits               longestWaits
 	// keptSlots are those of calls that ended in this turn, which it may use again.
 	keptSlots []*slots
 	// streak counts the slots that it has kept since it last waited for one.
@@ -65,6 +66,7 @@ func (a *incarnation) stepChores() {
 		a.discard()
 		return
 	}
+	a.longestWaits.beginChores()
 	a.startChecks()
 	f := a.draftStep(choreCause{})
 	a.handBackOrphans()

@@ -3,7 +3,9 @@ package host_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // halfDead is an action that serves two cranes. Any payload names the one that is down.
@@ -49,40 +52,77 @@ func TestOneDeadCraneBehindASharedActionHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-// oweAmongCranes has some subjects owe 400 lifts, of which only the middle one is for a crane that works. It returns how many were done within a minute.
-func (s *site) oweAmongCranes(subjects, dead int) (done int) {
-	a, to := s.startWith(func(c *tesselv1.Commitment) kind.Result {
-		if strings.Contains(string(c.Promise.Data), `"crane":71,`) {
-			return kind.Result{Ending: kind.Done}
-		}
-		return kind.Result{Ending: kind.NotSent}
-	})
-	for i := range 400 {
-		crane := 7 + i%dead
-		if i == 200 {
-			crane = 71
-		}
-		data := fmt.Appendf(nil, `{"box":"b%d","crane":%d,"row":%d}`, i, crane, i/7%5)
-		a.save(fmt.Sprint(other, i%subjects), script{Opens: []*tesselv1.Promise{{Action: "lift", Data: data}}})
-		pass(time.Millisecond)
-	}
-	pass(time.Minute)
-	_, done, _ = to.record()
-	return done
+// cranes is an action that serves many. Only one of them is sound.
+type cranes struct {
+	subjects, commitments int
+	// The others fail like this, after so long.
+	ending kind.Ending
+	after  time.Duration
+	// The sound one fails too, until it is back.
+	back time.Time
+	done atomic.Int64
 }
 
-func TestAProbeFindsTheCommitmentThatIsUnlikeThoseThatFailed(t *testing.T) {
-	for _, subjects := range []int{1, 30, 400} {
-		t.Run(fmt.Sprint(subjects), func(t *testing.T) {
-			run(t, func(t *testing.T, s *site) { require.Equal(t, 1, s.oweAmongCranes(subjects, 1)) })
-		})
+func (c *cranes) Do(ctx context.Context, owed *tesselv1.Commitment) kind.Result {
+	if string(owed.Promise.Data) == "sound" && !time.Now().Before(c.back) {
+		c.done.Add(1)
+		return kind.Result{Ending: kind.Done}
+	}
+	syncx.Sleep(ctx, c.after)
+	return kind.Result{Ending: c.ending}
+}
+
+func (*cranes) Check(context.Context, *tesselv1.Commitment) kind.Result { return kind.Result{} }
+func (*cranes) CanCheck() bool                                          { return false }
+
+// owe opens the commitments once the breaker is open. One in every so many is for the sound crane, and nothing else tells the rest apart.
+func (c *cranes) owe(s *site, every int) {
+	a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers["lift"] = c })
+	a.save(box, script{Opens: slices.Repeat(lift.Opens, 3)})
+	pass(c.after + time.Second)
+	opens := make([]*tesselv1.Promise, c.commitments)
+	for i := range opens {
+		if opens[i] = (&tesselv1.Promise{Action: "lift", Data: fmt.Append(nil, i)}); i%every == every*9/10 {
+			opens[i].Data = []byte("sound")
+		}
+	}
+	for i, some := range slices.Collect(slices.Chunk(opens, min(c.commitments/c.subjects, 100))) {
+		a.save(fmt.Sprint(other, i%c.subjects), script{Opens: some})
 	}
 }
 
 func TestTwoDeadCranesBehindASharedActionHoldUpNoOther(t *testing.T) {
-	knownbug.Expect(t, "it waits behind the dead cranes")
+	for _, subjects := range []int{1, 20, 400} {
+		for _, after := range []time.Duration{0, 10 * time.Second} {
+			t.Run(fmt.Sprint(subjects, "/", after), func(t *testing.T) {
+				run(t, func(t *testing.T, s *site) {
+					c := &cranes{subjects: subjects, commitments: 400, ending: kind.NotSent, after: after}
+					c.owe(s, 40)
+					pass(30 * time.Second)
+					require.EqualValues(t, 10, c.done.Load(), "they wait behind the dead cranes")
+				})
+			})
+		}
+	}
+}
+
+func TestACraneThatComesBackDoesNotWaitForOneThatStaysDead(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
-		require.Equal(t, 1, s.oweAmongCranes(400, 2), "it waits behind the dead cranes")
+		// Those in front are due again before a round has reached the end.
+		c := &cranes{subjects: 1, commitments: 500, ending: kind.NotSent, back: time.Now().Add(25 * time.Second)}
+		c.owe(s, c.commitments)
+		pass(time.Until(c.back) + 15*time.Second)
+		require.EqualValues(t, 1, c.done.Load())
+	})
+}
+
+func TestACraneWhoseCallsEndInDoubtHoldsUpNoOther(t *testing.T) {
+	knownbug.Expect(t, "it waits behind the dead crane")
+	run(t, func(t *testing.T, s *site) {
+		c := &cranes{subjects: 400, commitments: 400, ending: kind.Unknown}
+		c.owe(s, 400)
+		pass(time.Minute)
+		require.EqualValues(t, 1, c.done.Load(), "it waits behind the dead crane")
 	})
 }
 

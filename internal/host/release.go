@@ -42,10 +42,13 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	if c.Doubt != "" || a.retries[c.Id].failures > 0 {
 		line = &action.starts.retried
 	}
-	ticket, taken := a.takeSlot(line, c.Promise.Data)
+	due := a.retries[c.Id].at
+	ticket, taken := a.takeSlot(line, a.longestWaits.goesBefore(line, due))
 	if taken {
 		a.slotsHeld, a.tickets = a.slotsHeld+1, append(a.tickets, ticket)
 		a.table.ending.attempts.Add(1)
+	} else if line == &action.starts.retried {
+		a.longestWaits.note(line, due)
 	}
 	return taken
 }
@@ -252,6 +255,9 @@ func (a *incarnation) drop(at *attempt) {
 	starts := at.action.starts
 	if at.ticket.probe && !at.observed {
 		starts.forgo(at.ticket)
+	}
+	if at.ticket.round {
+		starts.endInRound()
 	}
 	if !at.observed || !a.keepSlot(starts) {
 		starts.give(1)

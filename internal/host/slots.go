@@ -50,9 +50,7 @@ type slots struct {
 	untried, retried line
 	breaker          breaker
 	probeTimer       *time.Timer
-	// failing is of the calls that have failed since the last success. offers is one more than how many waiters may yet pass a probe on.
-	failing common
-	offers  int
+	rounds           rounds
 	// hold is nil unless the target has asked for no call yet. That outlasts whatever the breaker does meanwhile.
 	hold *hold
 	calls
@@ -73,7 +71,8 @@ func newSlots(most int) *slots {
 func (s *slots) waiting() int { return s.untried.waiters.Len() + s.retried.waiters.Len() }
 
 // takeSlot takes a slot, or else arranges for the subject's chores to run when one is free.
-func (a *incarnation) takeSlot(l *line, payload []byte) (_ ticket, taken bool) {
+// If it yields, it leaves a scarce one to another of the subject's commitments.
+func (a *incarnation) takeSlot(l *line, yields bool) (_ ticket, taken bool) {
 	called, queued := slices.Contains(a.offeredSlots, l), slices.Contains(a.awaitedSlots, l)
 	if queued && !called {
 		return ticket{}, false
@@ -86,17 +85,20 @@ func (a *incarnation) takeSlot(l *line, payload []byte) (_ ticket, taken bool) {
 	}
 	// Only a subject that was called may pass those that wait before it.
 	first := called || l.waiting() == 0 || l == &l.untried && l.waiters.Len() == 0 && l.breaker.wary()
-	passes := called && l == &l.untried && l.breaker.open && l.offers > 0 && l.failing.fits(a.id, payload)
+	inWindow := l.breaker.hasRoom(l.used-l.ahead, l == &l.retried)
+	passes := called && yields && l.goesRound() && (l.breaker.open || !inWindow)
 	switch {
 	case first && !passes && l.hasRoom(l.used, l == &l.retried):
-		l.used++
+		if l.used++; !inWindow {
+			return l.issueInRound(l == &l.retried), true
+		}
 		t := l.breaker.issue(l == &l.retried)
 		if t.probe {
 			l.probeAfter(actionBackoff.Last) // In case it never ends.
 		}
 		return t, true
 	case queued:
-	case !passes && l.waiting() >= actionSlots && a.table.host.overBudget():
+	case l.waiting() >= actionSlots && a.table.host.overBudget():
 		// A waiter stays in memory. This one may leave it, and its shard's leader will wake it again.
 		a.setAlarm(a.uptime() + actionBackoff.Last)
 	default:
@@ -112,12 +114,12 @@ func (s *slots) give(n int) {
 	s.mu.Lock()
 	s.used -= n
 	l := &s.retried
-	if l.waiters.Len() == 0 || s.untried.waiters.Len() > 0 && s.breaker.wary() {
+	if l.waiters.Len() == 0 || s.untried.waiters.Len() > 0 && s.breaker.wary() && (!s.rounds.retriedIsNext || !s.roundHasRoom(s.used)) {
 		l = &s.untried
 	}
 	if s.hasRoom(s.used+s.breaker.gathered(), l == &s.retried) && l.waiters.Len() > 0 {
-		// Probes that all have passed on come from both ends in turn, so that a backlog for dead cranes does not take them all.
-		if s.offers = max(s.offers-1, 0); s.offers == 0 && s.breaker.open && s.breaker.failedProbes%2 == 1 && l == &s.untried {
+		// Probes come from both ends in turn, so that a backlog for dead cranes does not take them all.
+		if s.breaker.open && !s.goesRound() && s.breaker.failedProbes%2 == 1 && l == &s.untried {
 			next = l.waiters.PopNewest()
 		} else {
 			next = l.waiters.Pop()

@@ -19,7 +19,7 @@ func stalledWarnings(s *tesselv1.Stalled) (warnings []string) {
 	add(s.GetSetAside(), "a subject is set aside for killing its process", "subjects are set aside for killing their processes", s.GetSetAsideExample(), list)
 	add(s.GetNotRunning(), "a subject cannot run", "subjects cannot run", s.GetNotRunningExample(), "its work waits until a host has code for it")
 	add(s.GetNoPerformer(), "a subject owes an action that its host cannot perform", "subjects owe actions that their hosts cannot perform", s.GetNoPerformerExample(),
-		"give the host that target or performer, or cancel the commitment")
+		"give the host a target or performer that can, or else cancel the commitment, or rule on it if it is in doubt")
 	add(s.GetHungHandlers(), "a handler does not return", "handlers do not return", s.GetHungHandlerExample(), "that host's log has the stack")
 	add(s.GetParked(), "a message, timer or request is parked", "messages, timers or requests are parked", s.GetParkedExample(), list)
 	add(s.GetFailedHandlers(), "a commitment's handler fails", "commitments' handlers fail", s.GetFailedHandlerExample(), list)
