@@ -45,16 +45,16 @@ const (
 )
 
 func (a *incarnation) shedBacklog() {
-	a.shed(func() *tesselv1.Refusal {
+	a.shed(backlogWait, func() *tesselv1.Refusal {
 		return refusal.New(refusal.Overloaded, "%s has more requests than it can handle, and this one waited for over %v", a.id, backlogWait)
 	})
 }
 
 // shed spares the requests that asked to wait, and those that may have a result.
-func (a *incarnation) shed(why func() *tesselv1.Refusal) {
+func (a *incarnation) shed(wait time.Duration, why func() *tesselv1.Refusal) {
 	now := a.uptime()
 	var spared, shed requestList
-	for r := a.waiting.first; r != nil && now-r.since > backlogWait; r = a.waiting.first {
+	for r := a.waiting.first; r != nil && now-r.since > wait; r = a.waiting.first {
 		if a.waiting.pop(); hasTimeToLive(r.send) || r.submitted || r.known != nil || r.lookups > 0 {
 			spared.push(r)
 		} else {

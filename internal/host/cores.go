@@ -19,7 +19,10 @@ const (
 	// likeHandlersPerCore leaves room for some that wait.
 	likeHandlersPerCore = 2
 	// A handler counts once it has run for helpAfter, and until countsFor, so that a few which never return shut out nobody.
-	countsFor = time.Second
+	// That is longer than any request waits for a core, or more of one burst would join those that are slow.
+	countsFor = backlogWait + time.Second
+	// A request that waited is not begun if it would end after answerWithin, going by the last like it. It may always wait for leastCoreWait.
+	answerWithin, leastCoreWait = 4 * time.Second, time.Second
 	// coresPoll is how often a subject that was held back asks again.
 	coresPoll = 20 * time.Millisecond
 )
@@ -39,6 +42,15 @@ type coreShare struct {
 	mu sync.Mutex
 	// began has the uptimes at which the running handlers did.
 	began map[likeness][]time.Duration
+	// costly is the last handler that took long enough to shorten a wait.
+	costly struct {
+		like          likeness
+		took, endedAt time.Duration
+	}
+}
+
+func (a *incarnation) likenessOf(r *request) likeness {
+	return likeness{a.kind, r.send.Command, bits.Len(uint(len(r.send.Data))) / 4}
 }
 
 // takeCore reports whether a request's handler may start now. If leave is not nil, it must be called when that has returned.
@@ -46,18 +58,33 @@ func (a *incarnation) takeCore(r *request) (leave func(), ok bool) {
 	h := a.table.host
 	s := &h.cores
 	// A trial that is not used must be saved again.
-	if s.read == nil || int(h.helpers.Load()) < s.count || a.trial != nil {
+	if s.read == nil || int(h.helpers.Load()) < s.count && !r.awaitedCore || a.trial != nil {
 		return nil, true
 	}
-	like, now := likeness{a.kind, r.send.Command, bits.Len(uint(len(r.send.Data))) / 4}, a.uptime()
-	if !s.enter(like, now) {
-		a.shed(func() *tesselv1.Refusal {
-			return refusal.New(refusal.Overloaded, "host %s has more such requests than its cores can run, and this one waited for over %v", h.self.Name, backlogWait)
+	like, now := a.likenessOf(r), a.uptime()
+	if r.awaitedCore {
+		wait := s.longestWait(like, now)
+		a.shed(wait, func() *tesselv1.Refusal {
+			return refusal.New(refusal.Overloaded, "host %s has more such requests than its cores can run, and this one waited for over %v", h.self.Name, wait.Round(time.Millisecond))
 		})
+	}
+	if a.waiting.first != r || !s.enter(like, now) {
+		if a.waiting.first != nil {
+			a.waiting.first.awaitedCore = true
+		}
 		a.setAlarm(now + coresPoll)
 		return nil, false
 	}
-	return func() { s.leave(like, now) }, true
+	return func() { s.leave(like, now, a.uptime()) }, true
+}
+
+func (s *coreShare) longestWait(like likeness, now time.Duration) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.costly.like != like || now-s.costly.endedAt > backlogWait {
+		return backlogWait
+	}
+	return max(answerWithin-s.costly.took, leastCoreWait)
 }
 
 func (s *coreShare) enter(like likeness, now time.Duration) bool {
@@ -78,9 +105,12 @@ func (s *coreShare) enter(like likeness, now time.Duration) bool {
 	return true
 }
 
-func (s *coreShare) leave(like likeness, began time.Duration) {
+func (s *coreShare) leave(like likeness, began, now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if took := now - began; took > answerWithin-backlogWait {
+		s.costly.like, s.costly.took, s.costly.endedAt = like, took, now
+	}
 	i := slices.Index(s.began[like], began)
 	if s.began[like] = slices.Delete(s.began[like], i, i+1); len(s.began[like]) == 0 {
 		delete(s.began, like)

@@ -14,10 +14,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
-// costly is a kind whose handlers each need 100 ms of one core, which they share in slices.
+// costly is a kind whose handlers each need some slices of 10 ms of one core, which they share.
 type costly struct {
 	scripted
 	*core
@@ -26,11 +25,14 @@ type costly struct {
 type core struct {
 	taken   chan struct{}
 	waiting atomic.Int32
+	slices  int
 }
 
-func withOneCore(cfg *host.Config) {
-	one := &core{taken: make(chan struct{}, 1)}
-	cfg.Kinds[0].Kind, cfg.Cores = costly{core: one}, func() (count, waiting int) { return 1, int(one.waiting.Load()) }
+func withOneCore(cost time.Duration) func(*host.Config) {
+	one := &core{taken: make(chan struct{}, 1), slices: int(cost / (10 * time.Millisecond))}
+	return func(cfg *host.Config) {
+		cfg.Kinds[0].Kind, cfg.Cores = costly{core: one}, func() (count, waiting int) { return 1, int(one.waiting.Load()) }
+	}
 }
 
 func (k costly) New() kind.State { return costlyState{k.scripted.New(), k.core} }
@@ -41,7 +43,7 @@ type costlyState struct {
 }
 
 func (s costlyState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
-	for range 10 {
+	for range s.slices {
 		s.waiting.Add(1)
 		s.taken <- struct{}{}
 		s.waiting.Add(-1)
@@ -51,25 +53,32 @@ func (s costlyState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal 
 	return s.State.Decide(in, out)
 }
 
+func savedOrOverloaded(t *testing.T, requests []pending) (saved int) {
+	for _, request := range requests {
+		if receipt := request.wait(t); receipt.Status == tesselv1.Status_SAVED {
+			saved++
+		} else {
+			require.EqualValues(t, refusal.Overloaded, receipt.Refusal.Code)
+		}
+	}
+	return saved
+}
+
 func TestMoreCostlyRequestsThanTheCoresCanRunAreRefusedInTime(t *testing.T) {
-	run(t, func(t *testing.T, s *site) {
-		a := s.start("a", withOneCore)
-		var requests []pending
-		began := time.Now()
-		for i := range 100 {
-			requests = append(requests, a.begin(script{Note: "costly"}.to(fmt.Sprint(box, i))))
-		}
-		saved := 0
-		for _, request := range requests {
-			if receipt := request.wait(t); receipt.Status == tesselv1.Status_SAVED {
-				saved++
-			} else {
-				require.EqualValues(t, refusal.Overloaded, receipt.Refusal.Code)
-			}
-		}
-		require.GreaterOrEqual(t, saved, 28, "the core was idle")
-		require.Less(t, time.Since(began), 5*time.Second, "their server had given up on them")
-	})
+	for cost, least := range map[time.Duration]int{100 * time.Millisecond: 28, 700 * time.Millisecond: 4, 1200 * time.Millisecond: 2} {
+		t.Run(cost.String(), func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				a := s.start("a", withOneCore(cost))
+				var requests []pending
+				began := time.Now()
+				for i := range 100 {
+					requests = append(requests, a.begin(script{Note: "costly"}.to(fmt.Sprint(box, i))))
+				}
+				require.GreaterOrEqual(t, savedOrOverloaded(t, requests), least, "the core was idle")
+				require.Less(t, time.Since(began), 5*time.Second, "their server had given up on them")
+			})
+		})
+	}
 }
 
 func TestFullCoresHoldBackOnlyLikeRequestsAndOnlyBehindYoungHandlers(t *testing.T) {
@@ -92,7 +101,6 @@ func TestFullCoresHoldBackOnlyLikeRequestsAndOnlyBehindYoungHandlers(t *testing.
 }
 
 func TestMoreLargeRequestsThanTheirShardCanSaveAreRefusedInTime(t *testing.T) {
-	knownbug.Expect(t, "their server had given up on them")
 	run(t, func(t *testing.T, s *site) {
 		a := s.start("a")
 		a.refuse.Store(new(func(c *pb.Command) *pb.Result {
@@ -104,9 +112,7 @@ func TestMoreLargeRequestsThanTheirShardCanSaveAreRefusedInTime(t *testing.T) {
 		for i := range 100 {
 			requests = append(requests, a.begin(script{Note: strings.Repeat("x", 100_000)}.to(fmt.Sprint(box, i))))
 		}
-		for _, request := range requests {
-			request.wait(t)
-		}
+		require.GreaterOrEqual(t, savedOrOverloaded(t, requests), 15, "the shard was idle")
 		require.Less(t, time.Since(began), 5*time.Second, "their server had given up on them")
 	})
 }

@@ -13,6 +13,8 @@ type proposal struct {
 	// waiters has one for each command.
 	waiters []waiter
 	bytes   int
+	// large is how many of those count in largeSteps.
+	large int64
 }
 
 // waiter is a subject's step, or else what to call with another command's result.
@@ -32,6 +34,7 @@ type outgoing struct {
 	room []byte
 	// usual is about how many commands a proposal has had of late.
 	usual int
+	large largeSteps
 }
 
 // submit sends a command that is not a step, behind the steps that were decided before it.
@@ -63,6 +66,10 @@ func (t *table) addCommand(c *pb.Command, w waiter) {
 	_, _ = c.MarshalToSizedBufferVT(command) // It cannot fail.
 	p := o.open
 	p.commands, p.waiters, p.bytes = append(p.commands, command), append(p.waiters, w), p.bytes+len(command)
+	if size := int64(len(command)); size >= largeStepBytes && w.flight != nil && w.flight.request != nil {
+		p.large += size
+		o.large.sent(w.by.likenessOf(w.flight.request), size)
+	}
 }
 
 func (o *outgoing) allot(size int) (command []byte) {
@@ -98,6 +105,11 @@ func (t *table) propose() {
 // land takes a proposal's results, on the goroutine that brought them. It runs no handler.
 func (p *proposal) land(results []*pb.Result) {
 	t, kit := p.table, p.table.host.takeKit()
+	if p.large > 0 {
+		t.mu.Lock()
+		t.outgoing.large.landed(p.large, t.host.clock.Uptime())
+		t.mu.Unlock()
+	}
 	for waiters := p.waiters; len(waiters) > 0; {
 		steps := 0
 		for ; steps < min(len(waiters), landedAtOnce) && waiters[steps].flight != nil; steps++ {

@@ -39,6 +39,8 @@ type request struct {
 	submitted bool
 	// indexed means that it is in byID.
 	indexed bool
+	// awaitedCore means that it was held back for like ones.
+	awaitedCore bool
 }
 
 type requestID struct {
@@ -124,7 +126,7 @@ func (a *incarnation) stepRequest() bool {
 	}
 	behindInbox := a.items.Len() > 0 || a.moreItems || a.wakesRead < r.wakes
 	if r.known == nil {
-		if behindInbox || !a.mayDecideRequest(r) {
+		if behindInbox || !a.shardHasRoom(r) || !a.mayDecideRequest(r) {
 			return false
 		}
 		leave, ok := a.takeCore(r)
