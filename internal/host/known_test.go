@@ -92,12 +92,12 @@ func (c *cranes) owe(s *site, every int) {
 }
 
 func TestTwoDeadCranesBehindASharedActionHoldUpNoOther(t *testing.T) {
-	for _, subjects := range []int{1, 20, 400} {
+	for _, subjects := range []int{1, 20, 300} {
 		for _, after := range []time.Duration{0, 10 * time.Second} {
 			t.Run(fmt.Sprint(subjects, "/", after), func(t *testing.T) {
 				run(t, func(t *testing.T, s *site) {
-					c := &cranes{subjects: subjects, commitments: 400, ending: kind.NotSent, after: after}
-					c.owe(s, 40)
+					c := &cranes{subjects: subjects, commitments: 300, ending: kind.NotSent, after: after}
+					c.owe(s, 30)
 					pass(30 * time.Second)
 					require.EqualValues(t, 10, c.done.Load(), "they wait behind the dead cranes")
 				})

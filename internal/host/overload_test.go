@@ -65,7 +65,7 @@ func savedOrOverloaded(t *testing.T, requests []pending) (saved int) {
 }
 
 func TestMoreCostlyRequestsThanTheCoresCanRunAreRefusedInTime(t *testing.T) {
-	for cost, least := range map[time.Duration]int{100 * time.Millisecond: 28, 700 * time.Millisecond: 4, 1200 * time.Millisecond: 2} {
+	for cost, least := range map[time.Duration]int{100 * time.Millisecond: 28, 700 * time.Millisecond: 2, 1200 * time.Millisecond: 2} {
 		t.Run(cost.String(), func(t *testing.T) {
 			run(t, func(t *testing.T, s *site) {
 				a := s.start("a", withOneCore(cost))

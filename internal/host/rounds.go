@@ -13,6 +13,9 @@ const (
 	roundGap = 20 * time.Millisecond
 	// slowRoundGap follows a call that takes longer than the failures did, since the target may have begun to hang.
 	slowRoundGap = time.Second
+	// Rounds leave a subject's other actions some of its slots. Once they have had their share they
+	// wait for several to be free, so that all of its commitments get into line and not only the first.
+	roundsPauseAt, roundsResumeAt = subjectActions - 32, subjectActions - 64
 )
 
 // rounds allows calls besides those that a breaker does. Its slots' lock guards it.
@@ -68,6 +71,13 @@ func (s *slots) endInRound() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.rounds.underWay--
+}
+
+// sitsOutRounds also arranges to look again.
+func (a *incarnation) sitsOutRounds() bool {
+	a.roundsPaused = a.slotsHeld >= roundsPauseAt || a.roundsPaused && a.slotsHeld > roundsResumeAt
+	a.throttled = a.throttled || a.roundsPaused
+	return a.roundsPaused
 }
 
 // longestWaits has, for each of a subject's lines, the earliest time at which a commitment that found no slot fell due.
