@@ -30,6 +30,12 @@ type comparison struct {
 	unprovenInTerm atomic.Uint64
 }
 
+// open takes the rules of the state that the replica found on its disk.
+func (c *comparison) open(rules uint32) {
+	c.busy, c.doubted, c.weighed = make(chan struct{}, 1), syncx.NewBell(), syncx.NewBell()
+	c.unvouched.Store(shard.LeavesTrail(rules))
+}
+
 // compareSlices puts one slice after another in the log, for every replica to digest at that very entry.
 func (r *Replica) compareSlices(ctx context.Context, _ *tenure) {
 	for syncx.Sleep(ctx, compareEvery/2+rand.N(compareEvery)) {

@@ -88,8 +88,7 @@ type tenure struct {
 func newReplica(cfg *Config, shard uint32, state *store.Shard) *Replica {
 	r := &Replica{Config: cfg, shard: shard, state: state, tasks: syncx.NewGroup(), elected: syncx.NewBell(), ready: syncx.NewBell()}
 	r.unsure, r.clockReports = syncx.NewBell(), make(chan clockReport, 4)
-	r.comparison.busy, r.comparison.doubted, r.comparison.weighed = make(chan struct{}, 1), syncx.NewBell(), syncx.NewBell()
-	r.comparison.unvouched.Store(state.Mark().Index > 0)
+	r.comparison.open(state.Rules())
 	r.watch.set(state.Mark().Index, state.Clock())
 	return r
 }
