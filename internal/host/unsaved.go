@@ -63,12 +63,15 @@ func (a *incarnation) shardHasRoom(r *request) bool {
 	}
 	t.mu.Lock()
 	l.advance(a.uptime())
-	room := !l.likes[a.likenessOf(r)] || l.unsaved.Load() < l.saved[0]+l.saved[1]
+	like, room := l.likes[a.likenessOf(r)], l.unsaved.Load() < l.saved[0]+l.saved[1]
 	t.mu.Unlock()
-	if !room {
-		a.shed(largeWait, func() *tesselv1.Refusal {
-			return refusal.New(refusal.Overloaded, "shard %d has more large requests than it can save, and this one waited for over %v", t.shard, largeWait)
-		})
+	if !like {
+		return true
+	}
+	a.shed(largeWait, func() *tesselv1.Refusal {
+		return refusal.New(refusal.Overloaded, "shard %d has more large requests than it can save, and this one waited for over %v", t.shard, largeWait)
+	})
+	if room = room && a.waiting.first == r; !room {
 		a.setAlarm(a.uptime() + coresPoll)
 	}
 	return room
