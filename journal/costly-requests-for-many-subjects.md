@@ -8,7 +8,7 @@
 after their server had stopped waiting, and a request whose handler has begun cannot be refused.
 
 **Fix.** While as many goroutines wait for a core as there are cores, a host runs two *like* requests for each core: those of one kind and command, and about one size. The rest wait, and are refused as `overloaded` after 3 s.
-A handler counts only in its first second, so hung ones shut out nobody. In two runs 63 and 71 were saved, the rest were refused, none was unknown, and the other subject waited 0.6 s.
+A handler counts only in its first 4 s, so hung ones shut out nobody. In two runs 63 and 71 were saved, the rest were refused, none was unknown, and the other subject waited 0.6 s.
 
 **Cost.** While the cores are full, a cheap request that looks like the costly ones waits with them, in no order, and may be refused. Handlers that sleep are then held back too.
 
@@ -16,10 +16,15 @@ A handler counts only in its first second, so hung ones shut out nobody. In two 
 
 **Tests.** `host.TestMoreCostlyRequestsThanTheCoresCanRunAreRefusedInTime`, `host.TestFullCoresHoldBackOnlyLikeRequestsAndOnlyBehindYoungHandlers`.
 
-## Still open: requests that are costly to save
+## Handlers that take over a second
 
-The first report was of appends with 75,000 events each. Of 300 to 600 at once, 40 to 53% ended `unknown` in three runs before the fix, and 6 to 45% in four after it, on a busy machine.
-Some did so within 2 s, which by reading takes a change of leader, and the rest after about 5 s, presumably while their steps waited to be saved. A step that is sent cannot be refused.
-A fix needs a host to hold requests back by how long its shard takes to save. That is on every step's path, and was not attempted.
+A handler first counted for one second, so each second let more of a burst in, and all ended late. It now counts for longer than any request waits. A request that waited is also refused if, going by the last like it, it would end after 4 s.
 
-**Test.** `host.TestMoreLargeRequestsThanTheirShardCanSaveAreRefusedInTime`, which is expected to fail, and shows only the slow saving.
+## Requests that are costly to save
+
+The first report was of appends with 75,000 events each. Steps were sent as fast as they were decided, and one that is sent cannot be refused.
+A shard is now sent no more large steps at once than it saved in about the last second, and at least 1 MiB. Like requests wait, and are refused after 2 s. A small step pays one atomic load.
+
+**Cost.** A burst starts slowly, doubling each 20 ms, and fewer of it are saved at the first try.
+
+**Test.** `host.TestMoreLargeRequestsThanTheirShardCanSaveAreRefusedInTime`.

@@ -1,18 +1,23 @@
 # One dead crane behind a shared action held up the others
 
-**Found** by a model's reading of the code, in [breakers.md](breakers.md), and shown on real processes. It is **only partly fixed**.
+**Found** by a model's reading of the code, in [breakers.md](breakers.md), and shown on real processes. **Fixed** where a failed call is harmless.
 
 **Cause.** A breaker is for a whole action. Each untried commitment for the dead crane took one probe, up to 30 s apart, so a sound one behind 50 of them waited for over 20 minutes.
 
-**Fix.** The breaker keeps what all the calls that failed since the last success had in common: their subject, and pieces of their payloads between commas. A probe is offered down the line, for a second at most,
-to a commitment that lacks any of that. Failing one, probes come from both ends of the line in turn. Their gaps are as before.
-With 9 sound commitments among 900, all were done within 6 s of the first request. Before, none was after 65 s.
+**Fix.** While the latest failure was not sent, or its action repeats, the host goes round all waiting commitments at 50 calls a second, besides what the breaker allows. Each keeps its own back-off, of 30 s at most.
+Those that were never tried and those that have failed take turns, and a subject's longest wait goes first. It has as many calls under way as the failures' duration needs, and else one more a second, in case the target has begun to hang.
+On real processes, five sound commitments among 200 were done in 2 s in both cases below.
 
-**What failed.** Probing from both ends alone missed whatever had many dead ones on both sides. We then held that any order can be defeated unless the application names each destination, and overlooked that the payload mostly does.
+**Cost.** A target that refused connections for five minutes, with 1,500 commitments, got 13,869 calls where it had got 18. Each writes two entries, so an outage can add 100 entries a second for each action on each host.
+An action that repeats has more commitments in doubt meanwhile. A commitment may rest for up to 30 s after its target is back, where all used to follow the first success.
 
-**Cost.** In an outage each probe gives every waiting subject a turn, which writes nothing, and may be a second late. A sound commitment still waits for the next probe.
+**What failed.**
+- Probing from both ends alone missed whatever had many dead ones on both sides.
+- Probing first what lacked the JSON fields that all failed calls shared. Two dead cranes share none. A sound crane that failed once erased the common field, and ten rarely set flags used up a probe each. That guess is gone.
+- Counting the rounds' saves in the breaker's gauge made slow saves seem usual, so the backlog no longer yielded to callers.
 
-**Left.** Two dead cranes have no field in common, and a binary payload has no fields. The host then sees the same as in an outage of the whole target, in which trying all is what the breaker is there to prevent.
-A model's test run found two more cases, which have no test of their own. A sound crane that failed once at the outage's start erases the common field, and payloads with ten rarely set flags use up a probe for each. After 100 s, none and one of five sound commitments were done.
+**Left.** An action that is never repeated, whose dead crane's calls end in doubt. The host sees the same as when the whole target hangs, and going round would then put every commitment in doubt, perhaps each for an operator to rule on.
+Only the application can tell the two apart, by an action for each crane. Probes come from both ends there. The guess had helped with one such crane.
 
-**Tests.** `host.TestOneDeadCraneBehindASharedActionHoldsUpNoOther`, `host.TestAProbeFindsTheCommitmentThatIsUnlikeThoseThatFailed`. `host.TestTwoDeadCranesBehindASharedActionHoldUpNoOther` is expected to fail.
+**Tests.** `host.TestTwoDeadCranesBehindASharedActionHoldUpNoOther`, `host.TestACraneThatComesBackDoesNotWaitForOneThatStaysDead`, `host.TestATargetThatCannotBeReachedIsTriedAtASteadyPaceAndLosesNothing`.
+`host.TestACraneWhoseCallsEndInDoubtHoldsUpNoOther` is expected to fail.
