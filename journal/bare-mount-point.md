@@ -16,11 +16,12 @@ Two other rules were set aside, since they refuse archives that follow the manua
 **The confirmation.** A share that is mounted by hand, by a systemd unit or outside a container is not listed, so a site that first started without it still marked the bare folder, and dropped its history there.
 Now a mark that the site makes in a folder says that it is doubtful. Until an operator makes `archive.confirmed` in that folder, segments and backups go there, but no copy is dropped, and a repaired server fetches all.
 A bucket, a folder that has the site's segments from before an upgrade or a restore, and a mark that an operator made need no confirmation.
+At first that let a restore from a file vouch for a bare folder by its own uploads. It now leaves a doubtful mark in a folder that had no segments, and a site inherits any such mark.
 
 That costs each new site with a folder and `local_history_mib` one step, without which its disks grow past the limit and its status warns. The same goes for an upgraded site that had archived no segment yet.
 Network file systems could be spared, but a sound folder on a local disk looks just like a bare mount point.
 Hard links from the data folder would keep the dropped segments at no cost in room, but only within one file system, and would keep that room after the archive has moved.
 
-**Left.** Writes under way at an unmount may leave stray objects, which count for nothing. A restore from a file trusts the folder that it is given, so keep the file until the share is seen to have the history.
+**Left.** Writes under way at an unmount may leave stray objects, which count for nothing.
 
-**Tests.** `archiver.TestASiteThatFirstStartsOnABareMountPointDropsNothing`, `archiver.TestHistoryIsDroppedOnceANewFolderIsConfirmed`, `archiver.TestNothingIsDroppedForAnEmptyFolderInTheArchivesPlace`, `archiver.TestARestoredSiteMarksOnlyTheStoreThatHasItsHistory`, `archiver.TestAnOperatorCanMarkANewArchive`, `archive.TestNothingIsWrittenToAMountPointThatIsListedAndNotMounted`.
+**Tests.** `archiver.TestASiteThatIsRestoredFromAFileOntoABareMountPointKeepsItsHistory`, `archiver.TestASiteThatFirstStartsOnABareMountPointDropsNothing`, `archiver.TestHistoryIsDroppedOnceANewFolderIsConfirmed`, `archiver.TestNothingIsDroppedForAnEmptyFolderInTheArchivesPlace`, `archiver.TestARestoredSiteMarksOnlyTheStoreThatHasItsHistory`, `archiver.TestAnOperatorCanMarkANewArchive`, `archive.TestNothingIsWrittenToAMountPointThatIsListedAndNotMounted`.

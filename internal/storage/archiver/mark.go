@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/storage/archive"
@@ -35,6 +36,40 @@ const Confirmation = "archive.confirmed"
 // Unmarked begins the failure of an archive that lacks the mark.
 const Unmarked = "it lacks the site's mark"
 
+func markName(site string, id uint64) string { return fmt.Sprintf("%s/mark-%x", site, id) }
+
+func isDoubtful(mark []byte) bool { return len(mark) > 0 && mark[0] == doubtfulText[0] }
+
+// DoubtIfNew comes before a restore uploads history, which must not then pass for proof that a folder is the real archive.
+func (s Segments) DoubtIfNew(ctx context.Context, shards uint32) error {
+	if !archive.MayBeBare(s.Store) {
+		return nil
+	}
+	for shard := range shards {
+		if sizes, err := s.Sizes(ctx, shard); err != nil || len(sizes) > 0 {
+			return err
+		}
+	}
+	return s.Store.Put(ctx, markName(s.Site, 0), archive.Bytes([]byte(doubtfulText)))
+}
+
+// inherited is the mark for a store that has the site's segments. It is doubtful if they came there under one that was.
+func (s Segments) inherited(ctx context.Context) ([]byte, error) {
+	if !archive.MayBeBare(s.Store) {
+		return []byte(markText), nil
+	}
+	for object, err := range s.Store.List(ctx, s.Site) {
+		var start []byte
+		if err == nil && strings.HasPrefix(object.Name, "mark-") {
+			start, err = s.Store.Get(ctx, s.Site+"/"+object.Name, 0, 1)
+		}
+		if err != nil || isDoubtful(start) {
+			return []byte(doubtfulText), err
+		}
+	}
+	return []byte(markText), nil
+}
+
 var errNoSite = errors.New("this server does not know its site yet")
 
 // confirm fails unless the mark is there now. It never says that an object is missing.
@@ -44,7 +79,7 @@ func (m *marked) confirm(ctx context.Context) error {
 	if id == 0 {
 		return errNoSite
 	}
-	name := fmt.Sprintf("%s/mark-%x", a.Site, id)
+	name := markName(a.Site, id)
 	start, err := m.Store.Get(ctx, name, 0, 1)
 	if errors.Is(err, archive.ErrMissing) && !m.everSeen.Load() && a.MustMark(id) {
 		start, err = m.putMark(ctx, name)
@@ -62,7 +97,7 @@ func (m *marked) confirm(ctx context.Context) error {
 }
 
 func (m *marked) lookForConfirmation(ctx context.Context, mark []byte) (err error) {
-	if m.owner.Limit > 0 && len(mark) > 0 && mark[0] == doubtfulText[0] {
+	if m.owner.Limit > 0 && isDoubtful(mark) {
 		_, err = m.Store.Get(ctx, Confirmation, 0, 1)
 	}
 	missing := errors.Is(err, archive.ErrMissing)
@@ -84,28 +119,28 @@ func (m *marked) record(ctx context.Context) error {
 }
 
 // putMark refuses a store that has none of the segments that the site has archived before an upgrade or a restore.
-// One that has some needs no confirmation.
 func (m *marked) putMark(ctx context.Context, name string) (mark []byte, _ error) {
 	a := m.owner
 	if mark = []byte(markText); archive.MayBeBare(m.Store) {
 		mark = []byte(doubtfulText)
 	}
-	var absent error
+	var refused error
 	for shard := range uint32(a.Shards) {
 		if state := a.State(shard); state == nil || state.Archived() == 0 {
 			continue
 		}
-		sizes, err := Segments{m.Store, a.Site}.Sizes(ctx, shard)
+		segments := Segments{m.Store, a.Site}
+		sizes, err := segments.Sizes(ctx, shard)
 		if err != nil {
 			return nil, err
 		}
-		if absent = archive.ErrMissing; len(sizes) > 0 {
-			absent, mark = nil, []byte(markText)
+		if refused = archive.ErrMissing; len(sizes) > 0 {
+			mark, refused = segments.inherited(ctx)
 			break
 		}
 	}
-	if absent != nil {
-		return nil, absent
+	if refused != nil {
+		return nil, refused
 	}
 	return mark, archive.PutChecked(ctx, m.Store, name, archive.Bytes(mark), sha256.Sum256(mark))
 }

@@ -114,7 +114,6 @@ func TestARestoredSiteMarksOnlyTheStoreThatHasItsHistory(t *testing.T) {
 		s.Kill(s.Servers()...)
 		clear(s.Disks)
 		require.NoError(t, s.TryRestore("s1", file))
-		require.NoError(t, s.archive.Delete(t.Context(), archiver.Confirmation)) // A store that has the site's history needs none.
 		m.Store(fault.NewArchive(2))
 		s.Start("s1", "s2", "s3")
 		time.Sleep(20 * time.Second)
@@ -183,5 +182,36 @@ func TestAnArchiveCanBeSwitchedOnOneServerAtATime(t *testing.T) {
 			require.Empty(t, s.Await("a status", func(*tesselv1.SiteStatus) bool { return true }).Problems, server)
 		}
 		require.NotNil(t, s.AwaitHealth().Archive.BackedUp)
+	})
+}
+
+func TestAFolderThatHadTheSitesHistoryBeforeItWasMarkedNeedsNoConfirmation(t *testing.T) {
+	onSite(t, limit, func(t *testing.T, s *site) {
+		s.write(20)
+		s.awaitLevelling()
+		file := s.Backup()
+		s.mount(new(mount))
+		s.Restore(file)
+		s.write(40)
+		s.awaitLevelling()
+		kept, _ := s.local("s1")
+		require.NotZero(t, kept[0].After)
+	})
+}
+
+func TestASiteThatIsRestoredFromAFileOntoABareMountPointKeepsItsHistory(t *testing.T) {
+	onSite(t, limit, func(t *testing.T, s *site) {
+		m := s.useMount()
+		s.write(40)
+		s.awaitLevelling()
+		file := s.Backup()
+		m.Store(fault.NewArchive(2))
+		s.Restore(file)
+		s.write(40)
+		time.Sleep(20 * time.Second)
+		m.Store(fault.NewArchive(3))
+		s.awaitProblem("lacks the site's mark")
+		_, err := s.read()
+		require.NoError(t, err, "history is hidden under the mount")
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
+	"github.com/tessel-freight/tessel/internal/storage/archiver"
 	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
@@ -20,6 +21,11 @@ const clockSlack = shard.RestoreSlack
 func (r *Reader) Restore(ctx context.Context, into *store.Store, to archive.Store, site *pb.SiteMap, now func() time.Time) error {
 	if err := r.checkClock(now()); err != nil {
 		return err
+	}
+	if to != r.archive {
+		if err := (archiver.Segments{Store: to, Site: r.Summary.Site}).DoubtIfNew(ctx, r.Summary.Shards); err != nil {
+			return err
+		}
 	}
 	r.restoring = true
 	if err := r.unpack(ctx, into, to, func(uint32) error { return nil }); err != nil {
