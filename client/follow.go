@@ -127,7 +127,7 @@ func (f *follower[Request, Page]) accept(page *Page) (*Page, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.cursor, f.tour.to.attempts = next, 1
+	f.cursor, f.tour.to.attempts, f.tour.following = next, 1, true
 	return page, nil
 }
 

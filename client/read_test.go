@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,5 +137,29 @@ func TestARawSendStream(t *testing.T) {
 		}
 		require.ErrorIs(c, err, io.EOF)
 		require.Equal(c, []uint64{7}, tags)
+	})
+}
+
+func TestAFollowerOutlastsADockedTractorsOutage(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		c.grow(1)
+		var away atomic.Bool
+		for _, server := range c.servers {
+			server.OnQuery(func(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error) {
+				if away.Load() {
+					return nil, refusal.New(refusal.Offline, "as scripted")
+				}
+				return c.site.Query(ctx, shard, q)
+			})
+		}
+		for entry, err := range c.connect(addresses).Follow(c.within(2*time.Minute), &tesselv1.ReadJournalRequest{Subject: tractor}) {
+			require.NoError(c, err)
+			if entry.Entry.Position == 2 {
+				break
+			}
+			time.AfterFunc(time.Minute, func() { c.grow(1) })
+			away.Store(true)
+			time.AfterFunc(30*time.Second, func() { away.Store(false) })
+		}
 	})
 }

@@ -23,6 +23,8 @@ type tour struct {
 	last *tesselv1.Refusal
 	// mayHaveRun is set by an attempt that did not end with a definite answer.
 	mayHaveRun bool
+	// following says that pages have come. Such a reader has nothing to queue, so it waits for a tractor that is offline.
+	following bool
 	// decision is set if the attempts have tokens.
 	decision *decision
 }
@@ -140,7 +142,8 @@ func (t *tour) failed(ctx context.Context, err error) error {
 	t.client.mu.Lock()
 	t.last = t.client.rephrase(refused, t.to.site)
 	t.client.unlock()
-	if !worthRetrying(t.last) || !syncx.Sleep(ctx, backOff(t.to.attempts, t.last)) {
+	goesOn := worthRetrying(t.last) || t.following && refusal.Is(t.last, refusal.Offline)
+	if !goesOn || !syncx.Sleep(ctx, backOff(t.to.attempts, t.last)) {
 		return t.last
 	}
 	return nil

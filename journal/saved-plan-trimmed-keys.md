@@ -11,3 +11,5 @@
 **Cost.** None. A row with only such a key must also give the subject and id.
 
 **Test.** `TestASavedPlanKeepsAKeysWhiteSpace`.
+
+A later test run found the same for a subject whose name ends in a space. The untrimmed name is now looked up first: `TestASavedPlanKeepsTheWhiteSpaceOfASubjectsName`.

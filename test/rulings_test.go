@@ -159,6 +159,17 @@ func TestAFileThatRulesOnAReusedKeyCanBeRunAgain(t *testing.T) {
 	require.Contains(t, run(t, 0, args...), "1 unchanged")
 }
 
+func TestASavedPlanKeepsTheWhiteSpaceOfASubjectsName(t *testing.T) {
+	s := startSite(t)
+	for _, subject := range []string{"yard/log/a ", "yard/log/ "} {
+		s.awaitCommitment(subject, s.append(subject, `{"commitments":[{"target":"crane","data":{"jam":true}}]}`).Commitments[0], inDoubt)
+	}
+	plan := filepath.Join(t.TempDir(), "rulings.csv")
+	many := []string{"commitment", "resolve-many", "--server", strings.Join(s.Addresses(), ","), "--timeout", "1m"}
+	require.Contains(t, run(t, 0, append(many, "cancelled", "--all", "--reason", "I looked", "--dry-run", "--save", plan)...), "2 planned")
+	run(t, 0, append(many, "--file", plan, "--yes")...)
+}
+
 func TestASavedRulingDoesNotCancelALaterCallUnderTheSameKey(t *testing.T) {
 	const subject = "yard/log/a"
 	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGatewayTimeout) }))

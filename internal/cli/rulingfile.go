@@ -33,8 +33,8 @@ const (
 type rulingRow struct {
 	line             int
 	subject, id, key string
-	// wholeKey has any white space around the key, which may be part of it.
-	wholeKey string
+	// wholeKey has any white space around the key, which may be part of it. So has wholeSubject, if that is a valid id.
+	wholeKey, wholeSubject string
 	// releasedAt, echoMS and abandonments are as in ResolveCommitmentRequest.
 	releasedAt, echoMS uint64
 	abandonments       *uint64
@@ -169,6 +169,11 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 	if i := slices.Index(header, "key"); row.key != "" {
 		row.wholeKey = cells[i]
 	}
+	if i := slices.Index(header, "subject"); row.subject != "" {
+		if _, err := subject.Parse(cells[i]); err == nil {
+			row.wholeSubject = cells[i]
+		}
+	}
 	if word := cell("ruling"); word != "" {
 		row.state = parseState(word)
 	}
@@ -216,7 +221,7 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 		return row, errors.New("it has no reason; fill in a column named reason, or give --reason")
 	case len(row.reason) > limits.ReasonBytes:
 		return row, fmt.Errorf("its reason has %d bytes; the limit is %d", len(row.reason), limits.ReasonBytes)
-	case row.subject != "":
+	case row.subject != "" && row.wholeSubject == "":
 		_, err := subject.Parse(row.subject)
 		return row, err
 	}

@@ -180,6 +180,13 @@ func (r *remote) planFromFile(ctx context.Context, path, site string, defaults r
 
 // find returns the one commitment that a row names.
 func (r *remote) find(ctx context.Context, site string, row rulingRow) (*tesselv1.Commitment, error) {
+	if row.wholeSubject != "" && row.wholeSubject != row.subject {
+		whole := row
+		whole.subject = row.wholeSubject
+		if c, err := r.find(ctx, site, whole); !refusal.Is(err, refusal.NotFound) {
+			return c, err
+		}
+	}
 	if row.subject != "" && row.id != "" {
 		return paging.Call(ctx, r.Timeout, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: row.subject, Id: row.id})
 	}

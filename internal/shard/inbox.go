@@ -101,6 +101,9 @@ func (m *Machine) nextSequence(h *head) uint64 {
 // enqueue gives an item its sequence and stores it. The caller saves the head.
 func (m *Machine) enqueue(h *head, item *tesselv1.InboxItem) {
 	item.Sequence = m.nextSequence(h)
+	if h.InboxItems == 0 && m.format >= 4 {
+		h.InboxFloor = item.Sequence - 1 // It must leap too, or it would not follow the items that are taken.
+	}
 	m.write(inboxKey(h.subject, item.Sequence), item)
 	if t := about(item); t != nil {
 		m.put(waitingKey(h.subject, t), encodeNumber(item.Sequence))

@@ -79,6 +79,9 @@ func Commitment(c *tesselv1.Commitment) string {
 		s.add("repeats", fmt.Sprint(c.Repeats))
 	}
 	s.add("doubt", Text(c.Doubt))
+	if c.Abandonments > 0 {
+		s.add("abandonments", fmt.Sprint(c.Abandonments))
+	}
 	if c.Reopened {
 		s.add("restore", "it was opened again after a restore, and may have run before under another id")
 	}
