@@ -76,7 +76,16 @@ func (g *groups) otherReplicas(shard uint32) []string {
 func (g *groups) outvoted(shard uint32) bool { return g.outvotedIn[shard].Load() }
 
 func (g *groups) digested(digest *pb.Digest, lap uint64) {
-	for _, server := range g.otherReplicas(digest.Shard) {
+	servers := g.otherReplicas(digest.Shard)
+	// A voter that the map does not name may be waiting to lead.
+	if group := g.Raft(digest.Shard); group != nil {
+		for _, voter := range group.Status().Voters {
+			if name := g.transport().name(voter); name != g.node.cfg.Name && !slices.Contains(servers, name) {
+				servers = append(servers, name)
+			}
+		}
+	}
+	for _, server := range servers {
 		g.node.mesh.Send(server, membership.DigestChannel, pb.Encode(digest))
 	}
 	g.jury.Own(digest, lap)

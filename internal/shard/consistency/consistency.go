@@ -94,16 +94,21 @@ func (j *Jury) judge(d *docket, lastChance bool) {
 	if own == nil {
 		return
 	}
+	sameSlice := func(o *pb.Digest) bool { return o.Index == own.Index && o.Format == own.Format }
 	var theirs []*pb.Digest
 	var differing []string
 	for _, server := range j.cfg.Others(own.Shard) {
-		if i := slices.IndexFunc(d.theirs[server], func(o *pb.Digest) bool { return o.Index == own.Index && o.Format == own.Format }); i >= 0 {
+		if i := slices.IndexFunc(d.theirs[server], sameSlice); i >= 0 {
 			if theirs = append(theirs, d.theirs[server][i]); !agree(own, d.theirs[server][i]) {
 				differing = append(differing, server)
 			}
 		}
 	}
-	agreed := len(differing) < len(theirs)
+	// While a replica moves, one that the map no longer names may be the only other that is up to date.
+	agreed := false
+	for _, kept := range d.theirs {
+		agreed = agreed || slices.ContainsFunc(kept, func(o *pb.Digest) bool { return sameSlice(o) && agree(own, o) })
+	}
 	if agreed {
 		j.cfg.Weighed(own.Shard, true)
 	}

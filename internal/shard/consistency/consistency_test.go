@@ -47,3 +47,16 @@ func TestVerdicts(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplicaThatTheMapDoesNotNameCanVouchAndBeVouchedFor(t *testing.T) {
+	vouched := false
+	j := consistency.New(consistency.Config{
+		Others:  func(uint32) []string { return nil },
+		Weighed: func(_ uint32, agreed bool) { vouched = agreed },
+	})
+	j.Own(&pb.Digest{Index: 1, Sum: 1}, 0)
+	j.Theirs("a", &pb.Digest{Index: 1, Sum: 2})
+	require.False(t, vouched)
+	j.Theirs("b", &pb.Digest{Index: 1, Sum: 1})
+	require.True(t, vouched)
+}

@@ -67,7 +67,7 @@ func (r *Replica) seekVoucher(ctx context.Context) {
 					r.group.Transfer(f.ID)
 				}
 			}
-		case !c.unvouched.Load():
+		case !c.unvouched.Load(), c.unprovenInTerm.Load() == term:
 			return
 		case time.Since(began) >= vouchPatience:
 			c.unprovenInTerm.Store(term)
