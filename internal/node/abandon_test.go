@@ -19,7 +19,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -510,9 +509,7 @@ func TestAShardThatOnlyWaitsForTheControlGroupIsNotForced(t *testing.T) {
 	})
 }
 
-// Only the order of forcing, and a short wait, spare such a shard.
 func TestAShardThatOnlyWaitsForTheControlGroupIsNotTakenForStuck(t *testing.T) {
-	knownbug.Expect(t, "it could recover by itself")
 	inSite(t, 7, func(t *testing.T, s *nodetest.Site) {
 		stuck := loseControlGroup(s)
 		losses, err := abandon(t, s, false)

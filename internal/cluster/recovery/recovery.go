@@ -26,7 +26,7 @@ import (
 // roundTime bounds the wait for a server, which watches its groups for two seconds.
 const roundTime = 4 * time.Second
 
-// mapTime bounds the wait for the first map of a control group that was forced.
+// mapTime bounds the wait for the first map of a control group that was forced, and then for the shards that needed it.
 const mapTime = 2 * time.Second
 
 // Config is a rescuer's surroundings.
@@ -134,7 +134,7 @@ func (r *Rescuer) choose(m *pb.SiteMap, found []*tesselv1.ShardLoss) map[uint32]
 	return losses
 }
 
-// forceInOrder begins with the control group. A shard may only be waiting for a new map, and then recovers more by itself than forcing would keep.
+// forceInOrder begins with the control group. A shard may only be waiting for a new map, and is left out of the losses once it goes on.
 func (r *Rescuer) forceInOrder(ctx context.Context, how *pb.Rescue, losses map[uint32]*tesselv1.ShardLoss, readings map[string]uint64) {
 	before := r.Maps.Map()
 	control := uint32(len(before.Groups) - 1)
@@ -146,11 +146,28 @@ func (r *Rescuer) forceInOrder(ctx context.Context, how *pb.Rescue, losses map[u
 			r.awaitMapAfter(ctx, before)
 		}
 	}
+	patience := time.After(mapTime)
 	r.force(ctx, how, losses, readings)
-	leaders := r.Roster.View().Leaders
-	maps.DeleteFunc(losses, func(group uint32, loss *tesselv1.ShardLoss) bool {
-		return !loss.Forced && leaders[group].Term != 0 && before != r.Maps.Map() && !strings.HasSuffix(loss.Obstacle, unanswered)
-	})
+	for before != r.Maps.Map() {
+		view, changed := r.Roster.Watch()
+		maps.DeleteFunc(losses, func(group uint32, loss *tesselv1.ShardLoss) bool {
+			return refused(loss) && view.Leaders[group].Term != 0
+		})
+		if !slices.ContainsFunc(slices.Collect(maps.Values(losses)), refused) {
+			return
+		}
+		select {
+		case <-changed:
+		case <-patience:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func refused(loss *tesselv1.ShardLoss) bool {
+	return !loss.Forced && !strings.HasSuffix(loss.Obstacle, unanswered)
 }
 
 func (r *Rescuer) awaitMapAfter(ctx context.Context, before *pb.SiteMap) {

@@ -13,8 +13,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// Forced recovery takes one replica's whole log as committed, and starts again
-// from there with a membership that lacks the lost servers. The log goes on at a
+// Forced recovery takes one replica's whole log as committed, with the witnesses' tails that continue it, so it keeps all that
+// a restart would. It starts again from there with a membership that lacks the lost servers. The log goes on at a
 // term and index far above any that those can hold. So if one of them does come
 // back, it is simply behind, and a copy replaces what it has.
 
@@ -69,6 +69,8 @@ type survey struct {
 	began             time.Time
 	answers, attested map[NodeID]*report
 	commit            uint64
+	// tail is what the witnesses add to this replica's log.
+	tail tail
 	// applying stops the replica from taking messages while its machine moves on.
 	applying bool
 }
@@ -133,6 +135,15 @@ func (g *Group) pollSurvey() {
 	}
 }
 
+// vouched reports whether this replica may go on though it has lost its log.
+func (g *Group) vouched() bool { return g.view.index > 0 && len(g.unvouched()) == 0 }
+
+func (g *Group) answerSurvey(to NodeID, nonce uint64) {
+	r := g.describe()
+	r.nonce, r.vouched = nonce, g.vouched()
+	g.engine.outbox.addReport(to, g.log.id, kindAnswer, r)
+}
+
 func (s *survey) heard(id NodeID) bool { return s.answers[id] != nil || s.attested[id] != nil }
 
 // take reports whether a message was an answer to the survey.
@@ -160,7 +171,8 @@ func (g *Group) judge(s *survey, without []NodeID) (Loss, error) {
 		return Loss{}, err
 	}
 	voters, _ := g.surveyed(s)
-	loss := Loss{Kept: g.log.lastIndex(), Voters: []NodeID{g.self}}
+	s.tail = s.tailAfter(g.log.end())
+	loss := Loss{Kept: s.tail.end().index, Voters: []NodeID{g.self}}
 	best, end := g.self, g.log.end()
 	for _, id := range slices.Sorted(maps.Keys(s.answers)) {
 		if end.before(s.answers[id].end) {
@@ -180,19 +192,43 @@ func (g *Group) judge(s *survey, without []NodeID) (Loss, error) {
 	for _, answer := range s.attested {
 		reached = later(reached, answer.end)
 	}
-	if end.before(reached) {
+	if s.tail.end().before(reached) {
 		loss.Witnessed = reached.index
 	}
 	if end.index < g.view.index {
 		loss.Witnessed = max(loss.Witnessed, g.view.index)
 	}
-	emptied := g.those(loss.Voters, s.answers, func(r *report) bool { return r.emptied })
-	// With none of these, a former voter holds what the present ones have lost.
-	current := g.those(g.view.voters, s.answers, func(r *report) bool { return r.end.index >= g.view.index })
-	if len(without) == 0 && loss.Witnessed == 0 && len(emptied) < 2 && (len(current) > 0 || g.view.index == 0) {
-		return Loss{}, refuseForce("no server was named, and none knows of a lost entry")
+	switch {
+	case len(without) > 0 || loss.Witnessed > 0 || g.mayLackEntries(s, loss.Voters, reached):
+		return loss, nil
+	case g.node == nil && g.listening():
+		return Loss{}, refuseForce("it has lost nothing, and only waits for the control group")
 	}
-	return loss, nil
+	return Loss{}, refuseForce("no server was named, and none knows of a lost entry")
+}
+
+// tailAfter returns the entries by which the witnesses continue a log.
+func (s *survey) tailAfter(end point) tail {
+	all := tail{after: end}
+	for range s.attested { // One tail may begin where another ends.
+		for _, witness := range s.attested {
+			all.entries = append(all.entries, witness.tail.past(all.end()).entries...)
+		}
+	}
+	return all
+}
+
+// mayLackEntries reports whether the voters cannot show that they have the whole log. If they can, they go on by themselves, however long that takes.
+func (g *Group) mayLackEntries(s *survey, voters []NodeID, reached point) bool {
+	emptied := g.those(voters, s.answers, func(r *report) bool { return r.emptied })
+	// With none of these, a former voter or a learner holds what the voters have lost.
+	whole := g.those(g.view.voters, s.answers, func(r *report) bool {
+		return r.end.index >= g.view.index && !s.tailAfter(r.end).end().before(reached)
+	})
+	unvouched := slices.ContainsFunc(emptied, func(id NodeID) bool {
+		return id == g.self && !g.vouched() || id != g.self && !s.answers[id].vouched
+	})
+	return len(whole) == 0 && g.view.index > 0 || len(emptied) > 1 && unvouched
 }
 
 // checkAbsences demands that the named servers are silent, and that no other is which may hold a copy.
@@ -226,14 +262,14 @@ func termAt(now time.Time) uint64 {
 // leap moves the machine past the end of the log, in one step so that a crash
 // leaves all of it or none. The log then follows, as it does after a copy.
 func (g *Group) leap(s *survey, loss Loss) error {
-	var tail []*raftpb.Entry
+	var kept []*raftpb.Entry
 	var mark Mark
 	next := members{index: max(loss.Kept, loss.Witnessed) + indexLeap, voters: loss.Voters}
 	if earlier := g.engine.config.Forcings; earlier != nil {
 		next.index = max(next.index, (earlier(g.log.id)+1)*indexLeap)
 	}
 	err := g.call(func() (err error) {
-		if g.log.lastIndex() != loss.Kept || g.importing {
+		if g.log.end() != s.tail.after || g.importing {
 			return fmt.Errorf("%w: the group has moved on", ErrBadForce)
 		}
 		if time.Since(s.began) > surveyLife {
@@ -242,7 +278,8 @@ func (g *Group) leap(s *survey, loss Loss) error {
 		s.applying = true
 		g.workers.Add(1)
 		mark = Mark{next.index, max(highestTerm(g.log, s.answers, s.attested)+termLeap, termAt(time.Now())), next.appendTo(nil)}
-		tail, err = raftStorage{g}.Entries(g.applied.index+1, loss.Kept+1, math.MaxUint64)
+		kept, err = raftStorage{g}.Entries(g.applied.index+1, s.tail.after.index+1, math.MaxUint64)
+		kept = slices.Concat(kept, s.tail.asEntries())
 		return err
 	})
 	if s.applying {
@@ -251,7 +288,7 @@ func (g *Group) leap(s *survey, loss Loss) error {
 	if err != nil {
 		return err
 	}
-	if err := g.applier.leap(tail, mark); err != nil {
+	if err := g.applier.leap(kept, mark); err != nil {
 		if g.ctx.Err() == nil {
 			g.engine.fail(fmt.Errorf("force group %d: %w", g.log.id, err))
 		}

@@ -150,3 +150,36 @@ func TestAForceThatWasFrozenGivesNothingUp(t *testing.T) {
 		cl.converge()
 	})
 }
+
+// lastWriteOnlyInTails saves an entry on a, b and the witnesses, and cuts the power before they hear that two replicas have it.
+func (cl *cluster) lastWriteOnlyInTails() {
+	time.Sleep(tickInterval + tickInterval/4)
+	cl.only(func(to NodeID, _ message) bool { return to != c })
+	cl.timeOfWrite(100)
+	cl.crash(a, b, c, v, w)
+	cl.heal()
+}
+
+func TestForceKeepsWhatOnlyTheWitnessesHold(t *testing.T) {
+	simulate(t, witnessed, func(cl *cluster) {
+		cl.lastWriteOnlyInTails()
+		cl.start(c, v, w)
+		loss, err := cl.force(c, a, b)
+		require.NoError(t, err)
+		cl.converge()
+		require.Zero(t, loss.Witnessed)
+	})
+}
+
+func TestAGroupThatCanRecoverIsNotForcedHoweverLongItTakes(t *testing.T) {
+	simulate(t, witnessed, func(cl *cluster) {
+		cl.lastWriteOnlyInTails()
+		cl.images[a], cl.images[b] = emptyImage(), emptyImage()
+		cl.only(func(_ NodeID, m message) bool { return m.raft == nil })
+		cl.start(a, b, c, v, w)
+		_, err := cl.force(c)
+		require.ErrorIs(t, err, ErrBadForce)
+		cl.heal()
+		cl.converge()
+	})
+}

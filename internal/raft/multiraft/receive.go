@@ -36,7 +36,7 @@ func (g *Group) receiveFromReplica(m message) {
 		p.recovering = true
 		g.onAsk(m.from, m.report)
 	case kindSurvey:
-		g.sendReport(m.from, kindAnswer, m.report.nonce, 0)
+		g.answerSurvey(m.from, m.report.nonce)
 	case kindTail:
 		g.takeTail(m.report.tail)
 	case kindHold:

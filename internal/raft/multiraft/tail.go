@@ -42,6 +42,13 @@ func (t tail) past(end point) tail {
 // reach returns how far a log goes with the tail.
 func (t tail) reach(end point) point { return later(end, t.past(end).end()) }
 
+func (t tail) asEntries() (entries []*raftpb.Entry) {
+	for i, data := range t.entries {
+		entries = append(entries, &raftpb.Entry{Term: new(t.after.term), Index: new(t.after.index + 1 + uint64(i)), Data: data})
+	}
+	return entries
+}
+
 func (t tail) appendTo(to []byte) []byte {
 	to = appendNumbers(to, t.after.term, t.after.index, uint64(len(t.entries)))
 	for _, data := range t.entries {
@@ -141,10 +148,7 @@ func (g *Group) takeTail(t tail) {
 	}
 	m := &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(raft.None), To: new(uint64(g.self)), Term: new(g.log.term),
-		LogTerm: new(t.after.term), Index: new(t.after.index),
-	}
-	for i, data := range t.entries {
-		m.Entries = append(m.Entries, &raftpb.Entry{Term: new(t.after.term), Index: new(t.after.index + 1 + uint64(i)), Data: data})
+		LogTerm: new(t.after.term), Index: new(t.after.index), Entries: t.asEntries(),
 	}
 	g.logger.Info("taking the end of the log from a witness", "entries", len(t.entries))
 	g.step(m)

@@ -67,6 +67,8 @@ type report struct {
 	proposed []members
 	// tail, in a note, is the leader's newest entries. In a witness's answer it leads up to end.
 	tail tail
+	// vouched, in the answer to a survey, says that no emptied log holds the replica back. It is sent only if set.
+	vouched bool
 }
 
 func (r *report) appendTo(body []byte) []byte {
@@ -76,7 +78,10 @@ func (r *report) appendTo(body []byte) []byte {
 	for _, m := range r.proposed {
 		body = m.appendTo(body)
 	}
-	return r.tail.appendTo(body)
+	if body = r.tail.appendTo(body); r.vouched {
+		body = appendNumbers(body, 1)
+	}
+	return body
 }
 
 func bit(set bool) uint64 {
@@ -97,6 +102,7 @@ func parseReport(body []byte) (*report, error) {
 		r.proposed = append(r.proposed, d.members())
 	}
 	r.tail = d.tail()
+	r.vouched = len(d.rest) > 0 && d.number() != 0
 	return r, d.err
 }
 
