@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -517,5 +518,68 @@ func TestAShardThatOnlyWaitsForTheControlGroupIsNotTakenForStuck(t *testing.T) {
 		for _, loss := range losses {
 			require.True(t, loss.Control || loss.Obstacle != "" || len(stuck[loss.Shard].LostCopies) > 0, "it could recover by itself: %v", loss)
 		}
+	})
+}
+
+// tellOfAbandonments gives a stopped server's disk the list that another has, as if it had heard only that.
+func tellOfAbandonments(t *testing.T, from, to *vfs.MemFS) {
+	const path = "/data/abandonments"
+	require.NoError(t, vfs.CopyAcrossFS(from, path, to, path))
+	folder, err := to.OpenDir("/data")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(folder.Sync(), folder.Close()))
+}
+
+// abandonTheSurvivorInItsTurn has s3 go on alone, and fail when the two that it gave up have heard of that, but have no copy. It then returns.
+func abandonTheSurvivorInItsTurn(t *testing.T, s *nodetest.Site, fail func()) {
+	abandonAndSave(t, s, []string{"s1", "s2"})
+	for range 20 {
+		save(t, s.Client(), "alone", precious)
+	}
+	fail()
+	time.Sleep(3 * time.Second)
+	losses, err := abandon(t, s, true, "s3")
+	require.NoError(t, err)
+	for _, loss := range losses {
+		require.True(t, loss.Forced, loss)
+	}
+	save(t, s.Client(), "chosen", precious)
+
+	s.Start("s3")
+	s.AwaitHealth()
+	require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "chosen"))
+	restartAll(s)
+	s.AwaitHealth()
+	require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "chosen"))
+}
+
+// Once s3 has taken one of the two on as a learner, it gets the later term from that one.
+func TestAnAbandonedSoleVoterDoesNotLeadAgain(t *testing.T) {
+	for _, after := range []time.Duration{20 * time.Millisecond, 50 * time.Millisecond, 80 * time.Millisecond, 110 * time.Millisecond} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+				abandonTheSurvivorInItsTurn(t, s, func() {
+					s.Start("s1", "s2")
+					time.Sleep(after)
+					s.Kill("s3")
+				})
+			})
+		})
+	}
+}
+
+// The restored logs have leapt once already, though the site knows of no abandonment.
+func TestTwoAbandonmentsOfARestoredSiteLeapToDifferentIndexes(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		abandonAndSave(t, s, []string{"s1", "s2"})
+		s.Start("s1", "s2")
+		s.AwaitHealth()
+		s.Restore(s.Backup())
+		s.AwaitHealth()
+		abandonTheSurvivorInItsTurn(t, s, func() {
+			s.Kill("s3")
+			tellOfAbandonments(t, s.Disks["s3"], s.Disks["s1"])
+			s.Start("s1", "s2")
+		})
 	})
 }

@@ -51,7 +51,7 @@ func (n *lifetime) holdsNothing() bool {
 
 // leaveSite makes the folder of such a server an empty one. The map goes last, so a crash only has it done again.
 func leaveSite(data *datadir.Folder) error {
-	for _, name := range []string{logFolder, storeFolder, segmentFolder} {
+	for _, name := range []string{logFolder, storeFolder, segmentFolder, topology.AbandonmentsFile} {
 		if err := data.SetAside(name); err != nil {
 			return err
 		}

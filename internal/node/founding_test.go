@@ -172,6 +172,40 @@ func TestAnEmptyServerThatJoinedASurvivorGoesOverToTheRestoredSite(t *testing.T)
 	})
 }
 
+// The survivor's site has had an abandonment since the restored site had one of its own.
+func TestAServerThatGoesOverToTheRestoredSiteLeavesTheOldSitesAbandonmentsBehind(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		save(t, s.Client(), "backed up", precious)
+		backup := s.Backup()
+		s.Kill("s1", "s2")
+		awaitProblem(s, "no leader")
+		old := s.Copy("s3")
+		s.Restore(backup)
+		s.AwaitHealth()
+		abandonAndSave(t, s, []string{"s2", "s3"})
+		s.Kill("s1")
+
+		s.Disks["s3"] = old.CrashClone(vfs.CrashCloneCfg{})
+		s.Start("s3")
+		time.Sleep(2 * time.Second)
+		_, err := abandon(t, s, true, "s1", "s2")
+		require.NoError(t, err)
+		s.Kill("s3")
+		// Its shards are still stuck, as if it had been another shard that went on. So s2 joins, and gets no entry.
+		tellOfAbandonments(t, s.Disks["s3"], old)
+		s.Disks["s3"] = old
+		delete(s.Disks, "s2")
+		s.Start("s2", "s3")
+		time.Sleep(5 * time.Second)
+		s.Kill("s3")
+		s.Start("s1")
+		time.Sleep(time.Minute)
+		require.Empty(t, s.Running["s1"].Failed())
+		require.Empty(t, s.Running["s2"].Failed())
+		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "since"))
+	})
+}
+
 // forgetLater saves a step with one more server, and then turns all off and gives the founders disks from before that one joined.
 func forgetLater(t *testing.T, s *nodetest.Site) (first []string, later string) {
 	t.Helper()

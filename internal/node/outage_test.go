@@ -11,38 +11,69 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
-// reviveAbandoned abandons servers, and starts them while the survivors are off. A step that they acknowledge must last.
-func reviveAbandoned(t *testing.T, s *nodetest.Site, abandoned []string) {
+func abandonAndSave(t *testing.T, s *nodetest.Site, abandoned []string) {
 	s.Kill(abandoned...)
 	time.Sleep(2 * time.Second)
 	_, err := abandon(t, s, true, abandoned...)
 	require.NoError(t, err)
 	save(t, s.Client(), "since", precious)
+}
+
+// reviveAbandoned abandons servers, and starts them after the survivors were switched off. A step that they acknowledge must last.
+func reviveAbandoned(t *testing.T, s *nodetest.Site, abandoned []string, meanwhile ...func()) {
+	abandonAndSave(t, s, abandoned)
 	survivors := s.Servers()
 	s.Kill(survivors...)
+	for _, step := range meanwhile {
+		step()
+	}
 
 	s.Start(abandoned...)
-	_, err = trySend(t, s.Client(), precious, "unheard", 20*time.Second)
-	s.Start(survivors...)
+	_, err := trySend(t, s.Client(), precious, "unheard", 20*time.Second)
+	s.Start(slices.DeleteFunc(survivors, func(name string) bool { return s.Running[name] != nil })...)
 	time.Sleep(time.Minute)
 	events := nodetest.Events(t, s.Client(), precious)
 	require.Equal(t, 1, count(events, "since"))
 	require.True(t, err != nil || count(events, "unheard") == 1, "an acknowledged step is gone")
 }
 
-func TestFourAbandonedServersSaveNothingThatTheSurvivorWouldUndo(t *testing.T) {
-	knownbug.Expect(t, "an acknowledged step is gone")
+// With their disks and no survivor, four servers are what a power cut leaves if one does not come back, and then they must go on.
+func TestFourAbandonedServersSaveNothingThatIsUndoneIfTheyAreEmptiedOrHearTheSurvivor(t *testing.T) {
+	for _, emptied := range []bool{true, false} {
+		t.Run(fmt.Sprint("emptied: ", emptied), func(t *testing.T) {
+			inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
+				abandoned := slices.Concat(replicas[:2], witnesses)
+				reviveAbandoned(t, s, abandoned, func() {
+					if !emptied {
+						s.Start(replicas[2])
+						return
+					}
+					for _, name := range abandoned {
+						delete(s.Disks, name)
+					}
+				})
+			})
+		})
+	}
+}
+
+func TestFourAbandonedServersThatWentOnAloneUndoNothingThatTheSurvivorSaved(t *testing.T) {
 	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
-		reviveAbandoned(t, s, slices.Concat(replicas[:2], witnesses))
+		abandoned := slices.Concat(replicas[:2], witnesses)
+		abandonAndSave(t, s, abandoned)
+		s.Kill(replicas[2])
+		s.Start(abandoned...)
+		_, _ = trySend(t, s.Client(), precious, "unheard", 20*time.Second)
+		s.Start(replicas[2])
+		time.Sleep(time.Minute)
+		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "since"))
 	})
 }
 
 // A server that stays away is replaced by a witness, and that leaves one.
 func TestTwoAbandonedReplicasAndTheirOnlyWitnessSaveNothingThatWouldBeUndone(t *testing.T) {
-	knownbug.Expect(t, "an acknowledged step is gone")
 	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
 		s.Kill(replicas[0])
 		time.Sleep(2 * placement.RepairAfter)
@@ -90,9 +121,8 @@ func requireNoWaitFor(t *testing.T, s *nodetest.Site, dead string) {
 	}
 }
 
-// The shard has no witness for two of its leader's steps, of 100 ms each.
+// The shard's last witness becomes a voter within that time.
 func TestAPowerCutAtAnyMomentOfTwoRemovalsDoesNotWaitForTheDeadServer(t *testing.T) {
-	knownbug.Expect(t, "four of five servers wait for the fifth")
 	for after := time.Duration(0); after < 800*time.Millisecond; after += 100 * time.Millisecond {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
@@ -110,7 +140,6 @@ func TestAPowerCutAtAnyMomentOfTwoRemovalsDoesNotWaitForTheDeadServer(t *testing
 }
 
 func TestAShardWhoseWitnessesBothStandInComesBackFromAPowerCutWithFourServers(t *testing.T) {
-	knownbug.Expect(t, "four of five servers wait for the fifth")
 	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
 		for _, name := range replicas[:2] {
 			s.Kill(name)
@@ -119,5 +148,19 @@ func TestAShardWhoseWitnessesBothStandInComesBackFromAPowerCutWithFourServers(t 
 		restartAll(s)
 		s.Start(replicas[1])
 		requireNoWaitFor(t, s, replicas[0])
+	})
+}
+
+func TestAShardWhoseWitnessesBothStandInComesBackFromAPowerCutWithoutOneOfThem(t *testing.T) {
+	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
+		for _, name := range replicas[:2] {
+			s.Kill(name)
+			time.Sleep(2 * placement.RepairAfter)
+		}
+		save(t, s.Client(), "before", precious)
+		s.Kill(s.Servers()...)
+		s.Start(append(replicas, witnesses[1])...)
+		requireNoWaitFor(t, s, witnesses[0])
+		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "before"))
 	})
 }

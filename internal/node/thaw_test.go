@@ -13,7 +13,6 @@ import (
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -58,8 +57,9 @@ func TestServersThatWereFrozenThroughTheirAbandonmentAcknowledgeNothingThatIsLos
 	})
 }
 
-func TestAbandonedServersThatAreStillCutOffAcknowledgeNothingThatIsLost(t *testing.T) {
-	knownbug.Expect(t, "an acknowledged step is gone")
+// Until they hear it, they are a majority whose third server has died, and must go on.
+func TestAbandonedServersThatWereCutOffGiveWayOnceTheyHearTheSurvivor(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
 		s.Found()
@@ -77,11 +77,36 @@ func TestAbandonedServersThatAreStillCutOffAcknowledgeNothingThatIsLost(t *testi
 		require.NoError(t, err)
 		save(t, survivor, "since", precious)
 
-		_, err = trySend(t, abandoned, precious, "unheard", 20*time.Second)
+		_, _ = trySend(t, abandoned, precious, "unheard", 20*time.Second)
 		s.Net.HealAll()
+		time.Sleep(time.Second)
+		_, err = trySend(t, abandoned, precious, "heard", time.Minute)
+		require.NoError(t, err)
 		time.Sleep(time.Minute)
 		events := nodetest.Events(t, survivor, precious)
 		require.Equal(t, 1, count(events, "since"))
-		require.True(t, err != nil || count(events, "unheard") == 1, "an acknowledged step is gone")
+		require.Equal(t, 1, count(events, "heard"))
+	})
+}
+
+func TestAServerThatAWorkerStillHearsCannotBeAbandoned(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		s.Adjust = func(cfg *node.Config) { cfg.DataDir = "" }
+		s.Start("w1")
+		time.Sleep(time.Second)
+		survivor, err := client.New([]string{"s3:2"}, client.WithDialer(s.Net.Boot("at-s3").Dial), client.WithGivenAddressesOnly())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = survivor.Close() })
+		s.Net.CutBoth("s1", "s3")
+		s.Net.CutBoth("s2", "s3")
+		time.Sleep(5 * time.Second)
+		request := &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true}
+		_, err = survivor.Admin().AbandonServers(t.Context(), request)
+		require.ErrorContains(t, err, "s1 is running: w1 hears it")
+
+		s.Kill("s1", "s2")
+		time.Sleep(2 * time.Second)
+		_, err = survivor.Admin().AbandonServers(t.Context(), request)
+		require.NoError(t, err)
 	})
 }

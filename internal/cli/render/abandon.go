@@ -21,7 +21,9 @@ func Abandonment(a *tesselv1.Abandonment) string {
 		lines = append(lines, name+": "+shardLoss(loss))
 	}
 	return strings.Join(append(lines, "Steps saved only on the lost disks vanish, though they were acknowledged. Their positions will be used again,",
-		"and an outside action that they released may run a second time."), "\n")
+		"and an outside action that they released may run a second time.",
+		"Abandoned servers that still run, or start again with their disks, may save steps that are lost when they hear the others.",
+		"So stop them first, and empty their folders."), "\n")
 }
 
 func shardLoss(loss *tesselv1.ShardLoss) string {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -16,12 +17,13 @@ const witnessCount = 2
 //
 // A witness that is not well stays until another can take its place. Servers
 // lose power one by one, and the last must not be left without witnesses.
-// So servers that are leaving serve too, if there is no other.
+// So servers that are leaving serve too, if there is no other, and even a dead
+// one is taken on before the last witness is removed or becomes a wanted voter.
 //
 // One that is well moves to a rack with fewer of the group's servers, since the
 // loss of a rack that holds a replica and both witnesses stops the group. Once no
 // replica is moving, it also moves to where the site's witnesses are spread evenly.
-func Witnesses(m *pb.SiteMap, voters, current []uint64, well func(id uint64) bool) []uint64 {
+func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uint64) bool) []uint64 {
 	staying := stayingServers(m)
 	// A server that is leaving may be dead, and until it is removed a restart without witnesses waits for it.
 	var servers []uint64
@@ -38,15 +40,27 @@ func Witnesses(m *pb.SiteMap, voters, current []uint64, well func(id uint64) boo
 		even = spreadWitnesses(m, staying)[setOf(voters, 0, 0)]
 	}
 	choose := func(from []uint64) []uint64 {
-		candidates := slices.DeleteFunc(from, func(id uint64) bool { return !well(id) && !slices.Contains(current, id) })
+		candidates := slices.DeleteFunc(slices.Clone(from), func(id uint64) bool { return !well(id) && !slices.Contains(current, id) })
 		return chooseWitnesses(m, voters, candidates, func(id, rackMates uint64) preference {
 			return preference{one(!well(id)), rackMates, one(!slices.Contains(even, id)), one(!slices.Contains(current, id))}
 		})
 	}
-	if chosen := choose(staying); chosen != nil {
+	chosen := choose(staying)
+	if chosen == nil {
+		chosen = choose(servers)
+	}
+	lasts := func(id uint64) bool { return !slices.Contains(wanted, id) }
+	if len(current) == 0 || len(chosen) == witnessCount || slices.ContainsFunc(chosen, lasts) {
 		return chosen
 	}
-	return choose(servers)
+	spare := slices.DeleteFunc(servers, func(id uint64) bool { return !lasts(id) || slices.Contains(voters, id) })
+	if len(spare) == 0 {
+		return chosen
+	}
+	rank := func(id uint64) uint64 { return 2*one(!well(id)) + one(!slices.Contains(current, id)) }
+	chosen = append(chosen, slices.MinFunc(spare, func(a, b uint64) int { return cmp.Compare(rank(a), rank(b)) }))
+	slices.Sort(chosen)
+	return chosen
 }
 
 // preference orders candidates, the lowest first.

@@ -237,7 +237,7 @@ func (s steering) witnesses() []multiraft.NodeID {
 		onlyLeaving := s.m.Server(id).GetState() == tesselv1.ServerState_LEAVING && !member.GetStopping() && member.GetStatus().GetTrouble() == ""
 		return heard && (!member.Draining || onlyLeaving) && member.MapVersion > 0
 	}
-	return convert[multiraft.NodeID](placement.Witnesses(s.m, convert[uint64](s.status.Voters), convert[uint64](s.status.Witnesses), well))
+	return convert[multiraft.NodeID](placement.Witnesses(s.m, convert[uint64](s.status.Voters), s.place.Want, convert[uint64](s.status.Witnesses), well))
 }
 
 func convert[To, From ~uint64](ids []From) (converted []To) {

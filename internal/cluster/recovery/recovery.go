@@ -106,8 +106,15 @@ func (r *Rescuer) lostIDs(m *pb.SiteMap, servers []string) (ids []uint64, _ erro
 		if m.ID(name) == 0 {
 			return nil, refusal.New(refusal.NotFound, "the site has no server %.100q", name)
 		}
-		if _, heard := r.Roster.View().Heard[name]; heard {
+		heard := r.Roster.View().Heard
+		if _, running := heard[name]; running {
 			return nil, refusal.New(refusal.WrongState, "%s is running", name)
+		}
+		// Servers that are only cut off go on saving, and cannot be told.
+		for _, other := range slices.Sorted(maps.Keys(heard)) {
+			if slices.Contains(heard[other].Hears, name) {
+				return nil, refusal.New(refusal.WrongState, "%s is running: %s hears it", name, other)
+			}
 		}
 		ids = append(ids, m.ID(name))
 	}

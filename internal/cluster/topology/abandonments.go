@@ -13,14 +13,24 @@ import (
 // Two abandonments that know nothing of each other begin two histories, and no log or map shows which is the later.
 // So every server keeps a list of those that it has heard of. The map cannot, since it may have no control group.
 
-const abandonmentsFile = "abandonments"
+// AbandonmentsFile holds the list.
+const AbandonmentsFile = "abandonments"
 
 var errOtherAbandonment = errors.New("another abandonment came between; give the command again")
 
-// NextAbandonment returns the site's list, with one more.
+// NextAbandonment returns the site's list, with one more. A forced log leaps as often as the list is long. So the list also
+// counts the leaps that logs have from a backup or from an earlier release, or two abandonments could end at the same indexes.
 func (k *Keeper) NextAbandonment() *pb.Abandonments {
-	known, now := k.heardAbandonments(k.cfg.Roster.View()), k.cfg.Clock.Now().UnixMilli()
-	return &pb.Abandonments{UnixMs: append(slices.Clone(known.GetUnixMs()), max(now, known.Last()+1))}
+	view := k.cfg.Roster.View()
+	known, now := k.heardAbandonments(view), k.cfg.Clock.Now().UnixMilli()
+	next, count := &pb.Abandonments{UnixMs: slices.Clone(known.GetUnixMs())}, uint64(len(known.GetUnixMs()))
+	for i, group := range k.Map().GetGroups() {
+		count = max(count, group.Forcings, view.Forcings[i])
+	}
+	for uint64(len(next.UnixMs)) <= count {
+		next.UnixMs = append(next.UnixMs, max(now, next.Last()+1))
+	}
+	return next
 }
 
 // Abandonments counts those that this server knows of.
@@ -37,7 +47,7 @@ func (k *Keeper) NoteAbandonments(list *pb.Abandonments) error {
 	if list.Last() <= own.Last() {
 		return nil
 	}
-	if err := k.cfg.Folder.Save(abandonmentsFile, list); err != nil {
+	if err := k.cfg.Folder.Save(AbandonmentsFile, list); err != nil {
 		return err
 	}
 	k.cfg.Roster.Announce(func(p *pb.Presence) { p.Abandonments = list })
@@ -46,7 +56,7 @@ func (k *Keeper) NoteAbandonments(list *pb.Abandonments) error {
 
 func (k *Keeper) loadAbandonments() error {
 	stored := new(pb.Abandonments)
-	found, err := k.read(abandonmentsFile, stored)
+	found, err := k.read(AbandonmentsFile, stored)
 	if found {
 		k.cfg.Roster.Announce(func(p *pb.Presence) { p.Abandonments = stored })
 	}

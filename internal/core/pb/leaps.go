@@ -3,11 +3,11 @@ package pb
 // leapTerms is fewer Raft terms than a forced recovery skips.
 const leapTerms = 1 << 29
 
-// leapIndexes is fewer Raft indexes than it skips.
-const leapIndexes = 1 << 39
+// leapIndexes is the stretch of Raft indexes that each one begins anew, as in multiraft.Forcings.
+const leapIndexes = 1_000_000_000_000
 
-// NeverForced reports whether a log that has reached an index is sure to have had no forced recovery.
-func NeverForced(index uint64) bool { return index < leapIndexes }
+// ForcedAlike reports whether no forced recovery came between two indexes of a group's log.
+func ForcedAlike(a, b uint64) bool { return a/leapIndexes == b/leapIndexes }
 
 // Leaps rises with each forced recovery of the group whose Raft term it is given, and with each seal.
 func Leaps(term uint64) uint64 { return term / leapTerms }

@@ -72,7 +72,7 @@ func (g *Group) Promote(ctx context.Context, id NodeID) error {
 
 // Remove takes a replica out, after which its server may Drop the group. It
 // leaves at least three voters, so promote the replacement first, and it waits
-// until a quorum of those that stay is caught up. A leader that is asked to
+// until enough of those that stay are caught up to save. A leader that is asked to
 // remove itself hands over and returns ErrNotLeader: ask its successor.
 func (g *Group) Remove(ctx context.Context, id NodeID) error {
 	return g.change(ctx, func() (members, error) {
@@ -87,14 +87,16 @@ func (g *Group) Remove(ctx context.Context, id NodeID) error {
 		if id == g.self && len(staying) >= next.quorum() {
 			g.beginTransfer(staying[int(g.log.id)%len(staying)])
 		}
-		if id == g.self || 1+len(staying) < next.quorum() {
+		thin := len(next.witnesses) > 0 && 1+len(staying)+len(next.witnesses)-g.countSilent(next.witnesses) < thinServers
+		if id == g.self || 1+len(staying) < next.quorum() || thin {
 			return next, errNotYet
 		}
 		return next, nil
 	})
 }
 
-// SetWitnesses replaces the group's witnesses, once each new one has answered.
+// SetWitnesses replaces the group's witnesses, once each new one has answered. One that is away
+// may join those that the group has, or replace another that is away, since saving then gets no harder.
 // Any server whose engine is open can be one, unless it is a voter. With
 // witnesses, a restart can do without one voter, and saving needs three live
 // servers among the voters and witnesses.
@@ -113,7 +115,8 @@ func (g *Group) SetWitnesses(ctx context.Context, ids []NodeID) error {
 			w, known := g.leading.witnesses[id]
 			return known && g.engine.now-w.heardAt < tickInterval
 		})
-		if len(unheard) == 0 {
+		dropped := except(next.witnesses, ids...)
+		if len(unheard) == 0 || len(next.witnesses) > 0 && g.countSilent(dropped) == len(dropped) {
 			next.witnesses = ids
 			return next, nil
 		}

@@ -13,8 +13,8 @@ import (
 //   - the witnesses, which know how far the log went;
 //   - if there are none and another voter has restarted too, every other server of the site, since
 //     the group may have moved to one of them without the third voter hearing of it;
-//   - if there are some and another voter has restarted too, at least one of them or any other server,
-//     since the voters may have been abandoned, and the rest of the site may have gone on without them.
+//   - if there are some and another voter has restarted too, any servers that make four in all,
+//     since three may have been abandoned, and the rest of the site may have gone on without them.
 //
 // A replica that has lost its log knows that it forgot. If a quorum has, and the witnesses cannot
 // vouch for them, nothing shows whether entries are missing, and only Force lets the group go on.
@@ -70,10 +70,10 @@ func (g *Group) awaited() []NodeID {
 
 func (e *Engine) hung(id NodeID) bool { return e.config.Hung != nil && e.config.Hung(id) }
 
-// tooFewAnswered reports whether only the voters have answered, which may all have been given up in a forced recovery.
+// tooFewAnswered reports whether only three servers have answered, which may all have been given up in a forced recovery.
 func (g *Group) tooFewAnswered() bool {
 	r := &g.restart
-	if g.node != nil || !r.consultation.open || len(g.view.witnesses) == 0 || len(g.missingVoters()) > 0 || !g.restartedTogether(r.answers) {
+	if g.node != nil || !r.consultation.open || len(g.view.witnesses) == 0 || len(g.missingVoters()) > 1 || !g.restartedTogether(r.answers) {
 		return false
 	}
 	return len(union(slices.Collect(maps.Keys(r.answers)), slices.Collect(maps.Keys(r.attested)), []NodeID{g.self})) < positionServers

@@ -39,6 +39,7 @@ const (
 
 var (
 	errCopyReplaced = errors.New("another copy of the group was offered")
+	errCopyOrphaned = errors.New("its sender is silent, and is to be abandoned")
 	errCopyStale    = errors.New("the group has moved to a later term")
 )
 

@@ -39,7 +39,7 @@ type election struct {
 }
 
 func (g *Group) mayCampaign() bool {
-	return !g.restart.recovering && !g.engine.disk.stalled() && g.members.isVoter(g.self)
+	return !g.restart.recovering && !g.engine.disk.stalled() && g.members.isVoter(g.self) && !g.givenUp()
 }
 
 // preference orders the voters. After the preferred leader the order differs
@@ -125,6 +125,10 @@ func (g *Group) answerEarlyVote() {
 
 func (g *Group) pollElection(tick bool) {
 	g.checkLeader()
+	if tick && g.leads() && g.givenUp() {
+		g.raiseTerm(g.log.term + 1)
+		g.handleReady()
+	}
 	flushingVote := g.role == raft.StateCandidate && len(g.unflushed) > 0
 	if tick && (g.leads() || g.mayCampaign() && !flushingVote) {
 		g.raft().Tick()

@@ -69,6 +69,7 @@ type survey struct {
 	began             time.Time
 	answers, attested map[NodeID]*report
 	commit            uint64
+	without           []NodeID
 	// tail is what the witnesses add to this replica's log.
 	tail tail
 	// applying stops the replica from taking messages while its machine moves on.
@@ -92,7 +93,7 @@ func (g *Group) Force(ctx context.Context, without []NodeID) (Loss, error) {
 }
 
 func (g *Group) afterSurvey(ctx context.Context, without []NodeID, then func(*survey, Loss) error) (loss Loss, err error) {
-	s := &survey{nonce: rand.Uint64(), began: time.Now(), answers: map[NodeID]*report{}, attested: map[NodeID]*report{}}
+	s := &survey{nonce: rand.Uint64(), began: time.Now(), without: without, answers: map[NodeID]*report{}, attested: map[NodeID]*report{}}
 	if err := g.call(func() error { return g.beginSurvey(s) }); err != nil {
 		return loss, err
 	}
@@ -102,7 +103,7 @@ func (g *Group) afterSurvey(ctx context.Context, without []NodeID, then func(*su
 	case <-ctx.Done():
 		return loss, ctx.Err()
 	}
-	if err := g.call(func() (err error) { loss, err = g.judge(s, without); return err }); err != nil {
+	if err := g.call(func() (err error) { loss, err = g.judge(s); return err }); err != nil {
 		return Loss{}, err
 	}
 	return loss, then(s, loss)
@@ -126,12 +127,23 @@ func (g *Group) surveyed(s *survey) (voters, witnesses []NodeID) {
 
 func (g *Group) pollSurvey() {
 	s := g.survey
+	g.dropLostCopy(s.without)
 	voters, witnesses := g.surveyed(s)
 	for _, id := range union(voters, g.otherServers()) {
 		g.sendReport(id, kindSurvey, s.nonce, 0)
 	}
 	for _, id := range union(witnesses, g.otherServers()) {
 		g.engine.outbox.addReport(id, g.log.id, kindSeal, &report{nonce: s.nonce})
+	}
+}
+
+// dropLostCopy gives up a copy that has stopped coming from a named server. Its stream may take minutes to end.
+func (g *Group) dropLostCopy(without []NodeID) {
+	if !g.importing || !slices.Contains(without, g.source.peer) || !g.engine.silent(g.source.peer) {
+		return
+	}
+	if cameAt := g.source.cameAt.Load(); cameAt == nil || time.Since(*cameAt) >= surveyTime/2 {
+		g.source.abort(errCopyOrphaned)
 	}
 }
 
@@ -163,11 +175,11 @@ func refuseForce(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrBadForce, fmt.Sprintf(format, args...))
 }
 
-func (g *Group) judge(s *survey, without []NodeID) (Loss, error) {
+func (g *Group) judge(s *survey) (Loss, error) {
 	if g.log.commit != s.commit || g.importing || g.leadership.Leader != 0 && g.log.commit == g.log.lastIndex() {
 		return Loss{}, refuseForce("the group is not stuck")
 	}
-	if err := g.checkAbsences(s, without); err != nil {
+	if err := g.checkAbsences(s, s.without); err != nil {
 		return Loss{}, err
 	}
 	voters, _ := g.surveyed(s)
@@ -199,7 +211,7 @@ func (g *Group) judge(s *survey, without []NodeID) (Loss, error) {
 		loss.Witnessed = max(loss.Witnessed, g.view.index)
 	}
 	switch {
-	case len(without) > 0 || loss.Witnessed > 0 || g.mayLackEntries(s, loss.Voters, reached):
+	case len(s.without) > 0 || loss.Witnessed > 0 || g.mayLackEntries(s, loss.Voters, reached):
 		return loss, nil
 	case g.node == nil && g.listening():
 		return Loss{}, refuseForce("it has lost nothing, and only waits for the control group")
@@ -313,9 +325,12 @@ func (g *Group) leap(s *survey, loss Loss) error {
 }
 
 // mayBeGivenUp keeps a leader from saving and from confirming reads. Abandoned servers that were only frozen or cut off are still a quorum.
-func (g *Group) mayBeGivenUp() bool {
+func (g *Group) mayBeGivenUp() bool { return g.engine.thawing || g.givenUp() }
+
+// givenUp keeps a replica from leading at all. It needs no vote of the survivors, and would depose their leader with their own term.
+func (g *Group) givenUp() bool {
 	heard := g.engine.config.ForcingsHeard
-	return g.engine.thawing || heard != nil && heard(g.log.id) > Forcings(g.log.lastIndex())
+	return heard != nil && heard(g.log.id) > Forcings(g.log.lastIndex())
 }
 
 // tellOfForcing has every other server of the site witness that the group was forced.

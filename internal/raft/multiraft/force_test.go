@@ -183,3 +183,23 @@ func TestAGroupThatCanRecoverIsNotForcedHoweverLongItTakes(t *testing.T) {
 		cl.converge()
 	})
 }
+
+func TestACopyFromALostServerDoesNotHoldUpItsAbandonment(t *testing.T) {
+	simulate(t, options{budget: smallBudget, copyRate: smallBudget / 4}, func(cl *cluster) {
+		cl.crash(c)
+		for range 40 {
+			cl.write(0, 1, smallBudget/8)
+			time.Sleep(tickInterval / 2)
+		}
+		cl.start(c)
+		g, importing := cl.node(c).group(0), false
+		cl.await("a copy", func() bool { return g.call(func() error { importing = g.importing; return nil }) == nil && importing })
+		cl.isolate(a)
+		cl.isolate(b)
+		time.Sleep(time.Second)
+		_, err := g.Assess(context.Background(), []NodeID{a, b})
+		require.NoError(t, err)
+		cl.heal()
+		cl.converge()
+	})
+}

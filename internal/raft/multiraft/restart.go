@@ -232,7 +232,7 @@ func (g *Group) answered() bool {
 	case len(g.unvouched()) > 0:
 		return false
 	case len(g.missingVoters()) > 0:
-		return g.sealedOut()
+		return !g.tooFewAnswered() && g.sealedOut()
 	default:
 		return len(g.awaited()) == 0 && !g.listening()
 	}

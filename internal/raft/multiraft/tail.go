@@ -132,6 +132,9 @@ func (g *Group) useTails() {
 				g.engine.outbox.addReport(id, g.log.id, kindTail, &report{tail: rest})
 			}
 		}
+	}
+	// Last, since taking one may end the restart, and with it the answers.
+	for _, witness := range r.attested {
 		g.takeTail(witness.tail)
 	}
 }

@@ -197,3 +197,23 @@ func TestATailGoesToAReplicaThatHasCaughtUpSinceItAnswered(t *testing.T) {
 		cl.converge()
 	})
 }
+
+// A flush has ended since the last pass, and the first tail makes the replica notice that it has reached its floor.
+func TestARestartMayEndBetweenTwoWitnessesTails(t *testing.T) {
+	simulate(t, witnessed, func(cl *cluster) {
+		cl.isolate(b)
+		time.Sleep(2 * electionTimeout)
+		g := cl.node(b).group(0)
+		require.NoError(t, g.call(func() error {
+			level := &report{end: g.log.end()}
+			g.restart = restart{recovering: true, vouchers: []NodeID{c}, answers: map[NodeID]*report{c: level}}
+			g.restart.attested = map[NodeID]*report{v: level, w: level}
+			g.afterFlush(nil)
+			g.raiseTerm(g.log.term + 1)
+			g.useTails()
+			return nil
+		}))
+		cl.heal()
+		cl.converge()
+	})
+}

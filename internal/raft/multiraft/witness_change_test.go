@@ -61,13 +61,63 @@ func TestNoSealOnceTheWitnessesMayBeGone(t *testing.T) {
 	})
 }
 
+var fiveWitnessed = options{witnesses: []NodeID{v, w}, site: []NodeID{a, b, c, v, w}}
+
+// Three servers of five may all have been abandoned. Any fourth will do, even the one that was replaced.
 func TestWitnessReplacesADeadReplica(t *testing.T) {
-	simulate(t, witnessed, func(cl *cluster) {
+	for _, fourth := range []NodeID{a, c} {
+		simulate(t, fiveWitnessed, func(cl *cluster) {
+			cl.crash(c)
+			cl.replace(c, v)
+			require.Equal(t, []NodeID{w}, cl.status(a).Witnesses)
+			cl.crash(a, b, v, w)
+			cl.start(b, v, w)
+			cl.requireStuck(b, a, c)
+			cl.start(fourth)
+			cl.converge()
+		})
+	}
+}
+
+func TestOneReplicaRestartsByTheWordOfItsOnlyWitness(t *testing.T) {
+	simulate(t, fiveWitnessed, func(cl *cluster) {
 		cl.crash(c)
 		cl.replace(c, v)
-		require.Equal(t, []NodeID{w}, cl.status(a).Witnesses)
-		cl.crash(a, b, v, w)
+		cl.crash(a, b)
+		cl.start(b)
+		cl.converge()
+	})
+}
+
+func TestADeadServerBecomesAWitnessAndKeepsItsWordWhenItIsBack(t *testing.T) {
+	simulate(t, fiveWitnessed, func(cl *cluster) {
+		cl.crash(c)
+		cl.replace(c, v)
+		cl.crash(b)
+		cl.setWitnesses(0, c, w)
+		cl.replace(b, w)
+		require.Equal(t, []NodeID{c}, cl.status(a).Witnesses)
+		old := cl.backup(v)
+		cl.write(0, 3, 0)
+		cl.crash(a, v, w)
+		cl.images[v] = old
 		cl.start(b, v, w)
+		cl.requireStuck(w, a, c)
+		cl.start(c)
+		cl.converge()
+	})
+}
+
+func TestAVoterStaysWhileTheGroupCouldNotSaveWithoutIt(t *testing.T) {
+	simulate(t, options{witnesses: []NodeID{v}}, func(cl *cluster) {
+		cl.start(d)
+		cl.change((*Group).AddLearner, d)
+		cl.change((*Group).Promote, d)
+		cl.crash(c, v)
+		time.Sleep(2 * electionTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+		defer cancel()
+		require.ErrorIs(t, cl.node(a).group(0).Remove(ctx, b), context.DeadlineExceeded)
 		cl.converge()
 	})
 }

@@ -209,9 +209,7 @@ func (in *intake) remake(logged segment.Info, copied Mark, unfetched error) erro
 	in.store.config.Log.Warn("a segment cannot be fetched, so this server keeps what it had of it as a remnant", "remnant", file.Name(), "error", unfetched)
 	// What a replica applied is in every later copy, unless a forced recovery came between. The same range with another hash is a dispute.
 	var of segment.Hash
-	own := in.Mark()
-	oneHistory := pb.Leaps(own.Term) == pb.Leaps(copied.Term) || pb.NeverForced(max(own.Index, copied.Index))
-	if oneHistory && file.Through-file.After < logged.Through-logged.After {
+	if pb.ForcedAlike(in.Mark().Index, copied.Index) && file.Through-file.After < logged.Through-logged.After {
 		of = logged.Hash
 	}
 	return in.store.Segments().KeepRemnant(file, of)

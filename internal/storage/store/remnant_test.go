@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -57,7 +56,6 @@ func TestARemnantFromBeforeASealIsRead(t *testing.T) {
 }
 
 func TestARemnantFromBetweenAForcedRecoveryAndASealIsRead(t *testing.T) {
-	knownbug.Expect(t, "the remnant is not read")
 	force := func(r *rig) {
 		forced := r.Mark()
 		forced.Index, forced.Term = forced.Index+1e12, forced.Term+1e9
@@ -66,5 +64,6 @@ func TestARemnantFromBetweenAForcedRecoveryAndASealIsRead(t *testing.T) {
 	}
 	read := st.Journal(&tesselv1.ReadJournalRequest{Subject: job})
 	require.Len(t, withRemnant(t, 1e9, 1e12, force).Query(read).GetJournal().GetEntries(), 3, "with no seal")
-	require.Len(t, withRemnant(t, 2e9, 1e12, force).Query(read).GetJournal().GetEntries(), 3, "the remnant is not read")
+	require.Len(t, withRemnant(t, 2e9, 1e12, force).Query(read).GetJournal().GetEntries(), 3, "after a seal")
+	require.Empty(t, withRemnant(t, 2e9, 2e12, force).Query(read).GetJournal().GetEntries(), "after another forced recovery")
 }
