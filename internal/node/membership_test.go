@@ -148,3 +148,17 @@ func TestReplicasSpreadOverRacks(t *testing.T) {
 		})
 	})
 }
+
+func TestAWorkerCannotPassForADeadServerOfTheSameName(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		s.Start("s4")
+		holds := func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, "s4").GetReplicas() > 0 }
+		s.Await("s4 has replicas", holds)
+		s.AwaitHealth()
+		s.Kill("s4")
+		s.Adjust = func(cfg *node.Config) { cfg.DataDir = "" }
+		s.Start("s4")
+		awaitProblem(s, "s4 is silent")
+		s.Await("stand-ins", func(status *tesselv1.SiteStatus) bool { return !holds(status) })
+	})
+}

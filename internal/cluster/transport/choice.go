@@ -32,8 +32,8 @@ func (m *Mesh) agreeOnLink(conn net.Conn, h hello) (run func(), err error) {
 	return m.follow(conn, h, choice.Serial)
 }
 
-// admit refuses a second process under the name of one that is heard. The
-// caller holds the lock.
+// admit refuses a second process under the name of one that is heard, and a worker
+// under a server's, which would pass for that server's return. The caller holds the lock.
 func (m *Mesh) admit(h hello) verdict {
 	if p := m.peers[h.Name]; p != nil && p.met && !p.Silent && p.Boot != h.Boot {
 		reason := fmt.Sprintf("%q still hears another process named %q", m.cfg.Name, h.Name)
@@ -41,6 +41,9 @@ func (m *Mesh) admit(h hello) verdict {
 			return verdict{Decline: reason}
 		}
 		return verdict{Refusal: reason}
+	}
+	if p := m.peers[h.Name]; p != nil && p.address != "" && h.Worker {
+		return verdict{Refusal: fmt.Sprintf("%q is the name of a server of the site; give this worker another, or remove that server first", h.Name)}
 	}
 	return verdict{}
 }

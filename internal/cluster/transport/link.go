@@ -20,11 +20,13 @@ type link struct {
 	peer string
 	boot uint64
 	rank Rank
-	via  string // the server that relays it, if any
-	conn net.Conn
-	ctx  context.Context // ends with the link
-	end  context.CancelFunc
-	out  outbox
+	// worker says that the peer takes no connections.
+	worker bool
+	via    string // the server that relays it, if any
+	conn   net.Conn
+	ctx    context.Context // ends with the link
+	end    context.CancelFunc
+	out    outbox
 
 	// What the reader tells the detector.
 	received *atomic.Bool // bytes arrived since the last tick
@@ -82,7 +84,7 @@ func lowestTap(conn net.Conn) *atomic.Bool {
 func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 	p := m.peerNamed(h.Name)
 	m.dropLink(p)
-	l := &link{peer: h.Name, boot: h.Boot, via: h.Via, conn: conn, rank: h.rank, born: m.awake, lastBeat: kindHearing}
+	l := &link{peer: h.Name, boot: h.Boot, via: h.Via, conn: conn, rank: h.rank, worker: h.Worker, born: m.awake, lastBeat: kindHearing}
 	l.ctx, l.end = context.WithCancel(m.ctx)
 	l.received = lowestTap(conn)
 	l.out.ready = syncx.NewBell()

@@ -61,7 +61,9 @@ func (m *Mesh) SetPeers(addresses map[string]string) {
 		}
 	}
 	for name, p := range m.peers {
-		p.address = addresses[name]
+		if p.address = addresses[name]; p.address != "" && p.link != nil && p.link.worker {
+			m.dropLink(p)
+		}
 	}
 }
 
