@@ -3,6 +3,9 @@
  * Servers 0 to 2 are replicas, and 3 and 4 are witnesses. A request and its answer are one step, but the asker
  * keeps the answer and acts on it at any later time, which covers late messages and frozen servers. */
 
+#ifndef SOLE_WITNESS
+#define SOLE_WITNESS 0	/* server 4 is none, and server 3 may be dead for as long as it likes */
+#endif
 #ifndef WITNESSES
 #define WITNESSES 1
 #endif
@@ -74,7 +77,7 @@ hidden byte i, n;
 #define floor max(max(me.ends[0], me.ends[1]), max(me.ends[2], me.witnessed))
 #define flag(s) (1 << s)
 #define others (7 - flag(r))
-#define bothWitnesses (BUG_ONE_WITNESS -> 8 : 24)
+#define bothWitnesses (BUG_ONE_WITNESS || SOLE_WITNESS -> 8 : 24)
 #define all(set, wanted) ((set & wanted) == wanted)
 #define holdsSaved(x) ((!saved[1] || x.log[1] == saved[1]) && (!saved[2] || x.log[2] == saved[2]))
 
@@ -262,7 +265,8 @@ init {
 			term[r] = 1; me.voted = 1;
 			run Alone(r); run Pair(r, (r + 1) % 3); run Pair(r, (r + 2) % 3);
 			if
-			:: WITNESSES -> run Witness(r, 3); run Witness(r, 4)
+			:: WITNESSES && SOLE_WITNESS -> run Witness(r, 3)
+			:: WITNESSES && !SOLE_WITNESS -> run Witness(r, 3); run Witness(r, 4)
 			:: else
 			fi
 		}

@@ -49,7 +49,7 @@ type hello struct {
 	Status   []byte        `json:"status,omitempty"`
 	Target   string        `json:"target,omitempty"` // whom a relay is to reach
 	Via      string        `json:"via,omitempty"`    // the relay that this came through
-	Worker   bool          `json:"worker,omitempty"` // it takes no connections
+	Worker   bool          `json:"worker,omitempty"`
 	// rank comes from the credential, never from the wire.
 	rank Rank
 }
@@ -121,7 +121,7 @@ func otherVersion(who string, theirs version.Range) error {
 // introduce adds this process's identity to h.
 func (m *Mesh) introduce(h hello) hello {
 	h.Cluster, h.Name, h.Boot, h.Versions = m.cfg.Cluster, m.cfg.Name, m.cfg.Boot, version.Peers
-	h.Worker = m.cfg.Listener == nil
+	h.Worker = m.cfg.Worker
 	if h.Purpose == forLink {
 		m.mu.RLock()
 		defer m.mu.RUnlock()

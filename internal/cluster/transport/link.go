@@ -17,10 +17,9 @@ import (
 
 // link is one connection to a peer, after the handshake.
 type link struct {
-	peer string
-	boot uint64
-	rank Rank
-	// worker says that the peer takes no connections.
+	peer   string
+	boot   uint64
+	rank   Rank
 	worker bool
 	via    string // the server that relays it, if any
 	conn   net.Conn

@@ -44,6 +44,8 @@ type Config struct {
 	Name string
 	// Boot is the random id of this lifetime of the process.
 	Boot uint64
+	// Worker keeps this process from linking under the name of a server.
+	Worker bool
 	// Listener is nil on a worker. The mesh closes it.
 	Listener net.Listener
 	// MaxInbound lowers the limit of accepted connections, unless it is zero.
