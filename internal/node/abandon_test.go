@@ -186,6 +186,33 @@ func TestAnAbandonmentThatWasHeldUpGivesNothingUp(t *testing.T) {
 	})
 }
 
+func TestAnAbandonmentThatWaitedForAHungDiskGivesNothingUp(t *testing.T) {
+	inSickSite(t, 5, func(t *testing.T, s *sickSite) {
+		time.Sleep(20 * time.Second)
+		replicas := shardOf(s.Site, precious).Replicas
+		hung, lost := replicas[0], replicas[1:]
+		asked := slices.DeleteFunc(s.Servers(), func(name string) bool { return slices.Contains(replicas, name) })[0]
+		s.Kill(hung)
+		save(t, s.Client(), "on two", precious)
+		time.Sleep(time.Second)
+		s.Kill(lost...)
+		s.Start(hung)
+		time.Sleep(4 * time.Second)
+		c, err := client.New([]string{asked + ":2"}, client.WithDialer(s.Net.Boot("operator").Dial), client.WithGivenAddressesOnly())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = c.Close() })
+
+		s.stall(15*time.Second, hung)
+		_, err = c.Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: lost, Yes: true})
+		require.NoError(t, err)
+		s.stall(0, hung)
+		time.Sleep(25 * time.Second)
+		s.Start(lost...)
+		s.AwaitHealth()
+		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "on two"))
+	})
+}
+
 func TestAServerWhoseJoiningWasAbandonedDoesNotHaltTheSite(t *testing.T) { abandonAJoining(t, 0) }
 
 func TestAServerWhoseJoiningWasAbandonedHaltsThoughTheSurvivorsClockIsBehind(t *testing.T) {

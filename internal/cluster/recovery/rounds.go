@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -106,7 +107,7 @@ func (r *Rescuer) obey(ctx context.Context, ask *pb.Rescue) *pb.RescueReport {
 	if ask.TakesTurn || ask.EndsTurn {
 		return report
 	}
-	if err := r.prepare(ask, report.UptimeMs); err != nil {
+	if err := r.prepare(ask); err != nil {
 		for _, group := range ask.Force {
 			report.Groups = append(report.Groups, &tesselv1.ShardLoss{Shard: group, From: r.Roster.Name(), Obstacle: err.Error()})
 		}
@@ -123,14 +124,23 @@ func (r *Rescuer) obey(ctx context.Context, ask *pb.Rescue) *pb.RescueReport {
 }
 
 // prepare says why no group may be forced as asked.
-func (r *Rescuer) prepare(ask *pb.Rescue, uptimeMs uint64) error {
-	switch {
-	case len(ask.Force) == 0:
+func (r *Rescuer) prepare(ask *pb.Rescue) error {
+	if len(ask.Force) == 0 {
 		return nil
-	case limits.TooOld(ask.HeardMs, uptimeMs): // Its operator may since have chosen to bring the lost disk back.
+	}
+	if err := r.checkAge(ask); err != nil {
+		return err
+	}
+	// That waits for as long as the disk is full or hangs.
+	return cmp.Or(r.Maps.NoteAbandonments(ask.Abandonments), r.checkAge(ask))
+}
+
+// checkAge refuses a late ask, since its operator may have chosen to bring the lost disk back.
+func (r *Rescuer) checkAge(ask *pb.Rescue) error {
+	if limits.TooOld(ask.HeardMs, limits.Reading(r.Clock.Uptime())) {
 		return errors.New("the command was held up; give it again")
 	}
-	return r.Maps.NoteAbandonments(ask.Abandonments)
+	return nil
 }
 
 // survey says nothing of a group of which another server has a later copy.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 const dock = "quay/clerk/dock"
@@ -174,6 +175,26 @@ func TestMessagesArriveFromPositionsThatAnAbandonmentUsesAgain(t *testing.T) {
 		y.abandonDisks("yard1", "yard2")
 		y.ship("afterwards")
 		quay.awaitNote("afterwards")
+	})
+}
+
+func TestAMessageThatOnlyAbandonedDisksTookIsSentAgain(t *testing.T) {
+	knownbug.Expect(t, "the message is dropped")
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		y.ship("everywhere")
+		quay.awaitNote("everywhere")
+		time.Sleep(time.Second)
+		quay.Kill("quay3")
+		y.ship("on two")
+		quay.awaitNote("on two")
+		time.Sleep(time.Second)
+		quay.Kill("quay1", "quay2")
+		quay.Start("quay3")
+		quay.abandonDisks("quay1", "quay2")
+		y.ship("afterwards")
+		quay.awaitNote("afterwards")
+		require.Equal(t, []string{"everywhere", "on two", "afterwards"}, quay.notes(dock), "the message is dropped")
 	})
 }
 
