@@ -21,8 +21,7 @@ where it used to be refused whole.
 
 **Tests.** `store.TestWhatAReplicaKeptOfALostSegmentCanBeRead`, `store.TestARemnantFromBeforeAForcedRecoveryIsNotRead`, `node.TestALeaderReadsWhatAFollowerKeptOfALostSegment`.
 
-A model's reading found that a seal leaps terms too, which made a sound remnant unreadable. So one is also read if neither log's index shows any forced recovery: `store.TestARemnantFromBeforeASealIsRead`.
+A model's reading found that a seal leaps terms too, which made a sound remnant unreadable. The count now comes from the index, which only a forced recovery makes leap, [each to a stretch of its own](an-abandoned-survivor-came-back.md).
+`store.TestARemnantFromBeforeASealIsRead`, `store.TestARemnantFromBetweenAForcedRecoveryAndASealIsRead`. The second was not run on real processes.
 
-**Left.** In a shard that was once forced, a later seal still leaves a remnant kept but unread. Entries that were only in this server's log, and that it did not know to be saved, are not in a remnant.
-
-The unread remnant is a known issue: `store.TestARemnantFromBetweenAForcedRecoveryAndASealIsRead` is expected to fail.
+**Left.** Entries that were only in this server's log, and that it did not know to be saved, are not in a remnant.

@@ -19,14 +19,19 @@ Servers that are leaving now serve as witnesses if no other can, and a running o
 
 **Test.** `node.TestAPowerCutWhileTwoOfFiveAreRemovedDoesNotWaitForTheDeadOne`.
 
-## Still open: the last witness becomes a voter
+## The last witness became a voter
 
-A witness that is promoted stops being one, and a dead server is never taken on in its place. A restart with no witness waits for every server. No step is lost, and the status names the server.
+A witness that is promoted stops being one, and a dead server was never taken on in its place. A restart with no witness waits for every server. That lasted about 200 ms while a running server was removed beside a dead one.
+If two replicas died in turn, it lasted until one was back. A model found both, the second on real processes.
 
-- While a running server is removed beside a dead one, that lasts from the promotion until the server that left has become a witness. Power cuts 200 and 300 ms after the command hit it, and 18 at other times did not.
-  `node.TestAPowerCutAtAnyMomentOfTwoRemovalsDoesNotWaitForTheDeadServer`.
-- If two replicas die in turn and both witnesses stand in, it lasts until one of the dead is back. If that is only after a power cut, four servers wait for the fifth. A model found this while it tested the changelog's advice to start one of the two.
-  Real processes show it, at 72dbc1e too. `node.TestAShardWhoseWitnessesBothStandInComesBackFromAPowerCutWithFourServers`.
+**Fix.** Before the last witness is promoted or removed, the group takes on another, dead or not. `SetWitnesses` no longer waits for an answer if it drops no witness that is heard, since saving then gets no harder.
+A voter is not removed while the rest could not save without it. A witness that was never told anything is one whose notes were all lost, which `spec/restart.pml` covers. It now also checks a group with only one.
 
-**What a fix would need.** Before the last witness is promoted, the group would take on a dead server as another. `SetWitnesses` waits for each new witness to answer, so that rule and the models in spec/ would have to change.
-With two dead, such a shard would then need all three replicas to save. I did not build it. Putting off the promotion until the dead server is removed would mend only the first case, and that removal may itself wait for the group's move.
+**Cost.** With two of five dead and replaced, a shard needs all three replicas to save, where two were enough. Shards whose two witnesses had died were so already.
+
+**Not taken.** Letting a group with no witnesses restart without any one server would have kept that. It would still wait if the missing server were a replica.
+
+**Tests.** `node.TestAPowerCutAtAnyMomentOfTwoRemovalsDoesNotWaitForTheDeadServer`, `node.TestAShardWhoseWitnessesBothStandInComesBackFromAPowerCutWithFourServers`,
+`node.TestAShardWhoseWitnessesBothStandInComesBackFromAPowerCutWithoutOneOfThem`, `multiraft.TestADeadServerBecomesAWitnessAndKeepsItsWordWhenItIsBack`, `multiraft.TestAVoterStaysWhileTheGroupCouldNotSaveWithoutIt`.
+
+A shard that was forced to go on has no witness until a server can answer as one. A power cut meanwhile waits for the abandoned servers, unless they were removed.

@@ -14,16 +14,38 @@ Its leader repeats that to any that missed it. Telling only at the leader's next
 
 That breaks no promise: the manual at 72dbc1e promised a return with one server missing, though its table of witnesses implied that a shard could do without both of those.
 On real processes with two of five missing after a power cut, that release served 15 of 30 subjects if both had died earlier, and 27 if one had. Today's serves 0 and 15. Both name the two in the status.
-Shards that were [left with no witness](a-power-cut-during-a-removal.md) wait for both, as they did then. `node.TestAfterAPowerCutThreeOfFiveNameTheTwoThatTheyWaitFor`.
+`node.TestAfterAPowerCutThreeOfFiveNameTheTwoThatTheyWaitFor`.
 
 **Tests.** `node.TestThreeAbandonedServersSaveNothingThatTheSurvivorsWouldUndo`, `node.TestWitnessesOfAnAbandonmentLetNoAbandonedReplicasGoOn`.
 
-**What is left.** Four servers that all missed the abandonment can still go on, as can two replicas and a group's only witness, and abandoned servers that were never stopped. Nothing that they can hear differs from a site whose other servers are dead,
-and such a site is promised to go on, if only one is missing.
+## Two replicas and the only witness
 
-The first two are a known issue. On real processes they lost 14 of 30 and 15 of 15 acknowledged steps.
+A server that stays away is replaced by a witness, which leaves one. Two abandoned replicas could then shut the survivor out by that witness's word. On real processes they lost all the steps that they acknowledged.
 
-| Case | Test | What a fix would need |
+**Fix.** Replicas that restart together need a fourth server beside a seal too.
+
+**Cost.** A site of five that has replaced a dead server, and loses power with a second missing, waits for either. The last release went on, though its manual promised that only with one missing. One replica that restarts alone is not affected.
+`multiraft.TestWitnessReplacesADeadReplica` demanded that three go on, for which I had once undone this fix. Those three are in just the state of the abandoned ones, so it now demands that they wait, and that either fourth lets them go on.
+
+**Test.** `node.TestTwoAbandonedReplicasAndTheirOnlyWitnessSaveNothingThatWouldBeUndone`.
+
+## What no system could avoid
+
+Take two runs. In one, a survivor is forced to go on without some servers that it cannot reach. In the other, that survivor is dead. The others get no message from it in either, so their disks and all that they hear are the same, and they do the same.
+
+| Abandoned servers | The other run | Promised there |
 | --- | --- | --- |
-| Four servers | `node.TestFourAbandonedServersSaveNothingThatTheSurvivorWouldUndo` | Their disks and all that they hear are those of a power cut with one server missing. So either that waits for an operator too, or a record of abandonments is kept outside the site and read at each start. |
-| Two replicas and the only witness | `node.TestTwoAbandonedReplicasAndTheirOnlyWitnessSaveNothingThatWouldBeUndone` | Asking for a fourth server beside a seal too, in `tooFewAnswered` and `answered`. I tried it, and this test passed. But `multiraft.TestWitnessReplacesADeadReplica` then fails: a group that has replaced a dead replica must come back from a power cut with one more missing, as it did in the last release. The three cannot tell the two cases apart, so I undid it. |
+| Four with their disks, started while no survivor runs | A power cut from which one of a shard's five does not return | The shard goes on |
+| A majority that runs, and hears no survivor | The death of a minority | The shard goes on |
+| One or two that had gone on alone, started while no survivor runs | Their own restart | The shard goes on, as the operator chose |
+
+Both histories then save steps at the same positions, and one must be given up. Three of five are not in this list, since nothing promises that they go on.
+
+A third party could narrow this, and not close it. A record in the archive needs an archive, and servers that cannot read it must either wait, which breaks the promises above, or go on. Workers and clients need not be there,
+and a server does not take their word on which history is the site's.
+
+So the lever is the command. `--yes` confirms that the servers are stopped and their disks gone, and its answer says what happens otherwise. It now also refuses a server that any process of the site still hears, as a worker may across a cut:
+`node.TestAServerThatAWorkerStillHearsCannotBeAbandoned`.
+
+What does hold is tested by `node.TestFourAbandonedServersSaveNothingThatIsUndoneIfTheyAreEmptiedOrHearTheSurvivor`, `node.TestFourAbandonedServersThatWentOnAloneUndoNothingThatTheSurvivorSaved`
+and `node.TestAbandonedServersThatWereCutOffGiveWayOnceTheyHearTheSurvivor`.

@@ -14,6 +14,4 @@
 
 **Test.** `node.TestServersThatWereFrozenThroughTheirAbandonmentAcknowledgeNothingThatIsLost`.
 
-**What is left.** Abandoned servers that run and cannot hear a survivor go on. They cannot tell that from the death of the others, which a site must outlast.
-
-What is left is a known issue: `node.TestAbandonedServersThatAreStillCutOffAcknowledgeNothingThatIsLost` is expected to fail.
+**What is left.** Abandoned servers that run and cannot hear a survivor go on. They cannot tell that from the death of the others, which a site must outlast. [No system could](abandoned-servers-went-on-by-themselves.md#what-no-system-could-avoid).
