@@ -150,7 +150,7 @@ func TestReplicasSpreadOverRacks(t *testing.T) {
 }
 
 func TestAWorkerCannotPassForADeadServerOfTheSameName(t *testing.T) {
-	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+	inSite(t, 3, func(_ *testing.T, s *nodetest.Site) {
 		s.Start("s4")
 		holds := func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, "s4").GetReplicas() > 0 }
 		s.Await("s4 has replicas", holds)
