@@ -124,6 +124,8 @@ func (n *lifetime) keepArchive() {
 	})
 }
 
+func unmarked(a *tesselv1.ArchiveStatus) bool { return strings.Contains(a.Failure, archiver.Unmarked) }
+
 // reportArchive adds what the servers say of the archive, and of a recent restore.
 func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, view *membership.View) {
 	now := n.clock.Now()
@@ -153,8 +155,9 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 		if own.Address != all.Address || own.ContinuousBackup != all.ContinuousBackup {
 			status.Warnings = append(status.Warnings, host.Name+" has other settings for the archive than other servers")
 		}
-		unbegun := awaitsMark && own.ArchivedSegments == 0 && strings.Contains(own.Failure, archiver.Unmarked)
-		if own.Failure != "" && all.Failure == "" && !unbegun {
+		unbegun := awaitsMark && own.ArchivedSegments == 0 && unmarked(own)
+		// Only one server tries to make the mark, and its failure is the cause of the others'.
+		if own.Failure != "" && !unbegun && (all.Failure == "" || unmarked(all) && !unmarked(own)) {
 			all.Failure = host.Name + ": " + own.Failure
 		}
 		all.ArchivedSegments, all.WaitingSegments, all.BadObjects = all.ArchivedSegments+own.ArchivedSegments, all.WaitingSegments+own.WaitingSegments, all.BadObjects+own.BadObjects
@@ -179,7 +182,7 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 		problem("the archive %s fails, so %d segments wait for it, no local copy is dropped, and dropped entries cannot be read: %s", all.Address, all.WaitingSegments, all.Failure)
 	}
 	if all.BadObjects > 0 {
-		problem("%d objects in the archive are missing or damaged, and no copy has mended them yet; for one, %s", all.BadObjects, all.BadObjectExample)
+		problem("up to %d objects in the archive are missing or damaged, and no copy has mended them yet; for one, %s", all.BadObjects, all.BadObjectExample)
 	}
 	why := cmp.Or(all.BackupFailure, "it is under way")
 	switch age := now.Sub(all.BackedUp.AsTime()); {

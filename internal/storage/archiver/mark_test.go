@@ -2,6 +2,7 @@ package archiver_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"strings"
@@ -213,5 +214,26 @@ func TestASiteThatIsRestoredFromAFileOntoABareMountPointKeepsItsHistory(t *testi
 		s.awaitProblem("lacks the site's mark")
 		_, err := s.read()
 		require.NoError(t, err, "history is hidden under the mount")
+	})
+}
+
+type readOnly struct{ archive.Store }
+
+func (readOnly) Put(context.Context, string, *io.SectionReader) error {
+	return errors.New("access denied")
+}
+
+func TestTheStatusSaysWhyTheMarkCannotBeMade(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := &site{Site: nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)}
+		s.Found()
+		s.Adjust = func(cfg *node.Config) { cfg.Archive = readOnly{fault.NewArchive(1)} }
+		s.restart()
+		// Only the first shard's leader tries to make it, and that is not the first server.
+		_, err := s.Client().Admin().DrainServer(t.Context(), &tesselv1.ServerRequest{Server: "s1"})
+		require.NoError(t, err)
+		time.Sleep(20 * time.Second)
+		s.awaitProblem("access denied")
 	})
 }
