@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -42,4 +43,29 @@ func TestAnEchoOnBoardGoesOnUntilAnOperatorEndsIt(t *testing.T) {
 		require.Zero(t, now.Recent[len(now.Recent)-1].Entry.EchoMs)
 		require.Zero(t, now.RejectedCount)
 	}, withTLS, withRadios)
+}
+
+func TestARestoredSiteNamesTheTractorsThatItWaitsFor(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		fleet := []*tractor{y.tractor("t1"), y.tractor("t2"), y.tractor("t3")}
+		file := y.Backup()
+		for _, tr := range fleet {
+			tr.goOffline()
+		}
+		y.Kill(y.Servers()...)
+		clear(y.Disks)
+		require.NoError(t, y.TryRestore("yard1", file))
+		y.Start("yard1", "yard2", "yard3")
+		status := y.Await("the outage is a problem", func(status *tesselv1.SiteStatus) bool {
+			return strings.Contains(strings.Join(status.Problems, ""), "3 of 3 tractors are silent")
+		})
+		require.Equal(t, fleet[0].subject, status.Tractors[0].Subject)
+
+		// One that is known to have stopped is not waited for.
+		_, err := y.client.Admin().TakeOverSubject(y.ctx, &tesselv1.TakeOverSubjectRequest{Subject: fleet[0].subject, Stopped: true})
+		require.NoError(t, err)
+		require.False(t, y.AwaitHealth().Tractors[0].Holds)
+		fleet[1].heal()
+		y.await("it has its subject again", func() bool { return fleet[1].describe().Holder.IsTractor() })
+	})
 }

@@ -72,6 +72,7 @@ func (m *Machine) restore(r *pb.Restoration, backupRules uint32) {
 	again := reecho{echo: Echo{MS: echoOfRestore(r).MS}}
 	if r = r.CloneVT(); m.format >= 4 {
 		again, r.Earlier = reecho{echoOfRestore(r), m.restored.GetUntilUnixMs()}, m.restores()
+		r.Awaited = slices.DeleteFunc(slices.Clone(m.restored.GetAwaited()), func(a *pb.AwaitedRun) bool { return a.UntilMs <= m.clock })
 		r.AfterUpgrade = backupRules >= 4 && (m.restored == nil || m.restored.AfterUpgrade)
 	}
 	if len(r.Earlier) > mostEarlierRestores {
@@ -106,10 +107,13 @@ func (m *Machine) restore(r *pb.Restoration, backupRules uint32) {
 			continue
 		}
 		if run.Host.IsTractor() {
-			m.awaitTractor(run)
+			r.Awaited = append(r.Awaited, m.awaitTractor(run)...)
 		}
 		m.endRun(run.Id, &pb.RunRow{Host: run.Host, Ended: true}, describeRestoration(r))
 		m.heads.endCommand()
+	}
+	if m.format >= 4 {
+		m.setRestoration(r)
 	}
 }
 
@@ -173,13 +177,30 @@ func (m *Machine) echoOutbox(h *head, again reecho) {
 }
 
 // awaitTractor has successors wait out a whole lease, since the tractor may have been given releases and renewals after the backup.
-func (m *Machine) awaitTractor(run *pb.Run) {
+func (m *Machine) awaitTractor(run *pb.Run) (awaited []*pb.AwaitedRun) {
 	m.renew(run.Id)
 	for _, subject := range m.subjectsIn(heldTable.key().number(run.Id)) {
 		h := m.head(subject)
 		h.Barriers = append(h.Barriers, &pb.Barrier{Run: run.Id, UntilMs: LeaseEnd(run.Host, m.clock), Restored: true})
 		m.save(h)
+		awaited = append(awaited, &pb.AwaitedRun{Run: run.Id, Subject: subject, UntilMs: LeaseEnd(run.Host, m.clock)})
 	}
+	return awaited
+}
+
+// AwaitedTractors lists those that held their subjects in a backup, and for which those still wait at a time of the shard's clock.
+func AwaitedTractors(tables Reader, clockMS uint64) (links []*pb.TractorLink, err error) {
+	err = guard(func() {
+		v := &view{tables: tables, clock: clockMS}
+		for _, a := range v.restoration().GetAwaited() {
+			stands := func(b *pb.Barrier) bool { return b.Run == a.Run && v.stands(b) }
+			if a.UntilMs > clockMS && slices.ContainsFunc(v.head(a.Subject).Barriers, stands) {
+				host := v.run(a.Run).GetHost()
+				links = append(links, &pb.TractorLink{Name: host.GetName(), Boot: host.GetBoot(), LeaseMs: host.GetLeaseMs(), Subject: a.Subject, Holds: true})
+			}
+		}
+	})
+	return links, err
 }
 
 // noteRestoration tells the first holder after a restore which epoch to begin, and why.

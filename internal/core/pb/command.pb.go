@@ -262,7 +262,9 @@ type Restoration struct {
 	// In a shard's row: the restores that its backup descends from, oldest first. The first also stands for any before it.
 	Earlier []*Restoration `protobuf:"bytes,240,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// In a shard's row: this restore and all before it were of backups from format 4 on, which hold all that earlier releases delivered.
-	AfterUpgrade  bool `protobuf:"varint,340,opt,name=after_upgrade,json=afterUpgrade,proto3" json:"after_upgrade,omitempty"`
+	AfterUpgrade bool `protobuf:"varint,340,opt,name=after_upgrade,json=afterUpgrade,proto3" json:"after_upgrade,omitempty"`
+	// In a shard's row: the tractors' runs whose leases their subjects had to wait out.
+	Awaited       []*AwaitedRun `protobuf:"bytes,410,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,74 @@ func (x *Restoration) GetAfterUpgrade() bool {
 	return false
 }
 
+func (x *Restoration) GetAwaited() []*AwaitedRun {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+type AwaitedRun struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Run     uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Subject string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// By the shard's clock.
+	UntilMs       uint64 `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitedRun) Reset() {
+	*x = AwaitedRun{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedRun) ProtoMessage() {}
+
+func (x *AwaitedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedRun.ProtoReflect.Descriptor instead.
+func (*AwaitedRun) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AwaitedRun) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *AwaitedRun) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *AwaitedRun) GetUntilMs() uint64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 // Command changes a shard. Senders repeat whatever goes unanswered, so each may be applied
 // again, at any later time. One that would then do harm bears a validity or a token.
 type Command struct {
@@ -369,7 +439,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[2]
+	mi := &file_tessel_cluster_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +451,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[2]
+	mi := &file_tessel_cluster_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +464,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Command) GetCommand() isCommand_Command {
@@ -690,7 +760,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[3]
+	mi := &file_tessel_cluster_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +772,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[3]
+	mi := &file_tessel_cluster_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +785,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{3}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Step) GetSubject() string {
@@ -784,7 +854,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[4]
+	mi := &file_tessel_cluster_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +866,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[4]
+	mi := &file_tessel_cluster_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +879,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Upload) GetSubject() string {
@@ -885,7 +955,7 @@ type SaveSnapshot struct {
 
 func (x *SaveSnapshot) Reset() {
 	*x = SaveSnapshot{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[5]
+	mi := &file_tessel_cluster_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +967,7 @@ func (x *SaveSnapshot) String() string {
 func (*SaveSnapshot) ProtoMessage() {}
 
 func (x *SaveSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[5]
+	mi := &file_tessel_cluster_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +980,7 @@ func (x *SaveSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveSnapshot.ProtoReflect.Descriptor instead.
 func (*SaveSnapshot) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SaveSnapshot) GetSubject() string {
@@ -944,7 +1014,7 @@ type Post struct {
 
 func (x *Post) Reset() {
 	*x = Post{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[6]
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1026,7 @@ func (x *Post) String() string {
 func (*Post) ProtoMessage() {}
 
 func (x *Post) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[6]
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1039,7 @@ func (x *Post) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Post.ProtoReflect.Descriptor instead.
 func (*Post) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Post) GetSubject() string {
@@ -1021,7 +1091,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1103,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1116,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Whereabouts) GetHolder() uint64 {
@@ -1086,7 +1156,7 @@ type Unpark struct {
 
 func (x *Unpark) Reset() {
 	*x = Unpark{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1168,7 @@ func (x *Unpark) String() string {
 func (*Unpark) ProtoMessage() {}
 
 func (x *Unpark) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1181,7 @@ func (x *Unpark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpark.ProtoReflect.Descriptor instead.
 func (*Unpark) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Unpark) GetSubject() string {
@@ -1163,7 +1233,7 @@ type Validity struct {
 
 func (x *Validity) Reset() {
 	*x = Validity{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1245,7 @@ func (x *Validity) String() string {
 func (*Validity) ProtoMessage() {}
 
 func (x *Validity) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1258,7 @@ func (x *Validity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validity.ProtoReflect.Descriptor instead.
 func (*Validity) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Validity) GetFromMs() uint64 {
@@ -1234,7 +1304,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1316,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1329,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Confirm) GetRun() uint64 {
@@ -1330,7 +1400,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1412,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1425,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fence) GetRun() uint64 {
@@ -1411,7 +1481,7 @@ type FireTimer struct {
 
 func (x *FireTimer) Reset() {
 	*x = FireTimer{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1493,7 @@ func (x *FireTimer) String() string {
 func (*FireTimer) ProtoMessage() {}
 
 func (x *FireTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1506,7 @@ func (x *FireTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FireTimer.ProtoReflect.Descriptor instead.
 func (*FireTimer) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FireTimer) GetSubject() string {
@@ -1482,7 +1552,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1564,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1577,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Takeover) GetSubject() string {
@@ -1614,7 +1684,7 @@ type Parcels struct {
 
 func (x *Parcels) Reset() {
 	*x = Parcels{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1696,7 @@ func (x *Parcels) String() string {
 func (*Parcels) ProtoMessage() {}
 
 func (x *Parcels) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1709,7 @@ func (x *Parcels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcels.ProtoReflect.Descriptor instead.
 func (*Parcels) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Parcels) GetFrom() string {
@@ -1746,7 +1816,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1828,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1841,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeyHolder) GetKey() string {
@@ -1814,7 +1884,7 @@ type HolderWord struct {
 
 func (x *HolderWord) Reset() {
 	*x = HolderWord{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1896,7 @@ func (x *HolderWord) String() string {
 func (*HolderWord) ProtoMessage() {}
 
 func (x *HolderWord) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1909,7 @@ func (x *HolderWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderWord.ProtoReflect.Descriptor instead.
 func (*HolderWord) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HolderWord) GetOf() *KeyHolder {
@@ -1869,7 +1939,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1951,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1964,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EraStart) GetFloor() uint64 {
@@ -1935,7 +2005,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2017,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2030,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Marks) GetLast() []*Parcel {
@@ -2017,7 +2087,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2099,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2112,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Parcel) GetPosition() uint64 {
@@ -2173,7 +2243,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[20]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2255,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[20]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2268,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{20}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Delivered) GetFrom() string {
@@ -2334,7 +2404,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[21]
+	mi := &file_tessel_cluster_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2416,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[21]
+	mi := &file_tessel_cluster_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2429,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{21}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Result) GetVerdict() Verdict {
@@ -2557,7 +2627,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[22]
+	mi := &file_tessel_cluster_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2639,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[22]
+	mi := &file_tessel_cluster_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2652,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{22}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Sending) GetSite() string {
@@ -2658,7 +2728,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[23]
+	mi := &file_tessel_cluster_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2740,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[23]
+	mi := &file_tessel_cluster_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2753,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{23}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Search) GetNeedless() bool {
@@ -2733,7 +2803,7 @@ type FoundQueue struct {
 
 func (x *FoundQueue) Reset() {
 	*x = FoundQueue{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[24]
+	mi := &file_tessel_cluster_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2815,7 @@ func (x *FoundQueue) String() string {
 func (*FoundQueue) ProtoMessage() {}
 
 func (x *FoundQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[24]
+	mi := &file_tessel_cluster_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2828,7 @@ func (x *FoundQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundQueue.ProtoReflect.Descriptor instead.
 func (*FoundQueue) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{24}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FoundQueue) GetFrom() string {
@@ -2794,7 +2864,7 @@ type Unkept struct {
 
 func (x *Unkept) Reset() {
 	*x = Unkept{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[25]
+	mi := &file_tessel_cluster_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2876,7 @@ func (x *Unkept) String() string {
 func (*Unkept) ProtoMessage() {}
 
 func (x *Unkept) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[25]
+	mi := &file_tessel_cluster_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2889,7 @@ func (x *Unkept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unkept.ProtoReflect.Descriptor instead.
 func (*Unkept) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{25}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Unkept) GetFirstPosition() uint64 {
@@ -2859,7 +2929,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x12,\n" +
 	"\x04seal\x18\xa0\x01 \x01(\v2\x17.tessel.cluster.SegmentR\x04seal\x124\n" +
 	"\bexcerpts\x18\xa1\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\bexcerptsB\x0e\n" +
-	"\f_most_alarms\"\xf1\x01\n" +
+	"\f_most_alarms\"\xa8\x02\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
 	"epochFloor\x12\"\n" +
@@ -2867,7 +2937,13 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\x12\x1b\n" +
 	"\barchived\x18\xaa\x01 \x01(\x04R\barchived\x126\n" +
 	"\aearlier\x18\xf0\x01 \x03(\v2\x1b.tessel.cluster.RestorationR\aearlier\x12$\n" +
-	"\rafter_upgrade\x18\xd4\x02 \x01(\bR\fafterUpgrade\"\x91\a\n" +
+	"\rafter_upgrade\x18\xd4\x02 \x01(\bR\fafterUpgrade\x125\n" +
+	"\aawaited\x18\x9a\x03 \x03(\v2\x1a.tessel.cluster.AwaitedRunR\aawaited\"S\n" +
+	"\n" +
+	"AwaitedRun\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x04R\auntilMs\"\x91\a\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -3094,110 +3170,112 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tessel_cluster_command_proto_goTypes = []any{
 	(Verdict)(0),                          // 0: tessel.cluster.Verdict
 	(*Batch)(nil),                         // 1: tessel.cluster.Batch
 	(*Restoration)(nil),                   // 2: tessel.cluster.Restoration
-	(*Command)(nil),                       // 3: tessel.cluster.Command
-	(*Step)(nil),                          // 4: tessel.cluster.Step
-	(*Upload)(nil),                        // 5: tessel.cluster.Upload
-	(*SaveSnapshot)(nil),                  // 6: tessel.cluster.SaveSnapshot
-	(*Post)(nil),                          // 7: tessel.cluster.Post
-	(*Whereabouts)(nil),                   // 8: tessel.cluster.Whereabouts
-	(*Unpark)(nil),                        // 9: tessel.cluster.Unpark
-	(*Validity)(nil),                      // 10: tessel.cluster.Validity
-	(*Confirm)(nil),                       // 11: tessel.cluster.Confirm
-	(*Fence)(nil),                         // 12: tessel.cluster.Fence
-	(*FireTimer)(nil),                     // 13: tessel.cluster.FireTimer
-	(*Takeover)(nil),                      // 14: tessel.cluster.Takeover
-	(*Parcels)(nil),                       // 15: tessel.cluster.Parcels
-	(*KeyHolder)(nil),                     // 16: tessel.cluster.KeyHolder
-	(*HolderWord)(nil),                    // 17: tessel.cluster.HolderWord
-	(*EraStart)(nil),                      // 18: tessel.cluster.EraStart
-	(*Marks)(nil),                         // 19: tessel.cluster.Marks
-	(*Parcel)(nil),                        // 20: tessel.cluster.Parcel
-	(*Delivered)(nil),                     // 21: tessel.cluster.Delivered
-	(*Result)(nil),                        // 22: tessel.cluster.Result
-	(*Sending)(nil),                       // 23: tessel.cluster.Sending
-	(*Search)(nil),                        // 24: tessel.cluster.Search
-	(*FoundQueue)(nil),                    // 25: tessel.cluster.FoundQueue
-	(*Unkept)(nil),                        // 26: tessel.cluster.Unkept
-	(*Slice)(nil),                         // 27: tessel.cluster.Slice
-	(*Segment)(nil),                       // 28: tessel.cluster.Segment
-	(*Excerpt)(nil),                       // 29: tessel.cluster.Excerpt
-	(*SetServerState)(nil),                // 30: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 31: tessel.v1.BeginDecisionRequest
-	(*Trial)(nil),                         // 32: tessel.cluster.Trial
-	(*tesselv1.Refusal)(nil),              // 33: tessel.v1.Refusal
-	(*tesselv1.Snapshot)(nil),             // 34: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 35: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 36: tessel.v1.InboxItem
-	(*tesselv1.Host)(nil),                 // 37: tessel.v1.Host
-	(*tesselv1.FiredTimer)(nil),           // 38: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 39: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 40: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 41: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 42: tessel.v1.DecisionToken
+	(*AwaitedRun)(nil),                    // 3: tessel.cluster.AwaitedRun
+	(*Command)(nil),                       // 4: tessel.cluster.Command
+	(*Step)(nil),                          // 5: tessel.cluster.Step
+	(*Upload)(nil),                        // 6: tessel.cluster.Upload
+	(*SaveSnapshot)(nil),                  // 7: tessel.cluster.SaveSnapshot
+	(*Post)(nil),                          // 8: tessel.cluster.Post
+	(*Whereabouts)(nil),                   // 9: tessel.cluster.Whereabouts
+	(*Unpark)(nil),                        // 10: tessel.cluster.Unpark
+	(*Validity)(nil),                      // 11: tessel.cluster.Validity
+	(*Confirm)(nil),                       // 12: tessel.cluster.Confirm
+	(*Fence)(nil),                         // 13: tessel.cluster.Fence
+	(*FireTimer)(nil),                     // 14: tessel.cluster.FireTimer
+	(*Takeover)(nil),                      // 15: tessel.cluster.Takeover
+	(*Parcels)(nil),                       // 16: tessel.cluster.Parcels
+	(*KeyHolder)(nil),                     // 17: tessel.cluster.KeyHolder
+	(*HolderWord)(nil),                    // 18: tessel.cluster.HolderWord
+	(*EraStart)(nil),                      // 19: tessel.cluster.EraStart
+	(*Marks)(nil),                         // 20: tessel.cluster.Marks
+	(*Parcel)(nil),                        // 21: tessel.cluster.Parcel
+	(*Delivered)(nil),                     // 22: tessel.cluster.Delivered
+	(*Result)(nil),                        // 23: tessel.cluster.Result
+	(*Sending)(nil),                       // 24: tessel.cluster.Sending
+	(*Search)(nil),                        // 25: tessel.cluster.Search
+	(*FoundQueue)(nil),                    // 26: tessel.cluster.FoundQueue
+	(*Unkept)(nil),                        // 27: tessel.cluster.Unkept
+	(*Slice)(nil),                         // 28: tessel.cluster.Slice
+	(*Segment)(nil),                       // 29: tessel.cluster.Segment
+	(*Excerpt)(nil),                       // 30: tessel.cluster.Excerpt
+	(*SetServerState)(nil),                // 31: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil), // 32: tessel.v1.BeginDecisionRequest
+	(*Trial)(nil),                         // 33: tessel.cluster.Trial
+	(*tesselv1.Refusal)(nil),              // 34: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),             // 35: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 36: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 37: tessel.v1.InboxItem
+	(*tesselv1.Host)(nil),                 // 38: tessel.v1.Host
+	(*tesselv1.FiredTimer)(nil),           // 39: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 40: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 41: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 42: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 43: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	27, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	28, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
-	28, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
-	29, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
+	29, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
+	30, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
 	2,  // 4: tessel.cluster.Restoration.earlier:type_name -> tessel.cluster.Restoration
-	4,  // 5: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
-	6,  // 6: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
-	7,  // 7: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
-	11, // 8: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
-	12, // 9: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	14, // 10: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	15, // 11: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	21, // 12: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	30, // 13: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
-	5,  // 14: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	31, // 15: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
-	9,  // 16: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	32, // 17: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
-	13, // 18: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	23, // 19: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
-	10, // 20: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	33, // 21: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
-	34, // 22: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	35, // 23: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	34, // 24: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	36, // 25: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	10, // 26: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	8,  // 27: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	33, // 28: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	10, // 29: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	37, // 30: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
-	38, // 31: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	8,  // 32: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	20, // 33: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	18, // 34: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	17, // 35: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	16, // 36: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	20, // 37: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	39, // 38: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	40, // 39: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 40: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	33, // 41: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	41, // 42: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	21, // 43: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	16, // 44: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	42, // 45: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	29, // 46: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	19, // 47: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	24, // 48: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	25, // 49: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	26, // 50: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	20, // 51: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	3,  // 5: tessel.cluster.Restoration.awaited:type_name -> tessel.cluster.AwaitedRun
+	5,  // 6: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
+	7,  // 7: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
+	8,  // 8: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
+	12, // 9: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
+	13, // 10: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
+	15, // 11: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	16, // 12: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	22, // 13: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	31, // 14: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	6,  // 15: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
+	32, // 16: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	10, // 17: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
+	33, // 18: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	14, // 19: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
+	24, // 20: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
+	11, // 21: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	34, // 22: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
+	35, // 23: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	36, // 24: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	35, // 25: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	37, // 26: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	11, // 27: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	9,  // 28: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	34, // 29: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	11, // 30: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	38, // 31: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
+	39, // 32: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	9,  // 33: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	21, // 34: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	19, // 35: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	18, // 36: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	17, // 37: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	21, // 38: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	40, // 39: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	41, // 40: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 41: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	34, // 42: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	42, // 43: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	22, // 44: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	17, // 45: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	43, // 46: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	30, // 47: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	20, // 48: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	25, // 49: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	26, // 50: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	27, // 51: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	21, // 52: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -3210,7 +3288,7 @@ func file_tessel_cluster_command_proto_init() {
 	file_tessel_cluster_parking_proto_init()
 	file_tessel_cluster_site_proto_init()
 	file_tessel_cluster_command_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tessel_cluster_command_proto_msgTypes[2].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[3].OneofWrappers = []any{
 		(*Command_Step)(nil),
 		(*Command_Snapshot)(nil),
 		(*Command_Post)(nil),
@@ -3229,16 +3307,16 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Sending)(nil),
 		(*Command_ArchiveMarked)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[14].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[15].OneofWrappers = []any{
 		(*Parcels_To)(nil),
 		(*Parcels_Key)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[19].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[20].OneofWrappers = []any{
 		(*Parcel_Message)(nil),
 		(*Parcel_Claim)(nil),
 		(*Parcel_Unclaim)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[20].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[21].OneofWrappers = []any{
 		(*Delivered_To)(nil),
 		(*Delivered_Key)(nil),
 	}
@@ -3248,7 +3326,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

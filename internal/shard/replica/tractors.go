@@ -23,9 +23,9 @@ const tractorRecheck = 500 * time.Millisecond
 func (r *Replica) watchTractors(ctx context.Context, t *tenure) {
 	ours := func(id string) bool { return subject.Shard(id, r.Roster.View().Shards()) == r.shard }
 	for syncx.Sleep(ctx, tractorRecheck) {
-		r.Fleet.ReportSilent(r.silentTractors(ours))
-		r.fireByPresence()
 		now := t.clock(r.Clock.Uptime())
+		r.Fleet.ReportSilent(r.withAwaited(r.silentTractors(ours), now))
+		r.fireByPresence()
 		for _, run := range r.state.Runs() {
 			if run.Host.IsTractor() && r.Fleet.Abandoned(run.Host) && now >= shard.LeaseEnd(run.Host, run.RenewedMs) {
 				r.Log.Warn("a tractor's lease has lapsed", "tractor", run.Host.Name)
@@ -72,6 +72,15 @@ func (r *Replica) silentTractors(ours func(subject string) bool) (silent []*pb.T
 			link.Subject = held.Subjects[0]
 		}
 		silent = append(silent, link)
+	}
+	return silent
+}
+
+// withAwaited adds the tractors that have yet to reach a restored site. They go on as holders, though the restore ended their runs.
+func (r *Replica) withAwaited(silent []*pb.TractorLink, clockMS uint64) []*pb.TractorLink {
+	awaited, _ := r.state.AwaitedTractors(clockMS) // A failure of the store is reported by the store.
+	for _, link := range awaited {
+		silent = append(slices.DeleteFunc(silent, func(other *pb.TractorLink) bool { return other.Name == link.Name && other.Boot == link.Boot }), link)
 	}
 	return silent
 }

@@ -250,6 +250,11 @@ func (s *Shard) Sweep(after string, limit int, inboxes bool) ([]shard.PendingSub
 	return read(s, func(r shard.Reader) ([]shard.PendingSubject, error) { return shard.Sweep(r, after, limit, inboxes) })
 }
 
+// AwaitedTractors is shard.AwaitedTractors.
+func (s *Shard) AwaitedTractors(clockMS uint64) ([]*pb.TractorLink, error) {
+	return read(s, func(r shard.Reader) ([]*pb.TractorLink, error) { return shard.AwaitedTractors(r, clockMS) })
+}
+
 // DueByPresence is shard.DueByPresence.
 func (s *Shard) DueByPresence(wallUnixMS int64, holds func(*tesselv1.TractorPresence) bool) ([]*pb.Command, error) {
 	return read(s, func(r shard.Reader) ([]*pb.Command, error) { return shard.DueByPresence(r, wallUnixMS, holds) })
