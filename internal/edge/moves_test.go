@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/node"
 )
 
 // underWay starts a job that ends only when the test says so.
@@ -146,5 +147,22 @@ func TestTwoTractorsWithOneKeyCallTheCraneOnce(t *testing.T) {
 		}
 		require.ElementsMatch(t, []tesselv1.CommitmentState{fulfilled, cancelled}, states)
 		require.Equal(t, 1, y.crane.started("job"))
+	})
+}
+
+func TestAnUndockNeedsNoServerThatHasTheKind(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.dock()
+		tr.awaitAshore()
+		tr.call("ashore")
+		servers := y.Servers()
+		y.Kill(servers...)
+		y.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = nil, 1 }
+		y.Start(servers...)
+		y.await("nobody holds it", func() bool { d := tr.describe(); return d.Position > 0 && d.Holder == nil })
+		tr.undock()
+		tr.awaitHolding().record(saved, "on board")
+		require.Equal(t, []string{"ashore", "on board"}, tr.events())
 	})
 }

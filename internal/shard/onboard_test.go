@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
@@ -84,4 +85,20 @@ func TestSequencesStillLeapAfter2038(t *testing.T) {
 	}
 	inbox := r.inbox(job)
 	require.Greater(t, inbox[1].Sequence-inbox[0].Sequence, uint64(1<<30))
+}
+
+func TestAMoveOfASubjectThatIsSetAsideWaitsForNoHost(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	r.ok(st.Fence(runA, true))
+	move := st.Post(job, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: 1, HandOver: &tesselv1.HandOver{To: "t1"}}}})
+	r.ok(move)
+	for count := range uint32(limits.Trials) {
+		r.ok(&pb.Command{Command: &pb.Command_Trial{Trial: &pb.Trial{Subject: job, Input: pb.TrialInput_JOURNAL_INPUT, Id: uint64(count + 1), Count: count + 1}}})
+	}
+	aside := &pb.Trial{Subject: job, Input: pb.TrialInput_JOURNAL_INPUT, Id: limits.Trials, Count: limits.Trials, Stage: pb.TrialStage_TRIAL_SET_ASIDE}
+	r.ok(&pb.Command{Command: &pb.Command_Trial{Trial: aside}})
+	r.ok(move)
+	require.Equal(t, "t1", r.image(job).Authority.PinnedTo)
+	require.Empty(t, r.inbox(job))
 }

@@ -67,6 +67,13 @@ func (m *Machine) postMove(subject string, item *tesselv1.InboxItem) *tesselv1.R
 		return refusal.New(refusal.Moving, "%s has moved since epoch %d", subject, wish.Epoch)
 	case wish.Epoch > h.Epoch || h.Epoch == 0:
 		return wrongState("%s is under epoch %d, not %d", subject, h.Epoch, wish.Epoch)
+	case to != "" && m.format >= 4 && m.setAside(h) != nil:
+		// No host would take it up to hand it over, and a tractor may well be able to run it.
+		if item := m.waiting(h, aboutMove()); item != nil {
+			m.dequeue(h, item)
+		}
+		m.oust(h, &pb.Takeover{To: to, Reason: wish.HandOver.Reason})
+		m.save(h)
 	case earlier != nil && earlier.HandOver.GetTo() != to:
 		return refusal.New(refusal.Moving, "%s has yet to make an earlier move", subject)
 	case earlier == nil && h.Run == 0 && h.PinnedTo == to:

@@ -109,6 +109,7 @@ func (a admin) MoveSubject(ctx context.Context, req *tesselv1.MoveSubjectRequest
 	if to == now.PinnedTo && (to == holder || to == "" && !req.ToAnyServer) && !pending {
 		return now, nil
 	}
+	reason := "moved by " + cmp.Or(req.By, "an operator")
 	if tractor := now.Tractor; to != "" && to == tractor.GetName() {
 		if tractor.Server == "" {
 			return nil, refusal.New(refusal.Offline, "the tractor %s is offline", to)
@@ -116,10 +117,15 @@ func (a admin) MoveSubject(ctx context.Context, req *tesselv1.MoveSubjectRequest
 		if tractor.CannotRead != "" {
 			return nil, refusal.New(refusal.WrongState, "the tractor %s cannot run %s: %s", to, req.Subject, tractor.CannotRead)
 		}
+		// No host can take it up to hand it over, or none has since the move was first asked for.
+		if now.Holder == nil && (pending || now.PinnedTo != to && at.Operator.Choose(req.Subject, "") == "") {
+			takeover := &pb.Takeover{Subject: req.Subject, Epoch: now.Epoch, Current: true, To: to, Token: token, Reason: refusal.Clip(reason)}
+			return a.carryOut(ctx, req.Subject, &pb.Command{Command: &pb.Command_Takeover{Takeover: takeover}})
+		}
 	} else if err := checkHost(at, to, req.Subject, req.ToAnyServer); err != nil {
 		return nil, err
 	}
-	wish := &tesselv1.MoveWish{Epoch: now.Epoch, HandOver: &tesselv1.HandOver{To: to, Reason: "moved by " + cmp.Or(req.By, "an operator")}}
+	wish := &tesselv1.MoveWish{Epoch: now.Epoch, HandOver: &tesselv1.HandOver{To: to, Reason: reason}}
 	post := &pb.Post{Subject: req.Subject, Token: token, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: wish}}}
 	return a.carryOut(ctx, req.Subject, &pb.Command{Command: &pb.Command_Post{Post: post}})
 }
