@@ -106,12 +106,25 @@ func (a *incarnation) timedQuery(q *pb.Query) (_ *pb.Answer, readAt time.Duratio
 }
 
 // letChoresPass reports whether chores are due that may go ahead of the items, as they go ahead of those that are not yet read.
-// They wait for an item that could call an action off.
 func (a *incarnation) letChoresPass() bool {
 	a.choresFirst = false
-	return a.choresDue && !slices.ContainsFunc(a.items.Items(), func(item *tesselv1.InboxItem) bool {
+	return a.choresDue && !a.mayBeCalledOff() && a.mayDoChores()
+}
+
+// letFindingPass is the same for the first finding, if its commitment is unsettled.
+func (a *incarnation) letFindingPass() bool {
+	if len(a.findings) == 0 {
+		return false
+	}
+	id := a.findings[0].commitment
+	return a.view.Commitment(id) != nil && !a.mayBeCalledOff() && a.mayDecide(pb.TrialInput_CHECK_INPUT, commitmentSuspect(id))
+}
+
+// mayBeCalledOff reports whether an item waits that could call an action off, or end its doubt.
+func (a *incarnation) mayBeCalledOff() bool {
+	return slices.ContainsFunc(a.items.Items(), func(item *tesselv1.InboxItem) bool {
 		return item.GetCancel() != nil || item.GetRuling() != nil || item.GetReport() != nil || item.GetMove() != nil
-	}) && a.mayDoChores()
+	})
 }
 
 func (a *incarnation) stepInbox() bool {

@@ -127,6 +127,8 @@ func (a *incarnation) step() bool {
 		return a.stepOutcome()
 	case a.onlyEnds():
 		return false
+	case a.choresFirst && a.letFindingPass():
+		return a.stepFinding()
 	case a.choresFirst && a.letChoresPass():
 		a.stepChores()
 		return true

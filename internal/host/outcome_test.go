@@ -237,3 +237,24 @@ func (s hangsAtFirstOutcomeState) Decide(in *kind.Input, out *kind.Output) *tess
 	}
 	return s.State.Decide(in, out)
 }
+
+func TestAFindingDoesNotWaitForABacklogOfSlowItems(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		s.crane.ends(kind.Unknown)
+		s.crane.finds(kind.Done)
+		s.crane.slow.shut()
+		id := a.owe()
+		pass(5 * time.Second)
+		a.begin(script{Sleep: time.Second}.to(box)) // The items gather meanwhile, and are read together.
+		for i := range 100 {
+			s.post(queued(fmt.Sprint(i), script{Sleep: 700 * time.Millisecond}, time.Hour))
+		}
+		pass(20 * time.Second)
+		s.crane.slow.open()
+		pass(5 * time.Second)
+		state := s.commitment(box, id).State
+		pass(2 * time.Minute)
+		require.Equal(t, fulfilled, state)
+	})
+}
