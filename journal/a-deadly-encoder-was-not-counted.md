@@ -15,6 +15,6 @@ The follower's mark and a trial's were not made one. A trial's names a subject's
 
 **Cost.** Such a load does at once what the weigher would have done a second later. An ordinary kill is likelier to fall within the mark, by up to the weigher's quarter of the time, and two in a row switch standbys off for an hour.
 
-**Also.** A hand-over that came during a subject's last turn could leave it taking one step a turn, and leave the next user of its mail a second for its encoder. Both flags now end with the turn. That was only read, and has no test.
+**Also.** A hand-over that came during a subject's last turn could leave it taking one step a turn, and leave the next user of its mail a second for its encoder. Both flags now end with the turn. That was only read. `host.TestAHurryThatComesInASubjectsLastTurnDoesNotCutItsLaterOnesShort` shows the first; the second could not be shown.
 
 **Tests.** `host.TestAStandbyIsEncodedOnlyUnderTheMark`, `host.TestASubjectWhoseEncoderKeepsKillingItsHostIsSetAside`, `host.TestAYoungHostEncodesAStandbyBeforeItSavesAStep`.

@@ -27,11 +27,13 @@ has one too, and must be able to run again. The id has then been kept for the 24
 | The shard could | But |
 | --- | --- |
 | Save the step and keep the copy, even against the step that clears it | The request would run after a final refusal, which is worse. Now both callers get the same refusal, and it is true. |
+| Save the step, and keep the copy parked until an operator or an upgrade lets it run | The same, only later. The caller on board may have had the work done under another id by then. A copy that may never run is no more than the refusal. |
 | Reject the step, or hold it back | Every later step of the chain goes with it. |
 | Queue nothing for such a tractor | Every request through the site passes its inbox, so the tractor would stop working. |
 | Pass requests through the inbox, but never answer `QUEUED` | No request could be left for such a tractor while it is offline, as its release documents. One that was queued before it took the subject up would still be used up. |
 
 A second reading found no hole. The failure can be on the tractor's disk before the request is queued, so the shard cannot avoid making both promises. It can then only save the step, reject it, or give no verdict.
+A third tried parking the copy, and refusing to queue. The last is safe for new requests only, and would take queueing from every tractor that is not upgraded, to spare a request that is sent both ways and whose handler fails.
 
 `shard.TestAFailureOnAnOlderTractorSparesAQueuedCopy` shows it.
 

@@ -94,6 +94,28 @@ func TestATractorWhoseDiskStaysFullIsNamedAndLetsItsLeaseLapse(t *testing.T) {
 	})
 }
 
+func TestATractorWithALongLeaseLeavesItsSiteAfterTwoMinutesOfAFullDisk(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1")
+		cfg, disk := tr.config(), fault.NewSmallDisk(tr.disk)
+		cfg.Env.FS = disk
+		var err error
+		tr.Tractor, err = edge.Start(cfg)
+		require.NoError(t, err)
+		tr.awaitHolding()
+		disk.SetFree(0)
+		tr.Track(tr.request("caught"), func(*tesselv1.Receipt) {})
+		time.Sleep(115 * time.Second)
+		require.NotEmpty(t, tr.describe().Tractor.GetServer())
+		time.Sleep(15 * time.Second)
+		require.NotNil(t, tr.describe().Tractor.GetSilentSince())
+
+		disk.SetFree(fault.SmallDiskBytes)
+		tr.awaitHolding().record(saved, "after")
+		require.Equal(t, []string{"caught", "after"}, tr.events())
+	})
+}
+
 // boundedDisk has room for so many bytes in the tractor's folder.
 type boundedDisk struct {
 	vfs.FS

@@ -283,7 +283,7 @@ func TestLargeRequestsThatADockedTractorForwardsTakeTurns(t *testing.T) {
 				var err error
 				for range 3 {
 					var receipt *tesselv1.Receipt
-					if receipt, err = tr.Send(y.ctx, &tesselv1.SendRequest{Subject: tr.subject, RequestId: id, Command: "append.proto", Data: largeAppend(900_000)}); err == nil {
+					if receipt, err = tr.Send(y.ctx, &tesselv1.SendRequest{Subject: tr.subject, RequestId: id, Command: "append.proto", Data: largeAppend(900_000)}); !refusal.Is(err, refusal.Overloaded) {
 						break
 					}
 					time.Sleep(receipt.Refusal.RetryAfter())

@@ -102,3 +102,23 @@ func TestAMoveWaitsLittleForAnEncoderThatHangsAsItIsWeighed(t *testing.T) {
 		require.Nil(t, holder, "the move waits for the encoder")
 	})
 }
+
+func TestAHurryThatComesInASubjectsLastTurnDoesNotCutItsLaterOnesShort(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		entered := make(chan struct{}, 10)
+		a := s.start("a", running(scripted{encodes: func(count int) {
+			if count == 2 {
+				entered <- struct{}{}
+				time.Sleep(100 * time.Millisecond)
+			}
+		}}))
+		a.save(box, script{Note: "n"})
+		a.save(box, script{Note: "n"})
+		<-entered // Nothing follows the weigher's turn.
+		a.Hurry(box)
+		require.True(t, a.CutShort(box))
+		pass(time.Second)
+		a.save(box, script{})
+		require.False(t, a.CutShort(box))
+	})
+}
