@@ -9,8 +9,6 @@ A death within a step counts against that step's input too, since the encoder ma
 
 **Cost.** No snapshots meanwhile, and one death an hour until the code is mended.
 
-**Left.** Code that kills while it replays saved events still does so at each start. The tractor could not go on without it, and power cuts in a long replay would be taken for it.
+**Left.** Code that kills while it replays saved events, which was [mended later](a-deadly-replay-killed-a-tractor.md).
 
 **Test.** `edge.TestATractorGoesOnWithoutAnEncoderThatKeepsKillingIt`.
-
-A deadly replay is a known issue: `edge.TestATractorStopsReplayingAnEventThatKeepsKillingIt` is expected to fail.

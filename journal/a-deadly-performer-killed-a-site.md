@@ -13,4 +13,4 @@
 - **Not covered.** A call that kills only after two minutes, or only some of the times, costs a process each time. A tractor's resting call shows only in its log.
 - **Tests.** `host.TestAPerformerThatKeepsKillingItsHostIsCalledAtGrowingGaps`, `host.TestACallThatOutlastsManyKillsIsNotBlamedForThem`, `edge.TestATractorRestsACheckThatKeepsKillingIt`.
 
-A death after two minutes is a known issue: `edge.TestACheckThatKillsItsTractorAfterTwoMinutesIsBlamed` is expected to fail.
+A death after two minutes is [now counted too](code-that-killed-after-it-hung.md).

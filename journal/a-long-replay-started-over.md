@@ -30,6 +30,6 @@ The same tractor finished at its sixth start. A new spool record would have done
 **What failed.** At first any build took up that progress. A model's test rolled a tractor back in the middle of a replay: the old code could not read the progress, had lost its own snapshot to it, and needed a link.
 Now only the build that made it does. `edge.TestATractorThatIsRolledBackInAReplayWorksOffline` shows it.
 
-**Cost.** A load hashes the tail. After a replay that was resumed there, the site gets a snapshot only when the next falls due.
+**Cost.** A load hashes the tail.
 
 **Test.** `edge.TestATractorsReplayOfALongTailOutlastsPowerCuts`.

@@ -21,4 +21,4 @@ A new build tries it once, and a run that survives clears the count. On real pro
 
 **Tests.** `edge.TestATractorSetsAsideTwoRequestsThatKeepKillingIt`, `edge.TestATractorGoesOnWithoutAnOutcomeHandlerThatKeepsKillingIt`, `edge.TestATractorRefusesACallerThatKeepsKillingItAndTriesAgainAtGrowingGaps`, `edge.TestAnInputThatSurvivesIsClearedOfTheDeathsBeforeIt`.
 
-A death after a hang is a known issue: `edge.TestAHandlerThatKillsItsTractorAfterItHungIsBlamed` is expected to fail.
+A death after a hang is [now counted too](code-that-killed-after-it-hung.md).

@@ -3,13 +3,14 @@ package edge
 import "time"
 
 // Many of a performer's calls run at once, so each that is suspected is counted as a death before it is made, and cleared after it.
+// So is code that runs on after it was given up.
 
 // RestOfCall implements host.Provisional.
-func (d *deaths) RestOfCall(suspect uint64) (deaths uint32, left time.Duration) {
+func (d *deaths) RestOfCall(suspect uint64, excused uint32) (deaths uint32, left time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	deaths = d.counts.ByInput[suspect]
-	return deaths, d.startedAt + restAfter(deaths) - d.clock.Uptime()
+	return deaths, d.startedAt + restAfter(deaths-min(deaths, excused)) - d.clock.Uptime()
 }
 
 // Calling implements host.Provisional.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -49,14 +50,35 @@ func (c *ownCode) cannotRead() string {
 	return cmp.Or(c.stopped, c.lacks)
 }
 
-// hungHandlers counts the calls of it that have run for too long.
-func (c *ownCode) hungHandlers() uint32 {
+// stalled counts the calls of it that have run for too long, and says whether it has stopped the subject.
+func (c *ownCode) stalled() *tesselv1.Stalled {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.host == nil {
-		return 0
+		return new(tesselv1.Stalled)
 	}
-	return uint32(c.host.Stalled().HungHandlers)
+	return c.host.Stalled()
+}
+
+// Each heartbeat has these, and may cross a slow link.
+const mostFailing, failingReasonBytes = 4, 100
+
+// failing is for pb.TractorLink.
+func (c *ownCode) failing() (short []*tesselv1.Breaker) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.host == nil {
+		return nil
+	}
+	all := c.host.FailingOnBoard()
+	for _, b := range all[:min(len(all), mostFailing)] {
+		reason := b.Reason
+		if len(reason) > failingReasonBytes { // An error names its cause last.
+			reason = reason[:failingReasonBytes/3] + "..." + reason[len(reason)-failingReasonBytes*2/3:]
+		}
+		short = append(short, &tesselv1.Breaker{Action: b.Action, Reason: strings.ToValidUTF8(reason, "?")})
+	}
+	return short
 }
 
 // compare reports whether the verdict has changed.

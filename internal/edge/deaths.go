@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/storage/datadir"
@@ -23,7 +25,8 @@ import (
 // names each handler's input while that is decided, and a start counts a death against the one that it finds there.
 // The file need only outlast the process. But a handler may take the whole machine down, so it is also flushed
 // for the inputs that have killed before, and for the first of those that come again by themselves after a start.
-// The state's encoder has a place of its own in the file, and the tractor can go on without it.
+// The state's encoder has a place of its own in the file, and the tractor can go on without it. So has the snapshot or
+// entry from which the state is being rebuilt. Without that the subject stops, but the tractor still syncs.
 
 const (
 	decidingFile, deathsFile = "deciding", "deaths"
@@ -32,15 +35,15 @@ const (
 	// An input that has killed too often is not decided until the process has run for so long. Each further death makes it ten times as long.
 	firstRest, longestRest = time.Minute, time.Hour
 	// keptSuspects bounds the inputs that have killed less often. A power cut can add one.
-	keptSuspects = 1024
-	// encoderSuspect is even, as no input's is.
-	encoderSuspect = 2
+	keptSuspects   = 1024
+	encoderSuspect = host.EncoderSuspect
 )
 
 // The file's places.
 const (
 	inputPlace = iota
 	encoderPlace
+	rebuildPlace
 	places
 )
 
@@ -76,7 +79,8 @@ func openDeaths(cfg *Config, data *datadir.Folder, build string) *deaths {
 	}
 	var left [8 * places]byte
 	_, _ = file.ReadAt(left[:], 0) // A new file is empty.
-	d.count(binary.LittleEndian.Uint64(left[8*inputPlace:]), binary.LittleEndian.Uint64(left[8*encoderPlace:]) != 0, build)
+	named := func(place int) uint64 { return binary.LittleEndian.Uint64(left[8*place:]) }
+	d.count(cmp.Or(named(inputPlace), named(rebuildPlace)), named(encoderPlace) != 0, build)
 	d.file = file
 	d.clear()
 	d.warn(errors.Join(file.Sync(), env.SyncDir(cfg.Env.FS, cfg.DataDir)))
@@ -87,7 +91,7 @@ func openDeaths(cfg *Config, data *datadir.Folder, build string) *deaths {
 	return d
 }
 
-// count takes what the last process was deciding as it ended, or 0, and whether it was encoding.
+// count takes what the last process was deciding or rebuilding as it ended, or 0, and whether it was encoding.
 func (d *deaths) count(killer uint64, encoding bool, build string) {
 	last := d.counts
 	d.counts = &pb.Deaths{Build: build, ByInput: map[uint64]uint32{}}
@@ -147,6 +151,26 @@ func (d *deaths) Encoded() {
 	d.acquit(encoderPlace)
 }
 
+// Rebuilding implements host.Provisional.
+func (d *deaths) Rebuilding(suspect uint64) *tesselv1.Refusal {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if barred := d.bar(suspect); barred != nil {
+		return barred
+	}
+	if d.name(rebuildPlace, suspect); d.counts.ByInput[suspect] > 0 {
+		d.flush()
+	}
+	return nil
+}
+
+// Rebuilt implements host.Provisional.
+func (d *deaths) Rebuilt() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.acquit(rebuildPlace)
+}
+
 // barredEncoders is 1 while the tractor goes on without its encoder, which the status shows as it does one that hangs.
 func (d *deaths) barredEncoders() uint32 {
 	if d.encoderBarredUntil > d.clock.Uptime() {
@@ -159,7 +183,7 @@ func (d *deaths) barredEncoders() uint32 {
 func (d *deaths) bar(suspect uint64) *tesselv1.Refusal {
 	deaths := d.counts.ByInput[suspect]
 	if rest := restAfter(deaths); d.clock.Uptime() < d.startedAt+rest {
-		return refusal.New(refusal.HandlerHung, "the handler did not return before its tractor died, %d times in a row; this build does not run it again until it has been up for %v", deaths, rest)
+		return refusal.New(refusal.HandlerHung, "the code did not return before its tractor died, %d times in a row; this build does not run it again until it has been up for %v", deaths, rest)
 	}
 	return nil
 }
@@ -187,9 +211,12 @@ func (d *deaths) acquit(place int) {
 	if suspect == 0 {
 		return
 	}
-	if d.name(place, 0); d.counts.ByInput[suspect] > 0 {
+	if d.name(place, 0); d.counts.ByInput[suspect] == 0 {
+		return
+	}
+	// Code that was given up has not survived yet.
+	if d.flush(); !d.calling[suspect] {
 		delete(d.counts.ByInput, suspect)
-		d.flush()
 		d.warn(d.data.Save(deathsFile, d.counts))
 	}
 }

@@ -271,6 +271,7 @@ func (t *Tractor) standing() *pb.TractorLink {
 	return &pb.TractorLink{
 		Name: t.self.Name, Subject: t.cfg.Subject, Boot: t.self.Boot, LeaseMs: t.self.LeaseMs, CannotRead: t.code.cannotRead(),
 		Holds: l.claims(), BacklogSteps: l.backlogSteps(), BacklogBytes: l.backlog(), QuietMs: uint64(l.quiet().Milliseconds()),
-		HungHandlers: t.code.hungHandlers() + t.deaths.barredEncoders(), LostEpoch: l.lostEpoch, DiskFull: l.diskFull,
+		HungHandlers: uint32(t.code.stalled().HungHandlers) + t.deaths.barredEncoders(), LostEpoch: l.lostEpoch, DiskFull: l.diskFull,
+		Failing: t.code.failing(), Stopped: t.code.stalled().NotRunningExample,
 	}
 }

@@ -67,6 +67,8 @@ type durable struct {
 	// tail holds the encoded entries after the snapshot.
 	snapshot *tesselv1.Snapshot
 	tail     [][]byte
+	// resumed is the snapshot, if that is a replay's progress which the spool lacks.
+	resumed  *tesselv1.Snapshot
 	requests requestMemory
 	// reserved is what is left of pb.Base.Reserved.
 	reserved map[uint64]uint64

@@ -73,7 +73,7 @@ func (l *ledger) admit(c *pb.Command) (_ *pb.SpoolRecord, denied *pb.Result) {
 	if _, hash := l.mirror.Head(); !bytes.Equal(snapshot.GetHash(), hash[:]) {
 		return nil, deny(pb.Verdict_REFUSED, refusal.WrongState, "only a snapshot of the newest entry is kept")
 	}
-	l.snapshot, l.tail = snapshot, nil
+	l.snapshot, l.resumed, l.tail = snapshot, nil, nil
 	return &pb.SpoolRecord{Record: &pb.SpoolRecord_Snapshot{Snapshot: snapshot}}, nil
 }
 

@@ -49,8 +49,15 @@ func (l *ledger) resumeReplay() {
 	defer l.mu.Unlock()
 	from, to := l.snapshot.GetPosition(), kept.Snapshot.Position
 	if to >= from && to < from+uint64(len(l.tail)) && bytes.Equal(l.tailHashes()[to-from][:], kept.Snapshot.Hash) {
-		l.snapshot, l.tail = kept.Snapshot, l.tail[to-from:]
+		l.snapshot, l.resumed, l.tail = kept.Snapshot, kept.Snapshot, l.tail[to-from:]
 	}
+}
+
+// ResumesReplay implements host.Provisional.
+func (l *ledger) ResumesReplay() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.resumed != nil && l.resumed == l.snapshot
 }
 
 // tailHashes has the hash of the snapshot's position, and then one for each entry of the tail.

@@ -101,3 +101,32 @@ func TestATractorThatIsRolledBackInAReplayWorksOffline(t *testing.T) {
 		tr.record(provisional, "offline")
 	})
 }
+
+func TestATractorWhoseReplayWasResumedWorksOfflineWithItsNextBuild(t *testing.T) {
+	inYard(t, 16, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.recordMany(saved, "before", 300)
+		tr.dock()
+		tr.awaitAshore()
+		tr.call("ashore")
+		tr.undock()
+		tr.awaitHolding().recordMany(saved, "e", 180)
+		var reached atomic.Uint64
+		code := func(k kind.Kind) kind.Kind { return plodding{upgraded{k}, &reached} }
+		tr.restartWith(code)
+		for reached.Load() < 470 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		tr.restartWith(code)
+		tr.awaitHolding()
+		time.Sleep(10 * time.Second)
+		tr.kill()
+		tr.cut()
+		cfg := tr.config()
+		cfg.Build, cfg.Kinds[0].Kind = "next", code(cfg.Kinds[0].Kind)
+		var err error
+		tr.Tractor, err = edge.Start(cfg)
+		require.NoError(t, err)
+		tr.record(provisional, "offline")
+	})
+}

@@ -55,6 +55,9 @@ func (a *incarnation) perform(at *attempt, pause time.Duration) {
 	if pause > 0 {
 		await(ctx, time.After(pause))
 	}
+	if h.provisional != nil {
+		a.awaitTarget(at)
+	}
 	trial := at.trial
 	at.trial = nil
 	trial.begin(ctx) // A shard that cannot save the note grants no lease either.
@@ -72,6 +75,9 @@ func (a *incarnation) perform(at *attempt, pause time.Duration) {
 	leased := kind.WithLease(h.ctx, func(ctx context.Context) error { return a.checkLease(ctx, at) })
 	guard(leased, at.action.Do, at.commitment, func(result kind.Result) {
 		trial.end(true)
+		if h.provisional != nil {
+			a.noteCall(at, result)
+		}
 		h.actions.Add(-1)
 		at.took = a.uptime() - at.savedAt
 		a.tell(func() { a.end(at, result) })

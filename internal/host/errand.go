@@ -22,7 +22,8 @@ var (
 
 // runErrand waits for work, and gives it up if one of its calls hangs. It does not start one whose last try still hangs, which
 // would cost another goroutine. If slow is not nil, it is called at each look that finds a late errand in the kind's code.
-func (t *table) runErrand(e errand, slow func(), work func(*decide.Calls)) error {
+// suspect names the call that is given up.
+func (t *table) runErrand(e errand, slow func(), suspect func() uint64, work func(*decide.Calls)) error {
 	h := t.host
 	if givenUp, _ := h.slowErrands.Load(e); givenUp == true {
 		return errStillHung
@@ -58,6 +59,9 @@ func (t *table) runErrand(e errand, slow func(), work func(*decide.Calls)) error
 		}
 		if seenFor >= t.patienceWith(e.subject) && calls.End(seenCall) {
 			h.slowErrands.Store(e, true)
+			if t.leaveBehind(e.subject, suspect(), seenFor, ended); seenFor >= giveUpAfter {
+				h.follower.markUntil(ended)
+			}
 			go func() {
 				<-ended
 				h.slowErrands.Delete(e)

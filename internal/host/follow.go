@@ -147,6 +147,18 @@ func (f *follower) countInKinds(change int32) {
 	}
 }
 
+// markUntil keeps the mark set for code that was given up, which may have had a standby. f may be nil.
+func (f *follower) markUntil(returned <-chan struct{}) {
+	if f == nil {
+		return
+	}
+	f.countInKinds(1)
+	f.host.goroutines.Go(func() {
+		await(f.host.ctx, returned)
+		f.countInKinds(-1)
+	})
+}
+
 // pause drops what comes for followPause.
 func (f *follower) pause() {
 	f.mu.Lock()

@@ -33,6 +33,8 @@ type member struct {
 	// hung names the subject once the turn has lasted too long, and givenUp says that the subject has gone on without it.
 	hung    string
 	givenUp bool
+	// returned is closed if it ends after that.
+	returned chan struct{}
 	// seeksMove means that the subject's inbox is being read for it. In the turn soughtIn, it had no move up to soughtTo.
 	seeksMove          bool
 	soughtIn, soughtTo uint64
@@ -124,10 +126,11 @@ func (t *table) giveUp(m *member, after time.Duration) {
 		return
 	}
 	a := m.serving
-	m.serving, m.givenUp = nil, true
+	m.serving, m.givenUp, m.returned = nil, true, make(chan struct{})
 	// This goroutine takes the member's place, so that a stop does not wait for the handler.
 	go func() {
 		defer t.host.goroutines.Done()
+		t.leaveBehind(a.id, a.inputSuspect(&a.kit.input), after, m.returned)
 		t.finishTurn(a, refusal.New(refusal.HandlerHung, "the handler did not return within %v", after), after < giveUpAfter)
 	}()
 }
@@ -142,6 +145,7 @@ func (t *table) depart(m *member) {
 	a, givenUp := m.serving, m.givenUp
 	t.mu.Unlock()
 	if givenUp {
+		close(m.returned)
 		return
 	}
 	defer t.host.goroutines.Done()

@@ -3,6 +3,7 @@ package host
 import (
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 )
@@ -11,6 +12,8 @@ import (
 type kit struct {
 	host  *Host
 	draft decide.Draft
+	// input is the one that answers for the handler which is running.
+	input kind.Input
 	// now is for the turn's first step, and zero once that has used it.
 	now time.Time
 	// steps counts those that it began, and began is when the latest did, if that is timed.

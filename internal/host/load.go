@@ -38,6 +38,8 @@ type load struct {
 	started atomic.Bool
 	// trial is set once one covers the rebuilding of the state.
 	trial *trial
+	// suspect is the snapshot or entry that the kind's code has last been given.
+	suspect atomic.Uint64
 
 	run   uint64
 	image *pb.Image

@@ -21,8 +21,10 @@ import (
 // therefore not set aside. Only the calls rest, each subject's for a time of its own, which parts the sound from the deadly.
 
 const (
-	// provenAfter is how long a call must go on to be cleared. One that takes hours would else be blamed for every kill.
-	provenAfter = 2 * time.Minute
+	// A Do may take hours, and so be under way at every kill. Once it has gone on for longAfter, it
+	// lingers on a trial with a count of its own, of which excusedLongDeaths do not count.
+	longAfter         = 2 * time.Minute
+	excusedLongDeaths = 2 * limits.Trials
 	// noteTime bounds the wait for a trial's note.
 	noteTime = 30 * time.Second
 )
@@ -39,6 +41,8 @@ func (s callSort) suspect(c *tesselv1.Commitment) uint64 {
 	return commitmentSuspect(string(s) + " " + c.Id)
 }
 
+func longCallSuspect(c *tesselv1.Commitment) uint64 { return commitmentSuspect("long " + c.Id) }
+
 // mayHaveBeenCalled spares a commitment's first call, which has killed nothing yet.
 func mayHaveBeenCalled(c *tesselv1.Commitment) bool {
 	return c.Doubt != "" || c.Repeats+c.FreshKeys > 0
@@ -50,6 +54,9 @@ func (a *incarnation) rests(c *tesselv1.Commitment, sort callSort) bool {
 		return false
 	}
 	deaths, left := a.restOf(sort.suspect(c))
+	if left <= 0 && sort == doCall {
+		deaths, left = a.table.lingeringRest(a.id, longCallSuspect(c), excusedLongDeaths)
+	}
 	if left <= 0 {
 		return false
 	}
@@ -70,7 +77,7 @@ func (a *incarnation) rests(c *tesselv1.Commitment, sort callSort) bool {
 func (a *incarnation) restOf(suspect uint64) (deaths uint32, left time.Duration) {
 	h := a.table.host
 	if h.provisional != nil {
-		return h.provisional.RestOfCall(suspect)
+		return h.provisional.RestOfCall(suspect, 0)
 	}
 	if unendedTrialOf(a.unended, pb.TrialInput_PERFORMER_INPUT, suspect).Deaths() == 0 {
 		return 0, 0
@@ -93,8 +100,10 @@ type callTrial struct {
 	of       *incarnation
 	note     *pb.Trial
 	finished atomic.Bool
-	// proven ends it while the call goes on.
-	proven *time.Timer
+	// long is the suspect that a Do becomes after longAfter. It is 0 for a Check, which has no right to take so long.
+	long       uint64
+	becomeLong *time.Timer
+	returned   chan struct{}
 }
 
 // trialOfCall runs in the subject's turn.
@@ -109,10 +118,14 @@ func (a *incarnation) trialOfCall(c *tesselv1.Commitment, sort callSort) *callTr
 		return nil
 	}
 	last := unendedTrialOf(a.unended, pb.TrialInput_PERFORMER_INPUT, suspect)
-	return &callTrial{of: a, note: &pb.Trial{
+	t := &callTrial{of: a, returned: make(chan struct{}), note: &pb.Trial{
 		Subject: a.id, Input: pb.TrialInput_PERFORMER_INPUT, Suspect: suspect,
 		Id: rand.Uint64(), Count: last.GetCount() + 1, Hosts: []*tesselv1.Host{h.self}, Builds: h.buildsAfter(last),
 	}}
+	if sort == doCall {
+		t.long = longCallSuspect(c)
+	}
+	return t
 }
 
 // begin reports whether a death would now be counted. Either way, end must follow.
@@ -132,14 +145,20 @@ func (t *callTrial) begin(ctx context.Context) (noted bool) {
 		table.noteTrial(t.note, pb.TrialStage_TRIAL_BEGUN, func() { saved <- true })
 		noted = await(ctx, saved) && t.of.heldBy.Load() != 0
 	}
-	t.proven = time.AfterFunc(provenAfter, func() { t.finish(true) })
+	t.becomeLong = time.AfterFunc(longAfter, func() {
+		if t.long != 0 && h.ctx.Err() == nil {
+			table.linger(t.of.id, t.long, t.returned)
+			t.finish(true)
+		}
+	})
 	return noted
 }
 
 // end says whether the call was made and has returned. If not, its count stays as it was.
 func (t *callTrial) end(returned bool) {
 	if t != nil {
-		t.proven.Stop()
+		t.becomeLong.Stop()
+		close(t.returned)
 		t.finish(returned && t.of.table.host.ctx.Err() == nil)
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/chain"
-	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -27,6 +25,8 @@ type Provisional interface {
 	SiteTime() time.Time
 	// Confirm puts a question to the shard itself. It returns nil only when ctx ends.
 	Confirm(ctx context.Context, confirm *pb.Confirm) *pb.Result
+	// ResumesReplay reports whether an image's snapshot is only a replay's progress, which no other build may use.
+	ResumesReplay() bool
 	// Deciding comes before a handler runs on an input, which suspect names. It returns a failure to stand in
 	// for one that keeps killing the process. The input is blamed for a death until the next, or Decided.
 	Deciding(input pb.TrialInput, suspect uint64) *tesselv1.Refusal
@@ -34,11 +34,14 @@ type Provisional interface {
 	// Encoding and Encoded are the same for the state's encoder, which may run within a step or between two.
 	Encoding() *tesselv1.Refusal
 	Encoded()
-	// Calling and Called come around a performer's call that may have killed before. Unless it is cleared, its count stays as it was.
+	// Rebuilding and Rebuilt are the same for one snapshot or entry, as the state is rebuilt.
+	Rebuilding(suspect uint64) *tesselv1.Refusal
+	Rebuilt()
+	// Calling and Called come around a performer's call that may have killed before, or code that lingers. Unless it is cleared, its count stays as it was.
 	Calling(suspect uint64)
 	Called(suspect uint64, cleared bool)
-	// RestOfCall says how long such a call must still wait.
-	RestOfCall(suspect uint64) (deaths uint32, left time.Duration)
+	// RestOfCall says how long such a call must still wait, if some of its deaths are excused.
+	RestOfCall(suspect uint64, excused uint32) (deaths uint32, left time.Duration)
 }
 
 // endPoll is how often EndActions looks.
@@ -100,22 +103,6 @@ func (a *incarnation) spareHandler(at *attempt) {
 // onlyEnds reports whether a tractor's stop waits for nothing but this subject's turns.
 func (a *incarnation) onlyEnds() bool {
 	return a.table.endingActions.Load() && a.table.host.actions.Load() == 0
-}
-
-// DecidingOnBoard implements decide.Host. An input is named by its content, since each try of it may have another id and sequence.
-func (a *incarnation) DecidingOnBoard(in *kind.Input, fromInbox bool) *tesselv1.Refusal {
-	p := a.table.host.provisional
-	switch {
-	case p == nil:
-		return nil
-	case in.Settled != nil:
-		return p.Deciding(pb.TrialInput_OUTCOME_INPUT, commitmentSuspect(in.Settled.Id))
-	case in.Overdue != nil:
-		return p.Deciding(pb.TrialInput_OUTCOME_INPUT, commitmentSuspect("overdue "+in.Overdue.Id))
-	case fromInbox:
-		return p.Deciding(pb.TrialInput_INBOX_INPUT, chain.Digest(a.id, in.Command, in.Data)|1)
-	}
-	return p.Deciding(pb.TrialInput_REQUEST_INPUT, chain.Digest(a.id, in.Command, in.Data)|1)
 }
 
 // awaitStart is awaitLease for a provisional cluster.

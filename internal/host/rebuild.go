@@ -31,7 +31,10 @@ func (l *load) rebuild() error {
 		}
 	}
 	var failure error
-	err := t.runErrand(errand{l.a.id, rebuilt}, slow, func(calls *decide.Calls) { failure = l.restore(calls) })
+	err := t.runErrand(errand{l.a.id, rebuilt}, slow, l.suspect.Load, func(calls *decide.Calls) { failure = l.restore(calls) })
+	if h.provisional != nil {
+		h.provisional.Rebuilt()
+	}
 	if back != nil {
 		back()
 		h.slowLoads.Add(-1)
@@ -42,14 +45,33 @@ func (l *load) rebuild() error {
 	return failure
 }
 
+// call runs the kind's code on a snapshot or an entry, unless that keeps killing the process.
+func (l *load) call(calls *decide.Calls, suspect uint64, code func()) (deadly *tesselv1.Refusal) {
+	p := l.a.table.host.provisional
+	if l.suspect.Store(suspect); p != nil {
+		deadly = p.Rebuilding(suspect)
+	} else {
+		deadly = l.a.table.barLingering(l.a.id, suspect)
+	}
+	if deadly != nil {
+		return deadly
+	}
+	if calls.Do(code); p != nil {
+		p.Rebuilt()
+	}
+	return nil
+}
+
 func (l *load) restore(calls *decide.Calls) error {
 	if l.image.After != 0 {
 		return l.replay(calls, l.image.After)
 	}
 	a, view, snapshot := l.a, l.view, l.image.Snapshot
 	var err error
-	calls.Do(func() { err = view.Restore(a.kind.Kind, snapshot) })
+	deadly := l.call(calls, snapshotSuspect(snapshot.GetPosition()), func() { err = view.Restore(a.kind.Kind, snapshot) })
 	switch {
+	case deadly != nil:
+		return a.stop("the state of %s at entry %d cannot be restored: %s", a.id, snapshot.GetPosition(), deadly.Reason)
 	case err == nil:
 		return l.replay(calls, snapshot.GetPosition())
 	case snapshot == nil:
@@ -76,7 +98,10 @@ func (l *load) replay(calls *decide.Calls, at uint64) error {
 		}
 		entry := page[0].Entry
 		var err error
-		if calls.Do(func() { err = l.view.Apply(entry.Position, entry.Events) }); err != nil {
+		if deadly := l.call(calls, entrySuspect(entry.Position), func() { err = l.view.Apply(entry.Position, entry.Events) }); deadly != nil {
+			return l.a.stop("entry %d of %s cannot be applied: %s", entry.Position, l.a.id, deadly.Reason)
+		}
+		if err != nil {
 			// The image does not list the events that the first release recorded, and a tractor's lists none.
 			var needs kind.Forms
 			needs.AddEvents(entry.Events)

@@ -34,7 +34,7 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	if p := a.table.host.provisional; !a.mayStart(c) || p != nil && !p.MayRelease() || a.askedToWait(c) {
 		return false
 	}
-	if a.slotsHeld >= subjectActions {
+	if !a.hasRoomForCall(action) {
 		a.throttled = true
 		return false
 	}

@@ -46,6 +46,9 @@ func (l *load) fetch() error {
 		if !l.usable() {
 			return nil
 		}
+		if l.image.Authority.GetHolder() == nil {
+			a.table.takeLingering(a.id, l.image)
+		}
 		if l.view = decide.NewView(a.id, l.run, l.image); l.bare {
 			return nil
 		}
@@ -65,7 +68,8 @@ func (l *load) fetch() error {
 			}
 		}
 		forms := l.start(warm)
-		l.tail.passedOver = l.tail.passedOver || ask.SnapshotBefore != 0
+		p := a.table.host.provisional
+		l.tail.passedOver = l.tail.passedOver || ask.SnapshotBefore != 0 || p != nil && p.ResumesReplay()
 		if a.kind.code != nil {
 			l.view.MarkNewForms(forms)
 		}

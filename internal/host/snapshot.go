@@ -158,10 +158,12 @@ func (t *table) encodeState(id string, view *decide.View) (*tesselv1.Snapshot, e
 			return nil, deadly
 		}
 		defer p.Encoded()
+	} else if deadly := t.barLingering(id, EncoderSuspect); deadly != nil {
+		return nil, deadly
 	}
 	var snapshot *tesselv1.Snapshot
 	var failure error
-	if err := t.runErrand(errand{id, encoded}, nil, func(calls *decide.Calls) {
+	if err := t.runErrand(errand{id, encoded}, nil, func() uint64 { return EncoderSuspect }, func(calls *decide.Calls) {
 		calls.Do(func() { snapshot, failure = view.Snapshot() })
 	}); err != nil {
 		return nil, err

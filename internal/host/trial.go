@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host/decide"
@@ -139,6 +140,34 @@ func unendedTrialOf(trials []*pb.Trial, input pb.TrialInput, suspect uint64) *pb
 // A suspect is never 0.
 func requestSuspect(r *request) uint64   { return r.digest | 1 }
 func commitmentSuspect(id string) uint64 { return chain.Digest("", id, nil) | 1 }
+
+// inputSuspect goes by content, since each try of an input may have another id and sequence.
+func (a *incarnation) inputSuspect(in *kind.Input) uint64 {
+	switch {
+	case in.Settled != nil:
+		return commitmentSuspect(in.Settled.Id)
+	case in.Overdue != nil:
+		return commitmentSuspect("overdue " + in.Overdue.Id)
+	}
+	return chain.Digest(a.id, in.Command, in.Data) | 1
+}
+
+// Deciding implements decide.Host.
+func (a *incarnation) Deciding(in *kind.Input, fromInbox bool) *tesselv1.Refusal {
+	a.kit.input = *in
+	switch p := a.table.host.provisional; {
+	case p == nil && !a.table.lingering.known.Load():
+		return nil
+	case p == nil:
+		return a.table.barLingering(a.id, a.inputSuspect(in))
+	case in.Settled != nil || in.Overdue != nil:
+		return p.Deciding(pb.TrialInput_OUTCOME_INPUT, a.inputSuspect(in))
+	case fromInbox:
+		return p.Deciding(pb.TrialInput_INBOX_INPUT, a.inputSuspect(in))
+	default:
+		return p.Deciding(pb.TrialInput_REQUEST_INPUT, a.inputSuspect(in))
+	}
+}
 
 // mayDecideRequest spares most first attempts the trial, since those cannot have killed anything yet.
 func (a *incarnation) mayDecideRequest(r *request) bool {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
@@ -40,6 +42,32 @@ func breakerWarnings(hosts []*tesselv1.HostStatus) (warnings []string) {
 	return warnings
 }
 
+// onBoardWarnings has one line for each action that fails on any linked tractor, and one for the subjects that are stopped on them.
+func onBoardWarnings(links []*pb.TractorLink) (warnings []string) {
+	slices.SortFunc(links, func(a, b *pb.TractorLink) int { return cmp.Compare(a.Name, b.Name) })
+	tractors, reasons := map[string][]string{}, map[string]string{}
+	note := func(link *pb.TractorLink, trouble, reason string) {
+		tractors[trouble], reasons[trouble] = append(tractors[trouble], link.Name), cmp.Or(reasons[trouble], refusal.Clip(reason))
+	}
+	for _, link := range links {
+		id, _ := subject.Parse(link.Subject)
+		for _, b := range link.Failing {
+			note(link, "calls of "+actionName(id.Kind, b.Action)+" fail or are put off", b.Reason)
+		}
+		if link.Stopped != "" {
+			note(link, "a subject is stopped", link.Stopped)
+		}
+	}
+	for _, trouble := range slices.Sorted(maps.Keys(tractors)) {
+		where := tractors[trouble][0]
+		if count := len(tractors[trouble]); count > 1 {
+			where = fmt.Sprintf("%d tractors, such as %s", count, where)
+		}
+		warnings = append(warnings, fmt.Sprintf("%s on %s: %s", trouble, where, reasons[trouble]))
+	}
+	return warnings
+}
+
 // Query adds to a shard's answer what hosts have announced of why its commitments wait. A tractor's inquiry is for the hosts alone.
 func (b backend) Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error) {
 	if ask := q.GetAtWork(); ask != nil {
@@ -55,6 +83,9 @@ func (b backend) Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answ
 func (n *lifetime) explain(commitments ...*tesselv1.Commitment) {
 	for _, c := range commitments {
 		wait := c.GetWait()
+		if wait.GetCause() == tesselv1.Wait_TRACTOR {
+			blameTarget(c, n.fleet.FailingOn(wait.Host, c.Subject))
+		}
 		if wait.GetCause() != tesselv1.Wait_TURN {
 			continue
 		}
@@ -68,10 +99,16 @@ func (n *lifetime) explain(commitments ...*tesselv1.Commitment) {
 		if !slices.Contains(holder.Actions, actionName(id.Kind, action)) {
 			wait.Cause, wait.Reason = tesselv1.Wait_PERFORMER, fmt.Sprintf("%s has no target or performer for %q", wait.Host, action)
 		}
-		for _, b := range holder.Status.GetBreakers() {
-			if b.Kind == id.Kind && b.Action == action {
-				wait.Cause, wait.Reason = tesselv1.Wait_BREAKER, fmt.Sprintf("calls of %q fail, so %s holds it back: %s", action, wait.Host, b.Reason)
-			}
+		blameTarget(c, holder.Status.GetBreakers())
+	}
+}
+
+// blameTarget takes the breakers of the host for which a commitment waits. A tractor's name no kind.
+func blameTarget(c *tesselv1.Commitment, breakers []*tesselv1.Breaker) {
+	id, _ := subject.Parse(c.Subject)
+	for _, b := range breakers {
+		if cmp.Or(b.Kind, id.Kind) == id.Kind && b.Action == c.Promise.GetAction() {
+			c.Wait.Cause, c.Wait.Reason = tesselv1.Wait_BREAKER, fmt.Sprintf("calls of %q fail, so %s holds it back: %s", b.Action, c.Wait.Host, b.Reason)
 		}
 	}
 }

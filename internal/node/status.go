@@ -93,6 +93,7 @@ func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.Site
 		}
 	}
 	status.Warnings = append(status.Warnings, breakerWarnings(status.Hosts)...)
+	status.Warnings = append(status.Warnings, onBoardWarnings(n.fleet.Links(func(string) bool { return true }))...)
 	if outage := n.fleet.Outage(); outage != "" {
 		status.Problems = append(status.Problems, outage)
 	}

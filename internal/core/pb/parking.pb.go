@@ -35,6 +35,8 @@ const (
 	TrialInput_OUTCOME_INPUT TrialInput = 4
 	// One commitment's check, or its next call. It always names a suspect, and sets no subject aside.
 	TrialInput_PERFORMER_INPUT TrialInput = 5
+	// Code that runs on after it was given up as hung, or a call that has gone on for long. It too names a suspect, and sets no subject aside.
+	TrialInput_LINGERING_INPUT TrialInput = 6
 )
 
 // Enum value maps for TrialInput.
@@ -46,6 +48,7 @@ var (
 		3: "JOURNAL_INPUT",
 		4: "OUTCOME_INPUT",
 		5: "PERFORMER_INPUT",
+		6: "LINGERING_INPUT",
 	}
 	TrialInput_value = map[string]int32{
 		"INBOX_INPUT":     0,
@@ -54,6 +57,7 @@ var (
 		"JOURNAL_INPUT":   3,
 		"OUTCOME_INPUT":   4,
 		"PERFORMER_INPUT": 5,
+		"LINGERING_INPUT": 6,
 	}
 )
 
@@ -160,7 +164,7 @@ type Trial struct {
 	Marking []uint64 `protobuf:"fixed64,10,rep,packed,name=marking,proto3" json:"marking,omitempty"`
 	// Those that came back without the mark. The leader finds them, and the next trial keeps them for when that server is away again.
 	Alibis []uint64 `protobuf:"fixed64,11,rep,packed,name=alibis,proto3" json:"alibis,omitempty"`
-	// When the subject was set aside, or a performer's trial began, by its host's wall clock.
+	// When the subject was set aside, or a trial that sets none aside began, by its host's wall clock.
 	SetAsideUnixMs int64 `protobuf:"varint,12,opt,name=set_aside_unix_ms,json=setAsideUnixMs,proto3" json:"set_aside_unix_ms,omitempty"`
 	// If not 0, a digest of the one request or commitment that is on trial. It has a count of its own,
 	// which goes on from that of the sort's trial that named none.
@@ -310,7 +314,7 @@ const file_tessel_cluster_parking_proto_rawDesc = "" +
 	" \x03(\x06R\amarking\x12\x16\n" +
 	"\x06alibis\x18\v \x03(\x06R\x06alibis\x12)\n" +
 	"\x11set_aside_unix_ms\x18\f \x01(\x03R\x0esetAsideUnixMs\x12\x18\n" +
-	"\asuspect\x18\r \x01(\x06R\asuspect*|\n" +
+	"\asuspect\x18\r \x01(\x06R\asuspect*\x91\x01\n" +
 	"\n" +
 	"TrialInput\x12\x0f\n" +
 	"\vINBOX_INPUT\x10\x00\x12\x11\n" +
@@ -318,7 +322,8 @@ const file_tessel_cluster_parking_proto_rawDesc = "" +
 	"\vCHECK_INPUT\x10\x02\x12\x11\n" +
 	"\rJOURNAL_INPUT\x10\x03\x12\x11\n" +
 	"\rOUTCOME_INPUT\x10\x04\x12\x13\n" +
-	"\x0fPERFORMER_INPUT\x10\x05*X\n" +
+	"\x0fPERFORMER_INPUT\x10\x05\x12\x13\n" +
+	"\x0fLINGERING_INPUT\x10\x06*X\n" +
 	"\n" +
 	"TrialStage\x12\x0f\n" +
 	"\vTRIAL_BEGUN\x10\x00\x12\x0f\n" +

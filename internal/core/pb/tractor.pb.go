@@ -482,6 +482,10 @@ type TractorLink struct {
 	CannotRead   string `protobuf:"bytes,78,opt,name=cannot_read,json=cannotRead,proto3" json:"cannot_read,omitempty"`
 	HungHandlers uint32 `protobuf:"varint,11,opt,name=hung_handlers,json=hungHandlers,proto3" json:"hung_handlers,omitempty"`
 	DiskFull     bool   `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// The first few actions whose calls fail or are put off, each with only its name and a short reason.
+	Failing []*tesselv1.Breaker `protobuf:"bytes,13,rep,name=failing,proto3" json:"failing,omitempty"`
+	// Why its code has lately failed to rebuild its subject's state, if it has.
+	Stopped string `protobuf:"bytes,14,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// As in Loss. It held its subject until its site was restored, whatever the backup says.
 	LostEpoch     uint64 `protobuf:"varint,221,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -621,6 +625,20 @@ func (x *TractorLink) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *TractorLink) GetFailing() []*tesselv1.Breaker {
+	if x != nil {
+		return x.Failing
+	}
+	return nil
+}
+
+func (x *TractorLink) GetStopped() string {
+	if x != nil {
+		return x.Stopped
+	}
+	return ""
 }
 
 func (x *TractorLink) GetLostEpoch() uint64 {
@@ -1541,7 +1559,7 @@ var File_tessel_cluster_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8d\x02\n" +
+	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8d\x02\n" +
 	"\x02Up\x12/\n" +
 	"\x04link\x18\x01 \x01(\v2\x1b.tessel.cluster.TractorLinkR\x04link\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x04R\x03tag\x12\x12\n" +
@@ -1579,7 +1597,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\x12\x16\n" +
 	"\x06server\x18d \x01(\tR\x06server\x12\x1a\n" +
 	"\bsuspects\x18e \x03(\tR\bsuspects\x12<\n" +
-	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\"\xe6\x03\n" +
+	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\"\xae\x04\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1600,7 +1618,9 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\vcannot_read\x18N \x01(\tR\n" +
 	"cannotRead\x12#\n" +
 	"\rhung_handlers\x18\v \x01(\rR\fhungHandlers\x12\x1b\n" +
-	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12\x1e\n" +
+	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12,\n" +
+	"\afailing\x18\r \x03(\v2\x12.tessel.v1.BreakerR\afailing\x12\x18\n" +
+	"\astopped\x18\x0e \x01(\tR\astopped\x12\x1e\n" +
 	"\n" +
 	"lost_epoch\x18\xdd\x01 \x01(\x04R\tlostEpoch\"v\n" +
 	"\fTractorLinks\x121\n" +
@@ -1711,13 +1731,14 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*tesselv1.Receipt)(nil),     // 22: tessel.v1.Receipt
 	(*tesselv1.Refusal)(nil),     // 23: tessel.v1.Refusal
 	(*tesselv1.Code)(nil),        // 24: tessel.v1.Code
-	(*tesselv1.Snapshot)(nil),    // 25: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),      // 26: tessel.v1.Report
-	(*Base)(nil),                 // 27: tessel.cluster.Base
-	(*Remembered)(nil),           // 28: tessel.cluster.Remembered
-	(*tesselv1.InboxItem)(nil),   // 29: tessel.v1.InboxItem
-	(*tesselv1.Commitment)(nil),  // 30: tessel.v1.Commitment
-	(*tesselv1.RequestID)(nil),   // 31: tessel.v1.RequestID
+	(*tesselv1.Breaker)(nil),     // 25: tessel.v1.Breaker
+	(*tesselv1.Snapshot)(nil),    // 26: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),      // 27: tessel.v1.Report
+	(*Base)(nil),                 // 28: tessel.cluster.Base
+	(*Remembered)(nil),           // 29: tessel.cluster.Remembered
+	(*tesselv1.InboxItem)(nil),   // 30: tessel.v1.InboxItem
+	(*tesselv1.Commitment)(nil),  // 31: tessel.v1.Commitment
+	(*tesselv1.RequestID)(nil),   // 32: tessel.v1.RequestID
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	4,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
@@ -1731,32 +1752,33 @@ var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	23, // 8: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
 	1,  // 9: tessel.cluster.Down.question:type_name -> tessel.cluster.RequestQuestion
 	24, // 10: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
-	4,  // 11: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
-	4,  // 12: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
-	7,  // 13: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
-	8,  // 14: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
-	25, // 15: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
-	26, // 16: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
-	9,  // 17: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
-	27, // 18: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
-	10, // 19: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
-	11, // 20: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
-	28, // 21: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
-	28, // 22: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
-	29, // 23: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	30, // 24: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
-	11, // 25: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	27, // 26: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
-	9,  // 27: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	15, // 28: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
-	31, // 29: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
-	16, // 30: tessel.cluster.Deaths.by_input:type_name -> tessel.cluster.Deaths.ByInputEntry
-	25, // 31: tessel.cluster.Replay.snapshot:type_name -> tessel.v1.Snapshot
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 11: tessel.cluster.TractorLink.failing:type_name -> tessel.v1.Breaker
+	4,  // 12: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
+	4,  // 13: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
+	7,  // 14: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
+	8,  // 15: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
+	26, // 16: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
+	27, // 17: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
+	9,  // 18: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
+	28, // 19: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
+	10, // 20: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
+	11, // 21: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
+	29, // 22: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
+	29, // 23: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
+	30, // 24: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	31, // 25: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	11, // 26: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
+	28, // 27: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	9,  // 28: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
+	15, // 29: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
+	32, // 30: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
+	16, // 31: tessel.cluster.Deaths.by_input:type_name -> tessel.cluster.Deaths.ByInputEntry
+	26, // 32: tessel.cluster.Replay.snapshot:type_name -> tessel.v1.Snapshot
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }

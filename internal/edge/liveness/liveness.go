@@ -193,6 +193,18 @@ func (f *Fleet) Links(match func(subject string) bool) (links []*pb.TractorLink)
 	return links
 }
 
+// FailingOn returns the actions whose calls fail on a subject's tractor, while that is linked.
+func (f *Fleet) FailingOn(name, subject string) []*tesselv1.Breaker {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if records := f.bySubject[subject]; len(records) > 0 {
+		if r := latest(records); r.Name == name && r.linked(f.clock.Uptime()) {
+			return r.Failing
+		}
+	}
+	return nil
+}
+
 // Unheard returns the silent tractors whose subjects match, each as it was last heard.
 func (f *Fleet) Unheard(match func(subject string) bool) (links []*pb.TractorLink) {
 	f.mu.RLock()

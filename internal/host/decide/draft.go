@@ -35,8 +35,8 @@ type Host interface {
 	OutboxFull() bool
 	// HandlerFailed tells of a handler that failed.
 	HandlerFailed(Failure)
-	// DecidingOnBoard comes before a tractor's handler runs. It returns nil, or a failure to stand in for it.
-	DecidingOnBoard(in *kind.Input, fromInbox bool) *tesselv1.Refusal
+	// Deciding comes before a handler runs. It returns nil, or a failure to stand in for one that keeps killing the process.
+	Deciding(in *kind.Input, fromInbox bool) *tesselv1.Refusal
 }
 
 // Step is a decided entry, with the parts of it that every step has. Its draft reuses

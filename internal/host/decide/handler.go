@@ -112,8 +112,8 @@ func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
 	d.in.Subject, d.in.Position, d.in.Now, d.in.NewID = d.view.subject, d.view.position, d.now, d.newID
 	d.in.OnBoard, d.out = d.host.Self().IsTractor(), kind.Output{}
 	// A commitment that this step opened has another id at each try, so the handler that opened it answers for it.
-	if d.in.OnBoard && d.in.Settled.GetOpenedAt() != d.step.Entry.Position {
-		if deadly := d.host.DecidingOnBoard(&d.in, d.step.Entry.Takes != 0); deadly != nil {
+	if d.in.Settled.GetOpenedAt() != d.step.Entry.Position {
+		if deadly := d.host.Deciding(&d.in, d.step.Entry.Takes != 0); deadly != nil {
 			return deadly, false, nil
 		}
 	}

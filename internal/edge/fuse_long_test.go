@@ -1,3 +1,5 @@
+//go:build long
+
 package edge_test
 
 import (
@@ -10,7 +12,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // fuse stands for code that ends its process some time after it is entered.
@@ -76,12 +77,34 @@ func (s deadlyReplayState) Apply(position uint64, event *tesselv1.Event) error {
 }
 
 func TestATractorStopsReplayingAnEventThatKeepsKillingIt(t *testing.T) {
-	knownbug.Expect(t, "it is still killed")
 	inYard(t, 1, func(_ *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		tr.record(saved, "deadly")
 		tr.kill()
 		tr.requireFewDeaths(0, func(h *kind.Hosted, f fuse) { h.Kind = deadlyReplay{upgraded{h.Kind}, f} })
+		tr.takeOver()
+		tr.awaitAshore()
+	})
+}
+
+// slowDeadlyEncoder is a kind that dies as its state is encoded.
+type slowDeadlyEncoder slowDeath
+
+type slowDeadlyEncoderState slowDeathState
+
+func (k slowDeadlyEncoder) New() kind.State { return slowDeadlyEncoderState{k.Kind.New(), k.fuse} }
+
+func (s slowDeadlyEncoderState) Snapshot() (uint32, []byte, error) {
+	s.burn()
+	return s.State.Snapshot()
+}
+
+func TestAnEncoderThatKillsItsTractorAfterItHungIsBlamed(t *testing.T) {
+	inYard(t, 1, func(_ *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.record(saved, "first")
+		tr.kill()
+		tr.requireFewDeaths(35*time.Second, func(h *kind.Hosted, f fuse) { h.Kind = slowDeadlyEncoder{h.Kind, f} })
 	})
 }
 
@@ -106,7 +129,6 @@ func (s slowDeathState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refus
 }
 
 func TestAHandlerThatKillsItsTractorAfterItHungIsBlamed(t *testing.T) {
-	knownbug.Expect(t, "it is still killed")
 	inYard(t, 1, func(_ *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		tr.goOffline()
@@ -130,7 +152,6 @@ func (p slowDeadlyCheck) Check(context.Context, *tesselv1.Commitment) kind.Resul
 }
 
 func TestACheckThatKillsItsTractorAfterTwoMinutesIsBlamed(t *testing.T) {
-	knownbug.Expect(t, "it is still killed")
 	inYard(t, 1, func(_ *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		_, finish := tr.underWay("job")

@@ -1,0 +1,93 @@
+package edge_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/host/builtin"
+)
+
+// gate is a second target, which gives one result until it is opened.
+type gate struct {
+	kind.Performer
+	shut  kind.Result
+	open  atomic.Bool
+	tries atomic.Int32
+}
+
+func (g *gate) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	if g.tries.Add(1); g.open.Load() || string(c.Promise.Data) == "let through" {
+		return g.Performer.Do(ctx, c)
+	}
+	return g.shut
+}
+
+func (y *yard) tractorWithGate(shut kind.Result) (*tractor, *gate) {
+	g := &gate{Performer: y.crane, shut: shut}
+	hosted := builtin.Log(map[string]builtin.Target{"crane": {URL: "http://crane.invalid"}, "gate": {URL: "http://gate.invalid"}}).Hosted()
+	hosted.Performers = map[string]kind.Performer{"crane": y.crane, "gate": g}
+	return y.park("t1").startWith(hosted).awaitHolding(), g
+}
+
+func (tr *tractor) oweGate(id, data string, calls int) []string {
+	return tr.record(saved, id, slices.Repeat([]*tesselv1.Call{{Target: "gate", Data: []byte(data)}}, calls)...).Commitments
+}
+
+func TestATargetThatIsDownHoldsUpNoOtherOnATractor(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, gate := y.tractorWithGate(kind.Result{Ending: kind.NotSent, Reason: "connection refused"})
+		tr.oweGate("kept", "", 256)
+		last := tr.oweGate("one more", "", 1)[0]
+		sound := tr.promise(saved, "job")
+		time.Sleep(15 * time.Second)
+		require.Equal(t, fulfilled, tr.commitment(sound).State)
+		require.Equal(t, tesselv1.Wait_BREAKER, tr.commitment(last).Wait.GetCause())
+
+		gate.open.Store(true)
+		tr.awaitState(last, fulfilled)
+	})
+}
+
+func TestATargetThatFailsOnATractorIsNamed(t *testing.T) {
+	for _, ending := range []kind.Ending{kind.NotSent, kind.Unknown} {
+		t.Run(fmt.Sprint(ending), func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr, gate := y.tractorWithGate(kind.Result{Ending: ending, Reason: "the gate is shut"})
+				for i := range 20 {
+					tr.oweGate(fmt.Sprint(i), "", 1)
+					time.Sleep(700 * time.Millisecond)
+				}
+				require.Contains(t, y.warnings(), "calls of log/gate fail or are put off on t1: the gate is shut")
+
+				gate.open.Store(true)
+				y.await("the warning has gone", func() bool { return y.warnings() == "" })
+			})
+		})
+	}
+}
+
+func TestATractorMakesNoCallWithinTheWaitThatItsTargetAskedFor(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, gate := y.tractorWithGate(kind.Result{Ending: kind.NotSent, RetryAfter: 20 * time.Second})
+		tr.oweGate("first", "", 1)
+		time.Sleep(time.Second)
+		second := tr.oweGate("second", "let through", 1)[0]
+		time.Sleep(15 * time.Second)
+		require.EqualValues(t, 1, gate.tries.Load())
+
+		// The first is put off again and again, and the second needs no link for its turn.
+		tr.goOffline()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, 1, y.crane.started("let through"))
+		tr.heal()
+		tr.awaitState(second, fulfilled)
+	})
+}

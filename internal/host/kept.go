@@ -1,0 +1,107 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+)
+
+// A tractor keeps a release whose call was not sent, and tries it again itself. No breaker hears of that, since one that
+// opened would hold back the releases which the tractor needs offline. So this file gives those calls their waits and their voice.
+
+// shownAfter spares the status the calls that are put off only briefly.
+const shownAfter = 10 * time.Second
+
+// unsentCalls is what a tractor knows of those, by action.
+type unsentCalls struct {
+	mu       sync.Mutex
+	byAction map[string]*unsent
+}
+
+type unsent struct {
+	// kept has the attempts whose last call was not sent.
+	kept   map[*attempt]bool
+	reason string
+	// since is when kept was last empty, and heldUntil is the end of the longest wait that the target has asked for.
+	since, heldUntil time.Duration
+	logged           bool
+}
+
+// noteCall takes the result of a tractor's call.
+func (a *incarnation) noteCall(at *attempt, result kind.Result) {
+	calls, name, now := &a.table.unsent, at.commitment.Promise.Action, a.uptime()
+	calls.mu.Lock()
+	defer calls.mu.Unlock()
+	if calls.byAction == nil {
+		calls.byAction = map[string]*unsent{}
+	}
+	u := calls.byAction[name]
+	if u == nil {
+		u = &unsent{kept: map[*attempt]bool{}}
+		calls.byAction[name] = u
+	}
+	u.heldUntil = max(u.heldUntil, now+min(result.RetryAfter, longestRetryAfter))
+	if result.Ending != kind.NotSent || at.lapsed.Load() {
+		return
+	}
+	if len(u.kept) == 0 {
+		u.since, u.logged = now, false
+	}
+	if u.reason = cmp.Or(result.Reason, "the call was not sent"); !u.logged && now-u.since >= shownAfter {
+		u.logged = true
+		a.table.host.log.Warn("an action's calls are not sent, and this tractor goes on trying them", "kind", a.kind.Name(), "action", name, "reason", u.reason)
+	}
+	if !u.kept[at] {
+		u.kept[at] = true
+		context.AfterFunc(at.wanted, func() {
+			calls.mu.Lock()
+			defer calls.mu.Unlock()
+			delete(u.kept, at)
+		})
+	}
+}
+
+// awaitTarget sits out the wait that an action's target has asked for. It does not look again, or
+// a call that is put off time after time would keep all others from their turn.
+func (a *incarnation) awaitTarget(at *attempt) {
+	calls := &a.table.unsent
+	var left time.Duration
+	calls.mu.Lock()
+	if u := calls.byAction[at.commitment.Promise.Action]; u != nil {
+		left = u.heldUntil - a.uptime()
+	}
+	calls.mu.Unlock()
+	if left > 0 {
+		await(at.wanted, time.After(left))
+	}
+}
+
+// FailingOnBoard lists a tractor's open breakers, and the actions whose calls have not been sent for a while.
+func (h *Host) FailingOnBoard() []*tesselv1.Breaker {
+	failing, calls := h.Breakers(), &h.tables[0].unsent
+	calls.mu.Lock()
+	defer calls.mu.Unlock()
+	for name, u := range calls.byAction {
+		listed := slices.ContainsFunc(failing, func(b *tesselv1.Breaker) bool { return b.Action == name })
+		if len(u.kept) > 0 && !listed && (h.clock.Uptime()-u.since >= shownAfter || u.heldUntil-u.since >= shownAfter) {
+			failing = append(failing, &tesselv1.Breaker{Action: name, Reason: u.reason})
+		}
+	}
+	slices.SortFunc(failing, func(a, b *tesselv1.Breaker) int { return cmp.Compare(a.Action, b.Action) })
+	return failing
+}
+
+// hasRoomForCall applies a subject's limit. A tractor has it for each action, since it keeps the releases for a target that is down.
+func (a *incarnation) hasRoomForCall(action *action) bool {
+	if a.slotsHeld < subjectActions || a.table.host.provisional == nil {
+		return a.slotsHeld < subjectActions
+	}
+	action.starts.mu.Lock()
+	defer action.starts.mu.Unlock()
+	return action.starts.used < subjectActions
+}
