@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -170,5 +171,40 @@ func TestARequestThatALookupDeniedIsNotRunByAHostThatWasCutOffBeforeItsFirstLoad
 		s.Net.HealAll()
 		time.Sleep(time.Minute)
 		requireDenied()
+	})
+}
+
+// The leader has appended the request, and can confirm reads, but no follower flushes.
+func TestALookupDoesNotDenyARequestThatWaitsForStalledDisks(t *testing.T) {
+	inSickSite(t, 3, func(t *testing.T, s *sickSite) {
+		const subject = "s/log/gate"
+		all, adjust := s.Servers(), s.Adjust
+		s.Kill(all...)
+		s.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Kinds = nil }
+		s.Start(all...)
+		time.Sleep(20 * time.Second)
+		leader := shardOf(s.Site, subject).Leader
+		api, lookup := s.Direct(leader), &tesselv1.GetOutcomeRequest{Subject: subject, RequestId: "waits"}
+		code := func() string {
+			_, err := api.GetOutcome(t.Context(), lookup)
+			why, _ := apiwire.FromStatus(err)
+			return why.GetCode()
+		}
+		require.EqualValues(t, refusal.NotFound, code())
+
+		followers := slices.DeleteFunc(all, func(name string) bool { return name == leader })
+		s.stall(20*time.Second, followers...)
+		req := nodetest.Append(subject, "open")
+		req.RequestId, req.QueueSeconds = lookup.RequestId, 600
+		_, err := api.Send(within(t, time.Second), req)
+		require.Error(t, err)
+		time.Sleep(11 * time.Second)
+		require.EqualValues(t, refusal.Unavailable, code())
+
+		s.stall(0, followers...)
+		time.Sleep(15 * time.Second)
+		receipt, err := api.GetOutcome(t.Context(), lookup)
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.Status_QUEUED, receipt.Status)
 	})
 }

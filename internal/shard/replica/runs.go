@@ -12,8 +12,16 @@ import (
 func (r *Replica) askWithRuns(ctx context.Context, t *tenure, q *pb.Query) *pb.Answer {
 	runs := r.state.Runs()
 	answer := r.ask(ctx, q)
-	if outcome := answer.GetOutcome(); q.AsksHost && outcome != nil && outcome.Receipt == nil {
-		outcome.Runs = withoutTractors(runs)
+	if denies(q, answer) {
+		// The request may be in the log or on its way there, for as long as the followers' disks stall.
+		if !r.saveQueued(ctx, t) {
+			return nil
+		}
+		runs = r.state.Runs()
+		answer = r.ask(ctx, q)
+	}
+	if denies(q, answer) {
+		answer.GetOutcome().Runs = withoutTractors(runs)
 	}
 	if held := answer.GetHeld(); held != nil {
 		held.Runs = withoutTractors(runs)
@@ -22,6 +30,26 @@ func (r *Replica) askWithRuns(ctx context.Context, t *tenure, q *pb.Query) *pb.A
 		image.MustEnrol = !slices.ContainsFunc(runs, func(run *pb.Run) bool { return run.Id == own })
 	}
 	return answer
+}
+
+// denies reports whether the shard has no answer to a caller's lookup.
+func denies(q *pb.Query, answer *pb.Answer) bool {
+	return q.AsksHost && answer.GetOutcome() != nil && answer.GetOutcome().Receipt == nil
+}
+
+// saveQueued reports whether all the commands that this leader has taken so far are applied, or else can never be.
+func (r *Replica) saveQueued(ctx context.Context, t *tenure) bool {
+	const markBytes = 1 << 10 // so that the queue bounds the marks
+	passed := make(chan struct{})
+	if !r.queueUp(t, submission{bytes: markBytes, done: func([]*pb.Result) { close(passed) }}) {
+		return false
+	}
+	select {
+	case <-passed:
+		return r.group.Barrier(ctx) == nil // It may have been abandoned, for the next leader to decide.
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func withoutTractors(runs []*pb.Run) []*pb.Run {
