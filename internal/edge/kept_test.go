@@ -26,6 +26,7 @@ func TestAnUploadThatIsRefusedWholeIsKeptAndSentAgain(t *testing.T) {
 		require.True(t, tr.Status().Online)
 		require.Empty(t, tr.rejectedEvents())
 		require.Greater(t, tr.Status().Backlog, uint64(len(ids)), "steps that are neither saved nor listed were dropped")
+		require.Contains(t, y.warnings(), "the site refuses the upload, so nothing is saved on t2: ")
 
 		// Without credentials, the site no longer minds whose steps they are.
 		tr.kill()

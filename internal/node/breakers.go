@@ -42,7 +42,7 @@ func breakerWarnings(hosts []*tesselv1.HostStatus) (warnings []string) {
 	return warnings
 }
 
-// onBoardWarnings has one line for each action that fails on any linked tractor, and one for the subjects that are stopped on them.
+// onBoardWarnings has one line for each action that fails on any linked tractor, and one for each other thing that stops them.
 func onBoardWarnings(links []*pb.TractorLink) (warnings []string) {
 	slices.SortFunc(links, func(a, b *pb.TractorLink) int { return cmp.Compare(a.Name, b.Name) })
 	tractors, reasons := map[string][]string{}, map[string]string{}
@@ -53,6 +53,9 @@ func onBoardWarnings(links []*pb.TractorLink) (warnings []string) {
 		id, _ := subject.Parse(link.Subject)
 		for _, b := range link.Failing {
 			note(link, "calls of "+actionName(id.Kind, b.Action)+" fail or are put off", b.Reason)
+		}
+		if link.UploadRefused != "" {
+			note(link, "the site refuses the upload, so nothing is saved", link.UploadRefused)
 		}
 		if link.Stopped != "" {
 			note(link, "a subject is stopped", link.Stopped)

@@ -486,6 +486,8 @@ type TractorLink struct {
 	Failing []*tesselv1.Breaker `protobuf:"bytes,13,rep,name=failing,proto3" json:"failing,omitempty"`
 	// Why its code has lately failed to rebuild its subject's state, if it has.
 	Stopped string `protobuf:"bytes,14,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// In a server's report: why the site keeps refusing its upload, if it does.
+	UploadRefused string `protobuf:"bytes,16,opt,name=upload_refused,json=uploadRefused,proto3" json:"upload_refused,omitempty"`
 	// As in Loss. It held its subject until its site was restored, whatever the backup says.
 	LostEpoch     uint64 `protobuf:"varint,221,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -637,6 +639,13 @@ func (x *TractorLink) GetFailing() []*tesselv1.Breaker {
 func (x *TractorLink) GetStopped() string {
 	if x != nil {
 		return x.Stopped
+	}
+	return ""
+}
+
+func (x *TractorLink) GetUploadRefused() string {
+	if x != nil {
+		return x.UploadRefused
 	}
 	return ""
 }
@@ -1597,7 +1606,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\x12\x16\n" +
 	"\x06server\x18d \x01(\tR\x06server\x12\x1a\n" +
 	"\bsuspects\x18e \x03(\tR\bsuspects\x12<\n" +
-	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\"\xae\x04\n" +
+	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\"\xd5\x04\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1620,7 +1629,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\rhung_handlers\x18\v \x01(\rR\fhungHandlers\x12\x1b\n" +
 	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12,\n" +
 	"\afailing\x18\r \x03(\v2\x12.tessel.v1.BreakerR\afailing\x12\x18\n" +
-	"\astopped\x18\x0e \x01(\tR\astopped\x12\x1e\n" +
+	"\astopped\x18\x0e \x01(\tR\astopped\x12%\n" +
+	"\x0eupload_refused\x18\x10 \x01(\tR\ruploadRefused\x12\x1e\n" +
 	"\n" +
 	"lost_epoch\x18\xdd\x01 \x01(\x04R\tlostEpoch\"v\n" +
 	"\fTractorLinks\x121\n" +

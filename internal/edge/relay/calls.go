@@ -71,6 +71,7 @@ func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error 
 			return refusal.New(refusal.Forbidden, "a tractor uploads only to its own subject")
 		}
 		refused, inner.Upload.AnchorsTruly = checkSizes(inner.Upload), from.version > version.First
+		answer = l.watchUpload(answer)
 	case *pb.Command_Post:
 		l.tasks.Go(func(context.Context) { answer(&pb.Down{Result: l.post(c)}) })
 		return nil
@@ -85,6 +86,39 @@ func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error 
 		answer(&pb.Down{Result: &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}})
 	}
 	return nil
+}
+
+// refusedFor is how long refusals must go on to be shown, and how soon each must follow the last. A tractor tries each second.
+const refusedFor = 5 * time.Second
+
+// refusedUpload is a run of uploads that were neither saved nor listed as rejected.
+type refusedUpload struct {
+	reason      string
+	first, last time.Duration
+}
+
+func (r refusedUpload) lasting(now time.Duration) (reason string) {
+	if r.last-r.first < refusedFor || now-r.last > refusedFor {
+		return ""
+	}
+	return r.reason
+}
+
+func (l *link) watchUpload(answer func(*pb.Down)) func(*pb.Down) {
+	return func(down *pb.Down) {
+		result, now := down.Result, l.Clock.Uptime()
+		l.mu.Lock()
+		switch r := &l.refused; {
+		case result.GetVerdict() == pb.Verdict_ACCEPTED, result.GetListed(), result.GetHeldBack():
+			*r = refusedUpload{}
+		case r.reason == "" || now-r.last > refusedFor:
+			*r = refusedUpload{result.GetRefusal().GetReason(), now, now}
+		default:
+			r.reason, r.last = result.GetRefusal().GetReason(), now
+		}
+		l.mu.Unlock()
+		answer(down)
+	}
 }
 
 // post passes on a decision of someone on board, for as long as that caller may be waiting.

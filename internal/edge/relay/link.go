@@ -41,6 +41,7 @@ type link struct {
 	shard           uint32
 	heardAt, usedAt time.Duration
 	calls           int
+	refused         refusedUpload
 	// spoke says that something was sent since the last beat, or a call began.
 	spoke bool
 	// questions holds those that the tractor has yet to answer, by their numbers.
@@ -227,6 +228,7 @@ func (l *link) standing(now time.Duration) *pb.TractorLink {
 	}
 	standing := l.tractor.CloneVT()
 	standing.UnheardMs = uint32(max(now-l.usedAt, 0).Milliseconds())
+	standing.UploadRefused = l.refused.lasting(now)
 	return standing
 }
 
