@@ -19,6 +19,8 @@ Which rows a batch writes is now part of its format, even if it writes what they
 **What failed.** The first form doubted only a replica whose store had a mark. It passed in memory, and failed on real processes, where the young store had no checkpoint and so no mark.
 A seeded day then failed once, with steps unsaved long after its faults. A trace showed leaders waiting out the 2 s, and twice in one term: digests went only to the servers that the map names, and one was being removed.
 Any voter now vouches. After that none of 73 days waited it out.
+A model's test run then made three sound replicas differ for good, by an upgrade with messages waiting. That walked a map and saved a head for each, so the rows agreed and the writes on the way did not.
+Every range over a map in the package was checked, and those that could save a head now go in the order of keys: `shard.TestAnUpgradeWithWaitingMessagesLeavesEveryReplicaTheSameTrail`.
 
 **What is left, and why.** An answer comes from one server's memory, and a fault can come after any check that this server makes.
 - A leader that writes something else answers from that until the next slice. Followers apply only after the commit, so waiting for their trails adds a round to every step.

@@ -6,6 +6,7 @@
 
 **Fix.** While the latest failure was not sent, or its action repeats, the host goes round all waiting commitments at 50 calls a second, besides what the breaker allows. Each keeps its own back-off, of 30 s at most.
 Those that were never tried and those that have failed take turns, and a subject's longest wait goes first. It has as many calls under way as the failures' duration needs, and else one more a second, in case the target has begun to hang.
+An action that is never repeated has four at most, and a call that ends in doubt stops its rounds for 30 s, doubling to 10 minutes.
 On real processes, five sound commitments among 200 were done in 2 s in both cases below.
 
 **Cost.** A target that refused connections for five minutes, with 1,500 commitments, got 13,869 calls where it had got 18. Each writes two entries, so an outage can add 100 entries a second for each action on each host.
@@ -15,9 +16,11 @@ An action that repeats has more commitments in doubt meanwhile. A commitment may
 - Probing from both ends alone missed whatever had many dead ones on both sides.
 - Probing first what lacked the JSON fields that all failed calls shared. Two dead cranes share none. A sound crane that failed once erased the common field, and ten rarely set flags used up a probe each. That guess is gone.
 - Counting the rounds' saves in the breaker's gauge made slow saves seem usual, so the backlog no longer yielded to callers.
+- The first rounds went by the latest failure alone, which a model's test run broke twice. A target that said both 429 and 503 had up to 585 of 600 commitments put in doubt, and one that refused slowly and then hung had 625. Now they have 10 and 15.
 
-**Left.** An action that is never repeated, whose dead crane's calls end in doubt. The host sees the same as when the whole target hangs, and going round would then put every commitment in doubt, perhaps each for an operator to rule on.
+**Left.** An action that is never repeated, whose dead crane's calls end in doubt, or take long to fail: four at once get through a line slowly, and every further call under way is one more that a hang can put in doubt. With doubts, the host sees the same as when the whole target hangs, and going round would then put every commitment in doubt, perhaps each for an operator to rule on.
 Only the application can tell the two apart, by an action for each crane. Probes come from both ends there. The guess had helped with one such crane.
 
 **Tests.** `host.TestTwoDeadCranesBehindASharedActionHoldUpNoOther`, `host.TestACraneThatComesBackDoesNotWaitForOneThatStaysDead`, `host.TestATargetThatCannotBeReachedIsTriedAtASteadyPaceAndLosesNothing`.
-`host.TestACraneWhoseCallsEndInDoubtHoldsUpNoOther` is expected to fail.
+`host.TestATargetWhoseFailuresAreNotAllHarmlessPutsFewInDoubt` bounds the doubts.
+`host.TestACraneWhoseCallsEndInDoubtHoldsUpNoOther` and `host.TestACraneWhoseCallsAreSlowToFailHoldsUpNoOther` are expected to fail.

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // target answers each call as a function says, after 10 ms.
@@ -245,3 +246,51 @@ func (f performerFunc) Do(context.Context, *tesselv1.Commitment) kind.Result {
 }
 
 func (performerFunc) Check(context.Context, *tesselv1.Commitment) kind.Result { return kind.Result{} }
+
+func TestATargetWhoseFailuresAreNotAllHarmlessPutsFewInDoubt(t *testing.T) {
+	for name, fail := range map[string]func(call int64, since time.Duration) (kind.Ending, time.Duration){
+		"every tenth is unclear": func(call int64, _ time.Duration) (kind.Ending, time.Duration) {
+			if call%10 == 0 {
+				return kind.Unknown, time.Second
+			}
+			return kind.NotSent, time.Second
+		},
+		"it refuses slowly and then hangs": func(_ int64, since time.Duration) (kind.Ending, time.Duration) {
+			if since > 20*time.Second {
+				return kind.Unknown, time.Minute
+			}
+			return kind.NotSent, 5 * time.Second
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				to := &sickTarget{fail: fail, began: time.Now()}
+				a := s.start("a", func(c *host.Config) { c.Kinds[0].Performers["lift"] = to })
+				a.save(box, script{Opens: slices.Repeat(lift.Opens, 3)})
+				pass(6 * time.Second)
+				for i := range 20 {
+					a.save(fmt.Sprint(box, i), script{Opens: slices.Repeat(lift.Opens, 10)})
+				}
+				pass(5 * time.Minute)
+				require.LessOrEqual(t, to.unclear.Load(), int64(20))
+			})
+		})
+	}
+}
+
+// sickTarget fails each call as a function says.
+type sickTarget struct {
+	performerFunc
+	fail           func(call int64, since time.Duration) (kind.Ending, time.Duration)
+	began          time.Time
+	calls, unclear atomic.Int64
+}
+
+func (to *sickTarget) Do(ctx context.Context, _ *tesselv1.Commitment) kind.Result {
+	ending, after := to.fail(to.calls.Add(1), time.Since(to.began))
+	if ending == kind.Unknown {
+		to.unclear.Add(1)
+	}
+	syncx.Sleep(ctx, after)
+	return kind.Result{Ending: ending}
+}

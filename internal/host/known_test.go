@@ -58,6 +58,7 @@ type cranes struct {
 	// The others fail like this, after so long.
 	ending kind.Ending
 	after  time.Duration
+	repeat tesselv1.Repeat
 	// The sound one fails too, until it is back.
 	back time.Time
 	done atomic.Int64
@@ -77,12 +78,12 @@ func (*cranes) CanCheck() bool                                          { return
 
 // owe opens the commitments once the breaker is open. One in every so many is for the sound crane, and nothing else tells the rest apart.
 func (c *cranes) owe(s *site, every int) {
-	a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers["lift"] = c })
-	a.save(box, script{Opens: slices.Repeat(lift.Opens, 3)})
+	a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers["lift"] = c; declaring(c.repeat)(cfg) })
+	a.save(box, script{Opens: slices.Repeat([]*tesselv1.Promise{{Action: "lift", Repeat: c.repeat}}, 3)})
 	pass(c.after + time.Second)
 	opens := make([]*tesselv1.Promise, c.commitments)
 	for i := range opens {
-		if opens[i] = (&tesselv1.Promise{Action: "lift", Data: fmt.Append(nil, i)}); i%every == every*9/10 {
+		if opens[i] = (&tesselv1.Promise{Action: "lift", Repeat: c.repeat, Data: fmt.Append(nil, i)}); i%every == every*9/10 {
 			opens[i].Data = []byte("sound")
 		}
 	}
@@ -97,6 +98,9 @@ func TestTwoDeadCranesBehindASharedActionHoldUpNoOther(t *testing.T) {
 			t.Run(fmt.Sprint(subjects, "/", after), func(t *testing.T) {
 				run(t, func(t *testing.T, s *site) {
 					c := &cranes{subjects: subjects, commitments: 300, ending: kind.NotSent, after: after}
+					if after > 0 {
+						c.ending, c.repeat = kind.Unknown, tesselv1.Repeat_DEDUPLICATED
+					}
 					c.owe(s, 30)
 					pass(30 * time.Second)
 					require.EqualValues(t, 10, c.done.Load(), "they wait behind the dead cranes")
@@ -113,6 +117,16 @@ func TestACraneThatComesBackDoesNotWaitForOneThatStaysDead(t *testing.T) {
 		c.owe(s, c.commitments)
 		pass(time.Until(c.back) + 15*time.Second)
 		require.EqualValues(t, 1, c.done.Load())
+	})
+}
+
+func TestACraneWhoseCallsAreSlowToFailHoldsUpNoOther(t *testing.T) {
+	knownbug.Expect(t, "it waits behind the dead crane")
+	run(t, func(t *testing.T, s *site) {
+		c := &cranes{subjects: 400, commitments: 400, ending: kind.NotSent, after: 10 * time.Second}
+		c.owe(s, 400)
+		pass(time.Minute)
+		require.EqualValues(t, 1, c.done.Load(), "it waits behind the dead crane")
 	})
 }
 

@@ -33,8 +33,7 @@ func (a *incarnation) observe(at *attempt, result kind.Result) (spaces bool) {
 		}
 		b.backlog = b.backlog && (b.open || b.window < b.most || s.waiting() > 0)
 	} else {
-		harmless := at.harmless(result)
-		s.rounds.failed(harmless, at.took, now)
+		harmless := s.rounds.failed(at, result, now)
 		// However many calls a round makes, the gaps between probes grow as they would without it.
 		if !b.open || !at.ticket.round || !harmless {
 			if gap := b.failed(at.ticket, result, now); gap > 0 {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // One action may serve many cranes, of which some are down, and only a call can tell which a commitment is for.
@@ -13,16 +14,25 @@ const (
 	roundGap = 20 * time.Millisecond
 	// slowRoundGap follows a call that takes longer than the failures did, since the target may have begun to hang.
 	slowRoundGap = time.Second
+	// Any call that is under way may end in doubt. So an action that is not repeated has only waryRoundCalls.
+	waryRoundCalls = 4
 	// Rounds leave a subject's other actions some of its slots. Once they have had their share they
 	// wait for several to be free, so that all of its commitments get into line and not only the first.
 	roundsPauseAt, roundsResumeAt = subjectActions - 32, subjectActions - 64
 )
+
+// doubtBackoff is how long rounds stop when a call has ended in doubt, however harmlessly others fail.
+var doubtBackoff = syncx.Backoff{First: 30 * time.Second, Last: 10 * time.Minute}
 
 // rounds allows calls besides those that a breaker does. Its slots' lock guards it.
 type rounds struct {
 	// atOnce is how many calls it takes to keep the pace, or 0 unless the latest failure was harmless.
 	atOnce, underWay int
 	failedAt         time.Duration
+	// wary says that the action is not repeated. stops counts the times in a row that a doubt has stopped rounds.
+	wary         bool
+	stops        int
+	stoppedUntil time.Duration
 	// begun counts the calls. early and recent hold for roundGap and slowRoundGap after the last.
 	begun         int
 	early, recent bool
@@ -30,23 +40,37 @@ type rounds struct {
 	retriedIsNext bool
 }
 
-// harmless reports whether a call that failed leaves nothing for a check or an operator to settle, and its target asked for no wait.
-func (at *attempt) harmless(result kind.Result) bool {
+// repeats reports whether a doubt that the call leaves needs neither a check nor an operator.
+func (at *attempt) repeats() bool {
 	repeat := at.action.repeat
-	repeats := repeat == at.commitment.Promise.Repeat && (repeat == tesselv1.Repeat_HARMLESS || repeat == tesselv1.Repeat_DEDUPLICATED)
-	return result.RetryAfter <= 0 && (result.Ending == kind.NotSent || repeats)
+	return repeat == at.commitment.Promise.Repeat && (repeat == tesselv1.Repeat_HARMLESS || repeat == tesselv1.Repeat_DEDUPLICATED)
 }
 
-func (r *rounds) failed(harmless bool, took, now time.Duration) {
-	if r.atOnce, r.failedAt = 0, now; harmless {
-		r.atOnce = 1 + int(took/roundGap)
+// failed reports whether a failure was harmless.
+func (r *rounds) failed(at *attempt, result kind.Result, now time.Duration) (harmless bool) {
+	doubt := result.Ending != kind.NotSent && !at.repeats()
+	// The calls that were under way as the outage began say nothing of how it goes on.
+	if doubt && (at.ticket.round || at.ticket.probe) && now >= r.stoppedUntil {
+		if now-r.stoppedUntil > doubtBackoff.Last {
+			r.stops = 0
+		}
+		r.stops++
+		r.stoppedUntil = now + doubtBackoff.After(r.stops)
 	}
+	harmless = !doubt && result.RetryAfter <= 0
+	if r.atOnce, r.failedAt, r.wary = 0, now, !at.repeats(); harmless && now >= r.stoppedUntil {
+		r.atOnce = 1 + int(at.took/roundGap)
+	}
+	return harmless
 }
 
 func (s *slots) goesRound() bool { return s.breaker.backlog && s.rounds.atOnce > 0 }
 
 func (s *slots) roundHasRoom(used int) bool {
 	r := &s.rounds
+	if r.wary && r.underWay >= waryRoundCalls {
+		return false
+	}
 	return s.goesRound() && used < int(s.breaker.most) && !r.early && (r.underWay < r.atOnce || !r.recent)
 }
 

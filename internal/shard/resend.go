@@ -94,17 +94,18 @@ func (m *Machine) markSent(q queue, ends span, last place, era uint64) {
 // markSentByFirstRelease takes all that waits for a site whose era was never recorded to have set out, since the first release sent without a mark.
 func (m *Machine) markSentByFirstRelease() {
 	for _, subject := range m.subjectsIn(queueTable.key()) {
+		var abroad []queue
 		unmarked := map[queue]span{}
 		prefix := queueTable.of(subject).tag(toSubject)
 		m.scan(prefix, prefix.end(), func(key, ends []byte) bool {
 			if q := queueAt(key); q.abroad() {
-				unmarked[q] = slices.Clone(ends)
+				abroad, unmarked[q] = append(abroad, q), slices.Clone(ends)
 			}
 			return true
 		})
-		for q, ends := range unmarked {
+		for _, q := range abroad {
 			if m.site(SiteOf(q.to)) == nil {
-				m.markSent(q, ends, placeOf(math.MaxUint64, 0), FirstEra)
+				m.markSent(q, unmarked[q], placeOf(math.MaxUint64, 0), FirstEra)
 			}
 		}
 		m.heads.endCommand()

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 	"time"
@@ -128,14 +129,21 @@ func (v *view) subjectsIn(prefix rowKey) (subjects []string) {
 	return subjects
 }
 
-// rowsUnder reads some rows, by key, so that they can be written again.
-func rowsUnder[T any, P decodable[T]](v *view, prefix rowKey) map[string]P {
-	rows := map[string]P{}
+// rowsUnder reads some rows, in the order of their keys, so that they can be written again.
+func rowsUnder[T any, P decodable[T]](v *view, prefix rowKey) iter.Seq2[string, P] {
+	var keys []string
+	var rows []P
 	v.scan(prefix, prefix.end(), func(key, value []byte) bool {
-		rows[string(key)] = decode[T, P](value)
+		keys, rows = append(keys, string(key)), append(rows, decode[T, P](value))
 		return true
 	})
-	return rows
+	return func(yield func(string, P) bool) {
+		for i, key := range keys {
+			if !yield(key, rows[i]) {
+				return
+			}
+		}
+	}
 }
 
 func (m *Machine) echoPending(h *head, again reecho) {

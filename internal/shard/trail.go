@@ -17,7 +17,8 @@ func LeavesTrail(rules uint32) bool { return rules >= trailSince }
 // a replica has ever applied its log otherwise than the rest, wherever in the shard that was.
 //
 // The sum does not depend on their order. But which rows a batch writes is part of its
-// format, even if it writes what they held, and no cache may spare a write.
+// format, even if it writes what they held, and no cache may spare a write. Nor may a map's
+// order decide what is written on the way, as when a head is saved for each of several changes.
 type trail struct {
 	Tables
 	// counts is false during a batch of an earlier format, which earlier releases may have applied too.

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,4 +58,19 @@ func TestARowThatChangedAfterItWasWrittenGivesNoWrongAnswer(t *testing.T) {
 	}
 	answer, _ := shard.Query(r.tables, &pb.Query{Query: &pb.Query_Outcome{Outcome: &tesselv1.GetOutcomeRequest{Subject: job, RequestId: "wrong"}}})
 	require.Nil(t, answer.GetOutcome().GetReceipt(), "nobody sent it")
+}
+
+func TestAnUpgradeWithWaitingMessagesLeavesEveryReplicaTheSameTrail(t *testing.T) {
+	trails := map[string]bool{}
+	for range 10 {
+		u := &upgraded{newRig(t), shard.FirstFormat}
+		u.do(u.begin(job, runA))
+		for i := range 20 {
+			u.do(u.send(fmt.Sprint(idleDock, i), 1+i%5, 1))
+		}
+		u.format = 4
+		u.do(u.send(idleDock, 1, 1))
+		trails[string(u.tables.rows[trailKey])] = true
+	}
+	require.Len(t, trails, 1)
 }
