@@ -7,3 +7,6 @@
 **Fix.** A read stops at a segment that is not here, and waits for it with no turn.
 
 **Tests.** `archiver.TestReadersThatWaitForTheArchiveHoldUpNoLiveFeed`.
+
+**Left.** A feed reads the entry at its cursor, even with `from_now`. If `local_history_mib` leaves a shard less than a segment, and its last entry ends one, that needs the archive, as the manual says.
+A model's test in memory showed it in one run of three. Keeping each tape's last checkpoint would mend it except on a replica that was just copied. That was not tried.
