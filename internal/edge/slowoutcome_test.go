@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // ponderous is a kind whose outcome handler takes a time.
@@ -153,5 +154,22 @@ func TestAnOverdueHandlerThatWasPutOffAndHangsDoesNotHoldUpTheOutcome(t *testing
 		time.Sleep(time.Minute)
 		require.Equal(t, []string{"jobs", "settled " + ids[0]}, tr.events())
 		time.Sleep(takes - time.Minute + 10*time.Second)
+	})
+}
+
+func TestARequestThatATractorsStopCutsShortRunsWhenItIsSentAgain(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, kinds := y.park("t1"), y.kinds()
+		kinds[0].Kind = sleepy{kinds[0].Kind}
+		_, finish := tr.startWith(kinds...).awaitHolding().underWay("call")
+		answers := make(chan *tesselv1.Receipt, 2)
+		tr.Track(tr.request("slow"), func(receipt *tesselv1.Receipt) { answers <- receipt })
+		time.Sleep(200 * time.Millisecond)
+		time.AfterFunc(4*time.Second, finish)
+		require.NoError(t, tr.Stop())
+		tr.Net.PowerOff(tr.machine)
+		time.Sleep(time.Minute)
+		require.Equal(t, string(refusal.Unavailable), (<-answers).Refusal.GetCode())
+		tr.start().awaitHolding().record(saved, "slow")
 	})
 }

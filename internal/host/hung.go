@@ -170,6 +170,13 @@ func (a *incarnation) dropStep(why *tesselv1.Refusal, hurried bool) {
 	a.HandlerFailed(decide.Failure{Handler: a.draft.Handler(), Why: why})
 	a.noteReleases(f, a.draft.Step().Released)
 	a.undo(f)
+	a.discard()
+	called := f.request != nil && f.cause == any(f.request) // A queued one is still in the inbox.
+	if called && hurried {
+		// Its handler may be sound, and a failure in the journal would be final.
+		a.refuse(f.request, a.noTime())
+		return
+	}
 	if a.refusals == nil {
 		a.refusals = map[any]refusals{}
 	}
@@ -178,11 +185,17 @@ func (a *incarnation) dropStep(why *tesselv1.Refusal, hurried bool) {
 		refused.blamed = a.draft.InOverdue()
 	}
 	a.refusals[f.cause] = refused
-	if f.request != nil && f.cause == any(f.request) { // A queued one is still in the inbox.
+	if called {
 		a.redo.push(f.request)
 		a.requeue()
 	}
-	a.discard()
+}
+
+func (a *incarnation) noTime() *tesselv1.Refusal {
+	if a.table.endingActions.Load() {
+		return refusal.New(refusal.Unavailable, "the tractor %s is stopping, and had no time for the handler", a.Self().Name)
+	}
+	return a.moving()
 }
 
 // seekMove reads an inbox on from a sequence for a turn that cannot, and hurries that if an operator's move waits.
