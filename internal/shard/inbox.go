@@ -90,9 +90,12 @@ func checkInboxRoom(h *head, item *tesselv1.InboxItem) *tesselv1.Refusal {
 // Forced terms come from the wall clock, so a larger leap would overflow.
 const leapSequences = 1 << 30
 
+// sequencesPerMS puts a restore's leap on the same scale, since forced terms count two leaps a second. An operator may hold an earlier item's id.
+const sequencesPerMS = 2 * leapSequences / 1000
+
 func (m *Machine) nextSequence(h *head) uint64 {
 	if m.format >= 4 {
-		h.LastSequence = max(h.LastSequence, pb.Leaps(m.term)*leapSequences)
+		h.LastSequence = max(h.LastSequence, pb.Leaps(m.term)*leapSequences, m.restored.GetEpochFloor()*sequencesPerMS)
 	}
 	h.LastSequence++
 	return h.LastSequence

@@ -130,3 +130,19 @@ func TestInboxSequencesLeapAtEachAbandonmentThroughARestore(t *testing.T) {
 		require.Greater(t, leapsAfterAbandoning(), before)
 	})
 }
+
+// A parked item's id is its sequence, so an id from an earlier listing must name no new item.
+func TestNoRestoreUsesAnInboxSequenceAgain(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.hosted = false
+		file, last := y.found().Backup(), uint64(0)
+		for range 3 {
+			y.send(named("a"), order{}, tessel.Queue(time.Hour))
+			described, err := y.client.API().Describe(t.Context(), &tesselv1.DescribeRequest{Subject: named("a")})
+			require.NoError(t, err)
+			require.Greater(t, described.Inbox[0].Sequence, last)
+			last = described.Inbox[0].Sequence
+			y.Restore(file)
+		}
+	})
+}
