@@ -556,9 +556,11 @@ type ShardReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// These are read a moment after the index.
-	Entries       uint64 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
-	Segments      uint64 `protobuf:"varint,3,opt,name=segments,proto3" json:"segments,omitempty"`
-	Archived      uint64 `protobuf:"varint,4,opt,name=archived,proto3" json:"archived,omitempty"`
+	Entries  uint64 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	Segments uint64 `protobuf:"varint,3,opt,name=segments,proto3" json:"segments,omitempty"`
+	Archived uint64 `protobuf:"varint,4,opt,name=archived,proto3" json:"archived,omitempty"`
+	// The name of the last of those segments, which tells them from those of another history.
+	LastSegment   string `protobuf:"bytes,410,opt,name=last_segment,json=lastSegment,proto3" json:"last_segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +621,13 @@ func (x *ShardReport) GetArchived() uint64 {
 		return x.Archived
 	}
 	return 0
+}
+
+func (x *ShardReport) GetLastSegment() string {
+	if x != nil {
+		return x.LastSegment
+	}
+	return ""
 }
 
 // SegmentPart is a part of the file of a sealed segment.
@@ -1194,8 +1203,9 @@ type BackupOrder struct {
 	// For HOLD: how long it may last.
 	HoldMs uint32 `protobuf:"varint,3,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	// For SEND_LOG: where to begin, and the index at which to stop, or 0 for the end.
-	After   *CopyMark `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
-	Through uint64    `protobuf:"varint,5,opt,name=through,proto3" json:"through,omitempty"`
+	After *CopyMark `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	// For LIST_SEGMENTS: how many the backup's cut has. The report then says what it has in their place.
+	Through uint64 `protobuf:"varint,5,opt,name=through,proto3" json:"through,omitempty"`
 	// For LIST_SEGMENTS: how many to leave out.
 	Skip          uint64 `protobuf:"varint,6,opt,name=skip,proto3" json:"skip,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1388,12 +1398,13 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\abatches\x18\x01 \x03(\fR\abatches\"l\n" +
 	"\x03Cut\x120\n" +
 	"\x05taken\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x123\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\"u\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\"\x99\x01\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x1a\n" +
 	"\bsegments\x18\x03 \x01(\x04R\bsegments\x12\x1a\n" +
-	"\barchived\x18\x04 \x01(\x04R\barchived\"b\n" +
+	"\barchived\x18\x04 \x01(\x04R\barchived\x12\"\n" +
+	"\flast_segment\x18\x9a\x03 \x01(\tR\vlastSegment\"b\n" +
 	"\vSegmentPart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +

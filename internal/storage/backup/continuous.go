@@ -234,6 +234,9 @@ func (c *continuous) auditAndPublish(ctx context.Context) error {
 // publish makes a point of the newest cut whose segments are all in the archive.
 func (c *continuous) publish(ctx context.Context) error {
 	now, shelf := c.saved().CloneVT(), c.catalog()
+	c.waiting = slices.DeleteFunc(c.waiting, func(p *pb.BackupProgress) bool {
+		return !slices.EqualFunc(p.Cut.Shards, now.Cut.Shards, func(then, now *pb.ShardReport) bool { return !forcedSince(then, now) })
+	})
 	c.waiting = append(c.waiting[:min(len(c.waiting), mostWaiting-1)], now)
 	if err := shelf.save(ctx, latestCut(now.SiteId), &pb.BackupProgress{Cut: now.Cut}); err != nil {
 		return err

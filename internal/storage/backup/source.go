@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/shard/replica"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
 // A report names up to listedAtOnce segments, or holds about logPartBytes of log.
@@ -97,6 +98,7 @@ func (src *source) obey(ctx context.Context, order *pb.BackupOrder) (*pb.BackupR
 		return src.readLog(ctx, replicas[0], order)
 	case pb.BackupOrder_LIST_SEGMENTS:
 		all := replicas[0].State().Segments()
+		report.Shards = []*pb.ShardReport{{Index: replicas[0].State().Mark().Index, LastSegment: lastOf(all, order.Through)}}
 		for i := order.Skip; i < uint64(len(all)) && len(report.Segments) < listedAtOnce; i++ {
 			report.Segments = append(report.Segments, all[i].Name())
 		}
@@ -104,6 +106,14 @@ func (src *source) obey(ctx context.Context, order *pb.BackupOrder) (*pb.BackupR
 	default:
 		return nil, fmt.Errorf("the order %s is not known", order.Stage)
 	}
+}
+
+// lastOf names the last of the first few segments, or returns "" if there are fewer.
+func lastOf(all []segment.Info, count uint64) string {
+	if count == 0 || count > uint64(len(all)) {
+		return ""
+	}
+	return all[count-1].Name()
 }
 
 func (src *source) hold(replicas []*replica.Replica, atMost time.Duration) error {
@@ -137,8 +147,10 @@ func (src *source) describe(ctx context.Context, shards []uint32, replicas []*re
 			}
 			state := r.State()
 			index := state.Mark().Index
+			all := state.Segments()
 			report.Shards[i] = &pb.ShardReport{
-				Index: index, Entries: state.Count(), Segments: uint64(len(state.Segments())), Archived: max(state.Archived(), src.uploaded(shards[i])),
+				Index: index, Entries: state.Count(), Segments: uint64(len(all)), Archived: max(state.Archived(), src.uploaded(shards[i])),
+				LastSegment: lastOf(all, uint64(len(all))),
 			}
 			return nil
 		})

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
@@ -98,8 +99,8 @@ func (st *stream) write(ctx context.Context, record *pb.BackupRecord) error {
 func (st *stream) insist(ctx context.Context, work func(context.Context) error) error {
 	for st.wroteAt = st.Clock.Uptime(); ; {
 		err := work(ctx)
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, errAbandoned) {
+			return err
 		}
 		if errors.Is(err, errOutrun) {
 			st.Log.Warn("a backup has fallen behind, and copies a shard again")
@@ -184,12 +185,23 @@ func (st *stream) copySegments(ctx context.Context) error {
 	return nil
 }
 
+var errAbandoned = errors.New("servers were abandoned meanwhile, with some of the backup's history; take another")
+
+// forcedSince reports whether a shard's count of segments may be of another history than it was at a cut.
+func forcedSince(cut, now *pb.ShardReport) bool {
+	return multiraft.Forcings(cut.GetIndex()) != multiraft.Forcings(now.GetIndex())
+}
+
 // eachSegment visits those that a shard had sealed by the cut, but for the first few.
 func (st *stream) eachSegment(ctx context.Context, shard uint32, skip uint64, visit func(context.Context, segment.Info) error) error {
-	for count := st.progress.Cut.Shards[shard].Segments; skip < count; {
-		report, err := st.ask(ctx, shard, &pb.BackupOrder{Stage: pb.BackupOrder_LIST_SEGMENTS, Skip: skip})
+	cut := st.progress.Cut.Shards[shard]
+	for count := cut.Segments; skip < count; {
+		report, err := st.ask(ctx, shard, &pb.BackupOrder{Stage: pb.BackupOrder_LIST_SEGMENTS, Skip: skip, Through: count})
 		if err != nil {
 			return err
+		}
+		if slices.ContainsFunc(report.Shards, func(now *pb.ShardReport) bool { return forcedSince(cut, now) && now.LastSegment != cut.LastSegment }) {
+			return errAbandoned
 		}
 		if len(report.Segments) == 0 {
 			return fmt.Errorf("the leader of shard %d is behind", shard)

@@ -107,7 +107,7 @@ func (s *Service) Take(ctx context.Context, req *tesselv1.BackupRequest, send fu
 		take = st.toArchive
 	}
 	switch err := take(ctx, watched); {
-	case errors.Is(err, errLostSegment) && ctx.Err() == nil: // Another server would get no further.
+	case errors.Is(err, errAbandoned), errors.Is(err, errLostSegment) && ctx.Err() == nil: // Another server would get no further.
 		return refusal.New(refusal.WrongState, "%v", err)
 	case err != nil:
 		return refusal.New(refusal.Unavailable, "the backup broke off: %v", err)
