@@ -10,6 +10,15 @@
   Handlers run once again, not up to three times. A tractor of version 3 or earlier still lets its timers' echoes run out, and so do the echoes of a restore that such a version made.
 - **Tests.** Those in `internal/storage/backup/timetable_test.go`, `edge.TestAnEchoOnBoardGoesOnUntilAnOperatorEndsIt` and `shard.TestOnlyARulingFromAfterTheLastRestoreEndsAnEcho`.
 
+## What the first fix missed
+
+A model's test run found these on real processes.
+
+- A timer started a loop of harmless polls, whose echo no ruling could reach. The ruling now also ends the spent echo of a harmless commitment: `backup.TestAnEchoThatHasPassedToAHarmlessActionCanBeEnded`.
+  A loop of polls or messages whose echo was not spent when it began still echoes until the application breaks it, as in every release (`backup.TestTheEchoOfAHarmlessActionThatWasInTheBackupCanBeEnded`, expected to fail). So does a loop of messages that a spent echo began, which is new.
+- A tractor of version 3 took the ruling and ignored it. Its timers are now counted as staying: `shard.TestAnOlderTractorIsGivenNoRulingThatEndsAnEcho`.
+- Nothing named the new step. `backup restore` now does. The status still counts no echoes.
+
 ## Why no rule can end one
 
 Take two subjects that wake each second. One lifts each time, and the other lifts once, at the next departure. The restored site must start the first's lifts again some day. It must never start the second's, however far off that departure is.

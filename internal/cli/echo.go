@@ -20,7 +20,8 @@ func endEchoCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "end-echo SUBJECT... | --all", Short: "After a restore, let timers start actions again",
 		Long: "After a restore, rule that the earlier site did none of the work that these subjects' timers will do.\n" +
-			"A timer that it had the time to fire stays an echo, so run this again later if any are left.",
+			"A timer that it had the time to fire stays an echo, so run this again later if any are left.\n" +
+			"So does one on a tractor of version 3 or earlier, until you move its subject to a server.",
 		Example: `  tessel subject end-echo --all --kind meter --reason "each round is new work"`,
 	}
 	all := cmd.Flags().Bool("all", false, "every subject of the site")
@@ -42,6 +43,9 @@ func endEchoCommand() *cobra.Command {
 				}
 				subjects = append(subjects, listed.Subject)
 			}
+		}
+		if len(subjects) == 0 && listing.Kind != "" {
+			return fmt.Errorf("the site has no subject of the kind %q", listing.Kind)
 		}
 		found, err := endEchoes(ctx, r, subjects, *by, *reason)
 		if err == nil && !found && !r.json {

@@ -86,6 +86,16 @@ func Ended(set *tesselv1.SetTimer) *tesselv1.SetTimer {
 	return &tesselv1.SetTimer{Timer: set.Timer, SetAt: set.SetAt}
 }
 
+// EndedHarmless is Ended for an unsettled commitment. A harmless one takes no ruling of its own, and may be a round of a loop that has no timer.
+func EndedHarmless(c *tesselv1.Commitment) *tesselv1.Commitment {
+	if !EchoIn(c).spent() || c.Promise.GetRepeat() != tesselv1.Repeat_HARMLESS {
+		return nil
+	}
+	c = shallowCopy(c)
+	c.EchoMs, c.EchoUntilUnixMs = 0, 0
+	return c
+}
+
 // postEchoEnding leaves the ruling for the subject's holder, if there is anything to end.
 func (m *Machine) postEchoEnding(subject string, item *tesselv1.InboxItem) *pb.Result {
 	ending := item.GetEndEcho()
@@ -104,6 +114,16 @@ func (m *Machine) postEchoEnding(subject string, item *tesselv1.InboxItem) *pb.R
 		}
 		return true
 	})
+	m.unsettled(h, func(row *pb.CommitmentRow) bool {
+		if EndedHarmless(row.Commitment) != nil {
+			result.EchoesEnding++
+		}
+		return true
+	})
+	// An older tractor would take the ruling, and do nothing.
+	if holder := m.live[h.Run].GetHost(); holder.IsTractor() && holder.Version < 4 {
+		result.EchoesEnding, result.EchoesStaying = 0, result.EchoesStaying+result.EchoesEnding
+	}
 	if result.EchoesEnding > 0 {
 		m.enqueueOnce(h, item)
 		m.save(h)
@@ -120,6 +140,17 @@ func (m *Machine) commitEchoEnding(d *draft) {
 		if ended := Ended(set); ended != nil {
 			m.write(rowKey(key), ended)
 		}
+	}
+	var rows []*pb.CommitmentRow
+	m.unsettled(d.head, func(row *pb.CommitmentRow) bool {
+		if ended := EndedHarmless(row.Commitment); ended != nil {
+			row = row.CloneVT()
+			row.Commitment, rows = ended, append(rows, row)
+		}
+		return true
+	})
+	for _, row := range rows {
+		m.write(commitmentKey(d.head.subject, row.Commitment.Id), row)
 	}
 }
 

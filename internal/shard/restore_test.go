@@ -171,6 +171,17 @@ func TestOnlyARulingFromAfterTheLastRestoreEndsAnEcho(t *testing.T) {
 	requireEchoes(20_000, 0)
 }
 
+func TestAnOlderTractorIsGivenNoRulingThatEndsAnEcho(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	r.ok(r.step(job, &entry{Timers: []*tesselv1.Timer{{Name: "t", Due: timestamppb.New(time.UnixMilli(90_000))}}}))
+	r.restore(floor, ranOnMS)
+	older := &tesselv1.Host{Name: "t1", Class: tesselv1.HostClass_TRACTOR, Boot: 1, LeaseMs: 60_000, Version: 3}
+	r.ok(r.step(job, &entry{Run: runB, Epoch: floor + 1, Begin: &tesselv1.Begin{Host: older}}))
+	r.ok(st.Post(job, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_EndEcho{EndEcho: &tesselv1.EchoEnding{By: "ops"}}}))
+	require.Empty(t, r.inbox(job))
+}
+
 // forged gives another entry under the hash of the second.
 type forged struct{ shard.Reader }
 

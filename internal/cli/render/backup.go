@@ -46,7 +46,8 @@ func Backup(b *pb.BackupSummary) string {
 	}
 	if b.EpochFloor > 0 {
 		s.add("epochs", fmt.Sprintf("go on above %d", b.EpochFloor))
-		s.add("next", "start this server, and the site's others with empty data folders", "then see to: tessel commitment list --state in-doubt")
+		s.add("next", "start this server, and the site's others with empty data folders", "then see to: tessel commitment list --state in-doubt",
+			"then let its timers start actions again: tessel subject end-echo")
 	}
 	return s.text()
 }

@@ -183,6 +183,11 @@ func (v *View) endEcho() {
 			v.timers[name] = ended
 		}
 	}
+	for _, c := range v.Owed(func(c *tesselv1.Commitment) bool { return c.EchoMs > 0 }) {
+		if ended := shard.EndedHarmless(c); ended != nil {
+			v.owed.put(ended)
+		}
+	}
 }
 
 func (v *View) dropTimer(name string) {

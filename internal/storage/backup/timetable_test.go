@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func departures() []time.Time {
@@ -142,5 +143,37 @@ func TestRoundsStayEchoesUntilTheirEchoIsSpentAndAnOperatorEndsIt(t *testing.T) 
 		time.Sleep(21 * time.Second)
 		require.Equal(t, 3, y.crane.started()["round"])
 		require.Equal(t, []uint32{0, 0}, y.endEcho(named("a")))
+	})
+}
+
+func TestAnEchoThatHasPassedToAHarmlessActionCanBeEnded(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		clerks := defineClerk()
+		clerks.lift.Harmless()
+		y := newYardOf(nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 3), clerks)
+		y.found().crane.setAway(true)
+		y.send(named("a"), order{After: 70 * time.Second, Then: &order{Job: "poll", Then: &order{Job: "next"}}})
+		y.Restore(y.Backup())
+		y.await("it polls", func() bool { return len(y.commitments()["poll"]) > 0 })
+		require.Equal(t, []uint32{1, 0}, y.endEcho(named("a")))
+		time.Sleep(time.Second)
+		y.crane.setAway(false)
+		require.False(t, y.awaitState("next", fulfilled).Reopened)
+	})
+}
+
+func TestTheEchoOfAHarmlessActionThatWasInTheBackupCanBeEnded(t *testing.T) {
+	knownbug.Expect(t, "no ruling reaches it")
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		clerks := defineClerk()
+		clerks.lift.Harmless()
+		y := newYardOf(nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 3), clerks)
+		y.found().crane.setAway(true)
+		y.send(named("a"), order{Job: "poll"})
+		y.Restore(y.Backup())
+		time.Sleep(70 * time.Second)
+		require.Equal(t, []uint32{1, 0}, y.endEcho(named("a")), "no ruling reaches it")
 	})
 }
