@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // chaos breaks links and kills either end at random points of uploads, docks and undocks.
@@ -23,6 +24,7 @@ type chaos struct {
 }
 
 func TestBreaksAndKillsDuringUploadsDocksAndUndocks(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inYard(t, seed, func(_ *testing.T, y *yard) {

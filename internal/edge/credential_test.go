@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/pki/pkitest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func withTLS(y *yard) { y.Authority = pkitest.New(y.T) }
@@ -30,6 +31,7 @@ func (tr *tractor) enrol() []byte {
 }
 
 func TestAConfinedTractorLivesThroughBreaksKillsAndMoves(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(seeds/4 + 2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inYard(t, seed, func(_ *testing.T, y *yard) {

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // deadly is a kind whose handler for a request of that name lasts until the test has killed its tractor.
@@ -329,6 +330,7 @@ func (p deadlyCheck) Check(ctx context.Context, _ *tesselv1.Commitment) kind.Res
 }
 
 func TestATractorRestsACheckThatKeepsKillingIt(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr, deaths := y.tractor("t1"), 0
 		y.crane.set(func() { y.crane.answers = true })

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 var radioTick *tessel.CommandType[tessel.None, tessel.None]
@@ -22,6 +23,7 @@ func init() {
 }
 
 func TestAnEchoOnBoardGoesOnUntilAnOperatorEndsIt(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.radioTractor(pki.Everywhere)
 		_, _, err := radioTick.Send(y.ctx, tr, tr.subject, tessel.None{})

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -150,6 +151,7 @@ func (d *boundedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestASpoolLeavesItselfTheRoomToBeTrimmed(t *testing.T) {
+	longtest.Only(t)
 	for _, mib := range []int64{3, 12} {
 		t.Run(fmt.Sprint(mib, " MiB"), func(t *testing.T) {
 			inYard(t, 1, func(t *testing.T, y *yard) {

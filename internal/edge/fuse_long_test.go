@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // fuse stands for code that ends its process some time after it is entered.
@@ -152,6 +153,7 @@ func (p slowDeadlyCheck) Check(context.Context, *tesselv1.Commitment) kind.Resul
 }
 
 func TestACheckThatKillsItsTractorAfterTwoMinutesIsBlamed(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, 1, func(_ *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		_, finish := tr.underWay("job")

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/examples/freight"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // quay is a crane for the freight example. It refuses closed keys, and does not drop repeats.
@@ -108,6 +109,7 @@ func (f *terminal) awaitStatus(want freight.Status) {
 }
 
 func TestAJobOutlivesItsTractorAndRunsOnce(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(2 * seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inTerminal(t, seed, func(t *testing.T, f *terminal) {
@@ -147,6 +149,7 @@ func TestAJobOutlivesItsTractorAndRunsOnce(t *testing.T) {
 }
 
 func TestATractorThatIsInALaneForTenMinutesKeepsItsJob(t *testing.T) {
+	longtest.Only(t)
 	inTerminal(t, 1, func(t *testing.T, f *terminal) {
 		first := f.tractor("first")
 		f.tractor("spare")

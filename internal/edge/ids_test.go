@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // sendLongIDs fills the journal with refusals of empty requests, whose ids have so many bytes in all.
@@ -80,6 +81,7 @@ func (tr *tractor) mustSend(req *tesselv1.SendRequest) *tesselv1.Receipt {
 }
 
 func TestAnIDThatHasLeftTheMemoryDoesNotRunAgain(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		old := tr.record(tesselv1.Status_SAVED, "old")
@@ -107,6 +109,7 @@ func TestAnIDThatHasLeftTheMemoryDoesNotRunAgain(t *testing.T) {
 
 // The site knows nothing of the request until the backlog before it has been uploaded.
 func TestAnUnsyncedIDThatHasLeftTheMemoryDoesNotRunAgain(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		tr.goOffline()
@@ -162,6 +165,7 @@ func TestARejectedRequestDoesNotHideItsLanesEarlierOne(t *testing.T) {
 }
 
 func TestATractorLearnsTheDaysIDsWithItsSubject(t *testing.T) {
+	longtest.Only(t)
 	for _, disk := range []string{"kept", "new"} {
 		t.Run(disk, func(t *testing.T) {
 			inYard(t, 1, func(t *testing.T, y *yard) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 )
 
 func TestALongSilenceWithARebootSavesEverythingInOrderOnce(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		want := tr.recordMany(saved, "before", 3)
@@ -246,6 +248,7 @@ func TestANewTractorIsGivenTheSubjectThatAServerBegan(t *testing.T) {
 }
 
 func TestAFleetSyncsAFewAtATime(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, 9, func(t *testing.T, y *yard) {
 		const steps = 2000
 		var fleet []*tractor

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func (y *yard) problems() []string {
@@ -22,6 +23,7 @@ func (y *yard) problems() []string {
 
 // tractors.md: an outage is "three tractors and a quarter of those that hold their subjects".
 func TestAnOutageEndsWhenItsTractorsAreTakenOver(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		var all []*tractor
 		for i := range 8 {

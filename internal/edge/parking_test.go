@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // fussy is a kind that panics on a command with "bad" in it.
@@ -45,6 +46,7 @@ func (tr *tractor) startFussy() *tractor {
 }
 
 func TestATractorParksAndItsNextReleaseGoesOnInOrder(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inYard(t, seed, func(t *testing.T, y *yard) {

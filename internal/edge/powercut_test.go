@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -78,6 +79,7 @@ func TestAPowerCutWhileTakingTheSubjectUpHidesNoID(t *testing.T) {
 }
 
 func TestAPowerCutDuringASalvageRejectsNothing(t *testing.T) {
+	longtest.Only(t)
 	for changes := range 15 {
 		t.Run(fmt.Sprint("after ", changes, " changes"), func(t *testing.T) {
 			inYard(t, 1, func(t *testing.T, y *yard) {

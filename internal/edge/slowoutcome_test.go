@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // ponderous is a kind whose outcome handler takes a time.
@@ -126,6 +127,7 @@ func (y *yard) stopWithLateCalls(calls int, takes time.Duration, online bool) (_
 }
 
 func TestOverdueHandlersThatATractorsStopHadNoTimeForRunLater(t *testing.T) {
+	longtest.Only(t)
 	for _, c := range []struct {
 		calls  int
 		takes  time.Duration

@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -187,6 +188,7 @@ func TestAnAbandonmentThatWasHeldUpGivesNothingUp(t *testing.T) {
 }
 
 func TestAnAbandonmentThatWaitedForAHungDiskGivesNothingUp(t *testing.T) {
+	longtest.Only(t)
 	inSickSite(t, 5, func(t *testing.T, s *sickSite) {
 		time.Sleep(20 * time.Second)
 		replicas := shardOf(s.Site, precious).Replicas
@@ -262,6 +264,7 @@ func outliveTheUpToDate(s *nodetest.Site, survivors ...string) (others []string)
 
 // Some pairs of survivors have no replica of the control group.
 func TestAnAbandonedServersMapErasesNothingThatWasSavedSince(t *testing.T) {
+	longtest.Only(t)
 	oneReturnsFirst := func(s *nodetest.Site, survivors, abandoned []string) {
 		s.Start(abandoned[0])
 		time.Sleep(5 * time.Second)
@@ -325,6 +328,7 @@ func requireNoStepIsLost(t *testing.T, s *nodetest.Site, survivors ...string) {
 }
 
 func TestThreeAbandonedServersSaveNothingThatTheSurvivorsWouldUndo(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
 		abandoned := outliveTheUpToDate(s, "s4", "s5")
 		_, err := abandon(t, s, true, abandoned...)
@@ -336,6 +340,7 @@ func TestThreeAbandonedServersSaveNothingThatTheSurvivorsWouldUndo(t *testing.T)
 }
 
 func TestWitnessesOfAnAbandonmentLetNoAbandonedReplicasGoOn(t *testing.T) {
+	longtest.Only(t)
 	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
 		s.Kill(replicas[:2]...)
 		time.Sleep(2 * time.Second)
@@ -350,6 +355,7 @@ func TestWitnessesOfAnAbandonmentLetNoAbandonedReplicasGoOn(t *testing.T) {
 
 // The two survivors' maps differ, and by the later one s5 should have erased its replicas.
 func TestAReplicaThatWasForcedWhileItAwaitedItsErasureIsKept(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
 		abandoned := outliveTheUpToDate(s, "s5", "s4")
 		losses, err := abandon(t, s, true, abandoned...)
@@ -363,6 +369,7 @@ func TestAReplicaThatWasForcedWhileItAwaitedItsErasureIsKept(t *testing.T) {
 }
 
 func TestAShardOfWhichNoSurvivorHadACopyComesBackWithItsServers(t *testing.T) {
+	longtest.Only(t)
 	for _, survivor := range []string{"s1", "s3", "s5", "s7"} {
 		t.Run(survivor, func(t *testing.T) {
 			inSite(t, 7, func(t *testing.T, s *nodetest.Site) {
@@ -446,6 +453,7 @@ func TestAServerThatMissedOneAbandonmentMayOutliveTheNext(t *testing.T) {
 }
 
 func TestAReturningServerKeepsItsReplacedCopyWhileTheShardHasNoLeader(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 7, func(t *testing.T, s *nodetest.Site) {
 		status := s.AwaitHealth()
 		// The control group must outlive the shard's replicas.
@@ -525,6 +533,7 @@ func loseControlGroup(s *nodetest.Site) (stuck []*tesselv1.ShardStatus) {
 }
 
 func TestAShardThatOnlyWaitsForTheControlGroupIsNotForced(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 7, func(t *testing.T, s *nodetest.Site) {
 		stuck := loseControlGroup(s)
 		losses, err := abandon(t, s, true)
@@ -582,6 +591,7 @@ func abandonTheSurvivorInItsTurn(t *testing.T, s *nodetest.Site, fail func()) {
 
 // Once s3 has taken one of the two on as a learner, it gets the later term from that one.
 func TestAnAbandonedSoleVoterDoesNotLeadAgain(t *testing.T) {
+	longtest.Only(t)
 	for _, after := range []time.Duration{20 * time.Millisecond, 50 * time.Millisecond, 80 * time.Millisecond, 110 * time.Millisecond} {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
@@ -101,6 +102,7 @@ func TestASuccessorMakesNoCheckWhileItHearsTheHostThatIsAtWork(t *testing.T) {
 }
 
 func TestAWorkerMakesNoCheckWhileAnotherWorkerIsAtWork(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, dies := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -175,6 +177,7 @@ func TestActionsGoOnWhileEveryFlushIsSlow(t *testing.T) {
 }
 
 func TestACheckAfterARepeatWaitsForTheHostOfAnEarlierCall(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, takeovers := range [][]string{{"yard1"}, {"yard2"}, {"yard2", "yard3"}} {
 		synctest.Test(t, func(t *testing.T) {

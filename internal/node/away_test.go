@@ -10,11 +10,13 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // The times are fake, so they count the waits and the rounds of a failover, and none of its work.
 func TestABusyServerThatIsCutOffIsReplacedLongBeforeItIsSilent(t *testing.T) {
+	longtest.Only(t)
 	for name, site := range map[string]struct {
 		servers int
 		// lag delays what the last server sends.
@@ -48,6 +50,7 @@ func TestAShardIsNotHeldUpByAnHeirThatFailsAsItIsHandedOver(t *testing.T) {
 }
 
 func TestABusyWorkerIsReplacedLongBeforeItIsSilent(t *testing.T) {
+	longtest.Only(t)
 	for name, hit := range map[string]func(*nodetest.Site){
 		"cut off": func(s *nodetest.Site) { s.Net.CutBoth("w1", fault.Anyone) },
 		"killed":  func(s *nodetest.Site) { s.Kill("w1") },
@@ -73,6 +76,7 @@ func TestABusyWorkerIsReplacedLongBeforeItIsSilent(t *testing.T) {
 
 // If it left them to a warmer server, that one would lead every shard, and its failure would move every subject.
 func TestAServerThatHasJustStartedTakesItsShareOfAFailover(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		load := s.StartLoad(24, 40*time.Millisecond)
 		time.Sleep(10 * time.Second)

@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // inTrimmedSite runs a test on a site whose logs no longer hold all that its load has saved.
@@ -116,6 +117,7 @@ func verifyOnS1(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
 }
 
 func TestAServerComesBackFromAnyDamage(t *testing.T) {
+	longtest.Only(t)
 	harms := map[string]func([]byte) []byte{
 		"flipped":   flipBits,
 		"truncated": func(data []byte) []byte { return data[:len(data)/2] },

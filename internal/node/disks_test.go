@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -21,6 +22,7 @@ const witnessesLetGo = 150 * time.Millisecond
 // An event is saved on A and B while C is cut off. A stops and B forgets, so a
 // majority has never heard of the event.
 func TestAForgetfulMajorityLosesNothing(t *testing.T) {
+	longtest.Only(t)
 	disks := map[string]func(s *nodetest.Site, b string) *vfs.MemFS{
 		"an empty disk":             func(*nodetest.Site, string) *vfs.MemFS { return vfs.NewCrashableMem() },
 		"a copy taken while it ran": (*nodetest.Site).Copy,
@@ -125,6 +127,7 @@ func TestASiteComesBackFromAPowerCut(t *testing.T) {
 }
 
 func TestASiteOfFiveOrMoreComesBackFromAPowerCutWithOneServerMissing(t *testing.T) {
+	longtest.Only(t)
 	for servers, missing := range map[int]int{5: 0, 7: 2} {
 		t.Run(fmt.Sprintf("server %d of %d", missing+1, servers), func(t *testing.T) {
 			inSite(t, servers, func(_ *testing.T, s *nodetest.Site) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -31,6 +32,7 @@ func awaitSafeToStop(s *nodetest.Site, name string) {
 }
 
 func TestAServerThatAShardNeedsIsNotSafeToStop(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
 		require.True(t, nodetest.Host(drainFor(s, "s1", 5*time.Second), "s1").SafeToStop)
 		s.Kill("s1")
@@ -110,6 +112,7 @@ func TestAnotherSitesFullDisksHoldUpNoDrain(t *testing.T) {
 }
 
 func TestADrainWaitsUntilAnotherSiteHasSavedAnOutcome(t *testing.T) {
+	longtest.Only(t)
 	for name, full := range map[string]bool{"full disks": true, "out of reach": false} {
 		t.Run(name, func(t *testing.T) {
 			disks := map[string]*fault.SmallDisk{}
@@ -201,6 +204,7 @@ func TestAnotherSitesLeaderlessShardHoldsUpNoDrain(t *testing.T) {
 }
 
 func TestTheOnlyServerWithTheHistoryIsNotSafeToStop(t *testing.T) {
+	longtest.Only(t)
 	inAgedSite(t, 3, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
 		load.Verify()
 		for _, name := range []string{"s2", "s3"} {
@@ -235,6 +239,7 @@ func TestAPowerCutDuringTheRemovalOfADeadServerDoesNotWaitForIt(t *testing.T) {
 }
 
 func TestAPowerCutWhileTwoOfFiveAreRemovedDoesNotWaitForTheDeadOne(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
 		time.Sleep(time.Second)
 		s.Kill("s1")

@@ -15,11 +15,13 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // Two requests are queued, for 20 s and for 10 minutes, and a host of their kind comes after half a minute.
 func TestAQueuedRequestExpiresAfterItsTimeAndNoSooner(t *testing.T) {
+	longtest.Only(t)
 	const subject, away = "s/log/waiting", 30 * time.Second
 	type site struct {
 		*nodetest.Site

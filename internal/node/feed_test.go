@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
@@ -106,6 +107,7 @@ func cutPower(s *nodetest.Site) {
 }
 
 func TestAFeedHasNoGapOrRepeatThroughKillsCopiesAndMoves(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
@@ -272,6 +274,7 @@ func TestAnotherSitesFeedIsForwardedWithItsOwnCursors(t *testing.T) {
 }
 
 func TestStalledFeedsHoldUpNoWriterAndAreLimited(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		const limit = 64
 		api := only(t, s, "s1")

@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -74,6 +75,7 @@ func wipe(s *nodetest.Site, names ...string) {
 
 // Both witnesses run throughout, and know of the step.
 func TestAShardWhoseReplicasAllLoseTheirDisksStops(t *testing.T) {
+	longtest.Only(t)
 	for name, empty := range map[string]bool{"control, old disks": false, "empty disks": true} {
 		t.Run(name, func(t *testing.T) {
 			inSiteOfFive(t, 12, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
@@ -137,6 +139,7 @@ func TestAWitnessThatKnowsIsHeardThoughTheOtherAnswersFirst(t *testing.T) {
 
 // s3 was off while its replica was rebuilt on s4, and comes back with its own, untouched disk.
 func TestTwoEmptyDisksLoseNothingThatARebuiltReplicaHolds(t *testing.T) {
+	longtest.Only(t)
 	for name, c := range map[string]struct {
 		servers int
 		away    bool
@@ -184,6 +187,7 @@ func TestTwoEmptyDisksLoseNothingThatARebuiltReplicaHolds(t *testing.T) {
 
 // The site has grown from three servers to seven. The subject's shard has a current replica on a server that keeps its disk, and runs throughout.
 func TestFoundersWithEmptyDisksDoNotFoundTheSiteAgain(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		s.Start("s4", "s5", "s6", "s7")
 		time.Sleep(30 * time.Second)

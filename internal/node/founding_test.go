@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -124,6 +125,7 @@ func TestFoundersThatWentOnWithoutALaterServerStopWhenTheyHearIt(t *testing.T) {
 }
 
 func TestAServerThatWasOffWhileOthersJoinedIsNoOtherHistory(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
 		s.Kill("s1")
 		s.Start("s6", "s7")
@@ -315,6 +317,7 @@ func TestOldDisksBesideAServerThatWasCutOffStopWhenTheyHearAServerThatTheyForgot
 
 // The old disks do without one founder, so the witnesses seal the control group. No operator has chosen their history.
 func TestASealDoesNotMakeOldDisksTheChosenHistory(t *testing.T) {
+	longtest.Only(t)
 	for _, away := range []string{"s1", "s2", "s3", "s4", "s5"} {
 		t.Run(away, func(t *testing.T) {
 			inSite(t, 5, func(t *testing.T, s *nodetest.Site) {

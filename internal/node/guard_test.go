@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func warnsOf(words ...string) func(*tesselv1.SiteStatus) bool {
@@ -31,6 +32,7 @@ func warnsOf(words ...string) func(*tesselv1.SiteStatus) bool {
 }
 
 func TestASubjectThatKillsWorkersBeforeItsFirstStepThereIsSetAside(t *testing.T) {
+	longtest.Only(t)
 	for _, deadly := range []string{"message", "event"} {
 		t.Run(deadly, func(t *testing.T) {
 			t.Parallel()

@@ -8,9 +8,11 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func TestStatusStaysWellWhileLeadersMoveBack(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		load := s.StartLoad(12, 20*time.Millisecond)
 		s.Kill("s1")

@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
@@ -120,6 +121,7 @@ func TestReplicasSealTheSameFiles(t *testing.T) {
 }
 
 func TestAnEmptyDiskCountsLongBeforeItHasTheHistory(t *testing.T) {
+	longtest.Only(t)
 	inAgedSite(t, 3, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
 		const whole = aged / repairRate * time.Second
 		sealed, began := segmentsOn(t, s, "s1"), time.Now()
@@ -192,6 +194,7 @@ func (d noSegments) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 }
 
 func TestARebootMovesNoHistory(t *testing.T) {
+	longtest.Only(t)
 	for _, drained := range []bool{false, true} {
 		t.Run(fmt.Sprint("drained ", drained), func(t *testing.T) {
 			inAgedSite(t, 4, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
@@ -229,6 +232,7 @@ func TestARebootMovesNoHistory(t *testing.T) {
 }
 
 func TestAStandInDoesNotWaitWithWhatTheAbsentServerLacks(t *testing.T) {
+	longtest.Only(t)
 	inAgedSite(t, 4, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
 		old := segmentsOn(t, s, "s1")
 		s.Kill("s1")
@@ -246,6 +250,7 @@ func TestAStandInDoesNotWaitWithWhatTheAbsentServerLacks(t *testing.T) {
 }
 
 func TestHistoryIsRebuiltWhenItsServerStaysAway(t *testing.T) {
+	longtest.Only(t)
 	inAgedSite(t, 4, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
 		lost := segmentsOn(t, s, "s1")
 		load.Verify()
@@ -257,6 +262,7 @@ func TestHistoryIsRebuiltWhenItsServerStaysAway(t *testing.T) {
 }
 
 func TestNoRemovalCompletesBeforeTheHistoryHasThreeCopies(t *testing.T) {
+	longtest.Only(t)
 	for _, dead := range []bool{false, true} {
 		t.Run(fmt.Sprint("dead ", dead), func(t *testing.T) {
 			inAgedSite(t, 4, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
@@ -284,6 +290,7 @@ func TestNoRemovalCompletesBeforeTheHistoryHasThreeCopies(t *testing.T) {
 }
 
 func TestTheScrubMendsBadSegmentsAndSetsNothingAside(t *testing.T) {
+	longtest.Only(t)
 	inAgedSite(t, 3, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
 		load.Verify()
 		sealed := segmentsOn(t, s, "s1")
@@ -303,6 +310,7 @@ func TestTheScrubMendsBadSegmentsAndSetsNothingAside(t *testing.T) {
 }
 
 func TestASegmentThatIsLostEverywhereIsReportedAndStopsNoStep(t *testing.T) {
+	longtest.Only(t)
 	inAgedSite(t, 3, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
 		sealed := segmentsOn(t, s, "s1")
 		lost := path.Join("/data/segments", slices.MaxFunc(sealed, func(a, b segment.Info) int { return int(a.Bytes - b.Bytes) }).Name())
@@ -372,6 +380,7 @@ func TestAStoreThatIsSetAsideKeepsItsSegments(t *testing.T) {
 }
 
 func TestALeaderReadsWhatAFollowerKeptOfALostSegment(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
@@ -404,6 +413,7 @@ func TestALeaderReadsWhatAFollowerKeptOfALostSegment(t *testing.T) {
 
 // The three that stay took over the replicas of the two that left, and their disks then give them a map from before that.
 func TestAnEarlierMapErasesNoReplicaAndNoHistory(t *testing.T) {
+	longtest.Only(t)
 	for _, file := range []string{"/data/control-state", "/data/site-map"} {
 		t.Run(path.Base(file), func(t *testing.T) {
 			inAgedSite(t, 5, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {

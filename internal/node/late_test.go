@@ -24,10 +24,12 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func TestARequestWithFiveSecondsToLiveDoesNotRunTenMinutesLater(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		const subject = "s/log/gate"
 		cutOff, well := clientOf(t, s, "c1", "s3"), clientOf(t, s, "c2", "s1", "s2")
@@ -114,6 +116,7 @@ func TestARemovalThatWasRefusedDoesNotHappen(t *testing.T) {
 
 // Both calls are acknowledged.
 func TestARemovalThatWasCalledOffStaysCalledOff(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 6, func(t *testing.T, s *nodetest.Site) {
 		first, second := clientOf(t, s, "ops1", "s1", "s2"), clientOf(t, s, "ops2", "s2")
 		isolate(s, "s1")
@@ -133,6 +136,7 @@ func TestARemovalThatWasCalledOffStaysCalledOff(t *testing.T) {
 
 // Both calls are acknowledged, and the server is said to be safe to stop.
 func TestADrainLastsUntilTheNextUndrain(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
 		first, second := clientOf(t, s, "ops1", "s1", "s2"), clientOf(t, s, "ops2", "s2")
 		isolate(s, "s1")
@@ -154,6 +158,7 @@ func TestADrainLastsUntilTheNextUndrain(t *testing.T) {
 }
 
 func TestARequestForAnotherSiteDoesNotRunWhenTheLinkIsBack(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const subject = "west/log/gate"
@@ -181,6 +186,7 @@ func TestARequestForAnotherSiteDoesNotRunWhenTheLinkIsBack(t *testing.T) {
 
 // The link to the first server stalls at each moment of the call, either way, and delivers what it holds after later decisions.
 func TestADecisionTakesEffectOnceWhereverItsLinkStalls(t *testing.T) {
+	longtest.Only(t)
 	for name, link := range map[string][2]string{"the call": {"ops", "s1"}, "the answer": {"s1", "ops"}} {
 		t.Run(name, func(t *testing.T) {
 			inSite(t, 4, func(t *testing.T, s *nodetest.Site) {

@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
@@ -118,6 +119,7 @@ var limps = map[string]limp{
 }
 
 func TestASiteRoutesAroundASlowServer(t *testing.T) {
+	longtest.Only(t)
 	for name, limp := range limps {
 		for _, servers := range []int{3, 5} {
 			t.Run(fmt.Sprint(name, " on ", servers), func(t *testing.T) { routeAround(t, servers, limp, limp.mayBeFenced) })
@@ -160,6 +162,7 @@ func TestAServerThatLosesPacketsLeavesByPlannedMoves(t *testing.T) {
 }
 
 func TestASiteThatIsSlowAllOverShedsNoServer(t *testing.T) {
+	longtest.Only(t)
 	for name, slow := range map[string]func(*sickSite){
 		"round trips of 20 ms": func(s *sickSite) { s.delay(fault.Anyone, 10*time.Millisecond) },
 		"flushes of 30 ms":     func(s *sickSite) { s.stall(30*time.Millisecond, s.Servers()...) },

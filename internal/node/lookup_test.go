@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -56,6 +57,7 @@ func TestALookupFindsARequestThatWasRoutedBeforeAWorkerJoined(t *testing.T) {
 }
 
 func TestARequestThatALookupDeniedDuringACutIsNotSavedAfterIt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, held := range map[string]bool{"its subject is held": true, "it takes its subject up": false} {
 		t.Run(name, func(t *testing.T) {
@@ -97,6 +99,7 @@ func TestARequestThatALookupDeniedDuringACutIsNotSavedAfterIt(t *testing.T) {
 
 // The worker is back before or after it is fenced, and its request has no time to live.
 func TestARequestThatALookupDeniedAtAnyMomentOfACutIsNotSaved(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, held := range []bool{true, false} {
 		for _, lasts := range []time.Duration{400 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {

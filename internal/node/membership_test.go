@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func inSite(t *testing.T, founders int, test func(*testing.T, *nodetest.Site)) {
@@ -38,6 +39,7 @@ func awaitRemoved(s *nodetest.Site, name string) {
 }
 
 func TestASiteOutlivesAllItsFounders(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		load := s.StartLoad(12, 500*time.Millisecond)
 		s.Start("s4", "s5", "s6")

@@ -13,9 +13,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func TestADrainOutlastsCrashes(t *testing.T) {
+	longtest.Only(t)
 	for name, victims := range map[string][]string{"of nobody": nil, "of the server": {"s1"}, "of a neighbour": {"s2"}, "of all": {"s1", "s2", "s3"}} {
 		t.Run(name, func(t *testing.T) {
 			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {

@@ -21,6 +21,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
@@ -46,6 +47,7 @@ func requireStable(t *testing.T, s *nodetest.Site, longest time.Duration) {
 }
 
 func TestABusySiteWithRoundTripsOf20msIsStable(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		requireStable(t, nodetest.NewSite(t, fault.NewMemNetwork(1, 7*time.Millisecond, 13*time.Millisecond), "s", 3).Found(), 300*time.Millisecond)
@@ -61,6 +63,7 @@ func TestABusySiteWithFlushesOf30msIsStable(t *testing.T) {
 
 // The bell has no check, so a call that was cut short would stay in doubt.
 func TestNeedlessFailoversCancelNothingAndLeaveNothingInDoubt(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func abandonAndSave(t *testing.T, s *nodetest.Site, abandoned []string) {
@@ -41,6 +42,7 @@ func reviveAbandoned(t *testing.T, s *nodetest.Site, abandoned []string, meanwhi
 
 // With their disks and no survivor, four servers are what a power cut leaves if one does not come back, and then they must go on.
 func TestFourAbandonedServersSaveNothingThatIsUndoneIfTheyAreEmptiedOrHearTheSurvivor(t *testing.T) {
+	longtest.Only(t)
 	for _, emptied := range []bool{true, false} {
 		t.Run(fmt.Sprint("emptied: ", emptied), func(t *testing.T) {
 			inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
@@ -60,6 +62,7 @@ func TestFourAbandonedServersSaveNothingThatIsUndoneIfTheyAreEmptiedOrHearTheSur
 }
 
 func TestFourAbandonedServersThatWentOnAloneUndoNothingThatTheSurvivorSaved(t *testing.T) {
+	longtest.Only(t)
 	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
 		abandoned := slices.Concat(replicas[:2], witnesses)
 		abandonAndSave(t, s, abandoned)
@@ -123,6 +126,7 @@ func requireNoWaitFor(t *testing.T, s *nodetest.Site, dead string) {
 
 // The shard's last witness becomes a voter within that time.
 func TestAPowerCutAtAnyMomentOfTwoRemovalsDoesNotWaitForTheDeadServer(t *testing.T) {
+	longtest.Only(t)
 	for after := time.Duration(0); after < 800*time.Millisecond; after += 100 * time.Millisecond {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
@@ -152,6 +156,7 @@ func TestAShardWhoseWitnessesBothStandInComesBackFromAPowerCutWithFourServers(t 
 }
 
 func TestAShardWhoseWitnessesBothStandInComesBackFromAPowerCutWithoutOneOfThem(t *testing.T) {
+	longtest.Only(t)
 	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
 		for _, name := range replicas[:2] {
 			s.Kill(name)

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -104,6 +105,7 @@ func TestTakeoversWhoseMessagesAreLostOrLateLoseNothing(t *testing.T) {
 }
 
 func TestReplacingServersUnderKillsAndCutsLosesNothing(t *testing.T) {
+	longtest.Only(t)
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		load, random := s.StartLoad(12, 200*time.Millisecond), rand.New(rand.NewPCG(1, 2))
 		disturb := func() {

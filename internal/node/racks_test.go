@@ -10,9 +10,11 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func TestASiteOnThreeRacksSavesWithoutAnyOne(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		racks := [][]string{{"s1", "s4", "s5"}, {"s2", "s6"}, {"s3", "s7"}}

@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -112,6 +113,7 @@ func TestAStalledDiskCostsOnlyItsOwnServerItsWork(t *testing.T) {
 }
 
 func TestADiskThatKeepsStallingGetsNothingBack(t *testing.T) {
+	longtest.Only(t)
 	inSickSite(t, 3, func(t *testing.T, s *sickSite) {
 		load, c := s.StartLoad(12, time.Second), s.Client()
 		time.Sleep(time.Second)

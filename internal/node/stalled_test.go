@@ -15,10 +15,12 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func TestAFailedHandlerRunsAgainThoughAClockWasAhead(t *testing.T) {
+	longtest.Only(t)
 	for name, ahead := range map[string]time.Duration{"control": 0, "a month ahead for half a second": 30 * 24 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

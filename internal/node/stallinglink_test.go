@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -52,6 +53,7 @@ func (c narrowConn) Write(data []byte) (written int, _ error) {
 
 // The caller knows only s1, so a third of its requests cross the link to s2.
 func TestALinkThatKeepsStallingBuildsNoBacklog(t *testing.T) {
+	longtest.Only(t)
 	for name, c := range map[string]struct {
 		byteTime time.Duration
 		// p99 is from 1 s after the first stall.

@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // stop does what SIGTERM does, and returns how long that took.
@@ -65,6 +66,7 @@ func TestAStopWritesNothingInJournals(t *testing.T) {
 
 // Fake time counts a stop's rounds and pauses, but not the processor's work.
 func TestAStopTakesNoLongerWithManySubjects(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	stopWith := func(subjects int) (took time.Duration) {
 		synctest.Test(t, func(t *testing.T) {

@@ -16,10 +16,12 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func TestTimersThatKeepFallingDueAreKeptUpWithThoughSavesAreSlow(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const subjects, each, gap = 60, 400, 10 * time.Millisecond
 	type rings struct {
@@ -74,6 +76,7 @@ func TestTimersThatKeepFallingDueAreKeptUpWithThoughSavesAreSlow(t *testing.T) {
 
 // The handlers are too slow for a slice to count as taken up, so timers fire at the least rate.
 func TestTheShardsThatHaveABacklogShareTheSitesLeastRate(t *testing.T) {
+	longtest.Only(t)
 	const shards, timers = 12, 3600
 	for _, busy := range []uint32{1, shards} {
 		t.Run(fmt.Sprint(busy), func(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 var readOps = []errorfs.OpKind{errorfs.OpFileRead, errorfs.OpFileReadAt}
@@ -59,6 +60,7 @@ func firstFile(t *testing.T, disk vfs.FS, part string) string {
 var serverFiles = []string{"identity", "site-map", "control-state", ".wal", ".sst", "MANIFEST", "manifest-seal", "OPTIONS", "/tapes/", "/slips/"}
 
 func TestAServerComesBackFromAnUnreadableFile(t *testing.T) {
+	longtest.Only(t)
 	for failing, kinds := range map[string][]errorfs.OpKind{"read": readOps, "open": {errorfs.OpOpen}} {
 		for _, part := range serverFiles {
 			t.Run(failing+" "+strings.Trim(part, "/"), func(t *testing.T) {
@@ -104,6 +106,7 @@ func TestARunningServerComesBackFromAnUnreadableFile(t *testing.T) {
 
 // Each start ends at once, so this tries only whether the server can start.
 func TestNoFlippedBitAtEitherEndOfAFileStopsAStart(t *testing.T) {
+	longtest.Only(t)
 	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, _ *nodetest.Load) {
 		s.Kill(s.Servers()...)
 		sound := s.Copy("s1")

@@ -22,6 +22,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -67,6 +68,7 @@ func (a *alarmClock) rings() []time.Time {
 }
 
 func TestOneWrongClockNeitherFiresTimersNorPutsThemOff(t *testing.T) {
+	longtest.Only(t)
 	const subjects = 24
 	for name, fail := range map[string]func(s *nodetest.Site, jump, set func()){
 		"it jumps after they are set":  func(_ *nodetest.Site, jump, set func()) { set(); jump() },

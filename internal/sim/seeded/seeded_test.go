@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 	"github.com/tessel-freight/tessel/internal/sim/seeded"
 )
@@ -86,6 +87,7 @@ func TestOneSeed(t *testing.T) {
 
 // In this day a server dies while its clock is a minute ahead, and another's later jumps as far.
 func TestADeadServersWrongClockHelpsNoOtherToFireATimer(t *testing.T) {
+	longtest.Only(t)
 	synctest.Test(t, func(t *testing.T) {
 		_, err := seeded.Run(t.Context(), seeded.Draw(20120152, seeded.Extras), slog.New(slog.DiscardHandler))
 		require.NoError(t, err)

@@ -22,6 +22,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archive/archivetest"
@@ -141,6 +142,7 @@ func (s *site) requireAllEvents() {
 }
 
 func TestADiskLevelsOffAndOldEntriesAreStillReadAndFed(t *testing.T) {
+	longtest.Only(t)
 	onSite(t, limit, func(t *testing.T, s *site) {
 		s.archive.Set(fault.ArchiveFaults{Delay: 20 * time.Millisecond, Fail: 0.05, Spoil: 0.2})
 		for range 2 {
@@ -167,6 +169,7 @@ func TestADiskLevelsOffAndOldEntriesAreStillReadAndFed(t *testing.T) {
 }
 
 func TestWithNoLimitNothingIsDropped(t *testing.T) {
+	longtest.Only(t)
 	onSite(t, 0, func(t *testing.T, s *site) {
 		s.write(12)
 		s.awaitLevelling()
@@ -192,6 +195,7 @@ func TestWithNoLimitNothingIsDropped(t *testing.T) {
 }
 
 func TestAnArchiveThatIsDownHoldsUpOnlyReadsOfDroppedEntries(t *testing.T) {
+	longtest.Only(t)
 	for name, faults := range map[string]fault.ArchiveFaults{"refusing": {Fail: 1}, "silent": {Delay: time.Hour}} {
 		t.Run(name, func(t *testing.T) {
 			onSite(t, limit, func(t *testing.T, s *site) {
@@ -278,6 +282,7 @@ func TestAServerWithAnotherArchiveDropsNothingThatItCannotReadThere(t *testing.T
 }
 
 func TestBackupsOfASiteThatHasDroppedHistory(t *testing.T) {
+	longtest.Only(t)
 	onSite(t, limit, func(t *testing.T, s *site) {
 		s.write(200)
 		s.awaitLevelling()

@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archive/archivetest"
@@ -156,6 +157,7 @@ func TestASiteThatHasLostASegmentCanStillBeBackedUp(t *testing.T) {
 }
 
 func TestABackupInAnArchiveThatHasLostASegmentIsRestoredToAnotherOrToNone(t *testing.T) {
+	longtest.Only(t)
 	for _, test := range []struct {
 		name    string
 		damaged bool

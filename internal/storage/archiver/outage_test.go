@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/backup"
 )
@@ -82,6 +83,7 @@ func TestAStopWaitsForNoReadOfTheArchive(t *testing.T) {
 }
 
 func TestAFeedGetsThroughAnArchiveThatIsSlowerThanAQueryMayBe(t *testing.T) {
+	longtest.Only(t)
 	onSite(t, limit, func(t *testing.T, s *site) {
 		s.write(30)
 		s.awaitLevelling()
@@ -166,6 +168,7 @@ func TestCommitmentsAreListedByAgeWithNoArchive(t *testing.T) {
 }
 
 func TestABacklogThatHasFilledDisksGoesOnceTheArchiveIsBack(t *testing.T) {
+	longtest.Only(t)
 	for _, full := range [][]string{{"s1"}, {"s1", "s2"}, {"s1", "s2", "s3"}} {
 		t.Run(fmt.Sprint(full), func(t *testing.T) {
 			onSite(t, limit, func(t *testing.T, s *site) {

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archive/archivetest"
@@ -71,6 +72,7 @@ func (y *yard) upset(name string) {
 }
 
 func TestABackupOutlastsTheLossOfEachServerInTurn(t *testing.T) {
+	longtest.Only(t)
 	for _, toArchive := range []bool{false, true} {
 		t.Run(fmt.Sprint("to the archive: ", toArchive), func(t *testing.T) {
 			inYard(t, func(t *testing.T, y *yard) {
@@ -115,6 +117,7 @@ func TestABackupOutlastsTheLossOfEachServerInTurn(t *testing.T) {
 }
 
 func TestAContinuousBackupLosesOnlySecondsThroughFaults(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(t *testing.T, y *yard) {
 		objects := fault.NewArchive(1)
 		y.withArchive(objects, true)
@@ -142,6 +145,7 @@ func TestAContinuousBackupLosesOnlySecondsThroughFaults(t *testing.T) {
 }
 
 func TestAFirstContinuousBackupGoesOnWhereItsLastKeeperStopped(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(t *testing.T, y *yard) {
 		y.found().fill(16)
 		y.Kill(y.Servers()...)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archive/archivetest"
@@ -160,6 +161,7 @@ func TestASeriesBeginsAfterTheLastThoughTheClockGoesBack(t *testing.T) {
 }
 
 func TestTheLastCutBeforeAnAbandonmentIsKept(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(t *testing.T, y *yard) {
 		objects := fault.NewArchive(1)
 		catalog := y.withArchive(objects, true)

@@ -22,6 +22,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/pki/pkitest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/storage/backup"
 )
@@ -68,6 +69,7 @@ func (c slowConn) Write(data []byte) (int, error) {
 }
 
 func TestABackupUnderLoadIsAConsistentCut(t *testing.T) {
+	longtest.Only(t)
 	for _, servers := range []int{3, 5} {
 		t.Run(fmt.Sprint("restored to ", servers), func(t *testing.T) {
 			inYard(t, func(t *testing.T, y *yard) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func named(name string) string { return "yard/clerk/" + name }
@@ -54,6 +55,7 @@ func TestAWaitingCommitmentIsPutInDoubt(t *testing.T) {
 }
 
 func TestPendingWorkIsHandledAgainAndStartsNothing(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(t *testing.T, y *yard) {
 		y.found().send(named("timer"), order{After: 15 * time.Second, Then: &order{Job: "timer"}})
 		y.send(named("far"), order{After: 3 * time.Minute, Then: &order{Job: "far"}})
@@ -364,6 +366,7 @@ func TestAClosedKeyThatTheRuntimeMadeLeavesARestoredCommitmentInDoubt(t *testing
 }
 
 func TestHarmlessWorkStartsAgainAtOnceAfterARestore(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		clerks := defineClerk()

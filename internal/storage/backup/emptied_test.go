@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // inYardOfFour has a server to spare, so that the site outlives all the copies of a shard.
@@ -45,6 +46,7 @@ func (y *yard) exchange(quay *yard, note string) {
 }
 
 func TestAnEmptiedShardOfARestoredSiteSendsAndTakesMessages(t *testing.T) {
+	longtest.Only(t)
 	inYardOfFour(t, func(y, quay *yard) {
 		y.Restore(y.Backup())
 		y.exchange(quay, "before")
@@ -54,6 +56,7 @@ func TestAnEmptiedShardOfARestoredSiteSendsAndTakesMessages(t *testing.T) {
 }
 
 func TestAShardThatIsEmptiedTwiceSendsItsMessages(t *testing.T) {
+	longtest.Only(t)
 	inYardOfFour(t, func(y, quay *yard) {
 		for _, note := range []string{"once", "twice"} {
 			y.emptyVoice()

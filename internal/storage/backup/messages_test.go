@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 const dock = "quay/clerk/dock"
@@ -80,6 +81,7 @@ func TestAMessageInABackupIsTakenOnceThoughAnOlderBackupWasRestoredFirst(t *test
 }
 
 func TestAMessageInABackupThatMayRepeatItsEchoFromAnOlderOneAwaitsARuling(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(t *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		y.send(named("voice"), order{After: 10 * time.Second, Then: &order{To: dock, Then: &order{Note: "once"}}})
@@ -102,6 +104,7 @@ func TestAMessageInABackupThatMayRepeatItsEchoFromAnOlderOneAwaitsARuling(t *tes
 }
 
 func TestAnEchoThatMayRepeatAMessageAwaitsARuling(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(t *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		y.ship("before")
@@ -130,6 +133,7 @@ func TestAnEchoThatMayRepeatAMessageAwaitsARuling(t *testing.T) {
 }
 
 func TestARestoredSiteIsSentMoreThanItsSendersKeep(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(t *testing.T, y *yard) {
 		const idle = "quay/clerk/idle"
 		quay := y.foundWithQuay()
@@ -242,6 +246,7 @@ func TestMessagesInABackupArriveThoughTheirStepsWereAbandoned(t *testing.T) {
 }
 
 func TestAnEchoOfAMessageSentAfterAnAbandonmentAwaitsARuling(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(t *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		y.send(named("voice"), order{After: time.Minute, Then: &order{To: dock, Then: &order{Note: "once"}}})
@@ -263,6 +268,7 @@ func TestAnEchoOfAMessageSentAfterAnAbandonmentAwaitsARuling(t *testing.T) {
 }
 
 func TestOldMessagesAreSentAgainInOrderThoughTheirPositionsWereAbandoned(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(t *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		file := quay.Backup()

@@ -11,9 +11,11 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func TestParkedWorkComesBackFromABackupAndStartsNothing(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	var broken atomic.Bool
 	clerks := defineClerk()

@@ -9,9 +9,11 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func TestAnEchoThatGoesByATimetableStartsNothingTwice(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(t *testing.T, y *yard) {
 		y.found()
 		began := time.Now()
@@ -75,6 +77,7 @@ func TestACheckDoesNotFulfilAClaimWhoseRivalUsedTheKey(t *testing.T) {
 }
 
 func TestAnEchoThatIsLateStartsNothingTwice(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(t *testing.T, y *yard) {
 		nextSlot := &order{After: 100 * time.Second, Then: &order{Job: "job"}}
 		y.found().send(named("a"), order{After: 10 * time.Second, Then: &order{Job: "job", IfLate: nextSlot}})
@@ -90,6 +93,7 @@ func TestAnEchoThatIsLateStartsNothingTwice(t *testing.T) {
 }
 
 func TestAnEchoGoesOnIfItsTimerHadAnotherUseAtTheEarlierSite(t *testing.T) {
+	longtest.Only(t)
 	job := &order{Job: "job"}
 	for name, early := range map[string]*order{
 		"the work was done at once":       job,

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func departures() []time.Time {
@@ -36,6 +37,7 @@ func picking(plan order) order {
 }
 
 func TestADepartureThatOneStepPicksAndAnotherAwaitsStartsNothingTwice(t *testing.T) {
+	longtest.Only(t)
 	for name, plan := range map[string]order{
 		"a time in a message":                     {To: named("a")},
 		"a wait in a message":                     {To: named("a"), AsWait: true},
@@ -58,6 +60,7 @@ func TestADepartureThatOneStepPicksAndAnotherAwaitsStartsNothingTwice(t *testing
 }
 
 func TestADepartureThatAHarmlessActionReadsDoesNotEndAnEcho(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		clerks := defineClerk()
@@ -70,6 +73,7 @@ func TestADepartureThatAHarmlessActionReadsDoesNotEndAnEcho(t *testing.T) {
 }
 
 func TestAWaitThatIsPickedAfterSeveralRoundsStartsNothingTwice(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(t *testing.T, y *yard) {
 		plan := picking(order{After: time.Second, AsWait: true})
 		for range 3 {
@@ -83,6 +87,7 @@ func TestAWaitThatIsPickedAfterSeveralRoundsStartsNothingTwice(t *testing.T) {
 
 // Overdue timers fire together, so some planners take their two bookings in the other order.
 func TestBookingsThatComeInAnotherOrderStartNothingTwice(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(_ *testing.T, y *yard) {
 		y.found()
 		times := departures()
@@ -113,6 +118,7 @@ func (y *yard) endEcho(subject string) []uint32 {
 
 // The earlier site did the work at once, in place of the timer that is in the backup. The restored site comes too late for that.
 func TestATimerThatTheEarlierSiteBroughtForwardStartsNothingTwice(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(_ *testing.T, y *yard) {
 		job := &order{Job: "job"}
 		y.found().send(named("a"), order{After: 100 * time.Second, Then: job})
@@ -128,6 +134,7 @@ func TestATimerThatTheEarlierSiteBroughtForwardStartsNothingTwice(t *testing.T) 
 }
 
 func TestRoundsStayEchoesUntilTheirEchoIsSpentAndAnOperatorEndsIt(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(t *testing.T, y *yard) {
 		y.found().send(named("a"), order{Rounds: true, Logs: true, After: 10 * time.Second, Job: "round"})
 		y.awaitState("round", fulfilled)

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel"
+
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // departing lifts at the next of two departures.
@@ -24,6 +26,7 @@ func (y *yard) requireReopenedAfter(wait time.Duration) {
 }
 
 func TestAnEchoKeepsItsTimeThroughASecondRestore(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(_ *testing.T, y *yard) {
 		y.hosted = false
 		y.found().send(named("a"), *departing(20*time.Second, 5*time.Minute), tessel.Queue(time.Hour))
@@ -43,6 +46,7 @@ func TestAnEchoKeepsItsTimeThroughASecondRestore(t *testing.T) {
 }
 
 func TestAnEchoKeepsItsTimeAtASiteThatIsRestoredLater(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(_ *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		y.send(named("a"), order{After: 10 * time.Second, Then: &order{To: "quay/clerk/a", Then: departing(13*time.Second, 5*time.Minute)}})
@@ -58,6 +62,7 @@ func TestAnEchoKeepsItsTimeAtASiteThatIsRestoredLater(t *testing.T) {
 }
 
 func TestAMessageThatIsSentAgainEchoesFromTheBackupThatForgotIt(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(_ *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		file := y.Backup()
@@ -74,6 +79,7 @@ func TestAMessageThatIsSentAgainEchoesFromTheBackupThatForgotIt(t *testing.T) {
 }
 
 func TestAMessageThatIsSentFromAJournalEchoesFromTheBackupThatForgotIt(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(_ *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		file := quay.Backup()
@@ -96,6 +102,7 @@ func TestAMessageThatIsSentFromAJournalEchoesFromTheBackupThatForgotIt(t *testin
 }
 
 func TestAnEchoLastsForAsLongAsItsReceiversEarlierSiteRan(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(_ *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		y.hosted = false

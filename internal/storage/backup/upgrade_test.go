@@ -14,11 +14,13 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // It is not parallel, since it has the whole process write an earlier format.
 func TestARestoredSiteIsSentAllThatWasDeliveredBeforeAnUpgrade(t *testing.T) {
+	longtest.Only(t)
 	current := version.Peers
 	defer func() { version.Peers = current }()
 	synctest.Test(t, func(t *testing.T) {
@@ -59,6 +61,7 @@ func TestARestoredSiteIsSentAllThatWasDeliveredBeforeAnUpgrade(t *testing.T) {
 
 // Version 3 has them searched for first. It is not parallel either.
 func TestLostMessagesThatWaitForTheArchiveShowInTheStatus(t *testing.T) {
+	longtest.Only(t)
 	current := version.Peers
 	defer func() { version.Peers = current }()
 	for _, sentBy := range []version.Range{{Oldest: 3, Newest: 3}, current} {
