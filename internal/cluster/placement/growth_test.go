@@ -18,7 +18,7 @@ func TestASiteThatGrewFromThreeServersSpreadsEveryDuty(t *testing.T) {
 			}
 			s.settle(t)
 			for i := range witnesses {
-				witnesses[i] = Witnesses(s.m, s.m.Groups[i].Want, s.m.Groups[i].Want, witnesses[i], func(uint64) bool { return true })
+				witnesses[i] = Witnesses(s.m, s.m.Groups[i].Want, s.m.Groups[i].Want, witnesses[i], func(uint64) bool { return true }, func(_, _ uint64) bool { return true })
 			}
 		}
 		led, kept, witnessed := make([]int, c.servers), make([]int, c.servers), make([]int, c.servers)

@@ -19,11 +19,12 @@ const witnessCount = 2
 // lose power one by one, and the last must not be left without witnesses.
 // So servers that are leaving serve too, if there is no other, and even a dead
 // one is taken on before the last witness is removed or becomes a wanted voter.
+// The witnesses must have met it, since one that has yet to meet two of a group's servers notes nothing.
 //
 // One that is well moves to a rack with fewer of the group's servers, since the
 // loss of a rack that holds a replica and both witnesses stops the group. Once no
 // replica is moving, it also moves to where the site's witnesses are spread evenly.
-func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uint64) bool) []uint64 {
+func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uint64) bool, met func(witness, id uint64) bool) []uint64 {
 	staying := stayingServers(m)
 	// A server that is leaving may be dead, and until it is removed a restart without witnesses waits for it.
 	var servers []uint64
@@ -53,7 +54,11 @@ func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uin
 	if len(current) == 0 || len(chosen) == witnessCount || slices.ContainsFunc(chosen, lasts) {
 		return chosen
 	}
-	spare := slices.DeleteFunc(servers, func(id uint64) bool { return !lasts(id) || slices.Contains(voters, id) })
+	spare := slices.DeleteFunc(servers, func(id uint64) bool {
+		stranger := func(witness uint64) bool { return witness != id && well(witness) && !met(witness, id) }
+		return !lasts(id) || slices.Contains(voters, id) ||
+			!slices.Contains(current, id) && slices.ContainsFunc(slices.Concat(current, chosen), stranger)
+	})
 	if len(spare) == 0 {
 		return chosen
 	}

@@ -14,7 +14,7 @@ func TestWitnesses(t *testing.T) {
 	for name, c := range map[string]struct {
 		servers                      int
 		voters, current, sick, going ids
-		removed, wanted              ids
+		removed, wanted, unmet       ids
 		racks                        string
 		want                         ids
 	}{
@@ -40,6 +40,7 @@ func TestWitnesses(t *testing.T) {
 		"the dead succeed the last":       {servers: 5, voters: ids{1, 2, 4}, wanted: ids{1, 4, 5}, current: ids{5}, sick: ids{2, 3}, want: ids{3, 5}},
 		"also one that is going":          {servers: 5, voters: ids{1, 2, 4}, wanted: ids{1, 4, 5}, current: ids{5}, sick: ids{3}, going: ids{2, 3}, want: ids{3, 5}},
 		"and one that was removed":        {servers: 6, voters: ids{1, 2, 3}, current: ids{4}, sick: ids{4, 5, 6}, removed: ids{4}, want: ids{5}},
+		"but not one that it never met":   {servers: 5, voters: ids{1, 2, 4}, wanted: ids{1, 4, 5}, current: ids{5}, sick: ids{2, 3}, unmet: ids{3}, want: ids{5}},
 		"the dead are not the first":      {servers: 5, voters: ids{1, 2, 3}, sick: ids{4, 5}},
 		"a fourth voter leaves just one":  {servers: 5, voters: ids{1, 2, 3, 4}, current: ids{5}, want: ids{5}},
 	} {
@@ -55,8 +56,9 @@ func TestWitnesses(t *testing.T) {
 				m.Server(id).State = tesselv1.ServerState_REMOVED
 			}
 			well := func(id uint64) bool { return !slices.Contains(c.sick, id) }
-			require.Equal(t, c.want, Witnesses(m, c.voters, c.wanted, c.current, well))
-			require.Equal(t, c.want, Witnesses(m, c.voters, c.wanted, c.want, well), "the choice must come to rest")
+			met := func(_, id uint64) bool { return !slices.Contains(c.unmet, id) }
+			require.Equal(t, c.want, Witnesses(m, c.voters, c.wanted, c.current, well, met))
+			require.Equal(t, c.want, Witnesses(m, c.voters, c.wanted, c.want, well, met), "the choice must come to rest")
 		})
 	}
 }

@@ -237,7 +237,11 @@ func (s steering) witnesses() []multiraft.NodeID {
 		onlyLeaving := s.m.Server(id).GetState() == tesselv1.ServerState_LEAVING && !member.GetStopping() && member.GetStatus().GetTrouble() == ""
 		return heard && (!member.Draining || onlyLeaving) && member.MapVersion > 0
 	}
-	return convert[multiraft.NodeID](placement.Witnesses(s.m, convert[uint64](s.status.Voters), s.place.Want, convert[uint64](s.status.Witnesses), well))
+	met := func(witness, id uint64) bool {
+		member, _ := s.member(multiraft.NodeID(witness))
+		return member.GetBoots()[s.m.Server(id).GetName()] != 0
+	}
+	return convert[multiraft.NodeID](placement.Witnesses(s.m, convert[uint64](s.status.Voters), s.place.Want, convert[uint64](s.status.Witnesses), well, met))
 }
 
 func convert[To, From ~uint64](ids []From) (converted []To) {

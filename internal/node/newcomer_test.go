@@ -1,0 +1,47 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+)
+
+func addServer(s *nodetest.Site, name string) {
+	s.Start(name)
+	s.Await(name+" to join", func(status *tesselv1.SiteStatus) bool {
+		return nodetest.Host(status, name).GetState() == tesselv1.ServerState_ACTIVE
+	})
+	time.Sleep(3 * time.Second)
+}
+
+func removeAll(t *testing.T, s *nodetest.Site, names ...string) {
+	for _, name := range names {
+		remove(t, s, name)
+	}
+	for _, name := range names {
+		awaitRemoved(s, name)
+	}
+	s.AwaitHealth()
+	save(t, s.Client(), "after", precious)
+}
+
+func TestAServerThatNeverMetADeadOneOrItsDeadReplacementTakesOver(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		s.Kill("s1")
+		addServer(s, "s4")
+		s.Kill("s4")
+		addServer(s, "s5")
+		removeAll(t, s, "s1", "s4")
+	})
+}
+
+func TestAServerThatNeverMetADeadReplicaOrADeadWitnessHoldsUpNoRepair(t *testing.T) {
+	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
+		s.Kill(replicas[1], witnesses[0])
+		addServer(s, "s6")
+		addServer(s, "s7")
+		removeAll(t, s, replicas[1], witnesses[0])
+	})
+}
