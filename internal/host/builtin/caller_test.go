@@ -72,6 +72,13 @@ func TestCallCarriesTheBodyAndHeaders(t *testing.T) {
 	}
 }
 
+func TestAQueryIsEscapedWhereARequestLineCannotCarryIt(t *testing.T) {
+	server, _ := serve(t, func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.RequestURI) })
+	result := newCaller(Target{URL: server.URL + `/a b?crane=Quai é&as="<x>"&kept=%20+[1]:/?,`}).Do(t.Context(), commitment(""))
+	require.Equal(t, kind.Done, result.Ending, result.Reason)
+	require.Equal(t, "/a%20b?crane=Quai%20%C3%A9&as=%22%3Cx%3E%22&kept=%20+[1]:/?,", string(result.Data))
+}
+
 func TestATargetMayAskForItsKeyInQuotes(t *testing.T) {
 	server, _ := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(w, r.Header.Get("Idempotency-Key"))

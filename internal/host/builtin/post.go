@@ -48,6 +48,7 @@ func newEndpoint(address string, target Target, reuse bool) *endpoint {
 	if err != nil || defaultPorts[to.Scheme] == "" || to.Hostname() == "" {
 		return e
 	}
+	to.RawQuery = escapeQuery(to.RawQuery)
 	// A request without a body, as net/http writes it, but for its length and its last empty line.
 	request, head := &http.Request{Method: http.MethodPost, URL: to, Header: http.Header{}, Close: !reuse}, new(bytes.Buffer)
 	if password, _ := to.User.Password(); to.User != nil {
@@ -58,6 +59,19 @@ func newEndpoint(address string, target Target, reuse bool) *endpoint {
 		e.open(net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), defaultPorts[to.Scheme])), to.Scheme == "https", reuse)
 	}
 	return e
+}
+
+// escapeQuery percent-encodes what a browser would. net/url does so for a path, but leaves a query as it was written.
+func escapeQuery(query string) string {
+	var escaped []byte
+	for i := range len(query) {
+		if b := query[i]; b <= ' ' || b > '~' || b == '"' || b == '<' || b == '>' {
+			escaped = appendEscaped(escaped, query[i:i+1])
+		} else {
+			escaped = append(escaped, b)
+		}
+	}
+	return string(escaped)
 }
 
 type reply struct {
