@@ -95,6 +95,32 @@ func TestASiteThatWasFoundedAnewDoesNotHideTheLostOnesBackup(t *testing.T) {
 	})
 }
 
+func TestADrillsSingleBackupIsNotTakenForTheSites(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		objects := fault.NewArchive(1)
+		catalog := y.withArchive(objects, false)
+		y.found().send(named("a"), order{Note: "real"})
+		take := func() string {
+			taken, err := backup.TakeToArchive(t.Context(), y.client.Admin(), time.Minute, 0)
+			require.NoError(t, err)
+			return taken.Name
+		}
+		live := take()
+		time.Sleep(time.Second)
+		y.RestoreFrom(objects, "")
+		y.client = y.Client()
+		y.send(named("a"), order{Note: "practice"})
+		drill := take()
+
+		err := verify(t.Context(), catalog, "")
+		require.ErrorIs(t, err, backup.ErrWhichSite)
+		require.ErrorContains(t, err, live)
+		require.NoError(t, verify(t.Context(), catalog, drill))
+		require.NoError(t, catalog.Delete(t.Context(), drill))
+		require.NoError(t, verify(t.Context(), catalog, ""))
+	})
+}
+
 func TestDeletingEveryBackupLeavesTheRunningOneWhole(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		catalog := y.withArchive(fault.NewArchive(1), true)
