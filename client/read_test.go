@@ -49,6 +49,22 @@ func TestAReadLeavesAFailedServer(t *testing.T) {
 	}
 }
 
+func TestAReadsLastAttemptDoesNotHideWhyTheOthersFailed(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		api := c.connect(addresses).API()
+		for _, server := range c.servers {
+			server.OnQuery(func(context.Context, uint32, *pb.Query) (*pb.Answer, error) {
+				time.Sleep(700 * time.Millisecond)
+				return nil, refusal.New(refusal.Unavailable, "the archive is away")
+			})
+		}
+		_, err := api.ReadJournal(c.within(1400*time.Millisecond), &tesselv1.ReadJournalRequest{Subject: tractor})
+		requireCode(c, refusal.Unavailable, err)
+		require.ErrorContains(c, err, "the archive is away")
+		time.Sleep(time.Second)
+	})
+}
+
 func TestFollowLeavesAFailedServer(t *testing.T) {
 	for name, test := range readFaults {
 		t.Run(name, func(t *testing.T) {

@@ -137,6 +137,9 @@ func (t *tour) failed(ctx context.Context, err error) error {
 		t.mayHaveRun = t.decision.begin.Previous != 0
 	}
 	if !answered && refused.Retryable() {
+		if t.last != nil && !t.following && t.outOfTime(ctx) {
+			return t.last // An attempt that the caller cut short says less than the one before.
+		}
 		refused = refusal.New(refusal.Unavailable, "%s did not answer: %s", t.to.avoid.address, refused.Reason)
 	}
 	t.client.mu.Lock()

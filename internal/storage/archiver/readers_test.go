@@ -32,3 +32,15 @@ func TestPagesThatWaitForTheArchiveAreFewAndHoldUpNoOther(t *testing.T) {
 		require.Less(t, time.Since(began), 100*time.Millisecond)
 	})
 }
+
+func TestAReadThatTheArchiveHoldsUpSaysSoThroughAnyServer(t *testing.T) {
+	onSite(t, limit, func(t *testing.T, s *site) {
+		s.write(60)
+		s.awaitLevelling()
+		s.archive.Set(hung)
+		for _, server := range s.Servers() {
+			_, err := s.Direct(server).ReadJournal(t.Context(), &tesselv1.ReadJournalRequest{Subject: subject(0)})
+			require.ErrorContains(t, err, "old entries cannot be read now", server)
+		}
+	})
+}

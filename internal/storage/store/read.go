@@ -95,6 +95,8 @@ const (
 	// listTime and recallTime end a page before its asker gives up.
 	listTime   = 1500 * time.Millisecond
 	recallTime = 4 * time.Second
+	// journalTime lets a caller hear why a page cannot be read, just before its gateway would give the leader up.
+	journalTime = 2750 * time.Millisecond
 )
 
 // Excerpt reads what a command lacked.
@@ -146,6 +148,8 @@ func (s *Shard) queryInTime(ctx context.Context, q *pb.Query) (*pb.Answer, error
 		return within(describeTime)
 	case q.GetCommitments().GetOpenedBefore() != nil:
 		return within(listTime)
+	case q.GetJournal() != nil && q.Reader && q.WaitMs == 0:
+		return within(journalTime)
 	case q.GetRecall() != nil:
 		return within(recallTime)
 	case q.GetBase() != nil:
