@@ -91,3 +91,55 @@ func TestATractorMakesNoCallWithinTheWaitThatItsTargetAskedFor(t *testing.T) {
 		tr.awaitState(second, fulfilled)
 	})
 }
+
+// unchecked is a target that cannot be asked, so no check wakes its subject.
+type unchecked struct{ kind.Performer }
+
+func (unchecked) CanCheck() bool { return false }
+
+func TestATargetThatComesBackIsCalledBesideOneThatIsDown(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		dead, back := &gate{Performer: y.crane, shut: kind.Result{Ending: kind.NotSent}}, &gate{Performer: y.crane}
+		hosted := builtin.Log(map[string]builtin.Target{"dead": {URL: "http://dead.invalid"}, "gate": {URL: "http://gate.invalid", Repeat: tesselv1.Repeat_DEDUPLICATED}}).Hosted()
+		hosted.Performers = map[string]kind.Performer{"dead": dead, "gate": unchecked{back}}
+		tr := y.park("t1").startWith(hosted).awaitHolding()
+		tr.record(saved, "kept", slices.Repeat([]*tesselv1.Call{{Target: "dead"}}, 256)...)
+		ids := tr.oweGate("sound", "", 5)
+		time.Sleep(3 * time.Second)
+		back.open.Store(true)
+		for _, id := range ids {
+			tr.awaitState(id, fulfilled)
+		}
+	})
+}
+
+// limiter asks for the wait that a call's data names, and takes a while to ask for a long one.
+type limiter struct {
+	kind.Performer
+	tries atomic.Int32
+}
+
+func (l *limiter) Do(_ context.Context, c *tesselv1.Commitment) kind.Result {
+	l.tries.Add(1)
+	wait, _ := time.ParseDuration(string(c.Promise.Data))
+	if wait > time.Minute {
+		time.Sleep(2 * time.Second)
+	}
+	return kind.Result{Ending: kind.NotSent, RetryAfter: wait}
+}
+
+func TestATractorsWaitingCallsHeedALongerWaitThatComesMeanwhile(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		target := &limiter{Performer: y.crane}
+		hosted := builtin.Log(map[string]builtin.Target{"gate": {URL: "http://gate.invalid"}}).Hosted()
+		hosted.Performers = map[string]kind.Performer{"gate": target}
+		tr := y.park("t1").startWith(hosted).awaitHolding()
+		for i, wait := range []string{"70s", "5s"} {
+			tr.oweGate(wait, wait, 1)
+			y.await("it is called", func() bool { return int(target.tries.Load()) == i+1 })
+		}
+		tr.oweGate("waiting", "5s", 5)
+		time.Sleep(15 * time.Second)
+		require.EqualValues(t, 2, target.tries.Load())
+	})
+}

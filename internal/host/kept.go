@@ -29,7 +29,9 @@ type unsent struct {
 	reason string
 	// since is when kept was last empty, and heldUntil is the end of the longest wait that the target has asked for.
 	since, heldUntil time.Duration
-	logged           bool
+	// holds counts the waits that began when none was running.
+	holds  int
+	logged bool
 }
 
 // noteCall takes the result of a tractor's call.
@@ -45,7 +47,12 @@ func (a *incarnation) noteCall(at *attempt, result kind.Result) {
 		u = &unsent{kept: map[*attempt]bool{}}
 		calls.byAction[name] = u
 	}
-	u.heldUntil = max(u.heldUntil, now+min(result.RetryAfter, longestRetryAfter))
+	if result.RetryAfter > 0 {
+		if now >= u.heldUntil {
+			u.holds++
+		}
+		u.heldUntil = max(u.heldUntil, now+min(result.RetryAfter, longestRetryAfter))
+	}
 	if result.Ending != kind.NotSent || at.lapsed.Load() {
 		return
 	}
@@ -66,18 +73,21 @@ func (a *incarnation) noteCall(at *attempt, result kind.Result) {
 	}
 }
 
-// awaitTarget sits out the wait that an action's target has asked for. It does not look again, or
-// a call that is put off time after time would keep all others from their turn.
+// awaitTarget sits out the wait that an action's target has asked for, however that is lengthened meanwhile. It does not
+// heed one that begins after that, or a call that is put off time after time would keep all others from their turn.
 func (a *incarnation) awaitTarget(at *attempt) {
-	calls := &a.table.unsent
-	var left time.Duration
-	calls.mu.Lock()
-	if u := calls.byAction[at.commitment.Promise.Action]; u != nil {
-		left = u.heldUntil - a.uptime()
+	look := func() (hold int, until time.Duration) {
+		calls := &a.table.unsent
+		calls.mu.Lock()
+		defer calls.mu.Unlock()
+		if u := calls.byAction[at.commitment.Promise.Action]; u != nil {
+			return u.holds, u.heldUntil
+		}
+		return 0, 0
 	}
-	calls.mu.Unlock()
-	if left > 0 {
-		await(at.wanted, time.After(left))
+	first, until := look()
+	for hold := first; hold == first && a.before(until) && at.wanted.Err() == nil; hold, until = look() {
+		await(at.wanted, time.After(until-a.uptime()))
 	}
 }
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -97,11 +98,20 @@ func (s *slots) endInRound() {
 	s.rounds.underWay--
 }
 
-// sitsOutRounds also arranges to look again.
-func (a *incarnation) sitsOutRounds() bool {
-	a.roundsPaused = a.slotsHeld >= roundsPauseAt || a.roundsPaused && a.slotsHeld > roundsResumeAt
-	a.throttled = a.throttled || a.roundsPaused
-	return a.roundsPaused
+// sitsOutRounds also arranges to look again. However many other calls a subject has, it may have one of each round. The caller holds the lock.
+func (a *incarnation) sitsOutRounds(s *slots) bool {
+	held := a.slotsHeld
+	if a.table.host.provisional != nil {
+		held = s.used // As in hasRoomForCall.
+	}
+	a.roundsPaused = held >= roundsPauseAt || a.roundsPaused && held > roundsResumeAt
+	if !a.roundsPaused || !slices.ContainsFunc(a.attempts, func(at *attempt) bool { return at.ticket.round && at.action.starts == s }) {
+		return false
+	}
+	// It is in no line, and the breaker may close before any of its calls ends.
+	a.throttled = true
+	a.setAlarm(a.uptime() + slowRoundGap)
+	return true
 }
 
 // longestWaits has, for each of a subject's lines, the earliest time at which a commitment that found no slot fell due.

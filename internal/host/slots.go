@@ -88,7 +88,7 @@ func (a *incarnation) takeSlot(l *line, yields bool) (_ ticket, taken bool) {
 	inWindow := l.breaker.hasRoom(l.used-l.ahead, l == &l.retried)
 	passes := called && yields && l.goesRound() && (l.breaker.open || !inWindow)
 	switch {
-	case !inWindow && l.goesRound() && a.sitsOutRounds():
+	case !inWindow && l.goesRound() && a.sitsOutRounds(l.slots):
 	case first && !passes && l.hasRoom(l.used, l == &l.retried):
 		if l.used++; !inWindow {
 			return l.issueInRound(l == &l.retried), true
