@@ -128,6 +128,9 @@ func (l *lingering) enter(key lingerer, h *Host) *pb.Trial {
 		Subject: key.subject, Input: pb.TrialInput_LINGERING_INPUT, Suspect: key.suspect, SetAsideUnixMs: h.clock.Now().UnixMilli(),
 		Id: rand.Uint64(), Count: last.GetCount() + 1, Hosts: []*tesselv1.Host{h.self}, Builds: h.buildsAfter(last),
 	}
+	if note.Builds == nil && h.build != "" {
+		note.Builds = []string{h.build} // The shard may count it after a trial that this host has not seen.
+	}
 	if l.running == nil {
 		l.running = map[lingerer]*lingerTrial{}
 	}

@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -191,4 +192,34 @@ func TestAHandlerThatAMoveLeftBehindIsBlamedOnceItHasHung(t *testing.T) {
 		require.Len(t, hung, 1)
 		require.Empty(t, trials())
 	})
+}
+
+func TestBothCopiesOfAHandlerThatAMoveLeftBehindCount(t *testing.T) {
+	for stop, deaths := range map[bool]int{false: 2, true: 1} {
+		t.Run(fmt.Sprint("the second host stops as planned: ", stop), func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				defer pass(time.Minute)
+				build := func(c *host.Config) { c.Build = "deadly" }
+				a := s.start("a", build)
+				a.save(box, script{Timers: []*tesselv1.Timer{timer("t", 0, script{Sleep: time.Minute})}})
+				pass(2 * time.Second)
+				b := s.start("b", build)
+				require.NoError(t, a.HandOver(t.Context(), box, "", "balance"))
+				pass(40 * time.Second)
+				s.chosen.Store(nil)
+				s.crash(a)
+				if stop {
+					require.NoError(t, b.HandOver(t.Context(), box, "", "drain"))
+					_, err := b.Yield(t.Context(), 0)
+					require.NoError(t, err)
+				} else {
+					s.crash(b)
+				}
+				trials := s.shard.Query(&pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: box}}}).GetImage().Trials
+				require.Len(t, trials, 1)
+				require.EqualValues(t, deaths, trials[0].Deaths())
+				require.Equal(t, []string{"deadly"}, trials[0].Builds)
+			})
+		})
+	}
 }

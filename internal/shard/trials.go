@@ -39,6 +39,14 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 	h.excuse(last)
 	same := last != nil && last.Id == t.Id
 	withdrawn := t.Stage == pb.TrialStage_TRIAL_WITHDRAWN && same && last.Count == t.Count
+	own := len(last.GetHosts()) - 1
+	// Code that a move left behind runs beside its next try, and neither host knows of the other's trial. So these go by host.
+	if t.Input == pb.TrialInput_LINGERING_INPUT && len(t.Hosts) == 1 && m.format >= 4 {
+		own = slices.IndexFunc(last.GetHosts(), func(host *tesselv1.Host) bool { return host.GetBoot() == t.Hosts[0].GetBoot() })
+		if withdrawn = t.Stage == pb.TrialStage_TRIAL_WITHDRAWN && own >= 0; own < 0 {
+			t.Count = last.GetCount() + 1
+		}
+	}
 	switch {
 	case t.Stage == pb.TrialStage_TRIAL_BEGUN && !same:
 		isNew := last == nil
@@ -58,7 +66,9 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 		m.remove(trialKey(t))
 		m.memo.trialsOf(t.Subject).Add(-1)
 	case withdrawn:
-		last.Count, last.Hosts = last.Count-1, last.Hosts[:max(len(last.Hosts)-1, 0)]
+		if last.Count--; own >= 0 {
+			last.Hosts = slices.Delete(last.Hosts, own, own+1)
+		}
 		m.write(trialKey(t), last)
 	case t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && same && min(last.Count, t.Deaths()) >= limits.Trials:
 		last.Stage, last.Count, last.Hosts = t.Stage, t.Deaths(), nil
