@@ -10,6 +10,18 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
+// A performer that rests is counted with those that are missing.
+func TestTheWarningForAnUnperformedActionAlsoSuitsAPerformerThatRests(t *testing.T) {
+	const example = `s/k/a, "lift": its process died 4 times in a row`
+	for _, count := range []uint64{1, 2} {
+		warnings := stalledWarnings(&tesselv1.Stalled{NoPerformer: count, NoPerformerExample: example})
+		require.Len(t, warnings, 1)
+		for _, part := range []string{example, "a target or performer that can", "cancel the commitment", "rule on it if it is in doubt"} {
+			require.Contains(t, warnings[0], part)
+		}
+	}
+}
+
 func TestARemovalThatWaitsForAnUndrainSaysSo(t *testing.T) {
 	const stalled = "s4 cannot leave until 3 servers are active"
 	m := &pb.SiteMap{Groups: []*pb.Placement{{Want: []uint64{1, 2, 4}}}, Servers: []*pb.Server{
