@@ -98,7 +98,7 @@ type unchecked struct{ kind.Performer }
 func (unchecked) CanCheck() bool { return false }
 
 func TestATargetThatComesBackIsCalledBesideOneThatIsDown(t *testing.T) {
-	inYard(t, 1, func(t *testing.T, y *yard) {
+	inYard(t, 1, func(_ *testing.T, y *yard) {
 		dead, back := &gate{Performer: y.crane, shut: kind.Result{Ending: kind.NotSent}}, &gate{Performer: y.crane}
 		hosted := builtin.Log(map[string]builtin.Target{"dead": {URL: "http://dead.invalid"}, "gate": {URL: "http://gate.invalid", Repeat: tesselv1.Repeat_DEDUPLICATED}}).Hosted()
 		hosted.Performers = map[string]kind.Performer{"dead": dead, "gate": unchecked{back}}
