@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
@@ -149,6 +150,43 @@ func TestAnEmptyDiskCountsLongBeforeItHasTheHistory(t *testing.T) {
 		require.Less(t, time.Since(began), whole*3/2)
 		requireThreeCopies(t, s, sealed)
 		load.Verify()
+	})
+}
+
+func TestARepairStopsAsSoonAsItsDiskIsFull(t *testing.T) {
+	longtest.Only(t)
+	inAgedSite(t, 3, func(t *testing.T, s *nodetest.Site, _ *nodetest.Load) {
+		const noticed, fetchers = 200 * time.Millisecond, 4
+		sealed, adjust := segmentsOn(t, s, "s1"), s.Adjust
+		var small *fault.SmallDisk
+		s.Adjust = func(cfg *node.Config) {
+			adjust(cfg)
+			if cfg.CopyRate = aged / 2; cfg.Name == "s1" {
+				small = fault.NewSmallDisk(cfg.Env.FS)
+				cfg.Env.FS = small
+			}
+		}
+		s.Kill(s.Servers()...)
+		s.Disks["s1"] = vfs.NewCrashableMem()
+		s.Start("s1", "s2", "s3")
+		for began := time.Now(); len(segmentsOn(t, s, "s1")) < len(sealed)/4; time.Sleep(10 * time.Millisecond) {
+			require.Less(t, time.Since(began), time.Minute)
+		}
+		// From the second time on, the disk fills just after a survey has queued the rest.
+		for range 3 {
+			small.SetFree(justFull)
+			time.Sleep(noticed)
+			had := len(segmentsOn(t, s, "s1"))
+			time.Sleep(2 * time.Second)
+			now := len(segmentsOn(t, s, "s1"))
+			require.LessOrEqual(t, now-had, fetchers)
+			small.SetFree(fault.SmallDiskBytes)
+			for began := time.Now(); len(segmentsOn(t, s, "s1")) == now; time.Sleep(10 * time.Millisecond) {
+				require.Less(t, time.Since(began), time.Minute)
+			}
+		}
+		s.AwaitHealth()
+		requireThreeCopies(t, s, sealed)
 	})
 }
 

@@ -119,7 +119,8 @@ func (k *Keeper) fetch(ctx context.Context) {
 func (k *Keeper) take() (next segment.Info, found bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for r := &k.repair; len(r.queue) > 0; {
+	// A repair can use up a small reserve before the next survey.
+	for r := &k.repair; len(r.queue) > 0 && !k.Full(); {
 		if next, r.queue = r.queue[0], r.queue[1:]; !r.under[next] && !k.folder.Has(next) {
 			r.under[next] = true
 			r.due.Ring()
