@@ -271,6 +271,10 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 		answer(nil, "")
 		return
 	}
+	// A large request bears a fresh reading. If it was long on the way, as behind others, its host must still have the usual time.
+	if limits.Crossing(len(forward.Request.Data)) > 0 && limits.OlderThan(searchTime, forward.HeardMs, now) {
+		d.Mesh.SayBackedUp(from)
+	}
 	done := func(receipt *tesselv1.Receipt) { answer(receipt, "") }
 	onward := func(next string) {
 		if next == from || slices.Contains(d.Roster.View().Heard[from].GetHears(), next) {

@@ -136,3 +136,38 @@ func TestAnotherSiteWaitsForASlowLinkBeyondTheLeader(t *testing.T) {
 		require.Equal(t, tesselv1.Status_SAVED, receipt.Status, receipt.Refusal)
 	})
 }
+
+// laboured is a host with a burst of large requests. It is slow to take each off its link, and answers as late as it may.
+type laboured struct{ holder }
+
+func (h laboured) Offer(shard uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	time.AfterFunc(4500*time.Millisecond, func() { h.holder.Offer(shard, requests, replyTo) })
+	time.Sleep(50 * time.Millisecond)
+}
+
+func TestALargeRequestsTimeOnTheWayIsNotTakenFromItsHosts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net, clock := fault.NewMemNetwork(1, time.Millisecond, time.Millisecond), fault.NewFakeClock()
+		start := func(name string, boot uint64) *dispatch.Dispatcher {
+			p := membershiptest.Process{Env: env.Env{Net: net.Boot(name), Clock: clock}, Name: name, Boot: boot, Listens: true}
+			return membershiptest.Start(t, p, func(m *transport.Mesh, members *membership.Roster) *dispatch.Dispatcher {
+				return dispatch.New(dispatch.Config{Mesh: m, Roster: members, Host: laboured{}, Clock: clock})
+			})
+		}
+		start(membershiptest.Leader, 1)
+		origin := start("origin", 2)
+		time.Sleep(time.Second)
+		const burst = 30
+		receipts := make(chan *tesselv1.Receipt, burst)
+		for range burst {
+			origin.Send([]*tesselv1.SendRequest{{Subject: "s/k/a", Data: make([]byte, 60_000)}}, reply.Func(func(r *tesselv1.Receipt) { receipts <- r }))
+		}
+		unknown := 0
+		for range burst {
+			if (<-receipts).Status != tesselv1.Status_SAVED {
+				unknown++
+			}
+		}
+		require.Zero(t, unknown)
+	})
+}
