@@ -109,7 +109,7 @@ type Entry struct {
 	Parked *Parking `protobuf:"bytes,50,opt,name=parked,proto3" json:"parked,omitempty"`
 	// One of its events may be the journal's first of that type and version. From then on only a host that reads them is given the subject.
 	NewForm bool `protobuf:"varint,77,opt,name=new_form,json=newForm,proto3" json:"new_form,omitempty"`
-	// Set if the subject's timers whose echoes were spent are new work from this step on.
+	// Set if the subject's timers and harmless commitments whose echoes were spent are new work from this step on.
 	EndsEcho      *EchoEnding `protobuf:"bytes,410,opt,name=ends_echo,json=endsEcho,proto3" json:"ends_echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -271,11 +271,15 @@ func (x *Entry) GetEndsEcho() *EchoEnding {
 	return nil
 }
 
-// EchoEnding is an operator's finding that no earlier site did the work of a subject's timers.
+// EchoEnding is an operator's finding that no earlier site did the work that a subject has before it.
 type EchoEnding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	By     string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// When the site accepted it.
+	UnixMs int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// If not 0, some echoes were to stay, so it spares what the subject set or opened after this position.
+	Through       uint64 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +326,20 @@ func (x *EchoEnding) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *EchoEnding) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *EchoEnding) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
 }
 
 // JournalEntry is an entry with its link in the chain.
@@ -1163,11 +1181,13 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12*\n" +
 	"\x06parked\x182 \x01(\v2\x12.tessel.v1.ParkingR\x06parked\x12\x19\n" +
 	"\bnew_form\x18M \x01(\bR\anewForm\x123\n" +
-	"\tends_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingR\bendsEcho\"4\n" +
+	"\tends_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingR\bendsEcho\"g\n" +
 	"\n" +
 	"EchoEnding\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\\\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\x04R\athrough\"\\\n" +
 	"\fJournalEntry\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.tessel.v1.EntryR\x05entry\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x10\n" +

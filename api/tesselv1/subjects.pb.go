@@ -1507,10 +1507,12 @@ func (x *Decided) GetPending() bool {
 }
 
 type EndEchoRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	By            string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	By      string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	Reason  string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Only count. It needs no by or reason.
+	DryRun        bool `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1566,12 +1568,19 @@ func (x *EndEchoRequest) GetReason() string {
 	return ""
 }
 
+func (x *EndEchoRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 type EndEchoResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	// The timers whose echoes are spent. If there are any, the ruling is saved in the subject's inbox.
+	// The timers, harmless commitments and inbox items whose echoes are spent. If there are any, the ruling is saved in the subject's inbox.
 	Ending uint32 `protobuf:"varint,2,opt,name=ending,proto3" json:"ending,omitempty"`
-	// The timers that stay echoes, since an earlier site had the time to fire them.
+	// Those that stay echoes, since an earlier site had the time for them.
 	Staying       uint32 `protobuf:"varint,3,opt,name=staying,proto3" json:"staying,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1770,11 +1779,12 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
 	"commitment\x12\x18\n" +
-	"\apending\x18\x02 \x01(\bR\apending\"R\n" +
+	"\apending\x18\x02 \x01(\bR\apending\"k\n" +
 	"\x0eEndEchoRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"]\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\"]\n" +
 	"\x0fEndEchoResponse\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06ending\x18\x02 \x01(\rR\x06ending\x12\x18\n" +

@@ -70,7 +70,7 @@ type SubjectsClient interface {
 	// ResolveCommitment settles a commitment in doubt by an operator's ruling. If another
 	// ruling came first, it is refused as wrong_state, with who made that one and why.
 	ResolveCommitment(ctx context.Context, in *ResolveCommitmentRequest, opts ...grpc.CallOption) (*Decided, error)
-	// EndEcho rules that no earlier site did the work of a subject's timers, so that those whose echoes are spent start actions again.
+	// EndEcho rules that no earlier site did the work that a subject has before it, so that its spent echoes start actions again. If one did, that work is repeated.
 	EndEcho(ctx context.Context, in *EndEchoRequest, opts ...grpc.CallOption) (*EndEchoResponse, error)
 	// ListParked lists the accepted work that subjects' code could not decide, and the subjects that are set aside.
 	ListParked(ctx context.Context, in *ListParkedRequest, opts ...grpc.CallOption) (*ParkedPage, error)
@@ -311,7 +311,7 @@ type SubjectsServer interface {
 	// ResolveCommitment settles a commitment in doubt by an operator's ruling. If another
 	// ruling came first, it is refused as wrong_state, with who made that one and why.
 	ResolveCommitment(context.Context, *ResolveCommitmentRequest) (*Decided, error)
-	// EndEcho rules that no earlier site did the work of a subject's timers, so that those whose echoes are spent start actions again.
+	// EndEcho rules that no earlier site did the work that a subject has before it, so that its spent echoes start actions again. If one did, that work is repeated.
 	EndEcho(context.Context, *EndEchoRequest) (*EndEchoResponse, error)
 	// ListParked lists the accepted work that subjects' code could not decide, and the subjects that are set aside.
 	ListParked(context.Context, *ListParkedRequest) (*ParkedPage, error)

@@ -91,11 +91,14 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 				From: q.from, Position: parcel.Position, Index: parcel.Index,
 				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
 			}}}
-			item.EchoMs, item.EchoUntilUnixMs = m.echoOfParcel(parcel).Fields()
+			mayRepeat := to.mayRepeat(front, parcel)
+			if echo := m.echoOfParcel(parcel); mayRepeat || !m.endsOnArrival(h, parcel, echo) {
+				item.EchoMs, item.EchoUntilUnixMs = echo.Fields()
+			}
 			if full = in.check(item); full != nil {
 				break
 			}
-			if to.mayRepeat(front, parcel) {
+			if mayRepeat {
 				in.holdForRuling(item)
 			} else {
 				in.take(item)

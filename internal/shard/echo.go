@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
@@ -78,17 +80,31 @@ func SetBy(entry *tesselv1.Entry, timer *tesselv1.Timer) *tesselv1.SetTimer {
 // RestoreSlack is for how long after a restore the earlier site is taken to have run on, since their clocks may differ.
 const RestoreSlack = time.Minute
 
-// Ended returns a timer as a step that ends its subject's echo leaves it, or nil if that changes nothing.
-func Ended(set *tesselv1.SetTimer) *tesselv1.SetTimer {
-	if !EchoIn(set).spent() {
+// outlivedAt is spent for an echo in a loop of actions or messages, which has no waits to count:
+// the restored site has run for as long as the earlier one may have.
+func (e Echo) outlivedAt(unixMS int64) bool {
+	return e.MS > 0 && unixMS >= e.UntilUnixMS-RestoreSlack.Milliseconds()+int64(e.MS)
+}
+
+func covers(ruling *tesselv1.EchoEnding, position uint64) bool {
+	return ruling.Through == 0 || position <= ruling.Through
+}
+
+// Ended returns a timer as a ruling that ends its subject's echo leaves it, or nil if that changes nothing.
+func Ended(set *tesselv1.SetTimer, ruling *tesselv1.EchoEnding) *tesselv1.SetTimer {
+	if !EchoIn(set).spent() || !covers(ruling, set.SetAt) {
 		return nil
 	}
 	return &tesselv1.SetTimer{Timer: set.Timer, SetAt: set.SetAt}
 }
 
+func harmlessEcho(c *tesselv1.Commitment) bool {
+	return c.EchoMs > 0 && c.Promise.GetRepeat() == tesselv1.Repeat_HARMLESS
+}
+
 // EndedHarmless is Ended for an unsettled commitment. A harmless one takes no ruling of its own, and may be a round of a loop that has no timer.
-func EndedHarmless(c *tesselv1.Commitment) *tesselv1.Commitment {
-	if !EchoIn(c).spent() || c.Promise.GetRepeat() != tesselv1.Repeat_HARMLESS {
+func EndedHarmless(c *tesselv1.Commitment, ruling *tesselv1.EchoEnding) *tesselv1.Commitment {
+	if echo := EchoIn(c); !harmlessEcho(c) || !echo.spent() && !echo.outlivedAt(ruling.UnixMs) || !covers(ruling, c.OpenedAt) {
 		return nil
 	}
 	c = shallowCopy(c)
@@ -96,38 +112,71 @@ func EndedHarmless(c *tesselv1.Commitment) *tesselv1.Commitment {
 	return c
 }
 
-// postEchoEnding leaves the ruling for the subject's holder, if there is anything to end.
-func (m *Machine) postEchoEnding(subject string, item *tesselv1.InboxItem) *pb.Result {
-	ending := item.GetEndEcho()
-	if refused := cmp.Or(checkSubject(subject), checkID("who ends the echo", ending.By), checkReason(ending.Reason)); refused != nil {
+// rulingMomentMS is for how long a ruling meets messages, since one that goes round is at no subject when that is ruled on.
+// If it stood for good, it would cover work of which the operator has not heard yet.
+const rulingMomentMS = 10_000
+
+// endsOnArrival reports whether a ruling makes new work of a message. One that is sent again after a restore is in no loop.
+func (m *Machine) endsOnArrival(h *head, parcel *pb.Parcel, echo Echo) bool {
+	since := m.wallUnixMS - h.EchoEndedUnixMs
+	return h.EchoEndedUnixMs != 0 && h.EchoEndedIn == m.era() && 0 <= since && since < rulingMomentMS &&
+		echo.outlivedAt(h.EchoEndedUnixMs) && !m.resent(parcel)
+}
+
+// countEchoes says what a ruling would end, and what not. Inbox items come before it, so it meets what they leave behind.
+func (m *Machine) countEchoes(h *head, ruling *tesselv1.EchoEnding) (ending, staying uint32) {
+	count := func(isEcho, ends bool) bool {
+		if ends {
+			ending++
+		} else if isEcho {
+			staying++
+		}
+		return true
+	}
+	m.timers(h, func(set *tesselv1.SetTimer) bool { return count(set.EchoMs > 0, Ended(set, ruling) != nil) })
+	m.unsettled(h, func(row *pb.CommitmentRow) bool {
+		return count(harmlessEcho(row.Commitment), EndedHarmless(row.Commitment, ruling) != nil)
+	})
+	if h.InboxItems > 0 {
+		m.scan(inboxKey(h.subject, h.InboxFloor+1), inboxTable.of(h.subject).end(), func(_, value []byte) bool {
+			echo := EchoIn(decode[tesselv1.InboxItem](value))
+			return count(echo.MS > 0, echo.spent())
+		})
+	}
+	return ending, staying
+}
+
+// postEchoEnding has the ruling meet the subject's messages, and leaves it for its holder if there is anything else to end.
+func (m *Machine) postEchoEnding(p *pb.Post) *pb.Result {
+	asked := p.Item.GetEndEcho()
+	refused := checkSubject(p.Subject)
+	if !p.DryRun {
+		refused = cmp.Or(refused, checkID("who ends the echo", asked.By), checkReason(asked.Reason))
+	}
+	if refused != nil {
 		return refuse(refused)
 	}
-	h, result := m.head(subject), &pb.Result{Verdict: pb.Verdict_ACCEPTED}
+	h, result := m.head(p.Subject), &pb.Result{Verdict: pb.Verdict_ACCEPTED}
 	if refused := h.checkExists(); refused != nil {
 		return refuse(refused)
 	}
-	m.timers(h, func(set *tesselv1.SetTimer) bool {
-		if EchoIn(set).spent() {
-			result.EchoesEnding++
-		} else if set.EchoMs > 0 {
-			result.EchoesStaying++
-		}
-		return true
-	})
-	m.unsettled(h, func(row *pb.CommitmentRow) bool {
-		if EndedHarmless(row.Commitment) != nil {
-			result.EchoesEnding++
-		}
-		return true
-	})
+	ruling := &tesselv1.EchoEnding{By: asked.By, Reason: asked.Reason, UnixMs: m.wallUnixMS}
+	result.EchoesEnding, result.EchoesStaying = m.countEchoes(h, ruling)
 	// An older tractor would take the ruling, and do nothing.
 	if holder := m.live[h.Run].GetHost(); holder.IsTractor() && holder.Version < 4 {
 		result.EchoesEnding, result.EchoesStaying = 0, result.EchoesStaying+result.EchoesEnding
 	}
-	if result.EchoesEnding > 0 {
-		m.enqueueOnce(h, item)
-		m.save(h)
+	if p.DryRun {
+		return result
 	}
+	if result.EchoesStaying > 0 {
+		ruling.Through = h.position // They may be spent by the time that the holder takes it.
+	}
+	if result.EchoesEnding > 0 {
+		m.enqueueOnce(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_EndEcho{EndEcho: ruling}})
+	}
+	h.EchoEndedUnixMs, h.EchoEndedIn = ruling.UnixMs, m.era()
+	m.save(h)
 	return result
 }
 
@@ -137,13 +186,13 @@ func (m *Machine) commitEchoEnding(d *draft) {
 		return
 	}
 	for key, set := range rowsUnder[tesselv1.SetTimer](m.view, timerTable.of(d.head.subject)) {
-		if ended := Ended(set); ended != nil {
+		if ended := Ended(set, d.entry.EndsEcho); ended != nil {
 			m.write(rowKey(key), ended)
 		}
 	}
 	var rows []*pb.CommitmentRow
 	m.unsettled(d.head, func(row *pb.CommitmentRow) bool {
-		if ended := EndedHarmless(row.Commitment); ended != nil {
+		if ended := EndedHarmless(row.Commitment, d.entry.EndsEcho); ended != nil {
 			row = row.CloneVT()
 			row.Commitment, rows = ended, append(rows, row)
 		}
@@ -204,7 +253,7 @@ func (d *draft) forbidsOfEcho(c *tesselv1.Commitment, change *tesselv1.Commitmen
 // checkEcho refuses a step that follows from an echo, and does not say so.
 func (d *draft) checkEcho() *tesselv1.Refusal {
 	least := d.taken.GetEchoMs()
-	if d.entry.EndsEcho != nil && d.taken.GetEndEcho() == nil {
+	if d.entry.EndsEcho != nil && !proto.Equal(d.entry.EndsEcho, d.taken.GetEndEcho()) {
 		return wrongState("only an operator's ruling ends an echo")
 	}
 	if fired := d.taken.GetTimer(); fired != nil {

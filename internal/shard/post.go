@@ -24,7 +24,7 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 		return refuse(refused)
 	}
 	if p.Item.GetEndEcho() != nil && m.format >= 4 {
-		return m.postEchoEnding(p.Subject, p.Item)
+		return m.postEchoEnding(p)
 	}
 	id, refused := checkNote(p.Item)
 	if refused = cmp.Or(checkSubject(p.Subject), refused, checkCommitmentID(id), checkSize("the item", p.Item.SizeVT(), limits.EntryBytes)); refused != nil {

@@ -158,10 +158,14 @@ const FirstEra = 1
 // era is as in tesselv1.Routes.
 func (m *Machine) era() uint64 { return m.restored.GetEpochFloor() + FirstEra }
 
+func (m *Machine) resent(parcel *pb.Parcel) bool {
+	return parcel.FirstSentIn != 0 && parcel.FirstSentIn != m.era()
+}
+
 // echoOfParcel makes an echo of a message that the site may have handled before one of its restores. It may also have handled
 // the message of which a parcel is the echo, and then have run on for longer than the sender's earlier site did.
 func (m *Machine) echoOfParcel(parcel *pb.Parcel) Echo {
-	resent := parcel.FirstSentIn != 0 && parcel.FirstSentIn != m.era()
+	resent := m.resent(parcel)
 	if m.format < 4 {
 		if resent {
 			return Echo{MS: max(parcel.EchoMs, echoOfRestore(m.restored).MS, 1)}

@@ -167,8 +167,57 @@ func TestOnlyARulingFromAfterTheLastRestoreEndsAnEcho(t *testing.T) {
 	require.Len(t, inbox, 2)
 	handled := &tesselv1.Handled{Id: inbox[0].GetRequest().Id, Digest: chain.Digest(job, inbox[0].GetRequest().Command, inbox[0].GetRequest().Data)}
 	r.refused(refusal.WrongState, r.step(job, &entry{Takes: inbox[0].Sequence, Request: handled, EndsEcho: ending}))
-	r.ok(r.step(job, &entry{Takes: inbox[1].Sequence, EndsEcho: ending}))
+	r.ok(r.step(job, &entry{Takes: inbox[1].Sequence, EndsEcho: inbox[1].GetEndEcho()}))
 	requireEchoes(20_000, 0)
+}
+
+func endingEcho(subject string) *pb.Command {
+	return st.Post(subject, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_EndEcho{EndEcho: &tesselv1.EchoEnding{By: "ops"}}})
+}
+
+func TestARulingMeetsTheMessagesOfItsMoment(t *testing.T) {
+	const outlived = ranOnMS // The restore was at 0.
+	for name, c := range map[string]struct {
+		ruledAt int64
+		then    func(*rig)
+		echoMS  uint64
+	}{
+		"one that was on its way": {outlived, func(r *rig) { r.wall += 9_000 }, 0},
+		"a later one":             {outlived, func(r *rig) { r.wall += 10_000 }, ranOnMS},
+		"too soon":                {outlived - 1, func(r *rig) { r.wall += 9_000 }, ranOnMS},
+		"after another restore":   {outlived, func(r *rig) { r.restore(2*floor, ranOnMS) }, ranOnMS},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			restored(func(*rig) {})(r)
+			r.ok(r.beginAt(other, floor+1))
+			r.ok(r.step(other, &entry{EchoMs: ranOnMS, EchoUntilUnixMs: ranOnMS, Messages: []*tesselv1.Message{{To: job, Command: "do"}}}))
+			r.wall = c.ruledAt
+			r.apply(st.Batch(r.clock, r.wall, endingEcho(job)))
+			c.then(r)
+			r.apply(st.Batch(r.clock, r.wall, st.Deliver(r.fronts()[0])))
+			require.Equal(t, c.echoMS, r.inbox(job)[0].EchoMs)
+		})
+	}
+}
+
+func TestARulingThatWaitsSparesWhatItCountedAsStaying(t *testing.T) {
+	r := newRig(t)
+	restored(func(*rig) {})(r)
+	set := func(name string, waitMS int64) {
+		r.ok(r.step(job, &entry{
+			EchoMs: ranOnMS, EchoUntilUnixMs: ranOnMS, Time: timestamppb.New(time.UnixMilli(0)),
+			Timers: []*tesselv1.Timer{{Name: name, Due: timestamppb.New(time.UnixMilli(waitMS))}},
+		}))
+	}
+	set("a", 40_000)
+	set("b", 90_000)
+	require.EqualValues(t, 1, r.ok(endingEcho(job)).EchoesStaying)
+	set("a", 80_000)
+	ruling := r.inbox(job)[0]
+	r.ok(r.step(job, &entry{Takes: ruling.Sequence, EndsEcho: ruling.GetEndEcho()}))
+	timers := r.image(job).Timers
+	require.Equal(t, []uint64{1, 0}, []uint64{timers[0].EchoMs, timers[1].EchoMs})
 }
 
 func TestAnOlderTractorIsGivenNoRulingThatEndsAnEcho(t *testing.T) {

@@ -10,12 +10,16 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
-// EndEcho lets a subject's timers start actions again after a restore.
+// EndEcho lets a subject's echoes start actions again after a restore.
 func (s *service) EndEcho(ctx context.Context, req *tesselv1.EndEchoRequest) (*tesselv1.EndEchoResponse, error) {
-	if strings.TrimSpace(req.By) == "" || strings.TrimSpace(req.Reason) == "" {
-		return nil, refusal.New(refusal.Invalid, "a ruling needs by and reason, which the journal records")
+	var unsigned *tesselv1.Refusal
+	if !req.DryRun {
+		if strings.TrimSpace(req.By) == "" || strings.TrimSpace(req.Reason) == "" {
+			return nil, refusal.New(refusal.Invalid, "a ruling needs by and reason, which the journal records")
+		}
+		unsigned = checkName("by", req.By)
 	}
-	at, err := s.shardOf(req.Subject, cmp.Or(checkName("by", req.By), checkReason(req.Reason)))
+	at, err := s.shardOf(req.Subject, cmp.Or(unsigned, checkReason(req.Reason)))
 	if err != nil {
 		return nil, err
 	}
@@ -25,7 +29,7 @@ func (s *service) EndEcho(ctx context.Context, req *tesselv1.EndEchoRequest) (*t
 		return nil, err
 	}
 	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_EndEcho{EndEcho: &tesselv1.EchoEnding{By: req.By, Reason: req.Reason}}}
-	result, err := at.command(ctx, &pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: req.Subject, Item: item, Validity: seen.Validity}}})
+	result, err := at.command(ctx, &pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: req.Subject, Item: item, Validity: seen.Validity, DryRun: req.DryRun}}})
 	if err != nil {
 		return nil, err
 	}

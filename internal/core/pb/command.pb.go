@@ -1007,7 +1007,9 @@ type Post struct {
 	// For an operator's move; see Tokens.
 	Token uint64 `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
 	// For a leader's own move.
-	Seen          *Whereabouts `protobuf:"bytes,240,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen *Whereabouts `protobuf:"bytes,240,opt,name=seen,proto3" json:"seen,omitempty"`
+	// For a ruling that ends an echo: only count.
+	DryRun        bool `protobuf:"varint,410,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1075,6 +1077,13 @@ func (x *Post) GetSeen() *Whereabouts {
 		return x.Seen
 	}
 	return nil
+}
+
+func (x *Post) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
 }
 
 // Whereabouts is where a subject stood when a leader decided to move it. The move does nothing if that has changed.
@@ -2983,13 +2992,14 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\atractor\x18\a \x01(\tR\atractor\"Y\n" +
 	"\fSaveSnapshot\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12/\n" +
-	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"\xc8\x01\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"\xe2\x01\n" +
 	"\x04Post\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12(\n" +
 	"\x04item\x18\x02 \x01(\v2\x14.tessel.v1.InboxItemR\x04item\x124\n" +
 	"\bvalidity\x18\x03 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x04R\x05token\x120\n" +
-	"\x04seen\x18\xf0\x01 \x01(\v2\x1b.tessel.cluster.WhereaboutsR\x04seen\"]\n" +
+	"\x04seen\x18\xf0\x01 \x01(\v2\x1b.tessel.cluster.WhereaboutsR\x04seen\x12\x18\n" +
+	"\adry_run\x18\x9a\x03 \x01(\bR\x06dryRun\"]\n" +
 	"\vWhereabouts\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x1b\n" +
 	"\tpinned_to\x18\x02 \x01(\tR\bpinnedTo\x12\x19\n" +

@@ -70,9 +70,12 @@ type SubjectRow struct {
 	// The inbox's messages and requests up to this sequence are indexed by sender.
 	IndexedThrough uint64 `protobuf:"varint,52,opt,name=indexed_through,json=indexedThrough,proto3" json:"indexed_through,omitempty"`
 	// The last epoch that could have begun when it was last pinned. Before format 4 none was stored.
-	PinEpoch      uint64 `protobuf:"varint,330,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PinEpoch uint64 `protobuf:"varint,330,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
+	// When an operator last ended its echoes, and in which of the site's eras.
+	EchoEndedUnixMs int64  `protobuf:"varint,410,opt,name=echo_ended_unix_ms,json=echoEndedUnixMs,proto3" json:"echo_ended_unix_ms,omitempty"`
+	EchoEndedIn     uint64 `protobuf:"varint,411,opt,name=echo_ended_in,json=echoEndedIn,proto3" json:"echo_ended_in,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubjectRow) Reset() {
@@ -304,6 +307,20 @@ func (x *SubjectRow) GetIndexedThrough() uint64 {
 func (x *SubjectRow) GetPinEpoch() uint64 {
 	if x != nil {
 		return x.PinEpoch
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetEchoEndedUnixMs() int64 {
+	if x != nil {
+		return x.EchoEndedUnixMs
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetEchoEndedIn() uint64 {
+	if x != nil {
+		return x.EchoEndedIn
 	}
 	return 0
 }
@@ -1013,7 +1030,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\x8b\b\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xde\b\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
 	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x15\n" +
@@ -1052,7 +1069,9 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\fparked_items\x182 \x01(\x03R\vparkedItems\x12!\n" +
 	"\fparked_bytes\x183 \x01(\x03R\vparkedBytes\x12'\n" +
 	"\x0findexed_through\x184 \x01(\x04R\x0eindexedThrough\x12\x1c\n" +
-	"\tpin_epoch\x18\xca\x02 \x01(\x04R\bpinEpochB\x11\n" +
+	"\tpin_epoch\x18\xca\x02 \x01(\x04R\bpinEpoch\x12,\n" +
+	"\x12echo_ended_unix_ms\x18\x9a\x03 \x01(\x03R\x0fechoEndedUnixMs\x12#\n" +
+	"\recho_ended_in\x18\x9b\x03 \x01(\x04R\vechoEndedInB\x11\n" +
 	"\x0f_exact_snapshot\"j\n" +
 	"\x06Ouster\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +

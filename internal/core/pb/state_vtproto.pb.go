@@ -52,6 +52,8 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 	r.ParkedBytes = m.ParkedBytes
 	r.IndexedThrough = m.IndexedThrough
 	r.PinEpoch = m.PinEpoch
+	r.EchoEndedUnixMs = m.EchoEndedUnixMs
+	r.EchoEndedIn = m.EchoEndedIn
 	if rhs := m.Eras; rhs != nil {
 		tmpContainer := make([]*EraStart, len(rhs))
 		for k, v := range rhs {
@@ -342,6 +344,20 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EchoEndedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoEndedIn))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.EchoEndedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoEndedUnixMs))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.PinEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinEpoch))
@@ -1322,6 +1338,12 @@ func (m *SubjectRow) SizeVT() (n int) {
 	if m.PinEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PinEpoch))
 	}
+	if m.EchoEndedUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoEndedUnixMs))
+	}
+	if m.EchoEndedIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoEndedIn))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2279,6 +2301,44 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PinEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoEndedUnixMs", wireType)
+			}
+			m.EchoEndedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoEndedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoEndedIn", wireType)
+			}
+			m.EchoEndedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoEndedIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4476,6 +4536,44 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PinEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 410:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoEndedUnixMs", wireType)
+			}
+			m.EchoEndedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoEndedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoEndedIn", wireType)
+			}
+			m.EchoEndedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoEndedIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -49,7 +49,7 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 		d.cancel(d.view.owed.get(item.Cancel.Commitment), item.Cancel.By, item.Cancel.Reason)
 	case *tesselv1.InboxItem_EndEcho:
 		d.step.Entry.EndsEcho = item.EndEcho
-		d.view.endEcho()
+		d.view.endEcho(item.EndEcho)
 	case *tesselv1.InboxItem_Verdict:
 		d.verdict(item.Verdict)
 	case *tesselv1.InboxItem_RunEnded:

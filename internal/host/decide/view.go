@@ -177,14 +177,14 @@ func (v *View) putTimer(set *tesselv1.SetTimer) {
 	v.timerBytes += set.Timer.SizeVT()
 }
 
-func (v *View) endEcho() {
+func (v *View) endEcho(ruling *tesselv1.EchoEnding) {
 	for name, set := range v.timers {
-		if ended := shard.Ended(set); ended != nil {
+		if ended := shard.Ended(set, ruling); ended != nil {
 			v.timers[name] = ended
 		}
 	}
 	for _, c := range v.Owed(func(c *tesselv1.Commitment) bool { return c.EchoMs > 0 }) {
-		if ended := shard.EndedHarmless(c); ended != nil {
+		if ended := shard.EndedHarmless(c, ruling); ended != nil {
 			v.owed.put(ended)
 		}
 	}

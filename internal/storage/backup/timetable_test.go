@@ -11,7 +11,6 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
@@ -171,16 +170,19 @@ func TestAnEchoThatHasPassedToAHarmlessActionCanBeEnded(t *testing.T) {
 }
 
 func TestTheEchoOfAHarmlessActionThatWasInTheBackupCanBeEnded(t *testing.T) {
-	knownbug.Expect(t, "no ruling reaches it")
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		clerks := defineClerk()
 		clerks.lift.Harmless()
 		y := newYardOf(nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 3), clerks)
 		y.found().crane.setAway(true)
-		y.send(named("a"), order{Job: "poll"})
+		y.send(named("a"), order{Job: "poll", Then: &order{Job: "next"}})
 		y.Restore(y.Backup())
+		require.Equal(t, []uint32{0, 1}, y.endEcho(named("a")), "the earlier site had the time for more rounds")
 		time.Sleep(70 * time.Second)
 		require.Equal(t, []uint32{1, 0}, y.endEcho(named("a")), "no ruling reaches it")
+		time.Sleep(time.Second)
+		y.crane.setAway(false)
+		require.False(t, y.awaitState("next", fulfilled).Reopened)
 	})
 }
