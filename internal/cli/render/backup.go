@@ -47,7 +47,7 @@ func Backup(b *pb.BackupSummary) string {
 	if b.EpochFloor > 0 {
 		s.add("epochs", fmt.Sprintf("go on above %d", b.EpochFloor))
 		s.add("next", "start this server, and the site's others with empty data folders", "then see to: tessel commitment list --state in-doubt",
-			"then let its timers start actions again: tessel subject end-echo")
+			"then see which timers start no actions until you rule: tessel subject end-echo --all")
 	}
 	return s.text()
 }

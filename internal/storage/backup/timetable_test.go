@@ -186,3 +186,16 @@ func TestTheEchoOfAHarmlessActionThatWasInTheBackupCanBeEnded(t *testing.T) {
 		require.False(t, y.awaitState("next", fulfilled).Reopened)
 	})
 }
+
+func TestAListOfEchoesEndsNone(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.found().send(named("a"), order{After: time.Hour, Then: &order{Job: "job"}})
+		y.Restore(y.Backup())
+		for range 2 {
+			answer, err := y.client.API().EndEcho(t.Context(), &tesselv1.EndEchoRequest{Subject: named("a"), DryRun: true})
+			require.NoError(t, err)
+			require.EqualValues(t, 1, answer.Ending)
+			time.Sleep(time.Second)
+		}
+	})
+}
