@@ -626,6 +626,8 @@ type Stalled struct {
 	NotRunning uint64 `protobuf:"varint,20,opt,name=not_running,json=notRunning,proto3" json:"not_running,omitempty"`
 	// Subjects that in the last 30 s owed an action for which their host has no target or performer. Each host counts up to 1,000.
 	NoPerformer uint64 `protobuf:"varint,22,opt,name=no_performer,json=noPerformer,proto3" json:"no_performer,omitempty"`
+	// Timers that are echoes, and so start only harmless actions. Each shard counts up to a page of them.
+	EchoTimers uint64 `protobuf:"varint,24,opt,name=echo_timers,json=echoTimers,proto3" json:"echo_timers,omitempty"`
 	// For each count that is not 0: a subject, and what is wrong with it.
 	ParkedExample        string `protobuf:"bytes,6,opt,name=parked_example,json=parkedExample,proto3" json:"parked_example,omitempty"`
 	FailedHandlerExample string `protobuf:"bytes,7,opt,name=failed_handler_example,json=failedHandlerExample,proto3" json:"failed_handler_example,omitempty"`
@@ -634,6 +636,7 @@ type Stalled struct {
 	HungHandlerExample   string `protobuf:"bytes,10,opt,name=hung_handler_example,json=hungHandlerExample,proto3" json:"hung_handler_example,omitempty"`
 	NotRunningExample    string `protobuf:"bytes,21,opt,name=not_running_example,json=notRunningExample,proto3" json:"not_running_example,omitempty"`
 	NoPerformerExample   string `protobuf:"bytes,23,opt,name=no_performer_example,json=noPerformerExample,proto3" json:"no_performer_example,omitempty"`
+	EchoTimerExample     string `protobuf:"bytes,25,opt,name=echo_timer_example,json=echoTimerExample,proto3" json:"echo_timer_example,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -717,6 +720,13 @@ func (x *Stalled) GetNoPerformer() uint64 {
 	return 0
 }
 
+func (x *Stalled) GetEchoTimers() uint64 {
+	if x != nil {
+		return x.EchoTimers
+	}
+	return 0
+}
+
 func (x *Stalled) GetParkedExample() string {
 	if x != nil {
 		return x.ParkedExample
@@ -762,6 +772,13 @@ func (x *Stalled) GetNotRunningExample() string {
 func (x *Stalled) GetNoPerformerExample() string {
 	if x != nil {
 		return x.NoPerformerExample
+	}
+	return ""
+}
+
+func (x *Stalled) GetEchoTimerExample() string {
+	if x != nil {
+		return x.EchoTimerExample
 	}
 	return ""
 }
@@ -813,7 +830,7 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x19\n" +
 	"\bstuck_ms\x18\a \x01(\x04R\astuckMsB\r\n" +
-	"\vdestination\"\xc0\x04\n" +
+	"\vdestination\"\x8f\x05\n" +
 	"\aStalled\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\x04R\x06parked\x12'\n" +
 	"\x0ffailed_handlers\x18\x02 \x01(\x04R\x0efailedHandlers\x12\x1b\n" +
@@ -822,7 +839,9 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\rhung_handlers\x18\x05 \x01(\x04R\fhungHandlers\x12\x1f\n" +
 	"\vnot_running\x18\x14 \x01(\x04R\n" +
 	"notRunning\x12!\n" +
-	"\fno_performer\x18\x16 \x01(\x04R\vnoPerformer\x12%\n" +
+	"\fno_performer\x18\x16 \x01(\x04R\vnoPerformer\x12\x1f\n" +
+	"\vecho_timers\x18\x18 \x01(\x04R\n" +
+	"echoTimers\x12%\n" +
 	"\x0eparked_example\x18\x06 \x01(\tR\rparkedExample\x124\n" +
 	"\x16failed_handler_example\x18\a \x01(\tR\x14failedHandlerExample\x12*\n" +
 	"\x11set_aside_example\x18\b \x01(\tR\x0fsetAsideExample\x12.\n" +
@@ -830,7 +849,8 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\x14hung_handler_example\x18\n" +
 	" \x01(\tR\x12hungHandlerExample\x12.\n" +
 	"\x13not_running_example\x18\x15 \x01(\tR\x11notRunningExample\x120\n" +
-	"\x14no_performer_example\x18\x17 \x01(\tR\x12noPerformerExampleB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\x14no_performer_example\x18\x17 \x01(\tR\x12noPerformerExample\x12,\n" +
+	"\x12echo_timer_example\x18\x19 \x01(\tR\x10echoTimerExampleB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_parked_proto_rawDescOnce sync.Once

@@ -220,6 +220,7 @@ func (m *Stalled) CloneVT() *Stalled {
 	r.HungHandlers = m.HungHandlers
 	r.NotRunning = m.NotRunning
 	r.NoPerformer = m.NoPerformer
+	r.EchoTimers = m.EchoTimers
 	r.ParkedExample = m.ParkedExample
 	r.FailedHandlerExample = m.FailedHandlerExample
 	r.SetAsideExample = m.SetAsideExample
@@ -227,6 +228,7 @@ func (m *Stalled) CloneVT() *Stalled {
 	r.HungHandlerExample = m.HungHandlerExample
 	r.NotRunningExample = m.NotRunningExample
 	r.NoPerformerExample = m.NoPerformerExample
+	r.EchoTimerExample = m.EchoTimerExample
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -770,6 +772,22 @@ func (m *Stalled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EchoTimerExample) > 0 {
+		i -= len(m.EchoTimerExample)
+		copy(dAtA[i:], m.EchoTimerExample)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EchoTimerExample)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.EchoTimers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoTimers))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.NoPerformerExample) > 0 {
 		i -= len(m.NoPerformerExample)
 		copy(dAtA[i:], m.NoPerformerExample)
@@ -1125,6 +1143,13 @@ func (m *Stalled) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NoPerformer))
 	}
 	l = len(m.NoPerformerExample)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EchoTimers != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoTimers))
+	}
+	l = len(m.EchoTimerExample)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2764,6 +2789,57 @@ func (m *Stalled) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NoPerformerExample = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoTimers", wireType)
+			}
+			m.EchoTimers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoTimers |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoTimerExample", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EchoTimerExample = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4503,6 +4579,61 @@ func (m *Stalled) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.NoPerformerExample = stringValue
+			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoTimers", wireType)
+			}
+			m.EchoTimers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoTimers |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoTimerExample", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.EchoTimerExample = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -14,6 +14,8 @@ func (s *Stalled) Plus(more *Stalled) *Stalled {
 		NotRunningExample:    cmp.Or(s.GetNotRunningExample(), more.GetNotRunningExample()),
 		NoPerformer:          s.GetNoPerformer() + more.GetNoPerformer(),
 		NoPerformerExample:   cmp.Or(s.GetNoPerformerExample(), more.GetNoPerformerExample()),
+		EchoTimers:           s.GetEchoTimers() + more.GetEchoTimers(),
+		EchoTimerExample:     cmp.Or(s.GetEchoTimerExample(), more.GetEchoTimerExample()),
 		ParkedExample:        cmp.Or(s.GetParkedExample(), more.GetParkedExample()),
 		FailedHandlerExample: cmp.Or(s.GetFailedHandlerExample(), more.GetFailedHandlerExample()),
 		SetAsideExample:      cmp.Or(s.GetSetAsideExample(), more.GetSetAsideExample()),

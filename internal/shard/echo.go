@@ -77,6 +77,17 @@ func SetBy(entry *tesselv1.Entry, timer *tesselv1.Timer) *tesselv1.SetTimer {
 	return set
 }
 
+// fileEcho keeps the index of timers that are echoes. Either may be nil.
+func (m *Machine) fileEcho(subject string, before, after *tesselv1.SetTimer) {
+	key := func(set *tesselv1.SetTimer) rowKey {
+		if set.GetEchoMs() == 0 || m.format < 4 {
+			return nil
+		}
+		return echoTable.of(subject).last(set.Timer.Name)
+	}
+	m.reindex(key(before), key(after), nil)
+}
+
 // RestoreSlack is for how long after a restore the earlier site is taken to have run on, since their clocks may differ.
 const RestoreSlack = time.Minute
 
@@ -187,6 +198,7 @@ func (m *Machine) commitEchoEnding(d *draft) {
 	}
 	for key, set := range rowsUnder[tesselv1.SetTimer](m.view, timerTable.of(d.head.subject)) {
 		if ended := Ended(set, d.entry.EndsEcho); ended != nil {
+			m.fileEcho(d.head.subject, set, ended)
 			m.write(rowKey(key), ended)
 		}
 	}

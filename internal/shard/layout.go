@@ -69,6 +69,7 @@ const (
 	deniedTable table = 'd' // key, subject, commitment id → KeyVerdict
 
 	timerTable table = 't' // subject, name → SetTimer
+	echoTable  table = 'm' // subject, name of a timer that is an echo →
 	dueTable   table = 'D' // time, subject, alarm, name or id → the timer's set_at, or the handler's failures
 
 	presenceTable table = 'W' // a tractor's subject, silent or heard, time, subject, name → the timer's set_at

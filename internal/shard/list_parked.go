@@ -136,7 +136,7 @@ func (v *view) pageOfParked(subject string, from rowKey, room page) *tesselv1.Pa
 	return result
 }
 
-// Stalled counts what a shard has parked or set aside. It counts failed handlers only up to a page of them.
+// Stalled counts what a shard has parked or set aside. It counts failed handlers and echoes only up to a page of each.
 func Stalled(tables Reader) (*tesselv1.Stalled, error) {
 	s := new(tesselv1.Stalled)
 	err := guard(func() {
@@ -156,6 +156,12 @@ func Stalled(tables Reader) (*tesselv1.Stalled, error) {
 		v.scanUnder(handlers.prefix, func(_, _ []byte) bool {
 			s.FailedHandlers++
 			return s.FailedHandlers < limits.PageItems
+		})
+		v.scanUnder(echoTable.key(), func(rest, _ []byte) bool {
+			if s.EchoTimers++; s.EchoTimers == 1 {
+				s.EchoTimerExample, _ = cutText(rest)
+			}
+			return s.EchoTimers < limits.PageItems
 		})
 		subjects.visit(v, "", nil, func(_ []byte, p *tesselv1.Parked) bool {
 			s.SetAside++

@@ -98,6 +98,7 @@ func (m *Machine) restore(r *pb.Restoration, backupRules uint32) {
 			fromDue := again
 			fromDue.echo = again.echo.after(set.Timer.Due.AsTime().UnixMilli() - r.TakenUnixMs)
 			set.EchoMs, set.EchoUntilUnixMs = fromDue.of(set)
+			m.fileEcho(subject, nil, set)
 			m.write(rowKey(key), set)
 		}
 	}

@@ -197,5 +197,6 @@ func (m *Machine) fileTimer(subject string, before, after *tesselv1.SetTimer) {
 		return alarmKey(timer.GetDue(), subject, timerAlarm, timer.GetName())
 	}
 	m.moveAlarm(alarm(before.GetTimer()), alarm(after.GetTimer()), after.GetSetAt())
+	m.fileEcho(subject, before, after)
 	m.reindex(presenceKey(subject, before.GetTimer()), presenceKey(subject, after.GetTimer()), encodeNumber(after.GetSetAt()))
 }

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -197,5 +198,24 @@ func TestAListOfEchoesEndsNone(t *testing.T) {
 			require.EqualValues(t, 1, answer.Ending)
 			time.Sleep(time.Second)
 		}
+	})
+}
+
+func TestTheStatusNamesTimersThatAreEchoes(t *testing.T) {
+	inYard(t, func(_ *testing.T, y *yard) {
+		y.found().send(named("a"), order{After: time.Hour, Then: &order{Job: "job"}})
+		y.send(named("b"), order{After: time.Second, Then: &order{After: 30 * time.Second, Then: &order{Note: "done"}}})
+		y.Restore(y.Backup())
+		awaitWarning := func(words string, want bool) {
+			y.Await(words, func(status *tesselv1.SiteStatus) bool {
+				return len(status.Problems) == 0 && strings.Contains(strings.Join(status.Warnings, "\n"), words) == want
+			})
+		}
+		time.Sleep(5 * time.Second)
+		awaitWarning("2 timers are echoes", true)
+		awaitWarning("a timer is an echo of a restore ("+named("a"), true)
+		awaitWarning("tessel subject end-echo", true)
+		y.endEcho(named("a"))
+		awaitWarning("echo", false)
 	})
 }
