@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -217,5 +218,36 @@ func TestTheStatusNamesTimersThatAreEchoes(t *testing.T) {
 		awaitWarning("tessel subject end-echo", true)
 		y.endEcho(named("a"))
 		awaitWarning("echo", false)
+	})
+}
+
+func TestNewMessagesFollowOnceTheHeldRoundsOfAnEchoAreRuledOn(t *testing.T) {
+	longtest.Only(t)
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		var round *order
+		for i := 9; i > 0; i-- {
+			round = &order{After: 20 * time.Second, Then: &order{To: dock, Then: &order{Note: fmt.Sprint(i)}, Also: round}}
+		}
+		y.send(named("voice"), *round)
+		file := y.Backup()
+		quay.awaitNote("1")
+
+		y.Restore(file)
+		time.Sleep(90 * time.Second)
+		require.Equal(t, []uint32{1, 0}, y.endEcho(named("voice")))
+		time.Sleep(20 * time.Second)
+		require.Equal(t, []string{"1"}, quay.notes(dock), "new ones wait behind the held ones")
+		_, err := quay.client.API().DiscardParked(t.Context(), &tesselv1.DiscardParkedRequest{Subject: dock, Id: quay.awaitHeld(dock).Id, By: "ops", Reason: "it came"})
+		require.NoError(t, err)
+		for _, note := range []string{"2", "3", "4", "5"} {
+			if time.Sleep(time.Second); !slices.Contains(quay.notes(dock), note) {
+				_, err = quay.client.API().RetryParked(t.Context(), &tesselv1.RetryParkedRequest{Subject: dock, Id: quay.awaitHeld(dock).Id})
+				require.NoError(t, err)
+			}
+			quay.awaitNote(note)
+		}
+		quay.awaitNote("7")
+		require.Equal(t, []string{"1", "2", "3", "4", "5", "6", "7"}, quay.notes(dock))
 	})
 }
