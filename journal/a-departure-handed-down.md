@@ -15,9 +15,19 @@
 A model's test run found these on real processes.
 
 - A timer started a loop of harmless polls, whose echo no ruling could reach. The ruling now also ends the spent echo of a harmless commitment: `backup.TestAnEchoThatHasPassedToAHarmlessActionCanBeEnded`.
-  A loop of polls or messages whose echo was not spent when it began still echoes until the application breaks it, as in every release (`backup.TestTheEchoOfAHarmlessActionThatWasInTheBackupCanBeEnded`, expected to fail). So does a loop of messages that a spent echo began, which is new.
+  [Other loops](an-echo-went-round-for-ever.md) took a second fix.
 - A tractor of version 3 took the ruling and ignored it. Its timers are now counted as staying: `shard.TestAnOlderTractorIsGivenNoRulingThatEndsAnEcho`.
-- Nothing named the new step. `backup restore` now does. The status still counts no echoes.
+- Nothing named the new step. `backup restore` now does. So does [the status](ending-all-echoes-lifted-twice.md).
+
+## Why the site cannot keep an older tractor's echo
+
+This is from a reading of the code, and was not built. A tractor of version 3 or earlier drops the echo of a timer whose wait uses it up. The site could keep the mark on the timer's row,
+but the tractor fires its own copy, and records a step with no echo that opens and releases the action. The site can only save that step whole, or reject it.
+
+- If it saves it, the action starts, mark or no mark.
+- If it rejects it, the tractor loses every provisional step after it, on every such timer. That trades a possible repeat for a certain loss.
+
+Such a tractor is as safe as under its own release. Upgrade it, or keep its subject on a server until its echoes are dealt with.
 
 ## Why no rule can end one
 
