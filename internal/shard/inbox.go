@@ -90,12 +90,14 @@ func checkInboxRoom(h *head, item *tesselv1.InboxItem) *tesselv1.Refusal {
 // Forced terms come from the wall clock, so a larger leap would overflow.
 const leapSequences = 1 << 30
 
-// sequencesPerMS puts a restore's leap on the same scale, since forced terms count two leaps a second. An operator may hold an earlier item's id.
-const sequencesPerMS = 2 * leapSequences / 1000
+// sequencesPerMS puts a restore's leap on the same scale, since forced terms count 10⁹ a second, and a term is two sequences. An operator may hold an earlier item's id.
+const sequencesPerMS = 2_000_000
 
 func (m *Machine) nextSequence(h *head) uint64 {
 	if m.format >= 4 {
-		h.LastSequence = max(h.LastSequence, pb.Leaps(m.term)*leapSequences, m.restored.GetEpochFloor()*sequencesPerMS)
+		leaps := pb.Leaps(m.term)
+		// A restore begins the terms again, and its first forced recovery adds billions of leaps, even by a clock that is behind.
+		h.LastSequence = max(h.LastSequence, leaps*leapSequences, m.restored.GetEpochFloor()*sequencesPerMS+leaps)
 	}
 	h.LastSequence++
 	return h.LastSequence

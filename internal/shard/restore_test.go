@@ -277,3 +277,29 @@ func TestAReaderIsToldOfARestoreThatAnEarlierReleaseMade(t *testing.T) {
 	require.Len(t, eras, 1, "another site must hear of it too, or it takes an echo for a new message")
 	require.Zero(t, eras[0].After)
 }
+
+func TestRestoresAndAbandonmentsEachLeapPastTheOthersSequences(t *testing.T) {
+	const at = 1_800_000_000
+	r, last, sent := newRig(t), uint64(0), uint64(0)
+	r.ok(r.begin(job, runA))
+	requireLeap := func(forcedAt uint64, why string) {
+		sent++
+		batch := st.Batch(r.clock, r.wall, st.Deliver(&pb.Parcels{
+			From: other, Destination: &pb.Parcels_To{To: job},
+			Parcels: []*pb.Parcel{{Position: sent, Content: &pb.Parcel_Message{Message: &tesselv1.Message{To: job, Command: "do"}}}},
+		}))
+		batch.Term = forcedAt*1_000_000_000 + 2
+		require.Equal(t, pb.Verdict_ACCEPTED, r.apply(batch)[0].Verdict)
+		inbox := r.inbox(job)
+		require.Len(t, inbox, int(sent))
+		require.Greater(t, inbox[sent-1].Sequence, last+1<<29, why)
+		last = inbox[sent-1].Sequence
+	}
+	r.restore(at*1000, ranOnMS)
+	requireLeap(0, "a restore")
+	requireLeap(at+10, "an abandonment after it")
+	requireLeap(at+20, "another")
+	r.restore((at+30)*1000, ranOnMS)
+	requireLeap(0, "a restore after those")
+	requireLeap(at-3600, "an abandonment by a clock that is behind")
+}
