@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
@@ -59,6 +60,96 @@ func TestFourAbandonedServersSaveNothingThatIsUndoneIfTheyAreEmptiedOrHearTheSur
 			})
 		})
 	}
+}
+
+// An empty disk cannot know of an abandonment. Each bit of emptied stands for one of two replicas and two witnesses.
+func reviveFourOfWhichSomeAreEmptied(t *testing.T, emptied int) {
+	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
+		abandoned := slices.Concat(replicas[:2], witnesses)
+		reviveAbandoned(t, s, abandoned, func() {
+			for i, name := range abandoned {
+				if emptied>>i&1 == 1 {
+					delete(s.Disks, name)
+				}
+			}
+		})
+	})
+}
+
+func TestFourAbandonedServersSaveNothingThatIsUndoneIfAWitnessIsEmptied(t *testing.T) {
+	reviveFourOfWhichSomeAreEmptied(t, 0b1000)
+}
+
+func TestFourAbandonedServersSaveNothingThatIsUndoneWhicheverAreEmptied(t *testing.T) {
+	longtest.Only(t)
+	for emptied := 0b0001; emptied < 0b1111; emptied++ {
+		t.Run(fmt.Sprintf("%04b", emptied), func(t *testing.T) { reviveFourOfWhichSomeAreEmptied(t, emptied) })
+	}
+}
+
+func TestAfterAPowerCutASiteOfFiveRefillsAnyTwoEmptiedServers(t *testing.T) {
+	longtest.Only(t)
+	for _, pair := range [][2]int{{0, 0}, {3, 3}, {0, 1}, {0, 3}, {3, 4}} {
+		t.Run(fmt.Sprint(pair), func(t *testing.T) {
+			inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
+				all := slices.Concat(replicas, witnesses)
+				save(t, s.Client(), "before", precious)
+				time.Sleep(time.Second)
+				s.Kill(all...)
+				delete(s.Disks, all[pair[0]])
+				delete(s.Disks, all[pair[1]])
+				s.Start(all...)
+				s.AwaitHealth()
+				require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "before"))
+			})
+		})
+	}
+}
+
+// These four are in the state of abandoned ones.
+func TestAfterAPowerCutFourOfFiveWithAnEmptyDiskNameTheFifthAndLoseNothingWithoutIt(t *testing.T) {
+	longtest.Only(t)
+	for _, pair := range [][2]int{{0, 1}, {0, 3}, {3, 0}, {3, 4}} {
+		t.Run(fmt.Sprint(pair), func(t *testing.T) {
+			inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
+				all := slices.Concat(replicas, witnesses)
+				dead, emptied := all[pair[0]], all[pair[1]]
+				save(t, s.Client(), "before", precious)
+				time.Sleep(time.Second)
+				s.Kill(all...)
+				delete(s.Disks, emptied)
+				s.Start(slices.Delete(all, pair[0], pair[0]+1)...)
+				time.Sleep(10 * time.Second)
+				awaitProblem(s, "a restarted replica waits for "+dead)
+				_, err := abandon(t, s, true, dead)
+				require.NoError(t, err)
+				save(t, s.Client(), "after", precious)
+				require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "before"))
+			})
+		})
+	}
+}
+
+// The shard keeps a removed witness until its leader's next step.
+func TestAPowerCutJustAfterTwoDeadServersAreRemovedDoesNotWaitForThem(t *testing.T) {
+	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, _, witnesses []string) {
+		for _, name := range witnesses {
+			s.Kill(name)
+			time.Sleep(2 * placement.RepairAfter)
+		}
+		for _, name := range witnesses {
+			remove(t, s, name)
+		}
+		admin := s.Client().Admin()
+		require.Eventually(t, func() bool {
+			status, err := admin.GetSite(t.Context(), new(tesselv1.GetSiteRequest))
+			return err == nil && !slices.ContainsFunc(witnesses, func(name string) bool {
+				return nodetest.Host(status, name).GetState() != tesselv1.ServerState_REMOVED
+			})
+		}, time.Minute, time.Millisecond)
+		restartAll(s)
+		save(t, s.Client(), "after", precious)
+	})
 }
 
 func TestFourAbandonedServersThatWentOnAloneUndoNothingThatTheSurvivorSaved(t *testing.T) {

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,8 +12,8 @@ import (
 //   - the witnesses, which know how far the log went;
 //   - if there are none and another voter has restarted too, every other server of the site, since
 //     the group may have moved to one of them without the third voter hearing of it;
-//   - if there are some and another voter has restarted too, any servers that make four in all,
-//     since three may have been abandoned, and the rest of the site may have gone on without them.
+//   - if there are some and another voter has restarted too, any servers that make four with their disks, or else
+//     the whole site, since fewer may have been abandoned, and the rest may have gone on without them (spec/abandon.pml).
 //
 // A replica that has lost its log knows that it forgot. If a quorum has, and the witnesses cannot
 // vouch for them, nothing shows whether entries are missing, and only Force lets the group go on.
@@ -70,13 +69,46 @@ func (g *Group) awaited() []NodeID {
 
 func (e *Engine) hung(id NodeID) bool { return e.config.Hung != nil && e.config.Hung(id) }
 
-// tooFewAnswered reports whether only three servers have answered, which may all have been given up in a forced recovery.
+// tooFewAnswered reports whether the servers that have answered may all have been given up in a forced recovery.
 func (g *Group) tooFewAnswered() bool {
 	r := &g.restart
-	if g.node != nil || !r.consultation.open || len(g.view.witnesses) == 0 || len(g.missingVoters()) > 1 || !g.restartedTogether(r.answers) {
-		return false
+	return g.node == nil && r.consultation.open && len(g.missingVoters()) <= 1 && len(g.possibleSurvivors(r.answers, r.attested)) > 0
+}
+
+// possibleSurvivors lists the servers that have not answered, unless enough others have to go on without them.
+// An empty disk does not count towards that: it knows of no forced recovery, and is what one that was given up should have.
+func (g *Group) possibleSurvivors(answers, attested map[NodeID]*report) []NodeID {
+	if len(g.view.witnesses) == 0 || !g.restartedTogether(answers) {
+		return nil
 	}
-	return len(union(slices.Collect(maps.Keys(r.answers)), slices.Collect(maps.Keys(r.attested)), []NodeID{g.self})) < positionServers
+	site := union(g.otherServers(), []NodeID{g.self})
+	for _, m := range g.membersKnownTo(answers, attested) {
+		site = union(site, m.voters, m.witnesses)
+	}
+	withDisk := func(r *report) bool { return !r.emptied || origin.before(r.end) }
+	if len(union(g.those(site, answers, withDisk), g.those(site, attested, withDisk))) >= positionServers {
+		return nil
+	}
+	return slices.DeleteFunc(site, func(id NodeID) bool {
+		return id == g.self || answers[id] != nil || attested[id] != nil || g.engine.removed(id)
+	})
+}
+
+func (e *Engine) removed(id NodeID) bool { return e.config.Removed != nil && e.config.Removed(id) }
+
+// blank reports whether this server holds nothing of any group, as a replica or as a witness.
+func (e *Engine) blank() bool {
+	for _, t := range e.store.testimonies {
+		if t.end != (point{}) {
+			return false
+		}
+	}
+	for _, l := range e.store.logs {
+		if origin.before(l.end()) {
+			return false
+		}
+	}
+	return true
 }
 
 // listening reports whether the site may yet turn out to have more servers to ask. A group with witnesses

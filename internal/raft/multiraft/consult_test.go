@@ -143,3 +143,26 @@ func TestANewReplicaDoesNotCountAsALostCopy(t *testing.T) {
 		cl.converge()
 	})
 }
+
+func TestAWitnessCountsAsTheFourthOnceItsDiskIsPutBack(t *testing.T) {
+	simulate(t, witnessed, func(cl *cluster) {
+		cl.crash(a, b, c, v, w)
+		disk := cl.images[v]
+		cl.images[v] = emptyImage()
+		cl.start(b, c, v, w)
+		cl.requireStuck(b, a)
+		cl.restartFrom(v, disk)
+		cl.converge()
+	})
+}
+
+// d is none of the group's five, but may have been forced to go on from a copy that it once had.
+func TestFiveOfWhichTwoAreEmptyWaitForTheRestOfTheSiteUntilItIsGivenUp(t *testing.T) {
+	simulate(t, options{witnesses: witnessed.witnesses, site: []NodeID{a, b, c, d, v, w}}, func(cl *cluster) {
+		cl.crash(cl.runningIDs()...)
+		cl.images[a], cl.images[v] = emptyImage(), emptyImage()
+		cl.start(a, b, c, v, w)
+		cl.giveUpWithNoLoss(d)
+		cl.converge()
+	})
+}

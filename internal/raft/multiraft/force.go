@@ -252,7 +252,8 @@ func (g *Group) checkAbsences(s *survey, without []NodeID) error {
 	if len(g.those(g.view.voters, s.answers, func(r *report) bool { return r.emptied })) > 1 {
 		needed = union(needed, witnesses)
 	}
-	if len(without) > 0 && len(except(without, union(needed, witnesses)...)) == len(without) {
+	awaited := union(needed, witnesses, g.possibleSurvivors(s.answers, s.attested))
+	if len(without) > 0 && len(except(without, awaited...)) == len(without) {
 		return refuseForce("none of %v is another voter or a witness of the group", without)
 	}
 	if i := slices.IndexFunc(without, func(id NodeID) bool { return id == g.self || s.heard(id) }); i >= 0 {

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -79,6 +80,9 @@ func (g *Group) pollRestart() {
 		return
 	}
 	g.sendSeal(g.awaited(), 0)
+	if g.tooFewAnswered() { // a disk may have been put back
+		g.sendSeal(g.those(except(slices.Sorted(maps.Keys(r.attested)), g.self), r.attested, func(r *report) bool { return r.emptied }), 0)
+	}
 	g.joinIfAnswered() // the time for a seal may have come
 	g.endConsultation()
 	r.askAt = g.engine.now + askInterval

@@ -101,6 +101,8 @@ func (g *Group) onSealed(from NodeID, answer *report) {
 	}
 	if earlier == nil || earlier.term < answer.term || earlier.term == answer.term && earlier.end.before(answer.end) {
 		r.attested[from], r.askAt, g.published.stale = answer, 0, true
+	} else if !answer.emptied {
+		earlier.emptied = false
 	}
 	r.consultation.answered = union(r.consultation.answered, []NodeID{from})
 	g.joinIfAnswered()

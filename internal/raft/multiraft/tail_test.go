@@ -107,6 +107,9 @@ func TestSurvivorsGetASavedEntryFromTheWitnesses(t *testing.T) {
 					cl.heal()
 					cl.images[b] = forgetful
 					cl.start(restarted...)
+					if name == "empty" && len(restarted) > 1 {
+						cl.giveUpWithNoLoss(a)
+					}
 					cl.converge()
 					cl.start(a)
 					cl.converge()

@@ -57,6 +57,7 @@ type report struct {
 	seal       uint64
 	recovering bool
 	// emptied and lost are its log's, but lost is zero once the log has come that far again.
+	// In a witness's answer, emptied says that its server holds nothing of any group.
 	emptied bool
 	lost    point
 	// source says that the group's history begins at end; see seed.go.

@@ -97,7 +97,7 @@ func (e *Engine) witness(m message) {
 	reply := witnessReply{t.at, m.from, m.group, kindNoted, &report{nonce: e.boot, term: t.term, end: t.tail.reach(t.end)}}
 	if m.kind == kindSeal {
 		reply.kind, reply.report.nonce, reply.report.proposed = kindSealed, asked.nonce, []members{t.members}
-		reply.report.tail = t.tail.past(t.end)
+		reply.report.tail, reply.report.emptied = t.tail.past(t.end), e.blank()
 		if g != nil {
 			reply.report.view = g.view
 		}

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -92,14 +93,30 @@ func TestForgetfulSurvivorRecoversFromTheOther(t *testing.T) {
 			old := cl.backup(forgetful)
 			cl.write(0, 3, 0)
 			cl.crash(a)
-			for _, disk := range []image{old, emptyImage()} {
+			restartWith := func(disk image) {
 				cl.crash(b, c, v, w)
 				cl.images[forgetful] = disk
 				cl.start(b, c, v, w)
-				cl.converge()
 			}
+			restartWith(old)
+			cl.converge()
+			restartWith(emptyImage())
+			cl.giveUpWithNoLoss(a)
+			cl.converge()
 		})
 	}
+}
+
+// giveUpWithNoLoss is for servers that could be abandoned ones. They must wait for the one that is away, and keep all if they are forced.
+func (cl *cluster) giveUpWithNoLoss(away NodeID) {
+	cl.t.Helper()
+	cl.requireStuck(c, away)
+	loss, err := cl.force(c, away)
+	if better := (BetterCopyError{}); errors.As(err, &better) {
+		loss, err = cl.force(better.At, away)
+	}
+	require.NoError(cl.t, err)
+	require.Zero(cl.t, loss.Witnessed)
 }
 
 func TestSurvivorsWaitIfTheOnlyGoodCopyIsAway(t *testing.T) {
