@@ -158,7 +158,7 @@ func TestAWitnessCountsAsTheFourthOnceItsDiskIsPutBack(t *testing.T) {
 
 // d is none of the group's five, but may have been forced to go on from a copy that it once had.
 func TestFiveOfWhichTwoAreEmptyWaitForTheRestOfTheSiteUntilItIsGivenUp(t *testing.T) {
-	simulate(t, options{witnesses: witnessed.witnesses, site: []NodeID{a, b, c, d, v, w}}, func(cl *cluster) {
+	simulate(t, options{witnesses: witnessed.witnesses, site: []NodeID{a, b, c, d, v, w}, founding: func(cl *cluster) { cl.start(d) }}, func(cl *cluster) {
 		cl.crash(cl.runningIDs()...)
 		cl.images[a], cl.images[v] = emptyImage(), emptyImage()
 		cl.start(a, b, c, v, w)
