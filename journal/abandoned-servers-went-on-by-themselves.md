@@ -24,7 +24,7 @@ A server that stays away is replaced by a witness, which leaves one. Two abandon
 
 **Fix.** Replicas that restart together need a fourth server beside a seal too.
 
-**Cost.** A site of five that has replaced a dead server, and loses power with a second missing, waits for either. The last release went on, though its manual promised that only with one missing. One replica that restarts alone is not affected.
+**Cost.** A site of five that has replaced a dead server, and loses power with a second missing, waits for either. The last release went on, though its manual promised that only with one missing. One replica that restarts alone [does too](emptied-servers-counted-as-the-fourth.md), while another is away.
 `multiraft.TestWitnessReplacesADeadReplica` demanded that three go on, for which I had once undone this fix. Those three are in just the state of the abandoned ones, so it now demands that they wait, and that either fourth lets them go on.
 
 **Test.** `node.TestTwoAbandonedReplicasAndTheirOnlyWitnessSaveNothingThatWouldBeUndone`.

@@ -1,4 +1,4 @@
-/* Whom replicas that restart together must hear, since they may have been abandoned (internal/raft/multiraft/consult.go).
+/* Whom a replica must hear if another is away or has restarted too, since it may have been abandoned (internal/raft/multiraft/consult.go).
  *
  * Any servers of a site are given up, and the rest go on. Servers then stop, start and lose their disks in any order, while
  * replica 0 collects answers. restart.pml has what it does with them. Here only their number matters. */

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
@@ -85,6 +86,35 @@ func TestFourAbandonedServersSaveNothingThatIsUndoneWhicheverAreEmptied(t *testi
 	for emptied := 0b0001; emptied < 0b1111; emptied++ {
 		t.Run(fmt.Sprintf("%04b", emptied), func(t *testing.T) { reviveFourOfWhichSomeAreEmptied(t, emptied) })
 	}
+}
+
+// One replica is only cut off. The other restarts alone, and has no disk to speak for it.
+func TestAnAbandonedReplicaThatNeverStoppedSavesNothingWithEmptiedServers(t *testing.T) {
+	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
+		running, survivor, emptied := replicas[0], replicas[2], append(witnesses, replicas[1])
+		s.Kill(emptied...)
+		s.Net.CutBoth(running, survivor)
+		time.Sleep(5 * time.Second)
+		c, err := client.New([]string{survivor + ":2"}, client.WithDialer(s.Net.Boot("operator").Dial), client.WithGivenAddressesOnly())
+		require.NoError(t, err)
+		defer c.Close()
+		_, err = c.Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: append(emptied, running), Yes: true})
+		require.NoError(t, err)
+		save(t, c, "since", precious)
+		s.Kill(survivor)
+
+		for _, name := range emptied {
+			delete(s.Disks, name)
+		}
+		s.Start(emptied...)
+		_, err = trySend(t, s.Client(), precious, "unheard", 20*time.Second)
+		s.Net.HealAll()
+		s.Start(survivor)
+		time.Sleep(time.Minute)
+		events := nodetest.Events(t, s.Client(), precious)
+		require.Equal(t, 1, count(events, "since"))
+		require.True(t, err != nil || count(events, "unheard") == 1, "an acknowledged step is gone")
+	})
 }
 
 func TestAfterAPowerCutASiteOfFiveRefillsAnyTwoEmptiedServers(t *testing.T) {

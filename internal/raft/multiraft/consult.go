@@ -12,7 +12,7 @@ import (
 //   - the witnesses, which know how far the log went;
 //   - if there are none and another voter has restarted too, every other server of the site, since
 //     the group may have moved to one of them without the third voter hearing of it;
-//   - if there are some and another voter has restarted too, any servers that make four with their disks, or else
+//   - if there are some and another voter is away or has restarted too, any servers that make four with their disks, or else
 //     the whole site, since fewer may have been abandoned, and the rest may have gone on without them (spec/abandon.pml).
 //
 // A replica that has lost its log knows that it forgot. If a quorum has, and the witnesses cannot
@@ -78,12 +78,13 @@ func (g *Group) tooFewAnswered() bool {
 // possibleSurvivors lists the servers that have not answered, unless enough others have to go on without them.
 // An empty disk does not count towards that: it knows of no forced recovery, and is what one that was given up should have.
 func (g *Group) possibleSurvivors(answers, attested map[NodeID]*report) []NodeID {
-	if len(g.view.witnesses) == 0 || !g.restartedTogether(answers) {
-		return nil
-	}
-	site := union(g.otherServers(), []NodeID{g.self})
+	site, voterAway := union(g.otherServers(), []NodeID{g.self}), false
 	for _, m := range g.membersKnownTo(answers, attested) {
 		site = union(site, m.voters, m.witnesses)
+		voterAway = voterAway || slices.ContainsFunc(m.voters, func(id NodeID) bool { return id != g.self && answers[id] == nil })
+	}
+	if len(g.view.witnesses) == 0 || !voterAway && !g.restartedTogether(answers) {
+		return nil
 	}
 	withDisk := func(r *report) bool { return !r.emptied || origin.before(r.end) }
 	if len(union(g.those(site, answers, withDisk), g.those(site, attested, withDisk))) >= positionServers {

@@ -107,7 +107,7 @@ func TestSurvivorsGetASavedEntryFromTheWitnesses(t *testing.T) {
 					cl.heal()
 					cl.images[b] = forgetful
 					cl.start(restarted...)
-					if name == "empty" && len(restarted) > 1 {
+					if name == "empty" {
 						cl.giveUpWithNoLoss(a)
 					}
 					cl.converge()

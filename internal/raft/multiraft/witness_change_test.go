@@ -79,14 +79,19 @@ func TestWitnessReplacesADeadReplica(t *testing.T) {
 	}
 }
 
-func TestOneReplicaRestartsByTheWordOfItsOnlyWitness(t *testing.T) {
-	simulate(t, fiveWitnessed, func(cl *cluster) {
-		cl.crash(c)
-		cl.replace(c, v)
-		cl.crash(a, b)
-		cl.start(b)
-		cl.converge()
-	})
+// The three may have been abandoned, though v never stopped.
+func TestOneReplicaRestartsByTheWordOfItsOnlyWitnessAndAFourthServer(t *testing.T) {
+	for _, fourth := range []NodeID{a, c} {
+		simulate(t, fiveWitnessed, func(cl *cluster) {
+			cl.crash(c)
+			cl.replace(c, v)
+			cl.crash(a, b)
+			cl.start(b)
+			cl.requireStuck(b, a, c)
+			cl.start(fourth)
+			cl.converge()
+		})
+	}
 }
 
 func TestADeadServerBecomesAWitnessAndKeepsItsWordWhenItIsBack(t *testing.T) {

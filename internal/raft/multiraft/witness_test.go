@@ -110,7 +110,7 @@ func TestForgetfulSurvivorRecoversFromTheOther(t *testing.T) {
 // giveUpWithNoLoss is for servers that could be abandoned ones. They must wait for the one that is away, and keep all if they are forced.
 func (cl *cluster) giveUpWithNoLoss(away NodeID) {
 	cl.t.Helper()
-	cl.requireStuck(c, away)
+	cl.requireStuck(b, away)
 	loss, err := cl.force(c, away)
 	if better := (BetterCopyError{}); errors.As(err, &better) {
 		loss, err = cl.force(better.At, away)
