@@ -91,7 +91,7 @@ func TestFourAbandonedServersSaveNothingThatIsUndoneWhicheverAreEmptied(t *testi
 // One replica is only cut off. The other restarts alone, and has no disk to speak for it.
 func TestAnAbandonedReplicaThatNeverStoppedSavesNothingWithEmptiedServers(t *testing.T) {
 	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
-		running, survivor, emptied := replicas[0], replicas[2], append(witnesses, replicas[1])
+		running, survivor, emptied := replicas[0], replicas[2], slices.Concat(witnesses, replicas[1:2])
 		s.Kill(emptied...)
 		s.Net.CutBoth(running, survivor)
 		time.Sleep(5 * time.Second)
