@@ -163,7 +163,8 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 			done++
 		}
 	}
-	if most := mostAlarms(batch); most > 0 {
+	// A comparison bears no term, so what it put in an inbox would miss the leap of sequences.
+	if most := mostAlarms(batch); most > 0 && (batch.GetCompare() == nil || m.format < 4) {
 		m.fireDue(m.wallUnixMS-int64(batch.WallDoubtMs), most)
 		m.fireRetries()
 	}

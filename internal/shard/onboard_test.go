@@ -74,6 +74,37 @@ func TestAStepThatTookAnAbandonedItemUsesUpNoNewOne(t *testing.T) {
 	require.Len(t, survivor.inbox(job), 1)
 }
 
+// retryIsDue returns a shard whose clock has passed a handler's next try, which has not fired.
+func retryIsDue(t *testing.T) *rig {
+	r := newRig(t)
+	r.ok(r.begin(job, runA, plain("c")))
+	r.now(r.change(job, cancelling("panic")))
+	r.clock += 1000
+	late := st.Batch(r.clock, r.wall)
+	late.MostAlarms = new(uint32(0))
+	r.apply(late)
+	return r
+}
+
+func TestAComparisonAfterAnAbandonmentReusesNoSequence(t *testing.T) {
+	lost, survivor := retryIsDue(t), retryIsDue(t)
+	lost.ok(mail(other, 1, 1))
+	taken := lost.inbox(job)[0].Sequence
+
+	survivor.apply(&pb.Batch{Format: shard.BatchFormat, Compare: new(pb.Slice)})
+	forced := st.Batch(survivor.clock, survivor.wall)
+	forced.Term = 1 << 30
+	survivor.apply(forced)
+	require.Len(t, survivor.inbox(job), 1)
+	require.Greater(t, survivor.inbox(job)[0].Sequence, taken)
+}
+
+func TestAComparisonOfAnEarlierFormatStillFiresRetries(t *testing.T) {
+	r := retryIsDue(t)
+	r.apply(&pb.Batch{Format: 3, Compare: new(pb.Slice)})
+	require.Len(t, r.inbox(job), 1)
+}
+
 // A forced term is the time in seconds, times 2³⁰.
 func TestSequencesStillLeapAfter2038(t *testing.T) {
 	r := newRig(t)
