@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"testing"
@@ -92,14 +93,18 @@ func (r *rig) Do(batch *pb.Batch, repeat bool) *pb.Result {
 	r.apply(st.Batch(batch.ClockMs, batch.WallUnixMs))
 	var command pb.Command
 	_ = command.UnmarshalVT(batch.Commands[0])
-	before, writes := r.tables.digest, r.tables.writes
+	before, writes, trail := r.tables.digest, r.tables.writes, r.tables.rows[trailKey]
 	result := r.apply(batch)[0]
 	if result.GetVerdict() != pb.Verdict_ACCEPTED {
 		require.Equal(r, writes, r.tables.writes, "a refused command wrote")
 	}
+	trailed := !bytes.Equal(trail, r.tables.rows[trailKey])
+	require.Equal(r, r.tables.writes > writes && shard.LeavesTrail(batch.Format), trailed, "the trail must move when something is written, and only then: %v", &command)
 	// A report, ruling or wish that a holder took and ignored may be posted again.
 	if note := command.GetPost() != nil && command.GetPost().Item.GetRequest() == nil; repeat && !note {
 		require.Equal(r, before, r.tables.digest, "a repeat changed the state: %v", &command)
+		// A takeover saves its subject's head again, as it was.
+		require.False(r, trailed && command.GetTakeover() == nil, "a repeat left a trail: %v", &command)
 	}
 	applied := r.last
 	r.apply(alarms)
