@@ -31,8 +31,8 @@ type flight struct {
 	position, epoch, run uint64
 	bytes                int32
 	// leaseMS is as in pb.Step.
-	leaseMS   uint32
-	handsOver bool
+	leaseMS           uint32
+	handsOver, vetoed bool
 	// answers says that it takes a message.
 	answers bool
 	receipt *tesselv1.Receipt
@@ -80,8 +80,8 @@ type setbacks struct {
 type refusals struct {
 	count int
 	why   *tesselv1.Refusal
-	// blamed is for decide.Draft.Blame.
-	blamed string
+	// These are for decide.Draft.Blame and Spare.
+	blamed, spared string
 }
 
 func (a *incarnation) flightsFull() bool {
@@ -100,6 +100,8 @@ func (a *incarnation) draftStep(cause any) *flight {
 		if _, isRequest := cause.(*request); isRequest || refused.count >= vetoAfter {
 			a.draft.Veto(refused.why)
 			a.draft.Blame(refused.blamed)
+			a.draft.Spare(refused.spared)
+			f.vetoed = true
 		}
 	}
 	return f
@@ -236,7 +238,15 @@ func (a *incarnation) judge(f *flight, result *pb.Result) {
 		if a.refusals == nil {
 			a.refusals = map[any]refusals{}
 		}
-		a.refusals[f.cause] = refusals{a.refusals[f.cause].count + 1, why, f.retried()}
+		// The verdict does not say whose decision is at fault. So an overdue handler that is being
+		// retried runs alone next, and is blamed only if that is refused too. The outcome then goes ahead.
+		refused := refusals{count: a.refusals[f.cause].count + 1, why: why}
+		if f.vetoed {
+			refused.blamed = f.retried()
+		} else {
+			refused.spared = f.retried()
+		}
+		a.refusals[f.cause] = refused
 		if why.Retryable() && !a.outboxFullFor(f.answers) {
 			if a.outboxFullUntil = a.uptime() + outboxWait; f.answers {
 				a.answersFullUntil = a.outboxFullUntil
@@ -248,8 +258,7 @@ func (a *incarnation) judge(f *flight, result *pb.Result) {
 	a.fail(why)
 }
 
-// retried names the commitment whose handlers the step ran again, if any. An overdue handler
-// that was put off must be blamed if that step is refused too, or the outcome would wait for ever.
+// retried names the commitment whose handlers the step ran again, if any.
 func (f *flight) retried() string {
 	if len(f.changes) > 0 && f.changes[0].GetHandlerRetried() {
 		return f.changes[0].Id

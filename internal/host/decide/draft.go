@@ -66,8 +66,8 @@ type Draft struct {
 	step Step
 	now  time.Time
 	veto *tesselv1.Refusal
-	// blamed is as in Blame.
-	blamed string
+	// blamed and spared are as in Blame and Spare.
+	blamed, spared string
 
 	// notBefore is from the report that the step records.
 	notBefore *timestamppb.Timestamp
@@ -113,6 +113,9 @@ func (d *Draft) Veto(why *tesselv1.Refusal) { d.veto = why }
 // Blame names a commitment, or none, whose overdue handler is the cause of the veto. A settlement
 // ends that one's tries. Any other that the veto skips is put off, and runs before its outcome handler.
 func (d *Draft) Blame(commitment string) { d.blamed = commitment }
+
+// Spare names a commitment, or none, whose overdue handler runs in spite of the veto.
+func (d *Draft) Spare(commitment string) { d.spared = commitment }
 
 // Empty reports whether the draft has changed no commitment, and plans no change.
 func (d *Draft) Empty() bool { return len(d.step.Entry.Commitments)+len(d.cancels) == 0 }

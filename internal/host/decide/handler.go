@@ -60,7 +60,7 @@ func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentC
 	if refused == nil {
 		return
 	}
-	change.OverduePutOff = (before.GetOverduePutOff() || !c.State.Settled()) && d.veto != nil && d.blamed != c.Id
+	change.OverduePutOff = (before.GetOverduePutOff() || !c.State.Settled()) && d.veto != nil && d.blamed != c.Id && d.spared != c.Id
 	change.HandlerFailure = string(refusal.HandlerFailed) // changeBytes has room for this much.
 	if why := refusal.Clip(refused.Error()); d.bytes+len(why) <= decisionBytes {
 		change.HandlerFailure, d.bytes = why, d.bytes+len(why)
@@ -86,7 +86,7 @@ func (d *Draft) handle() (refused *tesselv1.Refusal, own bool) {
 	if err != nil {
 		refused = refusal.New(refusal.HandlerFailed, "%v", err)
 	}
-	if refused != nil && d.veto == nil && d.failed(refused, own) {
+	if refused != nil && !d.vetoed() && d.failed(refused, own) {
 		d.host.HandlerFailed(Failure{Handler: d.Handler(), Why: refused, Stack: stackOf(err)})
 	}
 	return refused, own
@@ -105,8 +105,13 @@ func (d *Draft) failed(refused *tesselv1.Refusal, own bool) bool {
 	}
 }
 
+// vetoed reports whether the handler for d.in may not run.
+func (d *Draft) vetoed() bool {
+	return d.veto != nil && (d.in.Overdue == nil || d.in.Overdue.Id != d.spared)
+}
+
 func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
-	if d.veto != nil {
+	if d.vetoed() {
 		return final(d.veto), shard.IsAnsweredAt(d.veto), nil
 	}
 	d.in.Subject, d.in.Position, d.in.Now, d.in.NewID = d.view.subject, d.view.position, d.now, d.newID
