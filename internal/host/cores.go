@@ -34,6 +34,12 @@ type likeness struct {
 	size    int
 }
 
+// coreLane has like requests take turns. Subjects whose last request was quick have a narrower one besides.
+type coreLane struct {
+	likeness
+	quick bool
+}
+
 // coreShare is used only while the host has more helpers than cores.
 type coreShare struct {
 	read  env.Cores
@@ -41,7 +47,7 @@ type coreShare struct {
 
 	mu sync.Mutex
 	// began has the uptimes at which the running handlers did.
-	began map[likeness][]time.Duration
+	began map[coreLane][]time.Duration
 	// costly is the last handler that took long enough to shorten a wait.
 	costly struct {
 		like          likeness
@@ -68,14 +74,20 @@ func (a *incarnation) takeCore(r *request) (leave func(), ok bool) {
 			return refusal.New(refusal.Overloaded, "host %s has more such requests than its cores can run, and this one waited for over %v", h.self.Name, wait.Round(time.Millisecond))
 		})
 	}
-	if a.waiting.first != r || !s.enter(like, now) {
+	lane := coreLane{like, a.wasQuick}
+	entered := a.waiting.first == r && s.enter(lane, now)
+	if !entered && a.waiting.first == r && lane.quick {
+		lane.quick = false
+		entered = s.enter(lane, now)
+	}
+	if !entered {
 		if a.waiting.first != nil {
 			a.waiting.first.awaitedCore = true
 		}
 		a.setAlarm(now + coresPoll)
 		return nil, false
 	}
-	return func() { s.leave(like, now, a.uptime()) }, true
+	return func() { s.leave(lane, now, a.uptime()) }, true
 }
 
 func (s *coreShare) longestWait(like likeness, now time.Duration) time.Duration {
@@ -87,32 +99,35 @@ func (s *coreShare) longestWait(like likeness, now time.Duration) time.Duration 
 	return max(answerWithin-s.costly.took, leastCoreWait)
 }
 
-func (s *coreShare) enter(like likeness, now time.Duration) bool {
+func (s *coreShare) enter(lane coreLane, now time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	running := 0
-	for _, began := range s.began[like] {
+	running, most := 0, likeHandlersPerCore*s.count
+	if lane.quick {
+		most = s.count
+	}
+	for _, began := range s.began[lane] {
 		if age := now - began; age >= helpAfter && age < countsFor {
 			running++
 		}
 	}
-	if running >= likeHandlersPerCore*s.count {
+	if running >= most {
 		if _, waiting := s.read(); waiting >= s.count {
 			return false
 		}
 	}
-	s.began[like] = append(s.began[like], now)
+	s.began[lane] = append(s.began[lane], now)
 	return true
 }
 
-func (s *coreShare) leave(like likeness, began, now time.Duration) {
+func (s *coreShare) leave(lane coreLane, began, now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if took := now - began; took > answerWithin-backlogWait {
-		s.costly.like, s.costly.took, s.costly.endedAt = like, took, now
+		s.costly.like, s.costly.took, s.costly.endedAt = lane.likeness, took, now
 	}
-	i := slices.Index(s.began[like], began)
-	if s.began[like] = slices.Delete(s.began[like], i, i+1); len(s.began[like]) == 0 {
-		delete(s.began, like)
+	i := slices.Index(s.began[lane], began)
+	if s.began[lane] = slices.Delete(s.began[lane], i, i+1); len(s.began[lane]) == 0 {
+		delete(s.began, lane)
 	}
 }

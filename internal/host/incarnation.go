@@ -30,6 +30,8 @@ type incarnation struct {
 
 	// The rest belongs to the turn.
 
+	// wasQuick means that it has decided a request, and that the last is not known to have taken long.
+	wasQuick bool
 	// era counts discarded views, so that a late answer about one is ignored.
 	era uint32
 	// view is nil until it is loaded, and again once it is discarded.

@@ -43,6 +43,9 @@ type costlyState struct {
 }
 
 func (s costlyState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	if strings.Contains(string(in.Data), "cheap") {
+		return s.State.Decide(in, out)
+	}
 	for range s.slices {
 		s.waiting.Add(1)
 		s.taken <- struct{}{}
@@ -79,6 +82,40 @@ func TestMoreCostlyRequestsThanTheCoresCanRunAreRefusedInTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASubjectWhoseRequestsAreCheapDoesNotStarveBesideCostlyOnesThatLookAlike(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", withOneCore(1200*time.Millisecond))
+		a.save(other, script{Note: "cheap"})
+		var flood []pending
+		for round := range 10 {
+			for i := range 20 {
+				flood = append(flood, a.begin(script{Note: "heavy"}.to(fmt.Sprint(box, round, "-", i))))
+			}
+			time.Sleep(time.Second)
+			began := time.Now()
+			a.save(other, script{Note: "cheap"})
+			require.Less(t, time.Since(began), 100*time.Millisecond)
+		}
+		savedOrOverloaded(t, flood)
+	})
+}
+
+func TestCostlyRequestsForSubjectsThatHadCheapOnesAreRefusedInTime(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", withOneCore(700*time.Millisecond))
+		for i := range 100 {
+			a.save(fmt.Sprint(box, i), script{Note: "cheap"})
+		}
+		var requests []pending
+		began := time.Now()
+		for i := range 100 {
+			requests = append(requests, a.begin(script{Note: "heavy"}.to(fmt.Sprint(box, i))))
+		}
+		require.GreaterOrEqual(t, savedOrOverloaded(t, requests), 2, "the core was idle")
+		require.Less(t, time.Since(began), 5*time.Second, "their server had given up on them")
+	})
 }
 
 func TestFullCoresHoldBackOnlyLikeRequestsAndOnlyBehindYoungHandlers(t *testing.T) {

@@ -31,6 +31,9 @@ func (a *incarnation) beginDeciding() {
 }
 
 func (a *incarnation) endDeciding() {
+	if a.drafted.request != nil {
+		a.wasQuick = a.kit.began.IsZero() || time.Since(a.kit.began) < helpAfter
+	}
 	left := &a.kind.slowness.stepsLeft
 	switch began := a.kit.began; {
 	case began.IsZero():
