@@ -23,4 +23,6 @@ Only the application can tell the two apart, by an action for each crane. Probes
 
 **Tests.** `host.TestTwoDeadCranesBehindASharedActionHoldUpNoOther`, `host.TestACraneThatComesBackDoesNotWaitForOneThatStaysDead`, `host.TestATargetThatCannotBeReachedIsTriedAtASteadyPaceAndLosesNothing`.
 `host.TestATargetWhoseFailuresAreNotAllHarmlessPutsFewInDoubt` bounds the doubts.
+`host.TestALongOutageOfATargetThatCannotBeReachedCostsOnlyItsCallsAndLosesNothing` bounds the entries. Its five minutes write 31,600, where under 3,300 were written before rounds.
+All but 3,700 are the two of each failed call. Letting a subject's rests end together brought those to 3,330, and was not kept.
 `host.TestACraneWhoseCallsEndInDoubtHoldsUpNoOther` and `host.TestACraneWhoseCallsAreSlowToFailHoldsUpNoOther` are expected to fail.

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -119,6 +120,42 @@ func TestATargetThatCannotBeReachedIsTriedAtASteadyPaceAndLosesNothing(t *testin
 		require.Equal(t, total, done)
 		require.InDelta(t, done+len(failed), len(calls), 1)
 		require.Empty(t, a.Breakers())
+	})
+}
+
+func TestALongOutageOfATargetThatCannotBeReachedCostsOnlyItsCallsAndLosesNothing(t *testing.T) {
+	longtest.Only(t)
+	run(t, func(t *testing.T, s *site) {
+		const subjects, total = 30, 1500
+		back := time.Now().Add(5 * time.Minute)
+		a, to := s.startWith(func(*tesselv1.Commitment) kind.Result {
+			if time.Now().Before(back) {
+				return kind.Result{Ending: kind.NotSent, Reason: "down"}
+			}
+			return kind.Result{Ending: kind.Done}
+		})
+		for i := range total {
+			a.save(fmt.Sprint(box, i%subjects), lift)
+			time.Sleep(199 * time.Millisecond)
+		}
+		require.Len(t, a.Breakers(), 1)
+		require.Equal(t, "down", a.Breakers()[0].Reason)
+
+		pass(40 * time.Second)
+		calls, done, _ := to.record()
+		failed, _ := slices.BinarySearchFunc(calls, back, time.Time.Compare)
+		require.Less(t, failed, 300*50+20)
+		owed, entries := 0, 0
+		for i := range subjects {
+			owed, entries = owed+int(s.describe(fmt.Sprint(box, i)).OwesCount), entries+len(s.journal(fmt.Sprint(box, i)))
+		}
+		require.Equal(t, total, done)
+		require.Len(t, calls, done+failed)
+		require.Zero(t, owed)
+		// Each call that failed was released and handed back. One whose rest outlasts the outage may need an entry for its release too.
+		require.Less(t, float64(entries-2*failed), 1.3*2*total)
+		require.Empty(t, a.Breakers())
+		require.GreaterOrEqual(t, calls[failed+30].Sub(calls[failed]), 40*time.Millisecond, "it comes back by degrees")
 	})
 }
 
