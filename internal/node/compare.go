@@ -47,6 +47,7 @@ func (g *groups) compareReplicas() {
 	}
 	n.mesh.Handle(membership.DigestChannel, func(from string, frame []byte) {
 		if digest := new(pb.Digest); digest.UnmarshalVT(frame) == nil && g.shards.Get(digest.Shard) != nil {
+			g.noteBoot(from)
 			g.jury.Theirs(from, digest)
 		}
 	})
@@ -94,11 +95,34 @@ func (g *groups) digested(digest *pb.Digest, lap uint64) {
 // rebuildWhenSpared gives up the whole store, once each of its shards has two other sound copies.
 func (g *groups) rebuildWhenSpared(ctx context.Context) {
 	for syncx.Sleep(ctx, rebuildNotice+rand.N(rebuildSpread)) {
-		if g.spared() {
+		if g.spared() && g.stillOutvoted() {
 			g.node.failed.Report(fmt.Errorf("%w: %s", errDamagedStore, *g.dissent.Load()))
 			return
 		}
 	}
+}
+
+func (g *groups) noteBoot(server string) {
+	if member, heard := g.node.roster.View().Heard[server]; heard {
+		g.jury.Running(server, member.Link.Boot())
+	}
+}
+
+// stillOutvoted reports whether the replicas that outvoted this server's agree as they are now.
+// Otherwise it could be rebuilt from a wrong one, and the two would outvote the last that is sound.
+func (g *groups) stillOutvoted() bool {
+	for shard := range uint32(len(g.outvotedIn)) {
+		if !g.outvoted(shard) {
+			continue
+		}
+		for _, server := range g.otherReplicas(shard) {
+			g.noteBoot(server)
+		}
+		if !g.jury.OthersAgree(shard) {
+			return false
+		}
+	}
+	return true
 }
 
 // spared reports whether every server that shares a shard with this one is heard and up to date.

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/shard/shardtest"
 	"github.com/tessel-freight/tessel/internal/storage/store"
@@ -74,10 +75,44 @@ func TestReplicasThatAllDifferAreReportedAndKept(t *testing.T) {
 		mislead(t, s, "s2", 8)
 		s.Start("s1")
 		s.Start("s2")
-		for _, host := range awaitProblem(s, "s3: shard 0: its replica differs").Hosts {
-			require.Empty(t, host.SetAside)
+		requireAllDifferAndAreKept(t, s, load)
+	})
+}
+
+// s1 has joined in again, but has not been compared.
+func TestReplicasThatComeToDifferOneAfterTheOtherAreReportedAndKept(t *testing.T) {
+	longtest.Only(t)
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+		for i, server := range []string{"s1", "s2"} {
+			s.AwaitHealth()
+			s.Kill(server)
+			mislead(t, s, server, uint64(7+i))
+			s.Start(server)
 		}
-		load.Verify()
+		requireAllDifferAndAreKept(t, s, load)
+	})
+}
+
+func requireAllDifferAndAreKept(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+	for _, host := range awaitProblem(s, "s3: shard 0: its replica differs").Hosts {
+		require.Empty(t, host.SetAside)
+	}
+	load.Verify()
+}
+
+// Were s1 rebuilt, it could be from s2, and the two would then outvote the only sound replica.
+func TestAnOutvotedReplicaIsKeptIfTheOtherTwoNoLongerAgree(t *testing.T) {
+	longtest.Only(t)
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+		s.Kill("s1")
+		mislead(t, s, "s1", 7)
+		s.Start("s1")
+		awaitProblem(s, "differs from the other two")
+		s.Kill("s2")
+		mislead(t, s, "s2", 8)
+		s.Start("s2")
+		time.Sleep(30 * time.Second)
+		requireAllDifferAndAreKept(t, s, load)
 	})
 }
 

@@ -34,6 +34,7 @@ type Jury struct {
 	mu     sync.Mutex
 	shards map[uint32]*docket
 	found  map[uint32]string
+	boots  map[string]uint64
 }
 
 type docket struct {
@@ -46,7 +47,7 @@ type docket struct {
 
 // New returns a jury that has heard nothing.
 func New(cfg Config) *Jury {
-	return &Jury{cfg: cfg, shards: map[uint32]*docket{}, found: map[uint32]string{}}
+	return &Jury{cfg: cfg, shards: map[uint32]*docket{}, found: map[uint32]string{}, boots: map[string]uint64{}}
 }
 
 func (j *Jury) docket(shard uint32) *docket {
@@ -78,6 +79,36 @@ func (j *Jury) Theirs(server string, digest *pb.Digest) {
 	kept := d.theirs[server]
 	d.theirs[server] = append(kept[max(0, len(kept)-keptDigests):], digest)
 	j.judge(d, false)
+}
+
+// Running takes another server's boot. What it digested in an earlier one says nothing of what it has read from its disk since.
+func (j *Jury) Running(server string, boot uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.boots[server] != boot {
+		j.boots[server] = boot
+		for _, d := range j.shards {
+			delete(d.theirs, server)
+		}
+	}
+}
+
+// OthersAgree reports whether a shard's other two replicas agreed at the last slice that both digested, or there are not two.
+func (j *Jury) OthersAgree(shard uint32) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	others, theirs := j.cfg.Others(shard), j.docket(shard).theirs
+	if len(others) < 2 {
+		return true
+	}
+	for _, a := range slices.Backward(theirs[others[0]]) {
+		for _, b := range theirs[others[1]] {
+			if a.Index == b.Index && a.Format == b.Format {
+				return agree(a, b)
+			}
+		}
+	}
+	return false
 }
 
 // Forget drops all that is known of a shard that has left this server.
