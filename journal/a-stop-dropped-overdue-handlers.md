@@ -15,3 +15,10 @@ A tractor before version 4 does not know the field, and runs only the outcome ha
 
 **Tests.** `edge.TestOverdueHandlersThatATractorsStopHadNoTimeForRunLater`, `edge.TestAnOverdueHandlerThatWasPutOffAndHangsDoesNotHoldUpTheOutcome`,
 `host.TestAnOverdueHandlerThatAMoveCutsShortRunsOnTheNextHost`, `host.TestAnOverdueHandlerIsNotLostWithAStepWhoseOutcomeHandlerHangs`.
+
+## A refused outcome took the overdue handler with it
+
+A model's reading found that when the shard refused the step that ran both handlers again, the overdue handler was blamed, whichever decision was at fault.
+It now runs alone first, and is blamed only if that step is refused too. That costs one more refused step. It was shown only with a shard that a test made refuse.
+
+**Tests.** `host.TestAnOverdueHandlerIsNotLostWithAnOutcomeHandlerWhoseDecisionIsRefused`, `host.TestAnOverdueHandlerWhoseDecisionIsRefusedDoesNotHoldUpTheOutcome`.

@@ -32,3 +32,13 @@ Up to about ten in a run had waited 5 s on a sound link, presumably [partly on t
 **Cost.** A burst starts slowly, doubling each 20 ms, and fewer of it are saved at the first try.
 
 **Test.** `host.TestMoreLargeRequestsThanTheirShardCanSaveAreRefusedInTime`.
+
+## Cheap requests that look like the costly ones
+
+A model's test run found that counting handlers for longer had made these starve. In a flood on three real servers, 5 to 9 of them were saved and they waited up to 30 s, against 12 to 24 and 19 s before.
+
+A subject whose last request was quick now has a lane besides, of one handler for each core. It is that narrow because the next request may be costly after all.
+
+**Left.** A subject that has had no request on its host since it was loaded cannot be told from the flood. It waits with the rest until one of its requests has run.
+
+**Tests.** `host.TestASubjectWhoseRequestsAreCheapDoesNotStarveBesideCostlyOnesThatLookAlike`, `host.TestCostlyRequestsForSubjectsThatHadCheapOnesAreRefusedInTime`.
