@@ -39,6 +39,12 @@ A model's test run found that counting handlers for longer had made these starve
 
 A subject whose last request was quick now has a lane besides, of one handler for each core. It is that narrow because the next request may be costly after all.
 
+With a request before the flood, three runs saved 41, 24 and 53, beside 4, 13 and 14 without the lane. The machine's load was over 150, subjects moved, and the longest waits stayed at 12 to 16 s.
+
+**Cost.** In those runs 216, 27 and 38 tries of costly requests ended `unknown`, beside 90, 19 and 18.
+
+**What failed.** Not counting an untimed handler as quick on a crowded host. Cheap ones are mostly untimed, so the gain was lost.
+
 **Left.** A subject that has had no request on its host since it was loaded cannot be told from the flood. It waits with the rest until one of its requests has run.
 
 **Tests.** `host.TestASubjectWhoseRequestsAreCheapDoesNotStarveBesideCostlyOnesThatLookAlike`, `host.TestCostlyRequestsForSubjectsThatHadCheapOnesAreRefusedInTime`.

@@ -18,6 +18,8 @@ import (
 const (
 	// likeHandlersPerCore leaves room for some that wait.
 	likeHandlersPerCore = 2
+	// quickHandlersPerCore is low, since a request may be costly though the last was not.
+	quickHandlersPerCore = 1
 	// A handler counts once it has run for helpAfter, and until countsFor, so that a few which never return shut out nobody.
 	// That is longer than any request waits for a core, or more of one burst would join those that are slow.
 	countsFor = backlogWait + time.Second
@@ -104,7 +106,7 @@ func (s *coreShare) enter(lane coreLane, now time.Duration) bool {
 	defer s.mu.Unlock()
 	running, most := 0, likeHandlersPerCore*s.count
 	if lane.quick {
-		most = s.count
+		most = quickHandlersPerCore * s.count
 	}
 	for _, began := range s.began[lane] {
 		if age := now - began; age >= helpAfter && age < countsFor {

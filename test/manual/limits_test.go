@@ -104,7 +104,7 @@ var limitSources = map[string]string{
 	"Handlers that are slow at once":           "host.maxHelpers",
 	"Rebuilds of states that are slow at once": "host.maxSlowLoads",
 	"Subjects whose handlers run at once after one death that they may have caused":         "host.mostTrials",
-	"While its cores are full, running requests of one kind and command and about one size": "host.likeHandlersPerCore host.countsFor",
+	"While its cores are full, running requests of one kind and command and about one size": "host.likeHandlersPerCore host.quickHandlersPerCore host.countsFor",
 	"A shard's unsaved steps of over 16 KiB that answer requests":                           "host.leastUnsavedBytes",
 	"Actions under way, for each action of a kind":                                          "host.actionSlots",
 	"Checks under way, for each action of a kind":                                           "host.checkSlots",
