@@ -6,3 +6,5 @@
 - **Fix.** A restore lists the tractors' runs that it leaves subjects waiting for. A leader reports each as a silent holder for as long as that wait stands.
 - **Cost.** The status of a restored site fails until most of its tractors have linked, or their leases have passed. Meanwhile no other tractor is taken over for a lapsed lease, as in any outage.
 - **Test.** `edge.TestARestoredSiteNamesTheTractorsThatItWaitsFor`.
+- **Open.** A model's test run found that the problem clears once the lease has passed, though the fleet is still silent. The restore's wait has a fixed end, and nothing else records who has yet to link.
+  A fix needs such a record, and a way to strike a tractor from it. None was tried. `edge.TestARestoredSiteStillNamesItsSilentFleetAfterALease` is expected to fail.

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
@@ -69,5 +70,31 @@ func TestARestoredSiteNamesTheTractorsThatItWaitsFor(t *testing.T) {
 		require.False(t, y.AwaitHealth().Tractors[0].Holds)
 		fleet[1].heal()
 		y.await("it has its subject again", func() bool { return fleet[1].describe().Holder.IsTractor() })
+	})
+}
+
+func TestARestoredSiteStillNamesItsSilentFleetAfterALease(t *testing.T) {
+	knownbug.Expect(t, "the silent fleet is forgotten")
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		const lease = time.Minute
+		fleet := []*tractor{y.park("t1"), y.park("t2"), y.park("t3")}
+		for _, tr := range fleet {
+			tr.lease = lease
+			tr.start().awaitHolding()
+		}
+		file := y.Backup()
+		for _, tr := range fleet {
+			tr.goOffline()
+		}
+		y.Kill(y.Servers()...)
+		clear(y.Disks)
+		require.NoError(t, y.TryRestore("yard1", file))
+		y.Start("yard1", "yard2", "yard3")
+		y.Await("the outage is a problem", func(status *tesselv1.SiteStatus) bool {
+			return strings.Contains(strings.Join(status.Problems, ""), "tractors are silent")
+		})
+		time.Sleep(lease + lease/2)
+		status := y.Await("a status", func(*tesselv1.SiteStatus) bool { return true })
+		require.Contains(t, strings.Join(status.Problems, ""), "tractors are silent", "the silent fleet is forgotten")
 	})
 }
