@@ -90,6 +90,28 @@ func (n *lifetime) eraOf(site string) uint64 {
 	return 0
 }
 
+// forcingsOf is as in replica.Config.
+func (n *lifetime) forcingsOf(site string, known []uint64) []uint64 {
+	via := n
+	if site != n.cfg.Site {
+		if via = n.visits.to(site); via == nil {
+			return known
+		}
+	}
+	view := via.roster.View()
+	forcings := make([]uint64, view.Shards())
+	copy(forcings, known)
+	for shard := range forcings {
+		if view.Leaders[shard].Term != 0 {
+			forcings[shard] = view.Forcings[shard]
+		}
+	}
+	if known == nil && !slices.ContainsFunc(forcings, func(count uint64) bool { return count > 0 }) {
+		return nil
+	}
+	return forcings
+}
+
 func (n *lifetime) reachable(q shard.Queue) *tesselv1.Refusal {
 	_, _, why := n.wayTo(q.To, q.Key)
 	return why

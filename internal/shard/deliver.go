@@ -12,7 +12,7 @@ import (
 
 func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 	q := queueOf(front)
-	asks := front.Gap && len(front.Parcels) == 0 && q.abroad() && m.format >= 4
+	asks := front.Gap && len(front.Parcels) == 0 && q.kind == toSubject && m.format >= 4
 	refused := q.check()
 	if !asks {
 		refused = cmp.Or(refused, checkParcels(q, front.Parcels))
@@ -26,12 +26,15 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 	if front.ToEra != 0 && front.ToEra != m.era() {
 		return refuse(wrongState("the site has been restored, and the sender has yet to hear of that"))
 	}
+	if front.ToForcings != nil && *front.ToForcings != m.forcings && m.format >= 4 {
+		return refuse(wrongState("servers have been abandoned, and the sender has yet to hear of that"))
+	}
 	if asks {
-		marks := m.receiverOf(q).marks
+		marks := m.receiverOf(q, nil).shown()
 		marks.AfterUpgrade = m.restored.GetAfterUpgrade()
 		return &pb.Result{Marks: marks}
 	}
-	receipt := &pb.Delivered{From: strings.Clone(q.from), ToEra: front.ToEra}
+	receipt := &pb.Delivered{From: strings.Clone(q.from), ToEra: front.ToEra, ToForcings: front.ToForcings}
 	taken := front.Parcels
 	if q.kind == toKey {
 		receipt.Destination = &pb.Delivered_Key{Key: strings.Clone(q.to)}
@@ -80,7 +83,7 @@ func checkParcels(q queue, parcels []*pb.Parcel) (refused *tesselv1.Refusal) {
 // takeMessages puts new messages in their receiver's inbox until it is full,
 // and says how many of the parcels it now has, or had.
 func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tesselv1.Refusal) {
-	h, to := m.head(q.to), m.receiverOf(q)
+	h, to := m.head(q.to), m.receiverOf(q, front.FromCuts)
 	if refused := to.shutsOut(front); refused != nil {
 		return 0, refused
 	}
@@ -92,7 +95,7 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
 			}}}
 			mayRepeat := to.mayRepeat(front, parcel)
-			if echo := m.echoOfParcel(parcel); mayRepeat || !m.endsOnArrival(h, parcel, echo) {
+			if echo := m.echoOfParcel(parcel).Join(m.echoOfLoss(parcel)); mayRepeat || parcel.LostSinceUnixMs != 0 || !m.endsOnArrival(h, parcel, echo) {
 				item.EchoMs, item.EchoUntilUnixMs = echo.Fields()
 			}
 			if full = in.check(item); full != nil {

@@ -45,7 +45,7 @@ const (
 	inboxTable   table = 'i' // subject, sequence → InboxItem
 	waitingTable table = 'w' // subject, what an item is about → sequence
 	senderTable  table = 'f' // subject, sender → the last parcel taken, and its era and leaps unless those are 0
-	marksTable   table = 'M' // subject, sender in another site → Marks
+	marksTable   table = 'M' // subject, sender → Marks, if it is in another site or its steps were given up
 
 	bySenderTable    table = 'I' // subject, sender, sequence → the inbox item's size
 	callerTable      table = 'C' // subject, caller → how many requests it has waiting, and their size
@@ -58,10 +58,11 @@ const (
 	queueTable  table = 'q' // subject, destination → the first parcel and the last
 	parcelTable table = 'x' // subject, destination, position, index → Parcel
 
-	siteTable   table = 'U' // another site → SiteRow
+	siteTable   table = 'U' // site → SiteRow
 	keptTable   table = 'X' // another site, number → Parcels that it has taken
-	unkeptTable table = 'G' // subject, receiver in another site → UnkeptRow
+	unkeptTable table = 'G' // subject, receiver → UnkeptRow
 	unreadTable table = 'Q' // another site, subject whose journal the search could not read →
+	cutsTable   table = 'l' // subject → Marks: where its journal went on after each forced recovery
 
 	archivedTable table = 'Z' // → how many of the first segments are in the archive; site id → 1, once that site has marked its archive
 
@@ -80,7 +81,7 @@ const (
 // Scanned reports whether every scan comes upon a key. Other rows are seldom put in order, so a scan that goes beyond their table may miss them.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
-	case clockTable, trailTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, marksTable, callerTable, parkedCountTable, requestTable:
+	case clockTable, trailTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, marksTable, cutsTable, callerTable, parkedCountTable, requestTable:
 		return false
 	default:
 		return true

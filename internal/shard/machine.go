@@ -59,8 +59,8 @@ type Machine struct {
 	nextRetry uint64
 	// wallUnixMS is the leader's clock at the batch that is being applied.
 	wallUnixMS int64
-	// term is that batch's.
-	term uint64
+	// term and forcings are that batch's.
+	term, forcings uint64
 	// format is that of the batch that is being applied, and firstRules says that it must get the first release's verdicts.
 	format         uint32
 	firstRules     bool
@@ -142,7 +142,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	if outage := batch.GetOutageMs(); outage > 0 {
 		m.put(outageTable.key(), encodeNumber(outage))
 	}
-	m.wallUnixMS, m.term = batch.GetWallUnixMs(), batch.GetTerm()
+	m.wallUnixMS, m.term, m.forcings = batch.GetWallUnixMs(), batch.GetTerm(), batch.GetForcings()
 	m.beginBatch(batch)
 	if earlierRules < 4 && m.format >= 4 {
 		m.markSentByFirstRelease()

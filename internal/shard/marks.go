@@ -52,8 +52,11 @@ func LastTaken(marks *pb.Marks, parcel *pb.Parcel) *pb.Parcel {
 	return nil
 }
 
-// Lacks reports whether a receiver in another site has yet to take a parcel.
+// Lacks reports whether a receiver has yet to take a parcel.
 func Lacks(marks *pb.Marks, parcel *pb.Parcel) bool {
+	if marks.Single {
+		return len(marks.Last) == 0 || laterMark(markOf(parcel), markOf(marks.Last[0]))
+	}
 	last := LastTaken(marks, parcel)
 	return parcel.Era >= marks.OldestEra && (last == nil || laterMark(markOf(parcel), markOf(last)))
 }
@@ -64,9 +67,12 @@ type receiver struct {
 	// It has either the one mark, or those for another site.
 	mark  rowKey
 	marks *pb.Marks
+	// lost has the marks from steps that forced recoveries gave up.
+	lost []*pb.Parcel
 }
 
-func (m *Machine) receiverOf(q queue) *receiver {
+// receiverOf takes the cuts in the sender's journal.
+func (m *Machine) receiverOf(q queue, cuts []*pb.Parcel) *receiver {
 	r := &receiver{q: q}
 	abroad := q.abroad() && m.format >= 4
 	if abroad {
@@ -78,10 +84,25 @@ func (m *Machine) receiverOf(q queue) *receiver {
 	if abroad && r.marks == nil {
 		r.marks = marksFrom(r.mark)
 	}
+	if len(cuts) == 0 || m.format < 4 {
+		return r
+	}
+	if !abroad {
+		r.lost = read[pb.Marks](m.view, marksTable.of(q.to).last(q.from)).GetLast()
+	}
+	r.lost = slices.DeleteFunc(append(r.lost, r.shown().Last...), func(last *pb.Parcel) bool { return cutBefore(last, cuts) == nil })
 	return r
 }
 
-// marksFrom takes over the single mark of an earlier format, which may be missing.
+// shown gives either form of marks as a sender reads them.
+func (r *receiver) shown() *pb.Marks {
+	if r.marks != nil {
+		return r.marks
+	}
+	return &pb.Marks{Last: marksFrom(r.mark).Last, Single: true}
+}
+
+// marksFrom takes over a single mark, which may be missing.
 func marksFrom(mark rowKey) *pb.Marks {
 	if len(mark) == 0 {
 		return new(pb.Marks)
@@ -89,6 +110,9 @@ func marksFrom(mark rowKey) *pb.Marks {
 	last := &pb.Parcel{Position: decodeNumber(mark), Index: uint32(decodeNumber(mark[numberBytes:]))}
 	if len(mark) > placeBytes {
 		last.Era = decodeNumber(mark[placeBytes:])
+	}
+	if len(mark) > placeBytes+numberBytes {
+		last.Leaps = decodeNumber(mark[placeBytes+numberBytes:])
 	}
 	return &pb.Marks{Last: []*pb.Parcel{last}, FromFloor: last.Era, OldestEra: last.Era}
 }
@@ -113,6 +137,9 @@ func (r *receiver) take(parcel *pb.Parcel) {
 func (m *Machine) saveMarks(r *receiver, front *pb.Parcels) {
 	if r.marks == nil {
 		m.put(senderTable.of(r.q.to).last(r.q.from), r.mark)
+		if len(r.lost) > 0 { // The single mark moves on from them.
+			m.write(marksTable.of(r.q.to).last(r.q.from), &pb.Marks{Last: r.lost})
+		}
 		return
 	}
 	r.marks.FromFloor = front.FromFloor
@@ -131,6 +158,9 @@ func (r *receiver) shutsOut(front *pb.Parcels) *tesselv1.Refusal {
 // The echo may be that message again. Nothing can tell, since the sender may have handled its work in another order.
 // It holds the other way round too: a message that waited in the backup may have come already, as an echo from an older backup.
 func (r *receiver) mayRepeat(front *pb.Parcels, parcel *pb.Parcel) bool {
+	if r.mayRepeatLost(parcel, front.FromCuts) {
+		return true
+	}
 	return front.FromFloor > 0 && slices.ContainsFunc(r.marks.GetLast(), func(last *pb.Parcel) bool {
 		eitherEchoes := parcel.EchoMs > 0 && last.Era != parcel.Era || last.EchoMs > 0 && last.Era > parcel.Era
 		return eitherEchoes && !inJournal(last, front.FromEras)
@@ -147,7 +177,7 @@ func inJournal(parcel *pb.Parcel, eras []*pb.EraStart) bool {
 }
 
 var errMayRepeat = refusal.New(refusal.MayRepeat,
-	"the sender's site was restored from a backup, and may have sent this message before; retry it by its id if it is new, and otherwise discard it")
+	"the sender lost steps in a restore or an abandonment, and may have sent this message before; retry it by its id if it is new, and otherwise discard it")
 
 // holdForRuling parks an item with no try to come. Its sender's later items wait behind it.
 func (in *intake) holdForRuling(item *tesselv1.InboxItem) {

@@ -201,13 +201,16 @@ func (v *view) front(q queue, ends span) *pb.Parcels {
 	front := &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}}
 	if q.kind == toKey {
 		front.Destination = &pb.Parcels_Key{Key: q.to}
-	} else if q.abroad() {
-		front = v.envelope(q, v.unkept(q))
+	} else {
+		front = v.envelope(q)
 	}
 	room := page{items: frontItems, bytes: frontBytes}
 	v.parcels(q, ends, func(parcel *pb.Parcel) bool {
 		return gather(&room, &front.Parcels, parcel)
 	})
+	if q.kind == toSubject && slices.ContainsFunc(front.Parcels, func(p *pb.Parcel) bool { return p.Era > 0 || p.Leaps > 0 }) {
+		front.FromCuts = v.cuts(q.from) // No other parcel follows a cut.
+	}
 	return front
 }
 
@@ -218,7 +221,11 @@ func (m *Machine) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	if refused := q.check(); refused != nil {
 		return refused
 	}
-	if _, found := m.get(q.parcelKey(last)); !found || m.isStale(d) {
+	var site *pb.SiteRow
+	if q.kind == toSubject {
+		site = m.site(SiteOf(q.to))
+	}
+	if _, found := m.get(q.parcelKey(last)); !found || isStale(d, site) {
 		return nil
 	}
 	ends, _ := m.get(q.key(queueTable))
@@ -231,6 +238,8 @@ func (m *Machine) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	m.dropParcels(h, q, ends, taken, next)
 	if d.ToEra != 0 {
 		m.keepDelivery(q, taken)
+	} else if q.kind == toSubject && !q.abroad() && m.format >= 4 {
+		m.noteUnkept(q, taken, site)
 	}
 	for _, verdict := range verdicts {
 		if isUnsettled(m.commitment(q.from, verdict.Commitment)) {

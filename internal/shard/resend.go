@@ -34,7 +34,9 @@ func OtherSites(tables Reader) (eras map[string]uint64, err error) {
 	eras = map[string]uint64{}
 	err = guard(func() {
 		(&view{tables: tables}).scanUnder(siteTable.key(), func(site, row []byte) bool {
-			eras[string(site)] = decode[pb.SiteRow](row).Era
+			if era := decode[pb.SiteRow](row).Era; era != 0 {
+				eras[string(site)] = era
+			}
 			return true
 		})
 	})
@@ -43,6 +45,13 @@ func OtherSites(tables Reader) (eras map[string]uint64, err error) {
 
 func (m *Machine) sending(s *pb.Sending) *tesselv1.Refusal {
 	q := queue{s.From, toSubject, s.To}
+	if len(s.Forcings) > 0 && m.format >= 4 {
+		return m.noteForcings(s)
+	}
+	if s.GapClosed && m.format >= 4 && q.check() == nil {
+		m.closeGap(q, s)
+		return nil
+	}
 	if refused := checkName("the site", s.Site); refused != nil || s.Era == 0 || s.Site == "" {
 		return cmp.Or(refused, invalid("a site needs a name and an era"))
 	}
@@ -52,21 +61,17 @@ func (m *Machine) sending(s *pb.Sending) *tesselv1.Refusal {
 	if s.Search != nil && m.format >= 4 {
 		return m.noteSearch(s)
 	}
-	if s.GapClosed && s.Era != m.site(s.Site).GetEra() {
-		return nil // It comes late.
-	}
 	// An era goes back if a restore is given up, or this command comes late. Sending again is harmless then too.
 	if row := cmp.Or(m.site(s.Site), new(pb.SiteRow)); s.Era != row.Era {
 		for ; row.First < row.Next; row.First++ {
 			m.requeue(read[pb.Parcels](m.view, keptKey(s.Site, row.First)))
 			m.remove(keptKey(s.Site, row.First))
 		}
+		row.Turned = m.format >= 4 && row.Era != 0
 		row.Era, row.Bytes = s.Era, 0
 		m.write(siteKey(s.Site), row)
 	}
-	if s.GapClosed {
-		m.closeGap(q, s.Era)
-	} else if ends, found := m.get(q.key(queueTable)); found {
+	if ends, found := m.get(q.key(queueTable)); found {
 		m.markSent(q, ends, placeOf(s.Position, s.Index), s.Era)
 	}
 	return nil
@@ -131,25 +136,32 @@ func (m *Machine) requeue(kept *pb.Parcels) {
 	m.put(q.key(queueTable), at)
 }
 
-// isStale holds for the receipt of a site that has been restored since.
-func (v *view) isStale(d *pb.Delivered) bool {
-	return d.ToEra != 0 && d.ToEra != v.site(SiteOf(d.GetTo())).GetEra()
+// isStale holds for the receipt of a site that has been restored since, or of a shard that has been forced. site may be nil.
+func isStale(d *pb.Delivered, site *pb.SiteRow) bool {
+	return d.ToEra != 0 && d.ToEra != site.GetEra() || d.ToForcings != nil && *d.ToForcings != forcingsAt(site, d.GetTo())
 }
 
 // keepDelivery keeps parcels that another site has taken, in place of the oldest.
 func (m *Machine) keepDelivery(q queue, parcels []*pb.Parcel) {
 	site, kept := SiteOf(q.to), &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}, Parcels: parcels}
 	row := m.site(site)
-	for row.Bytes += uint64(kept.SizeVT()); row.Bytes > keptBytes && row.First < row.Next; row.First++ {
-		oldest, _ := m.get(keptKey(site, row.First))
-		if row.Bytes -= uint64(len(oldest)); m.format >= 4 {
-			m.noteUnkept(decode[pb.Parcels](oldest), row.Era)
-		}
-		m.remove(keptKey(site, row.First))
+	for row.Bytes += uint64(kept.SizeVT()); row.Bytes > keptBytes && row.First < row.Next; {
+		m.dropOldestKept(site, row)
 	}
 	m.write(keptKey(site, row.Next), kept)
 	row.Next++
 	m.write(siteKey(site), row)
+}
+
+// dropOldestKept leaves the site's row for the caller to write.
+func (m *Machine) dropOldestKept(site string, row *pb.SiteRow) {
+	oldest, _ := m.get(keptKey(site, row.First))
+	if row.Bytes -= uint64(len(oldest)); m.format >= 4 {
+		delivery := decode[pb.Parcels](oldest)
+		m.noteUnkept(queueOf(delivery), delivery.Parcels, row)
+	}
+	m.remove(keptKey(site, row.First))
+	row.First++
 }
 
 // FirstEra is the era of a site which was never restored.

@@ -146,6 +146,7 @@ func (m *Machine) commit(d *draft, link Link) {
 	h.position, h.hash = link.Position, link.Hash
 	m.heads.keep(h)
 	m.applied.Appended = append(m.applied.Appended, h.subject)
+	m.noteCut(d)
 	m.commitRequest(d)
 	if entry.NewForm {
 		m.noteForms(h.subject, entry)

@@ -7,20 +7,18 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
-// A delivery to another site that is no longer kept is still in its sender's journal. One row for each queue says where.
-// When that site's era changes, the queue has a gap: it waits until the shard's leader has asked for the receiver's marks,
-// and sent from the journal what the receiver lacks. For deliveries from before format 4, see search.go.
+// A delivery that is not kept, as none is within a site, is still in its sender's journal. One row for each queue says where.
+// When the receiver's site is restored or its shard is forced, the queue has a gap: it waits until the shard's leader has asked
+// for the receiver's marks, and sent from the journal what the receiver lacks. For deliveries from before format 4, see search.go.
 
 func (v *view) unkept(q queue) *pb.UnkeptRow { return read[pb.UnkeptRow](v, q.key(unkeptTable)) }
 
-// noteUnkept adds a delivery to its queue's row. era is the site's.
-func (m *Machine) noteUnkept(delivery *pb.Parcels, era uint64) {
-	q := queueOf(delivery)
-	row := m.unkept(q)
-	if row == nil {
-		row = &pb.UnkeptRow{Era: era}
-	}
-	for _, parcel := range delivery.Parcels {
+// noteUnkept adds a delivery to its queue's row. site is the receiver's, and may be nil.
+func (m *Machine) noteUnkept(q queue, delivery []*pb.Parcel, site *pb.SiteRow) {
+	forcings := forcingsAt(site, q.to)
+	row := cmp.Or(m.unkept(q), &pb.UnkeptRow{Era: site.GetEra(), Forcings: forcings})
+	row.Forcings = min(row.Forcings, forcings)
+	for _, parcel := range delivery {
 		row.Stretches = stretchTo(row.Stretches, parcel)
 	}
 	m.write(q.key(unkeptTable), row)
@@ -37,18 +35,29 @@ func stretchTo(stretches []*pb.Unkept, parcel *pb.Parcel) []*pb.Unkept {
 	return append(stretches, &pb.Unkept{FirstPosition: parcel.Position, Last: last})
 }
 
-func (m *Machine) closeGap(q queue, era uint64) {
-	if row := m.unkept(q); row != nil {
-		row.Era = era
+// hasGap takes a queue's row and that of its receiver's site. Either may be nil.
+func hasGap(q queue, row *pb.UnkeptRow, site *pb.SiteRow) bool {
+	return row != nil && (row.Era != site.GetEra() || row.Forcings != forcingsAt(site, q.to))
+}
+
+// closeGap does nothing if the command comes late.
+func (m *Machine) closeGap(q queue, s *pb.Sending) {
+	site := m.site(SiteOf(q.to))
+	if row := m.unkept(q); row != nil && s.Era == site.GetEra() && s.ToForcings == forcingsAt(site, q.to) {
+		row.Era, row.Forcings = s.Era, s.ToForcings
 		m.write(q.key(unkeptTable), row)
 	}
 }
 
-// envelope is all but the parcels of a delivery to another site. unkept may be nil.
-func (v *view) envelope(q queue, unkept *pb.UnkeptRow) *pb.Parcels {
+// envelope is all but the parcels of a delivery to a subject.
+func (v *view) envelope(q queue) *pb.Parcels {
 	site := v.site(SiteOf(q.to))
-	e := &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}, ToEra: site.GetEra()}
-	e.Gap = unkept != nil && unkept.Era != e.ToEra || v.unsearched(SiteOf(q.to), site, q.from)
+	e := &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}, ToEra: site.GetEra(), ToForcings: new(forcingsAt(site, q.to))}
+	e.Gap = site != nil && hasGap(q, v.unkept(q), site)
+	if !q.abroad() {
+		return e
+	}
+	e.Gap = e.Gap || v.unsearched(SiteOf(q.to), site, q.from)
 	if e.FromFloor = v.restoration().GetEpochFloor(); e.FromFloor > 0 {
 		e.FromEras = erasOf(v.subjectRow(q.from), e.FromFloor)
 	}
@@ -62,6 +71,16 @@ type Gap struct {
 	Unkept   *pb.UnkeptRow
 }
 
+// mayHaveGaps spares most new leaders a look at every queue.
+func (v *view) mayHaveGaps() (may bool) {
+	v.scanUnder(siteTable.key(), func(_, value []byte) bool {
+		site := decode[pb.SiteRow](value)
+		may = site.Era > FirstEra || site.Turned || len(site.Forcings) > 0
+		return !may
+	})
+	return may
+}
+
 // Gaps looks at a page of the queues after one, or from the first if that is zero. It also returns the last that it looked at, which is zero at the end.
 func Gaps(tables Reader, after Queue) (gaps []Gap, last Queue, err error) {
 	const pageRows = 1024
@@ -71,14 +90,19 @@ func Gaps(tables Reader, after Queue) (gaps []Gap, last Queue, err error) {
 	}
 	err = guard(func() {
 		v, rows := &view{tables: tables}, map[queue]*pb.UnkeptRow{}
+		if !v.mayHaveGaps() {
+			return
+		}
 		v.scan(from, unkeptTable.key().end(), func(key, value []byte) bool {
 			q := queueAt(key)
 			rows[q], last = decode[pb.UnkeptRow](value), q.exported()
 			return len(rows) < pageRows
 		})
 		for q, row := range rows {
-			if site := v.site(SiteOf(q.to)); row.Era != site.GetEra() && !v.unsearched(SiteOf(q.to), site, q.from) {
-				gaps = append(gaps, Gap{v.envelope(q, row), row})
+			if site := v.site(SiteOf(q.to)); hasGap(q, row, site) && !v.unsearched(SiteOf(q.to), site, q.from) {
+				e := v.envelope(q)
+				e.FromCuts = v.cuts(q.from)
+				gaps = append(gaps, Gap{e, row})
 			}
 		}
 	})

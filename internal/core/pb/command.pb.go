@@ -116,7 +116,9 @@ type Batch struct {
 	// Adds a segment to the shard's history, if it follows the last of its level.
 	Seal *Segment `protobuf:"bytes,160,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The old entries that these commands lacked when they were first applied.
-	Excerpts      []*Excerpt `protobuf:"bytes,161,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
+	Excerpts []*Excerpt `protobuf:"bytes,161,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
+	// How often the shard has been forced to go on, as in multiraft.Forcings.
+	Forcings      uint64 `protobuf:"varint,430,opt,name=forcings,proto3" json:"forcings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +249,13 @@ func (x *Batch) GetExcerpts() []*Excerpt {
 		return x.Excerpts
 	}
 	return nil
+}
+
+func (x *Batch) GetForcings() uint64 {
+	if x != nil {
+		return x.Forcings
+	}
+	return 0
 }
 
 // Restoration cuts a shard off from the site whose backup it comes from.
@@ -1686,7 +1695,11 @@ type Parcels struct {
 	// With no parcels, this asks for the receiver's marks.
 	Gap bool `protobuf:"varint,222,opt,name=gap,proto3" json:"gap,omitempty"`
 	// For a key: what its holder's shard has said, since these parcels were saved. No claim is denied without it.
-	Holder        *HolderWord `protobuf:"bytes,200,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder *HolderWord `protobuf:"bytes,200,opt,name=holder,proto3" json:"holder,omitempty"`
+	// For a subject: the forcings that the sender believes its shard to have had. A shard with any others takes nothing.
+	ToForcings *uint64 `protobuf:"varint,430,opt,name=to_forcings,json=toForcings,proto3,oneof" json:"to_forcings,omitempty"`
+	// For a subject: where the sender's journal went on after each forced recovery.
+	FromCuts      []*Parcel `protobuf:"bytes,431,rep,name=from_cuts,json=fromCuts,proto3" json:"from_cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1791,6 +1804,20 @@ func (x *Parcels) GetGap() bool {
 func (x *Parcels) GetHolder() *HolderWord {
 	if x != nil {
 		return x.Holder
+	}
+	return nil
+}
+
+func (x *Parcels) GetToForcings() uint64 {
+	if x != nil && x.ToForcings != nil {
+		return *x.ToForcings
+	}
+	return 0
+}
+
+func (x *Parcels) GetFromCuts() []*Parcel {
+	if x != nil {
+		return x.FromCuts
 	}
 	return nil
 }
@@ -2007,7 +2034,9 @@ type Marks struct {
 	// Eras below this one count as taken whole, since a version that kept one mark has forgotten theirs.
 	OldestEra uint64 `protobuf:"varint,3,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"`
 	// Only in an answer: as in Restoration.
-	AfterUpgrade  bool `protobuf:"varint,4,opt,name=after_upgrade,json=afterUpgrade,proto3" json:"after_upgrade,omitempty"`
+	AfterUpgrade bool `protobuf:"varint,4,opt,name=after_upgrade,json=afterUpgrade,proto3" json:"after_upgrade,omitempty"`
+	// Only in an answer: the sender is of the same site, so a mark stands for every parcel before it too.
+	Single        bool `protobuf:"varint,430,opt,name=single,proto3" json:"single,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2070,6 +2099,13 @@ func (x *Marks) GetAfterUpgrade() bool {
 	return false
 }
 
+func (x *Marks) GetSingle() bool {
+	if x != nil {
+		return x.Single
+	}
+	return false
+}
+
 type Parcel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's entry, and the parcel's place in it.
@@ -2089,7 +2125,11 @@ type Parcel struct {
 	// To another site: that site's era when the parcel first set out. It may have been taken then, and forgotten.
 	FirstSentIn uint64 `protobuf:"varint,170,opt,name=first_sent_in,json=firstSentIn,proto3" json:"first_sent_in,omitempty"`
 	// Rises when the sender's shard is forced to go on without saved steps, and so uses their positions again.
-	Leaps         uint64 `protobuf:"varint,220,opt,name=leaps,proto3" json:"leaps,omitempty"`
+	Leaps uint64 `protobuf:"varint,220,opt,name=leaps,proto3" json:"leaps,omitempty"`
+	// Set if it is sent again after a forced recovery of its receiver's shard: the time of its entry. The lost steps may have handled it since.
+	LostSinceUnixMs int64 `protobuf:"varint,430,opt,name=lost_since_unix_ms,json=lostSinceUnixMs,proto3" json:"lost_since_unix_ms,omitempty"`
+	// Only in a cut: a tractor's chain went on unbroken, so the entries from here may be the lost ones, uploaded again.
+	Resumed       bool `protobuf:"varint,431,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2207,6 +2247,20 @@ func (x *Parcel) GetLeaps() uint64 {
 	return 0
 }
 
+func (x *Parcel) GetLostSinceUnixMs() int64 {
+	if x != nil {
+		return x.LostSinceUnixMs
+	}
+	return 0
+}
+
+func (x *Parcel) GetResumed() bool {
+	if x != nil {
+		return x.Resumed
+	}
+	return false
+}
+
 type isParcel_Content interface {
 	isParcel_Content()
 }
@@ -2245,7 +2299,9 @@ type Delivered struct {
 	Index    uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	Verdicts []*tesselv1.KeyVerdict `protobuf:"bytes,6,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The parcels' to_era.
-	ToEra         uint64 `protobuf:"varint,170,opt,name=to_era,json=toEra,proto3" json:"to_era,omitempty"`
+	ToEra uint64 `protobuf:"varint,170,opt,name=to_era,json=toEra,proto3" json:"to_era,omitempty"`
+	// The parcels' to_forcings.
+	ToForcings    *uint64 `protobuf:"varint,430,opt,name=to_forcings,json=toForcings,proto3,oneof" json:"to_forcings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2336,6 +2392,13 @@ func (x *Delivered) GetVerdicts() []*tesselv1.KeyVerdict {
 func (x *Delivered) GetToEra() uint64 {
 	if x != nil {
 		return x.ToEra
+	}
+	return 0
+}
+
+func (x *Delivered) GetToForcings() uint64 {
+	if x != nil && x.ToForcings != nil {
+		return *x.ToForcings
 	}
 	return 0
 }
@@ -2629,7 +2692,11 @@ type Sending struct {
 	// In place of parcels: the site has, in this era, all that has left that queue and is no longer kept.
 	GapClosed bool `protobuf:"varint,220,opt,name=gap_closed,json=gapClosed,proto3" json:"gap_closed,omitempty"`
 	// In place of parcels.
-	Search        *Search `protobuf:"bytes,340,opt,name=search,proto3" json:"search,omitempty"`
+	Search *Search `protobuf:"bytes,340,opt,name=search,proto3" json:"search,omitempty"`
+	// With gap_closed: the forcings of the receiver's shard.
+	ToForcings uint64 `protobuf:"varint,430,opt,name=to_forcings,json=toForcings,proto3" json:"to_forcings,omitempty"`
+	// In place of all but the site, which may be the shard's own: the forcings of each of its shards.
+	Forcings      []uint64 `protobuf:"varint,431,rep,packed,name=forcings,proto3" json:"forcings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2716,6 +2783,20 @@ func (x *Sending) GetGapClosed() bool {
 func (x *Sending) GetSearch() *Search {
 	if x != nil {
 		return x.Search
+	}
+	return nil
+}
+
+func (x *Sending) GetToForcings() uint64 {
+	if x != nil {
+		return x.ToForcings
+	}
+	return 0
+}
+
+func (x *Sending) GetForcings() []uint64 {
+	if x != nil {
+		return x.Forcings
 	}
 	return nil
 }
@@ -2919,7 +3000,7 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x92\x04\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xaf\x04\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -2937,7 +3018,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x0ebackup_unix_ms\x18\xdd\x01 \x01(\x03R\fbackupUnixMs\x12\x12\n" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x12,\n" +
 	"\x04seal\x18\xa0\x01 \x01(\v2\x17.tessel.cluster.SegmentR\x04seal\x124\n" +
-	"\bexcerpts\x18\xa1\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\bexcerptsB\x0e\n" +
+	"\bexcerpts\x18\xa1\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\bexcerpts\x12\x1b\n" +
+	"\bforcings\x18\xae\x03 \x01(\x04R\bforcingsB\x0e\n" +
 	"\f_most_alarms\"\xa8\x02\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
@@ -3050,7 +3132,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\aunnamed\x18\t \x01(\x06R\aunnamed\x120\n" +
 	"\x04seen\x18\xf0\x01 \x01(\v2\x1b.tessel.cluster.WhereaboutsR\x04seen\x12 \n" +
 	"\vsilent_runs\x18\xf1\x01 \x03(\x06R\n" +
-	"silentRuns\"\xbc\x02\n" +
+	"silentRuns\"\xa9\x03\n" +
 	"\aParcels\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +
@@ -3061,8 +3143,12 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"from_floor\x18\xdc\x01 \x01(\x04R\tfromFloor\x126\n" +
 	"\tfrom_eras\x18\xdd\x01 \x03(\v2\x18.tessel.cluster.EraStartR\bfromEras\x12\x11\n" +
 	"\x03gap\x18\xde\x01 \x01(\bR\x03gap\x123\n" +
-	"\x06holder\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.HolderWordR\x06holderB\r\n" +
-	"\vdestination\"i\n" +
+	"\x06holder\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.HolderWordR\x06holder\x12%\n" +
+	"\vto_forcings\x18\xae\x03 \x01(\x04H\x01R\n" +
+	"toForcings\x88\x01\x01\x124\n" +
+	"\tfrom_cuts\x18\xaf\x03 \x03(\v2\x16.tessel.cluster.ParcelR\bfromCutsB\r\n" +
+	"\vdestinationB\x0e\n" +
+	"\f_to_forcings\"i\n" +
 	"\tKeyHolder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1e\n" +
@@ -3077,14 +3163,15 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bEraStart\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05leaps\x18\x03 \x01(\x04R\x05leaps\"\x96\x01\n" +
+	"\x05leaps\x18\x03 \x01(\x04R\x05leaps\"\xaf\x01\n" +
 	"\x05Marks\x12*\n" +
 	"\x04last\x18\x01 \x03(\v2\x16.tessel.cluster.ParcelR\x04last\x12\x1d\n" +
 	"\n" +
 	"from_floor\x18\x02 \x01(\x04R\tfromFloor\x12\x1d\n" +
 	"\n" +
 	"oldest_era\x18\x03 \x01(\x04R\toldestEra\x12#\n" +
-	"\rafter_upgrade\x18\x04 \x01(\bR\fafterUpgrade\"\xbe\x02\n" +
+	"\rafter_upgrade\x18\x04 \x01(\bR\fafterUpgrade\x12\x17\n" +
+	"\x06single\x18\xae\x03 \x01(\bR\x06single\"\x87\x03\n" +
 	"\x06Parcel\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12.\n" +
@@ -3095,8 +3182,10 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\aecho_ms\x18) \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12#\n" +
 	"\rfirst_sent_in\x18\xaa\x01 \x01(\x04R\vfirstSentIn\x12\x15\n" +
-	"\x05leaps\x18\xdc\x01 \x01(\x04R\x05leapsB\t\n" +
-	"\acontent\"\xd1\x01\n" +
+	"\x05leaps\x18\xdc\x01 \x01(\x04R\x05leaps\x12,\n" +
+	"\x12lost_since_unix_ms\x18\xae\x03 \x01(\x03R\x0flostSinceUnixMs\x12\x19\n" +
+	"\aresumed\x18\xaf\x03 \x01(\bR\aresumedB\t\n" +
+	"\acontent\"\x88\x02\n" +
 	"\tDelivered\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +
 	"\x02to\x18\x02 \x01(\tH\x00R\x02to\x12\x12\n" +
@@ -3104,8 +3193,11 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x121\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x15.tessel.v1.KeyVerdictR\bverdicts\x12\x16\n" +
-	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEraB\r\n" +
-	"\vdestination\"\x9c\a\n" +
+	"\x06to_era\x18\xaa\x01 \x01(\x04R\x05toEra\x12%\n" +
+	"\vto_forcings\x18\xae\x03 \x01(\x04H\x01R\n" +
+	"toForcings\x88\x01\x01B\r\n" +
+	"\vdestinationB\x0e\n" +
+	"\f_to_forcings\"\x9c\a\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -3133,7 +3225,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x0eechoes_staying\x18\x9b\x03 \x01(\rR\rechoesStaying\x12 \n" +
 	"\vepoch_floor\x18\xcb\x02 \x01(\x04R\n" +
 	"epochFloor\x12\x1a\n" +
-	"\btook_ids\x18\xcc\x02 \x03(\x04R\atookIds\"\xd6\x01\n" +
+	"\btook_ids\x18\xcc\x02 \x03(\x04R\atookIds\"\x95\x02\n" +
 	"\aSending\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x12\n" +
@@ -3143,7 +3235,10 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05index\x18\x06 \x01(\rR\x05index\x12\x1e\n" +
 	"\n" +
 	"gap_closed\x18\xdc\x01 \x01(\bR\tgapClosed\x12/\n" +
-	"\x06search\x18\xd4\x02 \x01(\v2\x16.tessel.cluster.SearchR\x06search\"\x98\x01\n" +
+	"\x06search\x18\xd4\x02 \x01(\v2\x16.tessel.cluster.SearchR\x06search\x12 \n" +
+	"\vto_forcings\x18\xae\x03 \x01(\x04R\n" +
+	"toForcings\x12\x1b\n" +
+	"\bforcings\x18\xaf\x03 \x03(\x04R\bforcings\"\x98\x01\n" +
 	"\x06Search\x12\x1a\n" +
 	"\bneedless\x18\x01 \x01(\bR\bneedless\x120\n" +
 	"\x05found\x18\x02 \x03(\v2\x1a.tessel.cluster.FoundQueueR\x05found\x12\x12\n" +
@@ -3265,27 +3360,28 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	21, // 34: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
 	19, // 35: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
 	18, // 36: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	17, // 37: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	21, // 38: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	40, // 39: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	41, // 40: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 41: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	34, // 42: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	42, // 43: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	22, // 44: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	17, // 45: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	43, // 46: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	30, // 47: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	20, // 48: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	25, // 49: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	26, // 50: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	27, // 51: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	21, // 52: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	21, // 37: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
+	17, // 38: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	21, // 39: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	40, // 40: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	41, // 41: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 42: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	34, // 43: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	42, // 44: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	22, // 45: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	17, // 46: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	43, // 47: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	30, // 48: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	20, // 49: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	25, // 50: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	26, // 51: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	27, // 52: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	21, // 53: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }

@@ -38,6 +38,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.BackupUnixMs = m.BackupUnixMs
 	r.Term = m.Term
 	r.Seal = m.Seal.CloneVT()
+	r.Forcings = m.Forcings
 	if rhs := m.MostAlarms; rhs != nil {
 		tmpVal := *rhs
 		r.MostAlarms = &tmpVal
@@ -642,6 +643,17 @@ func (m *Parcels) CloneVT() *Parcels {
 		}
 		r.FromEras = tmpContainer
 	}
+	if rhs := m.ToForcings; rhs != nil {
+		tmpVal := *rhs
+		r.ToForcings = &tmpVal
+	}
+	if rhs := m.FromCuts; rhs != nil {
+		tmpContainer := make([]*Parcel, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.FromCuts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -736,6 +748,7 @@ func (m *Marks) CloneVT() *Marks {
 	r.FromFloor = m.FromFloor
 	r.OldestEra = m.OldestEra
 	r.AfterUpgrade = m.AfterUpgrade
+	r.Single = m.Single
 	if rhs := m.Last; rhs != nil {
 		tmpContainer := make([]*Parcel, len(rhs))
 		for k, v := range rhs {
@@ -766,6 +779,8 @@ func (m *Parcel) CloneVT() *Parcel {
 	r.EchoUntilUnixMs = m.EchoUntilUnixMs
 	r.FirstSentIn = m.FirstSentIn
 	r.Leaps = m.Leaps
+	r.LostSinceUnixMs = m.LostSinceUnixMs
+	r.Resumed = m.Resumed
 	if m.Content != nil {
 		r.Content = m.Content.(interface{ CloneVT() isParcel_Content }).CloneVT()
 	}
@@ -837,6 +852,10 @@ func (m *Delivered) CloneVT() *Delivered {
 			}
 		}
 		r.Verdicts = tmpContainer
+	}
+	if rhs := m.ToForcings; rhs != nil {
+		tmpVal := *rhs
+		r.ToForcings = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -955,6 +974,12 @@ func (m *Sending) CloneVT() *Sending {
 	r.Index = m.Index
 	r.GapClosed = m.GapClosed
 	r.Search = m.Search.CloneVT()
+	r.ToForcings = m.ToForcings
+	if rhs := m.Forcings; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Forcings = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1073,6 +1098,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Forcings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forcings))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.BackupUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupUnixMs))
@@ -2759,6 +2791,27 @@ func (m *Parcels) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.FromCuts) > 0 {
+		for iNdEx := len(m.FromCuts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.FromCuts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
+	if m.ToForcings != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ToForcings))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Gap {
 		i--
 		if m.Gap {
@@ -3056,6 +3109,18 @@ func (m *Marks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Single {
+		i--
+		if m.Single {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.AfterUpgrade {
 		i--
 		if m.AfterUpgrade {
@@ -3129,6 +3194,25 @@ func (m *Parcel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Resumed {
+		i--
+		if m.Resumed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.LostSinceUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostSinceUnixMs))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.EchoUntilUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoUntilUnixMs))
@@ -3279,6 +3363,13 @@ func (m *Delivered) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ToForcings != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ToForcings))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ToEra != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToEra))
@@ -3710,6 +3801,35 @@ func (m *Sending) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Forcings) > 0 {
+		var pksize2 int
+		for _, num := range m.Forcings {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Forcings {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.ToForcings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToForcings))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Search != nil {
 		size, err := m.Search.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4019,6 +4139,9 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.BackupUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupUnixMs))
+	}
+	if m.Forcings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Forcings))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4744,6 +4867,15 @@ func (m *Parcels) SizeVT() (n int) {
 	if m.Gap {
 		n += 3
 	}
+	if m.ToForcings != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ToForcings))
+	}
+	if len(m.FromCuts) > 0 {
+		for _, e := range m.FromCuts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4850,6 +4982,9 @@ func (m *Marks) SizeVT() (n int) {
 	if m.AfterUpgrade {
 		n += 2
 	}
+	if m.Single {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4883,6 +5018,12 @@ func (m *Parcel) SizeVT() (n int) {
 	}
 	if m.EchoUntilUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoUntilUnixMs))
+	}
+	if m.LostSinceUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostSinceUnixMs))
+	}
+	if m.Resumed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4961,6 +5102,9 @@ func (m *Delivered) SizeVT() (n int) {
 	}
 	if m.ToEra != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ToEra))
+	}
+	if m.ToForcings != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ToForcings))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5140,6 +5284,16 @@ func (m *Sending) SizeVT() (n int) {
 	if m.Search != nil {
 		l = m.Search.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ToForcings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ToForcings))
+	}
+	if len(m.Forcings) > 0 {
+		l = 0
+		for _, e := range m.Forcings {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5591,6 +5745,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BackupUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
+			m.Forcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Forcings |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9239,6 +9412,60 @@ func (m *Parcels) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Gap = bool(v != 0)
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToForcings", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ToForcings = &v
+		case 431:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromCuts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FromCuts = append(m.FromCuts, &Parcel{})
+			if err := m.FromCuts[len(m.FromCuts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9764,6 +9991,26 @@ func (m *Marks) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AfterUpgrade = bool(v != 0)
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Single", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Single = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10069,6 +10316,45 @@ func (m *Parcel) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostSinceUnixMs", wireType)
+			}
+			m.LostSinceUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostSinceUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 431:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Resumed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10315,6 +10601,26 @@ func (m *Delivered) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToForcings", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ToForcings = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11375,6 +11681,101 @@ func (m *Sending) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToForcings", wireType)
+			}
+			m.ToForcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ToForcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 431:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Forcings = append(m.Forcings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Forcings) == 0 {
+					m.Forcings = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Forcings = append(m.Forcings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12211,6 +12612,25 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BackupUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
+			m.Forcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Forcings |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15941,6 +16361,60 @@ func (m *Parcels) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Gap = bool(v != 0)
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToForcings", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ToForcings = &v
+		case 431:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromCuts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FromCuts = append(m.FromCuts, &Parcel{})
+			if err := m.FromCuts[len(m.FromCuts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16478,6 +16952,26 @@ func (m *Marks) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AfterUpgrade = bool(v != 0)
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Single", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Single = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16791,6 +17285,45 @@ func (m *Parcel) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostSinceUnixMs", wireType)
+			}
+			m.LostSinceUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostSinceUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 431:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Resumed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17049,6 +17582,26 @@ func (m *Delivered) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToForcings", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ToForcings = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18125,6 +18678,101 @@ func (m *Sending) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToForcings", wireType)
+			}
+			m.ToForcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ToForcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 431:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Forcings = append(m.Forcings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Forcings) == 0 {
+					m.Forcings = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Forcings = append(m.Forcings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

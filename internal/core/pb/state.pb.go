@@ -74,8 +74,10 @@ type SubjectRow struct {
 	// When an operator last ended its echoes, and in which of the site's eras.
 	EchoEndedUnixMs int64  `protobuf:"varint,410,opt,name=echo_ended_unix_ms,json=echoEndedUnixMs,proto3" json:"echo_ended_unix_ms,omitempty"`
 	EchoEndedIn     uint64 `protobuf:"varint,411,opt,name=echo_ended_in,json=echoEndedIn,proto3" json:"echo_ended_in,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Its shard's forcings at its last entry.
+	Forcings      uint64 `protobuf:"varint,430,opt,name=forcings,proto3" json:"forcings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubjectRow) Reset() {
@@ -321,6 +323,13 @@ func (x *SubjectRow) GetEchoEndedUnixMs() int64 {
 func (x *SubjectRow) GetEchoEndedIn() uint64 {
 	if x != nil {
 		return x.EchoEndedIn
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetForcings() uint64 {
+	if x != nil {
+		return x.Forcings
 	}
 	return 0
 }
@@ -889,8 +898,12 @@ type SiteRow struct {
 	SearchedThrough  string `protobuf:"bytes,5,opt,name=searched_through,json=searchedThrough,proto3" json:"searched_through,omitempty"`
 	Searched         bool   `protobuf:"varint,6,opt,name=searched,proto3" json:"searched,omitempty"`
 	SearchNeedlessIn uint64 `protobuf:"varint,7,opt,name=search_needless_in,json=searchNeedlessIn,proto3" json:"search_needless_in,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those of each of the site's shards, once one has been forced. A shard's row for its own site has nothing else.
+	Forcings []uint64 `protobuf:"varint,430,rep,packed,name=forcings,proto3" json:"forcings,omitempty"`
+	// The era has changed at some time.
+	Turned        bool `protobuf:"varint,431,opt,name=turned,proto3" json:"turned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteRow) Reset() {
@@ -972,12 +985,28 @@ func (x *SiteRow) GetSearchNeedlessIn() uint64 {
 	return 0
 }
 
+func (x *SiteRow) GetForcings() []uint64 {
+	if x != nil {
+		return x.Forcings
+	}
+	return nil
+}
+
+func (x *SiteRow) GetTurned() bool {
+	if x != nil {
+		return x.Turned
+	}
+	return false
+}
+
 // UnkeptRow says where a journal has the messages to one receiver in another site that were delivered, and are no longer kept.
 type UnkeptRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The era in which that site is known to have them all.
-	Era           uint64    `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
-	Stretches     []*Unkept `protobuf:"bytes,2,rep,name=stretches,proto3" json:"stretches,omitempty"`
+	Era       uint64    `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	Stretches []*Unkept `protobuf:"bytes,2,rep,name=stretches,proto3" json:"stretches,omitempty"`
+	// Likewise the forcings of the receiver's shard.
+	Forcings      uint64 `protobuf:"varint,430,opt,name=forcings,proto3" json:"forcings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,11 +1055,18 @@ func (x *UnkeptRow) GetStretches() []*Unkept {
 	return nil
 }
 
+func (x *UnkeptRow) GetForcings() uint64 {
+	if x != nil {
+		return x.Forcings
+	}
+	return 0
+}
+
 var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xde\b\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xfb\b\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
 	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x15\n" +
@@ -1071,7 +1107,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\x0findexed_through\x184 \x01(\x04R\x0eindexedThrough\x12\x1c\n" +
 	"\tpin_epoch\x18\xca\x02 \x01(\x04R\bpinEpoch\x12,\n" +
 	"\x12echo_ended_unix_ms\x18\x9a\x03 \x01(\x03R\x0fechoEndedUnixMs\x12#\n" +
-	"\recho_ended_in\x18\x9b\x03 \x01(\x04R\vechoEndedInB\x11\n" +
+	"\recho_ended_in\x18\x9b\x03 \x01(\x04R\vechoEndedIn\x12\x1b\n" +
+	"\bforcings\x18\xae\x03 \x01(\x04R\bforcingsB\x11\n" +
 	"\x0f_exact_snapshot\"j\n" +
 	"\x06Ouster\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
@@ -1121,7 +1158,7 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tcontested\x18( \x01(\bR\tcontested\"1\n" +
 	"\bFormsRow\x12%\n" +
-	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\"\xd0\x01\n" +
+	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\"\x86\x02\n" +
 	"\aSiteRow\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
@@ -1129,10 +1166,13 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12)\n" +
 	"\x10searched_through\x18\x05 \x01(\tR\x0fsearchedThrough\x12\x1a\n" +
 	"\bsearched\x18\x06 \x01(\bR\bsearched\x12,\n" +
-	"\x12search_needless_in\x18\a \x01(\x04R\x10searchNeedlessIn\"S\n" +
+	"\x12search_needless_in\x18\a \x01(\x04R\x10searchNeedlessIn\x12\x1b\n" +
+	"\bforcings\x18\xae\x03 \x03(\x04R\bforcings\x12\x17\n" +
+	"\x06turned\x18\xaf\x03 \x01(\bR\x06turned\"p\n" +
 	"\tUnkeptRow\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x124\n" +
-	"\tstretches\x18\x02 \x03(\v2\x16.tessel.cluster.UnkeptR\tstretchesB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\tstretches\x18\x02 \x03(\v2\x16.tessel.cluster.UnkeptR\tstretches\x12\x1b\n" +
+	"\bforcings\x18\xae\x03 \x01(\x04R\bforcingsB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_state_proto_rawDescOnce sync.Once

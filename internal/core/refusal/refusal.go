@@ -36,7 +36,7 @@ const (
 	HandlerHung Code = "handler_hung"
 	// Discarded means that an operator gave up a parked item.
 	Discarded Code = "discarded"
-	// MayRepeat means that a message is parked since its sender may have sent it before a restore.
+	// MayRepeat means that a message is parked since its sender may have sent it before a restore or an abandonment.
 	MayRepeat Code = "may_repeat"
 	// Unauthenticated means that the caller has no good credential, and Forbidden that its role is not enough.
 	Unauthenticated Code = "unauthenticated"

@@ -65,3 +65,27 @@ func (c *courier) watchEras() {
 		}
 	}
 }
+
+// watchForcings does the same for a shard that was forced to go on, here or in a site that this one has sent to.
+func (c *courier) watchForcings() {
+	if c.ForcingsOf == nil || c.tenure.format.Load() < 4 {
+		return
+	}
+	c.mu.Lock()
+	known, sites := maps.Clone(c.forcings), append(slices.Sorted(maps.Keys(c.eras)), c.Site)
+	c.mu.Unlock()
+	for _, site := range sites {
+		now := c.ForcingsOf(site, known[site])
+		if len(now) == 0 || slices.Equal(now, known[site]) {
+			continue
+		}
+		c.submit(pb.Encode(&pb.Command{Command: &pb.Command_Sending{Sending: &pb.Sending{Site: site, Forcings: now}}}), func(result *pb.Result) {
+			if result != nil && result.Verdict == pb.Verdict_ACCEPTED {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				c.forcings[site] = now
+				c.gapsOpened.Ring()
+			}
+		})
+	}
+}

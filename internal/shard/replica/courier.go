@@ -34,7 +34,7 @@ type courier struct {
 	*Replica
 	tenure *tenure
 	asking chan struct{}
-	// These ring when the log has a new era for another site, and gapsOpened also as a search goes on.
+	// These ring when the log has a new era or new forcings for a site, and gapsOpened also as a search goes on.
 	gapsOpened syncx.Bell
 	searchDue  map[string]syncx.Bell
 
@@ -45,8 +45,9 @@ type courier struct {
 	resting []*outgoing
 	// resends has, by restored site, the work of finding what that lost while it fails. No queue shows that until more is sent.
 	resends map[resending]*outgoing
-	// eras has what the log says of each other site.
-	eras map[string]uint64
+	// These have what the log says of each site.
+	eras     map[string]uint64
+	forcings map[string][]uint64
 }
 
 // route is the way to one site. Claims of keys have one of their own.
@@ -75,7 +76,7 @@ func newCourier(r *Replica, t *tenure) *courier {
 	return &courier{
 		Replica: r, tenure: t, gapsOpened: syncx.NewBell(), searchDue: searchDue,
 		asking: make(chan struct{}, maxAsking), queues: map[shard.Queue]*outgoing{}, routes: map[string]*route{}, eras: map[string]uint64{},
-		resends: map[resending]*outgoing{},
+		resends: map[resending]*outgoing{}, forcings: map[string][]uint64{},
 	}
 }
 
@@ -84,6 +85,9 @@ func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
 	queues, err := r.state.Queues()
 	if err == nil {
 		c.eras, err = r.state.OtherSites()
+	}
+	if err == nil {
+		c.forcings, err = r.state.KnownForcings()
 	}
 	if err != nil {
 		r.Log.Error("reading the outboxes", "shard", r.shard, "error", err)
@@ -105,6 +109,7 @@ func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
 		case <-retry.C:
 			c.endRests()
 			c.watchEras()
+			c.watchForcings()
 		}
 		for _, q := range c.takeReady() {
 			c.carry(q)
@@ -196,12 +201,17 @@ func (c *courier) carry(q *outgoing) {
 		c.end(q, trip{empty: parcels == nil})
 	case q.To != "" && shard.SiteOf(q.To) != shard.SiteOf(q.From):
 		c.sendAbroad(q, parcels)
+	case parcels.Gap:
+		c.end(q, trip{why: errGap})
 	default:
 		c.send(q, parcels)
 	}
 }
 
 func (c *courier) send(q *outgoing, parcels *pb.Parcels) {
+	if c.tenure.format.Load() < 4 {
+		parcels.ToForcings = nil // This shard could not record a new count.
+	}
 	bytes := parcels.SizeVT()
 	c.mu.Lock()
 	c.routeOf(q).tripBytes += bytes

@@ -23,12 +23,14 @@ const (
 	gapTime    = time.Minute
 	// gapRetry is the pause after a round that left a gap open.
 	gapRetry = time.Second
+	// holdPoll is how often a gap that could close looks whether a hold has ended.
+	holdPoll = 10 * time.Millisecond
 	// gapItems and gapBytes bound one delivery.
 	gapItems = 256
 	gapBytes = 256 << 10
 )
 
-var errGap = refusal.New(refusal.Unavailable, "its site was restored, and is first sent the earlier messages that it lost")
+var errGap = refusal.New(refusal.Unavailable, "its receiver is first sent the earlier messages that it lost in a restore or an abandonment")
 
 // finishAtEachRing repeats some work until it reports that none is left, now and after each ring.
 func finishAtEachRing(ctx context.Context, bell syncx.Bell, work func(context.Context) bool) {
@@ -46,7 +48,7 @@ func finishAtEachRing(ctx context.Context, bell syncx.Bell, work func(context.Co
 	}
 }
 
-// closeGaps sends restored sites, from the senders' journals, what they have lost and this shard no longer keeps. It reports whether no gap is left.
+// closeGaps sends restored sites and forced shards, from the senders' journals, what they have lost and this shard no longer keeps. It reports whether no gap is left.
 func (c *courier) closeGaps(ctx context.Context) bool {
 	var left atomic.Bool
 	var failedSites sync.Map
@@ -67,7 +69,7 @@ func (c *courier) closeGaps(ctx context.Context) bool {
 					c.noteResend(resending{site: site}, fmt.Errorf("%s: %w", gap.Envelope.From, err))
 				}
 				if err != nil && !left.Swap(true) && ctx.Err() == nil {
-					c.Log.Warn("a restored site has yet to be sent messages that it lost", "from", gap.Envelope.From, "to", gap.Envelope.GetTo(), "error", err)
+					c.Log.Warn("a restored site or a forced shard has yet to be sent messages that it lost", "from", gap.Envelope.From, "to", gap.Envelope.GetTo(), "error", err)
 				}
 				<-turns
 			})
@@ -101,7 +103,10 @@ func (c *courier) closeGap(ctx context.Context, gap shard.Gap) error {
 			return err
 		}
 	}
-	return c.recordNow(ctx, &pb.Sending{Site: shard.SiteOf(e.GetTo()), Era: e.ToEra, From: e.From, To: e.GetTo(), GapClosed: true})
+	for c.held() && ctx.Err() == nil { // A backup's copy of the receiver may be from before these deliveries.
+		syncx.Sleep(ctx, holdPoll)
+	}
+	return c.recordNow(ctx, &pb.Sending{Site: shard.SiteOf(e.GetTo()), Era: e.ToEra, ToForcings: e.GetToForcings(), From: e.From, To: e.GetTo(), GapClosed: true})
 }
 
 func (c *courier) recordNow(ctx context.Context, s *pb.Sending) error {
@@ -122,6 +127,10 @@ func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept,
 	if taken := shard.LastTaken(marks, last); taken != nil {
 		after = max(after, taken.Position-1)
 	}
+	firstSentIn, forced := last.FirstSentIn, gap.Unkept.Forcings != gap.Envelope.GetToForcings()
+	if gap.Envelope.ToEra != 0 {
+		firstSentIn = cmp.Or(firstSentIn, shard.FirstEra)
+	}
 	for after < last.Position {
 		entries, err := c.entriesAfter(ctx, gap.Envelope.From, after)
 		if err != nil {
@@ -129,13 +138,16 @@ func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept,
 		}
 		var parcels []*pb.Parcel
 		for _, linked := range entries[:min(uint64(len(entries)), last.Position-after)] {
-			entry := linked.Entry
+			entry, lostSince := linked.Entry, int64(0)
+			if forced {
+				lostSince = max(entry.Time.AsTime().UnixMilli(), 1)
+			}
 			for i, message := range entry.Messages {
 				if message.To == gap.Envelope.GetTo() && (entry.Position < last.Position || uint32(i) <= last.Index) {
 					parcels = append(parcels, &pb.Parcel{
 						Position: entry.Position, Index: uint32(i), Content: &pb.Parcel_Message{Message: message},
 						Era: last.Era, Leaps: last.Leaps, EchoMs: entry.EchoMs, EchoUntilUnixMs: entry.EchoUntilUnixMs,
-						FirstSentIn: cmp.Or(last.FirstSentIn, shard.FirstEra),
+						FirstSentIn: firstSentIn, LostSinceUnixMs: lostSince,
 					})
 				}
 			}

@@ -149,6 +149,7 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 		SiteEra:      site.GetEra(),
 		BackupUnixMs: site.GetBackupUnixMs(),
 		Term:         t.term,
+		Forcings:     r.forcings(),
 		ClockMs:      t.clock(r.Clock.Uptime()),
 		WallUnixMs:   wall,
 		WallDoubtMs:  uint32(min(max(wall-reached, 0), math.MaxUint32)),

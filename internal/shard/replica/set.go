@@ -61,6 +61,11 @@ type Config struct {
 	Reachable func(shard.Queue) *tesselv1.Refusal
 	// EraOf returns the era of another site, or 0 if that is not known. It must be quick.
 	EraOf func(site string) uint64
+	// ForcingsOf returns those of each shard of a site, which may be this one. It keeps what is known of a shard
+	// that has no leader, and returns nil if none was ever forced. It must be quick, and may be nil.
+	ForcingsOf func(site string, known []uint64) []uint64
+	// Site names this one.
+	Site string
 	// Deliver takes parcels to their destination's shard. done gets nil if they should be sent again later.
 	Deliver func(parcels *pb.Parcels, done func(*pb.Result))
 	// Ask puts a query to the shard of its subject, which is of this site.

@@ -70,7 +70,7 @@ func (c *courier) noteResend(work resending, failure error) {
 	if c.resends[work] == nil {
 		c.resends[work] = &outgoing{Queue: shard.Queue{From: fmt.Sprint("shard ", c.shard), To: work.site}, movedAt: c.Clock.Uptime()}
 	}
-	c.resends[work].why = fmt.Sprintf("what the restore of %s lost cannot be sent again yet: %v", work.site, failure)
+	c.resends[work].why = fmt.Sprintf("what %s lost in a restore or an abandonment cannot be sent again yet: %v", work.site, failure)
 }
 
 // stuck counts the queues that have not moved for long, and logs one line for those that it had not found so before.

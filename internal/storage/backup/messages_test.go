@@ -12,7 +12,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
@@ -183,7 +182,6 @@ func TestMessagesArriveFromPositionsThatAnAbandonmentUsesAgain(t *testing.T) {
 }
 
 func TestAMessageThatOnlyAbandonedDisksTookIsSentAgain(t *testing.T) {
-	knownbug.Expect(t, "the message is dropped")
 	inYard(t, func(t *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		y.ship("everywhere")

@@ -96,7 +96,7 @@ func TestLostMessagesThatWaitForTheArchiveShowInTheStatus(t *testing.T) {
 
 			quay.Restore(file)
 			warns := func(status *tesselv1.SiteStatus) bool {
-				return strings.Contains(strings.Join(status.Warnings, "\n"), "what the restore of quay lost")
+				return strings.Contains(strings.Join(status.Warnings, "\n"), "what quay lost in a restore")
 			}
 			quay.awaitNote("24")
 			time.Sleep(20 * time.Second)

@@ -1,0 +1,100 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+)
+
+// A shard that is forced to go on may forget messages that it took. Each delivery names the count of forcings that its sender
+// knows of, and is refused under any other. A new count opens a gap in every queue to that shard, as a new era does; see unkept.go.
+// What is sent again is an echo. So are the messages that follow from it, and each awaits a ruling if a lost step may have sent it before.
+
+// KnownForcings gives the forcings of each shard of the sites that have had any, as the shard last heard.
+func KnownForcings(tables Reader) (forcings map[string][]uint64, err error) {
+	forcings = map[string][]uint64{}
+	err = guard(func() {
+		(&view{tables: tables}).scanUnder(siteTable.key(), func(site, row []byte) bool {
+			forcings[string(site)] = decode[pb.SiteRow](row).Forcings
+			return true
+		})
+	})
+	return forcings, err
+}
+
+// forcingsAt gives those of a receiver's shard. site may be nil.
+func forcingsAt(site *pb.SiteRow, receiver string) uint64 {
+	if len(site.GetForcings()) == 0 {
+		return 0
+	}
+	return site.Forcings[subject.Shard(receiver, len(site.Forcings))]
+}
+
+// noteForcings first lists the kept deliveries under the counts that they were made in. A late command does no harm, since the receivers refuse its counts.
+func (m *Machine) noteForcings(s *pb.Sending) *tesselv1.Refusal {
+	if refused := checkName("the site", s.Site); refused != nil || s.Site == "" {
+		return cmp.Or(refused, invalid("a site needs a name"))
+	}
+	row := cmp.Or(m.site(s.Site), new(pb.SiteRow))
+	if slices.Equal(row.Forcings, s.Forcings) {
+		return nil
+	}
+	for row.First < row.Next {
+		m.dropOldestKept(s.Site, row)
+	}
+	row.Forcings = s.Forcings
+	m.write(siteKey(s.Site), row)
+	return nil
+}
+
+// noteCut records where a journal goes on after a forced recovery. A new subject has one too, since its first entries may have been lost.
+func (m *Machine) noteCut(d *draft) {
+	h := d.head
+	if m.format < 4 || m.forcings <= h.Forcings {
+		return
+	}
+	cut := &pb.Parcel{Position: d.entry.Position, Era: m.restored.GetEpochFloor(), Leaps: pb.Leaps(m.term)}
+	cut.Resumed = d.byTractor && (d.entry.Begin == nil || d.rebooted != 0)
+	m.write(cutsKey(h.subject), &pb.Marks{Last: append(m.cuts(h.subject), cut)})
+	if h.Forcings = m.forcings; onlyRecords(d.entry) {
+		m.save(h)
+	}
+}
+
+func cutsKey(subject string) rowKey { return cutsTable.key().last(subject) }
+
+// cuts has the position of a journal's first entry after each forced recovery, with the era and leaps of then.
+func (v *view) cuts(subject string) []*pb.Parcel {
+	return read[pb.Marks](v, cutsKey(subject)).GetLast()
+}
+
+// cutBefore returns the cut that gave up the entry which sent a parcel, or nil.
+func cutBefore(parcel *pb.Parcel, cuts []*pb.Parcel) *pb.Parcel {
+	for _, cut := range cuts {
+		if parcel.Position >= cut.Position && cmp.Or(cmp.Compare(parcel.Era, cut.Era), cmp.Compare(parcel.Leaps, cut.Leaps)) < 0 {
+			return cut
+		}
+	}
+	return nil
+}
+
+// mayRepeatLost reports whether a parcel may be one that came before, from a step that was given up.
+func (r *receiver) mayRepeatLost(parcel *pb.Parcel, cuts []*pb.Parcel) bool {
+	return slices.ContainsFunc(r.lost, func(last *pb.Parcel) bool {
+		cut := cutBefore(last, cuts)
+		again := cut.Resumed && last.Era == parcel.Era && parcel.Position >= cut.Position && parcel.Position <= last.Position
+		return again || parcel.EchoMs > 0
+	})
+}
+
+// echoOfLoss lasts until now, since no shard records when its lost history ended.
+func (m *Machine) echoOfLoss(parcel *pb.Parcel) Echo {
+	if parcel.LostSinceUnixMs == 0 || m.format < 4 {
+		return Echo{}
+	}
+	until := max(m.wallUnixMS, parcel.LostSinceUnixMs) + RestoreSlack.Milliseconds()
+	return Echo{uint64(until - parcel.LostSinceUnixMs), until}
+}
