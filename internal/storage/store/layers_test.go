@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -216,8 +217,11 @@ func TestOldRequestIDsLeaveTheDisk(t *testing.T) {
 
 func TestASlowDiskHoldsUpApplyOnlyOnceMemoryIsFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const entries, size = 300, 10_000
+		// A table takes its memory in blocks.
+		const entries, size, block = 300, 10_000, 64 << 10
 		stalled := make(chan struct{})
+		resume := sync.OnceFunc(func() { close(stalled) })
+		defer resume()
 		r := openRig(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".tape") {
 				<-stalled
@@ -230,10 +234,14 @@ func TestASlowDiskHoldsUpApplyOnlyOnceMemoryIsFull(t *testing.T) {
 			done.Store(true)
 		}()
 		synctest.Wait()
-		require.InEpsilon(t, tight.recent*3/2, r.position()*size, 0.3)
+		full, held, applied := tight.recent*3/2, r.store.memory.held.Load(), int64(r.position())
+		require.Greater(t, held, full)
+		require.LessOrEqual(t, held, full+block+size)
+		require.LessOrEqual(t, applied*size, held)
+		require.GreaterOrEqual(t, applied, (held/block-2)*(block/size)+2, "only the last blocks of the frozen and the active table have room")
 		require.Len(t, r.journal(job, 0, 0), int(r.position()))
 		require.Zero(t, r.Durable())
-		close(stalled)
+		resume()
 		synctest.Wait()
 		require.True(t, done.Load())
 		require.LessOrEqual(t, r.store.memory.held.Load(), tight.recent)
