@@ -70,10 +70,14 @@ func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(append([]string{}, args...)) // Given nil, cobra reads os.Args.
 	root.SetIn(in)
+	out, errOut = interruptibly(ctx, out), interruptibly(ctx, errOut)
 	root.SetOut(out)
 	root.SetErr(errOut)
 
 	cmd, err := root.ExecuteContextC(ctx)
+	if output, ok := out.(*interruptible); ok && err == nil && output.givenUp.Load() {
+		err = failure{errUnread}
+	}
 	if err == nil {
 		return exitOK
 	}

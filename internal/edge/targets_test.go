@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/host/builtin"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // gate is a second target, which gives one result until it is opened.
@@ -141,5 +142,21 @@ func TestATractorsWaitingCallsHeedALongerWaitThatComesMeanwhile(t *testing.T) {
 		tr.oweGate("waiting", "5s", 5)
 		time.Sleep(15 * time.Second)
 		require.EqualValues(t, 2, target.tries.Load())
+	})
+}
+
+func TestTheWaitThatATargetAsksForOutlastsATractorsPowerCut(t *testing.T) {
+	knownbug.Expect(t, "called within its wait")
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		target := &gate{Performer: y.crane, shut: kind.Result{Ending: kind.NotSent, RetryAfter: 2 * time.Minute}}
+		hosted := builtin.Log(map[string]builtin.Target{"gate": {URL: "http://gate.invalid", Repeat: tesselv1.Repeat_DEDUPLICATED}}).Hosted()
+		hosted.Performers = map[string]kind.Performer{"gate": unchecked{target}}
+		tr := y.park("t1").startWith(hosted).awaitHolding()
+		tr.oweGate("job", "", 1)
+		time.Sleep(5 * time.Second)
+		tr.kill()
+		tr.startWith(hosted).awaitHolding()
+		time.Sleep(30 * time.Second)
+		require.EqualValues(t, 1, target.tries.Load(), "the target was called within its wait")
 	})
 }
