@@ -26,4 +26,5 @@ Only the application can tell the two apart, by an action for each crane. Probes
 `host.TestATargetWhoseFailuresAreNotAllHarmlessPutsFewInDoubt` bounds the doubts.
 `host.TestALongOutageOfATargetThatCannotBeReachedCostsOnlyItsCallsAndLosesNothing` bounds the entries. At 50 calls a second its five minutes wrote 31,600, where under 3,300 were written before rounds.
 All but 3,700 are the two of each failed call. Letting a subject's rests end together brought those to 3,330, and was not kept.
-`host.TestACraneWhoseCallsEndInDoubtHoldsUpNoOther` and `host.TestACraneWhoseCallsAreSlowToFailHoldsUpNoOther` are expected to fail.
+`host.TestACraneWhoseCallsEndInDoubtHoldsUpNoOther`, `host.TestACraneWhoseCallsAreSlowToFailHoldsUpNoOther` and `host.TestTwoCranesWhoseCallsAreSlowToFailHoldUpNoOther` are expected to fail.
+The last has the cases that the first rounds passed, before they were held to four calls at once.

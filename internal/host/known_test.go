@@ -130,6 +130,20 @@ func TestACraneWhoseCallsAreSlowToFailHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+func TestTwoCranesWhoseCallsAreSlowToFailHoldUpNoOther(t *testing.T) {
+	knownbug.Expect(t, "they wait behind the dead cranes")
+	for _, subjects := range []int{1, 20, 300} {
+		t.Run(fmt.Sprint(subjects), func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				c := &cranes{subjects: subjects, commitments: 300, ending: kind.NotSent, after: 10 * time.Second}
+				c.owe(s, 30)
+				pass(30 * time.Second)
+				require.EqualValues(t, 10, c.done.Load(), "they wait behind the dead cranes")
+			})
+		})
+	}
+}
+
 func TestACraneWhoseCallsEndInDoubtHoldsUpNoOther(t *testing.T) {
 	knownbug.Expect(t, "it waits behind the dead crane")
 	run(t, func(t *testing.T, s *site) {
