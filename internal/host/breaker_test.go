@@ -112,7 +112,7 @@ func TestATargetThatCannotBeReachedIsTriedAtASteadyPaceAndLosesNothing(t *testin
 		require.Equal(t, "down", a.Breakers()[0].Reason)
 		pass(time.Until(back))
 		failed, _, most := to.record()
-		require.Less(t, len(failed), 20*25+20)
+		require.Less(t, len(failed), 20*36+20)
 		require.LessOrEqual(t, most, 3)
 
 		pass(30 * time.Second)
@@ -144,7 +144,7 @@ func TestALongOutageOfATargetThatCannotBeReachedCostsOnlyItsCallsAndLosesNothing
 		pass(40 * time.Second)
 		calls, done, _ := to.record()
 		failed, _ := slices.BinarySearchFunc(calls, back, time.Time.Compare)
-		require.Less(t, failed, 300*25+20)
+		require.Less(t, failed, 300*36+20)
 		owed, entries := 0, 0
 		for i := range subjects {
 			owed, entries = owed+int(s.describe(fmt.Sprint(box, i)).OwesCount), entries+len(s.journal(fmt.Sprint(box, i)))

@@ -12,7 +12,7 @@ import (
 // One action may serve many cranes, of which some are down, and only a call can tell which a commitment is for.
 // So for as long as failing does no harm, a host goes round all that its breaker holds back, at a steady pace.
 const (
-	roundGap = 40 * time.Millisecond
+	roundGap = 28 * time.Millisecond
 	// slowRoundGap follows a call that takes longer than the failures did, since the target may have begun to hang.
 	slowRoundGap = time.Second
 	// Any call that is under way may end in doubt. So an action that is not repeated has only waryRoundCalls.
