@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // costly is a kind whose handlers each need some slices of 10 ms of one core, which they share.
@@ -99,6 +100,23 @@ func TestASubjectWhoseRequestsAreCheapDoesNotStarveBesideCostlyOnesThatLookAlike
 			require.Less(t, time.Since(began), 100*time.Millisecond)
 		}
 		savedOrOverloaded(t, flood)
+	})
+}
+
+func TestASubjectsFirstCheapRequestDoesNotWaitBehindCostlyOnesThatLookAlike(t *testing.T) {
+	knownbug.Expect(t, "it waited with the flood")
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", withOneCore(1200*time.Millisecond))
+		var flood []pending
+		for i := range 20 {
+			flood = append(flood, a.begin(script{Note: "heavy"}.to(fmt.Sprint(box, i))))
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		saved := savedOrOverloaded(t, []pending{a.begin(script{Note: "cheap"}.to(other))})
+		took := time.Since(began)
+		savedOrOverloaded(t, flood)
+		require.True(t, saved == 1 && took < 100*time.Millisecond, "it waited with the flood")
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -278,11 +279,11 @@ func TestAReaderIsToldOfARestoreThatAnEarlierReleaseMade(t *testing.T) {
 	require.Zero(t, eras[0].After)
 }
 
-func TestRestoresAndAbandonmentsEachLeapPastTheOthersSequences(t *testing.T) {
-	const at = 1_800_000_000
+// leapingRig also returns a check that a message which is delivered after a forced recovery at some time gets a far later sequence.
+func leapingRig(t *testing.T) (*rig, func(forcedAt uint64, why string)) {
 	r, last, sent := newRig(t), uint64(0), uint64(0)
 	r.ok(r.begin(job, runA))
-	requireLeap := func(forcedAt uint64, why string) {
+	return r, func(forcedAt uint64, why string) {
 		sent++
 		batch := st.Batch(r.clock, r.wall, st.Deliver(&pb.Parcels{
 			From: other, Destination: &pb.Parcels_To{To: job},
@@ -295,6 +296,11 @@ func TestRestoresAndAbandonmentsEachLeapPastTheOthersSequences(t *testing.T) {
 		require.Greater(t, inbox[sent-1].Sequence, last+1<<29, why)
 		last = inbox[sent-1].Sequence
 	}
+}
+
+func TestRestoresAndAbandonmentsEachLeapPastTheOthersSequences(t *testing.T) {
+	const at = 1_800_000_000
+	r, requireLeap := leapingRig(t)
 	r.restore(at*1000, ranOnMS)
 	requireLeap(0, "a restore")
 	requireLeap(at+10, "an abandonment after it")
@@ -302,4 +308,14 @@ func TestRestoresAndAbandonmentsEachLeapPastTheOthersSequences(t *testing.T) {
 	r.restore((at+30)*1000, ranOnMS)
 	requireLeap(0, "a restore after those")
 	requireLeap(at-3600, "an abandonment by a clock that is behind")
+}
+
+func TestEachAbandonmentLeapsThoughTheClockIsBehindTheRestore(t *testing.T) {
+	knownbug.Expect(t, "the second abandonment")
+	const at = 1_800_000_000
+	r, requireLeap := leapingRig(t)
+	r.restore(at*1000, ranOnMS)
+	requireLeap(0, "a restore")
+	requireLeap(at-3600, "an abandonment by a clock that is behind")
+	requireLeap(at-3500, "the second abandonment")
 }
