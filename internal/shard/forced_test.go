@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -54,4 +55,26 @@ func TestAMessageThatAnAbandonedStepMayHaveSentAwaitsARuling(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestATractorsNewMessageAfterItsLostStepsWereRejectedIsNotHeld(t *testing.T) {
+	knownbug.Expect(t, "it is parked as a repeat")
+	const afterRejection = secondBoot + 1
+	lost, survivor, receiver := newRig(t), newRig(t), newRig(t)
+	anew := func(r *rig, run uint64) *pb.Command {
+		return r.step(job, &entry{Run: run, Epoch: 2, Begin: &tesselv1.Begin{Host: hostOf(firstBoot)}})
+	}
+	tell := func(r *rig, command string) *pb.Command {
+		return r.step(job, &entry{Messages: []*tesselv1.Message{{To: other, Command: command}}})
+	}
+	lost.ok(lost.begin(job, firstBoot))
+	survivor.ok(survivor.begin(job, firstBoot))
+	lost.ok(anew(lost, secondBoot))
+	lost.ok(tell(lost, "lost"))
+	receiver.ok(st.Deliver(lost.fronts()[0]))
+
+	require.Equal(t, pb.Verdict_ACCEPTED, survivor.forced(anew(survivor, afterRejection)).Verdict)
+	require.Equal(t, pb.Verdict_ACCEPTED, survivor.forced(tell(survivor, "new")).Verdict)
+	receiver.ok(st.Deliver(survivor.fronts()[0]))
+	require.Len(t, receiver.inbox(other), 2, "it is parked as a repeat")
 }
