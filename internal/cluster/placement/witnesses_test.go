@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestWitnesses(t *testing.T) {
@@ -61,4 +62,20 @@ func TestWitnesses(t *testing.T) {
 			require.Equal(t, c.want, Witnesses(m, c.voters, c.wanted, c.want, well, met), "the choice must come to rest")
 		})
 	}
+}
+
+func TestNoDeadWitnessIsTakenOnWhileOneThatNeverMetItIsAway(t *testing.T) {
+	knownbug.Expect(t, "the change would never be saved")
+	well := func(id uint64) bool { return id == 2 || id == 3 }
+	met := func(witness, id uint64) bool { return witness != 5 || well(id) }
+	chosen := Witnesses(found(5, 1).m, []uint64{1, 2, 3}, []uint64{5, 2, 3}, []uint64{5}, well, met)
+	require.Equal(t, []uint64{5}, chosen, "the change would never be saved")
+}
+
+func TestTheLastWitnessIsSucceededByTheOnlyServerThatItNeverMet(t *testing.T) {
+	knownbug.Expect(t, "no witness would be left")
+	well := func(id uint64) bool { return id != 1 && id != 3 }
+	met := func(witness, id uint64) bool { return witness != 2 || id != 1 }
+	chosen := Witnesses(found(5, 1).m, []uint64{3, 4, 5}, []uint64{2, 4, 5}, []uint64{2}, well, met)
+	require.Equal(t, []uint64{1, 2}, chosen, "no witness would be left")
 }
