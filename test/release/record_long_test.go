@@ -5,6 +5,7 @@ package release
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -150,4 +151,11 @@ func (s *realSite) pack(file string, hosts ...string) {
 	}
 	require.NoError(s.t, files.Close())
 	require.NoError(s.t, os.WriteFile(file, archive.Bytes(), 0o644))
+}
+
+func (y *yard) requireOutboxFull() {
+	ctx, cancel := context.WithTimeout(y.t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := y.client.Send(ctx, request("full", depot.Order{Note: "one more", To: nowhere}))
+	require.ErrorContains(y.t, err, "not yet delivered")
 }

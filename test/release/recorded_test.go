@@ -72,13 +72,6 @@ func (s *memorySite) resume(release string) *recording {
 	return kept
 }
 
-func (y *yard) requireOutboxFull() {
-	ctx, cancel := context.WithTimeout(y.t.Context(), 2*time.Second)
-	defer cancel()
-	_, err := y.client.Send(ctx, request("full", depot.Order{Note: "one more", To: nowhere}))
-	require.ErrorContains(y.t, err, "not yet delivered")
-}
-
 func (s *memorySite) requireWhole(kept *recording) {
 	s.await("the servers are whole", s.serversAreWhole)
 	for name, want := range kept.Journals {
@@ -124,7 +117,11 @@ func TestAReleasesDisksOpenWhole(t *testing.T) {
 		require.Less(t, s.order("box0", depot.Order{Note: "keyed", Lift: true, Key: "key"}).Position, position, "its request id is remembered")
 		s.order("box1", depot.Order{Note: "the same key", Key: "key"})
 		s.awaitNotes(noting, "dropped the same key")
-		s.requireOutboxFull()
+		// One attempt. A client retries until its deadline, and rightly says "unknown" if that cuts its last attempt short.
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		receipt, err := s.Direct("s1").Send(ctx, request("full", depot.Order{Note: "one more", To: nowhere}))
+		require.Contains(t, fmt.Sprint(receipt.GetRefusal(), err), "not yet delivered")
 		time.Sleep(farOff)
 		s.awaitNotes(noting, "rang far off")
 		// Meanwhile the replicas were compared. s1 applied under that release what the others have replayed under this one.
