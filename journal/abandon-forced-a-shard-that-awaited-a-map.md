@@ -22,6 +22,6 @@ I then had the survey ask the witnesses whether they vouch. A leader had meanwhi
 
 ## A copy from the lost server
 
-A tester saw the command refused for up to 30 s if the lost server had been sending a copy. A replica that is taking one is "not stuck", and a silent stream ends only after a minute.
+A model's test run saw the command refused for up to 30 s if the lost server had been sending a copy. A replica that is taking one is "not stuck", and a silent stream ends only after a minute.
 A survey now ends a copy from a named server that is silent and has sent nothing for a second: `multiraft.TestACopyFromALostServerDoesNotHoldUpItsAbandonment`.
 On real processes, one of two tries needed retries before the change and none of three after it. Those servers were killed, and I did not see that refusal's text, so it may have had another cause.

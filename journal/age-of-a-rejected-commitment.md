@@ -6,4 +6,6 @@
 
 **Fix.** The row has the time. For an older row it is read from the rejected step.
 
+**Cost.** The time takes [11 bytes in each row](listing-by-age-and-the-archive.md). An older row costs a read of its rejected step.
+
 **Tests.** `shard.TestARejectedStepsCommitmentIsListedByThatStepsTime`.

@@ -1,6 +1,6 @@
 # A survivor that was abandoned in its turn came back, and stopped the site
 
-**Found by** a model, while it wrote a regression test of whole sites for a tester's earlier find. One server of three goes on alone. The other two return, and it fails before they have caught up. It is abandoned, and later switched on.
+**Found by** a model, while it wrote a regression test of whole sites for what an earlier test run had found. One server of three goes on alone. The other two return, and it fails before they have caught up. It is abandoned, and later switched on.
 
 ## It deposed the new leader
 

@@ -8,4 +8,6 @@
 
 **Left.** A listing that leaves out only older points is still believed.
 
+**Cost.** Pruning waits for a listing that has that series. It was not measured.
+
 **Tests.** `backup.TestAListingThatIsFalselyEmptyPrunesNothing`.

@@ -6,6 +6,8 @@
 
 **Fix.** A read stops at a segment that is not here, and waits for it with no turn.
 
+**Cost.** Not measured.
+
 **Tests.** `archiver.TestReadersThatWaitForTheArchiveHoldUpNoLiveFeed`.
 
 **Left.** A feed reads the entry at its cursor, even with `from_now`. If `local_history_mib` leaves a shard less than a segment, and its last entry ends one, that needs the archive, as the manual says.

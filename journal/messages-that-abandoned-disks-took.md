@@ -13,7 +13,7 @@
 - What is sent again is an echo, so its actions are in doubt. It lasts from the time of the sender's entry, so no shard needs to know when its lost history ran.
 - An echo's own messages may repeat those of the lost step, at a receiver that lost nothing. So each journal records where it went on, and a receiver whose mark is beyond that parks the echo's message as `may_repeat`. The first design missed this.
 
-**A second bug.** The tester had also seen tractors' messages applied twice, and on real processes it repeated, action and all. A tractor uploaded a step again that only the abandoned disks had saved. Its message then had new leaps, and passed for new. Now a receiver parks such a message, if the tractor's chain went on unbroken and the position is one that it has had.
+**A second bug.** That test run had also seen tractors' messages applied twice, and on real processes it repeated, action and all. A tractor uploaded a step again that only the abandoned disks had saved. Its message then had new leaps, and passed for new. Now a receiver parks such a message, if the tractor's chain went on unbroken and the position is one that it has had.
 
 **Cost.** Each delivery within a site reads and writes one more row, and live state has one more for each pair of sender and receiver. That was not measured.
 After an abandonment, each queue to a forced shard waits for one question to its receiver, and each new leader looks through those rows.

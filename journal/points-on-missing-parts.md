@@ -6,4 +6,6 @@
 
 **Fix.** It looks first.
 
+**Cost.** Not measured. The look was made before too, but later.
+
 **Tests.** `backup.TestAKeeperPublishesNothingOnPartsThatWentBeforeItBegan`.

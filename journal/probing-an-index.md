@@ -6,4 +6,6 @@
 
 **Fix.** It draws only segments of entries.
 
+**Cost.** The probe does not notice a missing index, which only makes reads slower.
+
 **Test.** `archiver.TestAnArchiveThatWasEmptiedIsFilledAgainWithinSeconds`, unchanged.

@@ -8,4 +8,6 @@
 
 **Left.** Objects that are already stored stay slow until they are written again.
 
+**Cost.** Not measured.
+
 **Tests.** `s3.TestAnObjectHasATypeThatNoStoreTakesForText`.

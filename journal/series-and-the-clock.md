@@ -6,4 +6,6 @@
 
 **Fix.** A series begins at least a millisecond after the one that it follows.
 
+**Cost.** After the clock has gone back, a series bears a later time than the clock showed.
+
 **Tests.** `backup.TestASeriesBeginsAfterTheLastThoughTheClockGoesBack` checks that order, not the pruning itself.

@@ -6,4 +6,6 @@
 
 **Fix.** A load goes on from a standby only if all that it needs is on the leader. Otherwise it gets the snapshot.
 
+**Cost.** Such a load reads the snapshot and its tail, as one without a standby does. That was not measured.
+
 **Tests.** `store.TestALoadFromAStandbyThatIsInDroppedHistoryGetsTheSnapshot`.

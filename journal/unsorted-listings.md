@@ -6,4 +6,6 @@
 
 **Fix.** The catalog sorts, and a store promises no order.
 
+**Cost.** One sort for each listing. It was not measured.
+
 **Tests.** `backup.TestARestoreReadsTheNewestBackupOfAStoreThatDoesNotSort`.
