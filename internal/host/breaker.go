@@ -77,8 +77,8 @@ func (f *floor) review(waiting int, now time.Duration) {
 
 // ticket is a breaker's leave for one call.
 type ticket struct {
-	era                   int
-	probe, round, retried bool
+	era            int
+	probe, retried bool
 }
 
 func newBreaker(most int) breaker {

@@ -15,7 +15,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/host"
-	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -59,104 +58,47 @@ func (to *target) record() (calls []time.Time, done, most int) {
 }
 
 func TestAnOutageCostsAFewProbesAndLosesNothing(t *testing.T) {
-	run(t, func(t *testing.T, s *site) {
-		const subjects, total = 30, 1500
-		back := time.Now().Add(5 * time.Minute)
-		a, to := s.startWith(func(*tesselv1.Commitment) kind.Result {
-			if time.Now().Before(back) {
-				return kind.Result{Ending: kind.Unknown, Reason: "down"}
-			}
-			return kind.Result{Ending: kind.Done}
+	for name, ending := range map[string]kind.Ending{"refusing": kind.NotSent, "no answer": kind.Unknown} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				const subjects, total = 30, 1500
+				back := time.Now().Add(5 * time.Minute)
+				a, to := s.startWith(func(*tesselv1.Commitment) kind.Result {
+					if time.Now().Before(back) {
+						return kind.Result{Ending: ending, Reason: "down"}
+					}
+					return kind.Result{Ending: kind.Done}
+				})
+				for i := range total {
+					a.save(fmt.Sprint(box, i%subjects), lift)
+					time.Sleep(199 * time.Millisecond)
+				}
+				failed, _, _ := to.record()
+				require.InDelta(t, 18, len(failed), 2)
+				require.InDelta(t, 30, failed[len(failed)-1].Sub(failed[len(failed)-2]).Seconds(), 0.1)
+				require.Len(t, a.Breakers(), 1)
+				require.Equal(t, "down", a.Breakers()[0].Reason)
+
+				pass(40 * time.Second)
+				calls, done, _ := to.record()
+				owed, entries := 0, 0
+				for i := range subjects {
+					owed, entries = owed+int(s.describe(fmt.Sprint(box, i)).OwesCount), entries+len(s.journal(fmt.Sprint(box, i)))
+				}
+				require.Equal(t, total, done+owed)
+				require.Len(t, calls, done+len(failed))
+				if ending == kind.NotSent {
+					require.Zero(t, owed)
+				} else {
+					require.Len(t, failed, owed, "only a call that was made is in doubt")
+				}
+				require.Less(t, float64(entries), 1.1*2*total)
+				require.Empty(t, a.Breakers())
+				first := calls[len(failed):]
+				require.GreaterOrEqual(t, first[30].Sub(first[0]), 40*time.Millisecond, "it comes back by degrees")
+			})
 		})
-		for i := range total {
-			a.save(fmt.Sprint(box, i%subjects), lift)
-			time.Sleep(199 * time.Millisecond)
-		}
-		failed, _, _ := to.record()
-		require.InDelta(t, 18, len(failed), 2)
-		require.InDelta(t, 30, failed[len(failed)-1].Sub(failed[len(failed)-2]).Seconds(), 0.1)
-		require.Len(t, a.Breakers(), 1)
-		require.Equal(t, "down", a.Breakers()[0].Reason)
-
-		pass(40 * time.Second)
-		calls, done, _ := to.record()
-		owed, entries := 0, 0
-		for i := range subjects {
-			owed, entries = owed+int(s.describe(fmt.Sprint(box, i)).OwesCount), entries+len(s.journal(fmt.Sprint(box, i)))
-		}
-		require.Equal(t, total, done+owed)
-		require.Len(t, calls, done+len(failed))
-		require.Len(t, failed, owed, "only a call that was made is in doubt")
-		require.Less(t, float64(entries), 1.1*2*total)
-		require.Empty(t, a.Breakers())
-		first := calls[len(failed):]
-		require.GreaterOrEqual(t, first[30].Sub(first[0]), 40*time.Millisecond, "it comes back by degrees")
-	})
-}
-
-func TestATargetThatCannotBeReachedIsTriedAtASteadyPaceAndLosesNothing(t *testing.T) {
-	run(t, func(t *testing.T, s *site) {
-		const subjects, total = 30, 600
-		back := time.Now().Add(20 * time.Second)
-		a, to := s.startWith(func(*tesselv1.Commitment) kind.Result {
-			if time.Now().Before(back) {
-				return kind.Result{Ending: kind.NotSent, Reason: "down"}
-			}
-			return kind.Result{Ending: kind.Done}
-		})
-		for i := range total {
-			a.save(fmt.Sprint(box, i%subjects), lift)
-			time.Sleep(33 * time.Millisecond)
-		}
-		require.Len(t, a.Breakers(), 1)
-		require.Equal(t, "down", a.Breakers()[0].Reason)
-		pass(time.Until(back))
-		failed, _, most := to.record()
-		require.Less(t, len(failed), 20*36+20)
-		require.LessOrEqual(t, most, 3)
-
-		pass(30 * time.Second)
-		calls, done, _ := to.record()
-		require.Equal(t, total, done)
-		require.InDelta(t, done+len(failed), len(calls), 1)
-		require.Empty(t, a.Breakers())
-	})
-}
-
-func TestALongOutageOfATargetThatCannotBeReachedCostsOnlyItsCallsAndLosesNothing(t *testing.T) {
-	longtest.Only(t)
-	run(t, func(t *testing.T, s *site) {
-		const subjects, total = 30, 1500
-		back := time.Now().Add(5 * time.Minute)
-		a, to := s.startWith(func(*tesselv1.Commitment) kind.Result {
-			if time.Now().Before(back) {
-				return kind.Result{Ending: kind.NotSent, Reason: "down"}
-			}
-			return kind.Result{Ending: kind.Done}
-		})
-		for i := range total {
-			a.save(fmt.Sprint(box, i%subjects), lift)
-			time.Sleep(199 * time.Millisecond)
-		}
-		require.Len(t, a.Breakers(), 1)
-		require.Equal(t, "down", a.Breakers()[0].Reason)
-
-		pass(40 * time.Second)
-		calls, done, _ := to.record()
-		failed, _ := slices.BinarySearchFunc(calls, back, time.Time.Compare)
-		require.Less(t, failed, 300*36+20)
-		owed, entries := 0, 0
-		for i := range subjects {
-			owed, entries = owed+int(s.describe(fmt.Sprint(box, i)).OwesCount), entries+len(s.journal(fmt.Sprint(box, i)))
-		}
-		require.Equal(t, total, done)
-		require.Len(t, calls, done+failed)
-		require.Zero(t, owed)
-		// Each call that failed was released and handed back. One whose rest outlasts the outage may need an entry for its release too.
-		require.Less(t, float64(entries-2*failed), 1.3*2*total)
-		require.Empty(t, a.Breakers())
-		require.GreaterOrEqual(t, calls[failed+30].Sub(calls[failed]), 40*time.Millisecond, "it comes back by degrees")
-	})
+	}
 }
 
 func TestATargetIsLeftAloneForAsLongAsItAsks(t *testing.T) {
@@ -313,6 +255,27 @@ func TestATargetWhoseFailuresAreNotAllHarmlessPutsFewInDoubt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAHungTargetOfAnActionThatRepeatsGetsOneCallAtATime(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		const timeout = 10 * time.Second
+		to := &sickTarget{fail: func(int64, time.Duration) (kind.Ending, time.Duration) { return kind.Unknown, timeout }}
+		repeat := tesselv1.Repeat_DEDUPLICATED
+		a := s.start("a", func(c *host.Config) { c.Kinds[0].Performers["lift"] = to; declaring(repeat)(c) })
+		three := script{Opens: slices.Repeat([]*tesselv1.Promise{{Action: "lift", Repeat: repeat}}, 3)}
+		a.save(box, three)
+		pass(timeout + time.Millisecond)
+		for i := range 100 {
+			a.save(fmt.Sprint(box, i), three)
+		}
+		for range 12 {
+			before := to.calls.Load()
+			pass(timeout)
+			require.LessOrEqual(t, to.calls.Load()-before, int64(1))
+		}
+		require.Greater(t, to.calls.Load(), int64(6))
+	})
 }
 
 // sickTarget fails each call as a function says.

@@ -42,7 +42,7 @@ func (s *slots) hasRoom(used int, retried bool) bool {
 	if s.breaker.backlog {
 		s.ahead = 0
 	}
-	return s.hold == nil && (s.breaker.hasRoom(used-s.ahead, retried) || s.roundHasRoom(used))
+	return s.hold == nil && s.breaker.hasRoom(used-s.ahead, retried)
 }
 
 // start makes an attempt's call as soon as a goroutine is free for it.

@@ -49,7 +49,7 @@ func (a *incarnation) startChecks() {
 		if repeats || a.rests(c, checkCall) || a.delayed(c.Id) {
 			continue
 		}
-		if _, taken := a.takeSlot(&action.checks.untried, false); !taken {
+		if _, taken := a.takeSlot(&action.checks.untried, nil, false); !taken {
 			continue
 		}
 		if a.checking == nil {

@@ -33,7 +33,7 @@ type commitments struct {
 	// tickets are for the releases of the step that is being drafted.
 	tickets []ticket
 	// throttled means that a commitment waits for one of this subject's attempts to end.
-	throttled, roundsPaused bool
+	throttled bool
 	// choresDue means that some commitment may be ready to release, cancel or check.
 	choresDue bool
 }

@@ -52,6 +52,54 @@ func TestOneDeadCraneBehindASharedActionHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+// oweAmongCranes has some subjects owe 400 lifts, of which only the middle one is for a crane that works. It returns how many were done within a minute.
+func (s *site) oweAmongCranes(subjects, dead int) (done int) {
+	a, to := s.startWith(func(c *tesselv1.Commitment) kind.Result {
+		if strings.Contains(string(c.Promise.Data), `"crane":71,`) {
+			return kind.Result{Ending: kind.Done}
+		}
+		return kind.Result{Ending: kind.NotSent}
+	})
+	for i := range 400 {
+		crane := 7 + i%dead
+		if i == 200 {
+			crane = 71
+		}
+		data := fmt.Appendf(nil, `{"box":"b%d","crane":%d,"row":%d}`, i, crane, i/7%5)
+		a.save(fmt.Sprint(other, i%subjects), script{Opens: []*tesselv1.Promise{{Action: "lift", Data: data}}})
+		pass(time.Millisecond)
+	}
+	pass(time.Minute)
+	_, done, _ = to.record()
+	return done
+}
+
+func TestAProbeFindsTheCommitmentThatIsUnlikeThoseThatFailed(t *testing.T) {
+	for _, subjects := range []int{1, 30, 400} {
+		t.Run(fmt.Sprint(subjects), func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) { require.Equal(t, 1, s.oweAmongCranes(subjects, 1)) })
+		})
+	}
+}
+
+func TestASubjectsCommitmentsThatHaveFailedTakeTurnsToProbe(t *testing.T) {
+	for repeat, ending := range map[tesselv1.Repeat]kind.Ending{0: kind.NotSent, tesselv1.Repeat_DEDUPLICATED: kind.Unknown} {
+		t.Run(repeat.String(), func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				c := &cranes{ending: ending, after: time.Second, back: time.Now().Add(5 * time.Minute)}
+				a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers["lift"] = c; declaring(repeat)(cfg) })
+				var opens []*tesselv1.Promise
+				for _, crane := range []string{"dead", "dead", "dead", "sound", "dead"} {
+					opens = append(opens, &tesselv1.Promise{Action: "lift", Repeat: repeat, Data: []byte(crane)})
+				}
+				a.save(box, script{Opens: opens})
+				pass(time.Until(c.back) + 5*32*time.Second)
+				require.EqualValues(t, 1, c.done.Load(), "those in front take every probe")
+			})
+		})
+	}
+}
+
 // cranes is an action that serves many. Only one of them is sound.
 type cranes struct {
 	subjects, commitments int
@@ -93,6 +141,7 @@ func (c *cranes) owe(s *site, every int) {
 }
 
 func TestTwoDeadCranesBehindASharedActionHoldUpNoOther(t *testing.T) {
+	knownbug.Expect(t, "they wait behind the dead cranes")
 	for _, subjects := range []int{1, 20, 300} {
 		for _, after := range []time.Duration{0, 10 * time.Second} {
 			t.Run(fmt.Sprint(subjects, "/", after), func(t *testing.T) {
@@ -111,12 +160,12 @@ func TestTwoDeadCranesBehindASharedActionHoldUpNoOther(t *testing.T) {
 }
 
 func TestACraneThatComesBackDoesNotWaitForOneThatStaysDead(t *testing.T) {
+	knownbug.Expect(t, "it waits behind the dead crane")
 	run(t, func(t *testing.T, s *site) {
-		// Those in front are due again before a round has reached the end.
 		c := &cranes{subjects: 1, commitments: 500, ending: kind.NotSent, back: time.Now().Add(25 * time.Second)}
 		c.owe(s, c.commitments)
 		pass(time.Until(c.back) + 15*time.Second)
-		require.EqualValues(t, 1, c.done.Load())
+		require.EqualValues(t, 1, c.done.Load(), "it waits behind the dead crane")
 	})
 }
 

@@ -15,30 +15,26 @@ import (
 
 // This file gives each action's breaker its results, its timer and its voice.
 
-// observe tells an attempt's breaker how the call ended, and reports whether that alone spaces the tries.
-func (a *incarnation) observe(at *attempt, result kind.Result) (spaces bool) {
+// observe tells an attempt's breaker how the call ended, and reports whether that is open.
+func (a *incarnation) observe(at *attempt, result kind.Result) (open bool) {
 	h, s, now := a.table.host, at.action.starts, at.savedAt+at.took
 	if h.withoutBreakers {
 		return false
 	}
 	s.mu.Lock()
 	b, before := &s.breaker, s.breaker
-	if !b.open || !at.ticket.round { // Or a long outage would make slow saves seem usual.
-		b.saves.Add(at.saveTook, b.backlog && !b.open)
-	}
+	b.saves.Add(at.saveTook, b.backlog && !b.open)
 	if result.Ending == kind.Done || result.Ending == kind.Failed {
+		s.failing = common{}
 		b.answered(at.ticket, s.waiting(), now)
 		if h.provisional == nil {
 			s.earn(at)
 		}
 		b.backlog = b.backlog && (b.open || b.window < b.most || s.waiting() > 0)
 	} else {
-		harmless := s.rounds.failed(at, result, now)
-		// However many calls a round makes, the gaps between probes grow as they would without it.
-		if !b.open || !at.ticket.round || !harmless {
-			if gap := b.failed(at.ticket, result, now); gap > 0 {
-				s.probeAfter(gap)
-			}
+		s.failing.add(a.id, at.commitment.Promise.Data)
+		if gap := b.failed(at.ticket, result, now); gap > 0 {
+			s.probeAfter(gap)
 		}
 	}
 	if result.RetryAfter > 0 {
@@ -47,17 +43,17 @@ func (a *incarnation) observe(at *attempt, result kind.Result) (spaces bool) {
 	if b.open && !before.open {
 		b.since = h.clock.Now()
 	}
-	after, spaces := *b, b.open && !s.goesRound()
+	after := *b
 	s.mu.Unlock()
 
 	// A target that limits its rate opens the breaker every second, so only a probe that fails is worth a line.
 	name := at.commitment.Promise.Action
 	if after.open && before.open && after.failedProbes == 1 && before.failedProbes == 0 {
-		h.log.Warn("an action's calls fail, so this host holds them back", "kind", a.kind.Name(), "action", name, "reason", after.reason)
+		h.log.Warn("an action's calls fail, so this host holds them back and probes with one at a time", "kind", a.kind.Name(), "action", name, "reason", after.reason)
 	} else if before.open && !after.open && before.failedProbes > 0 {
 		h.log.Info("an action's calls succeed again", "kind", a.kind.Name(), "action", name, "failed_probes", before.failedProbes)
 	}
-	return spaces
+	return after.open
 }
 
 // hold is a target's wish for no calls.
@@ -90,11 +86,14 @@ func (s *slots) probeAfter(gap time.Duration) {
 	if s.probeTimer != nil {
 		s.probeTimer.Stop()
 	}
+	s.offers = 0
 	var timer *time.Timer
 	timer = time.AfterFunc(gap, func() {
 		s.mu.Lock()
 		if s.probeTimer == timer {
-			s.breaker.probeDue = true
+			if s.breaker.probeDue = true; s.breaker.open {
+				s.offerProbe()
+			}
 		}
 		s.mu.Unlock()
 		s.give(0)
@@ -106,7 +105,7 @@ func (s *slots) probeAfter(gap time.Duration) {
 func (s *slots) honours(t ticket) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.hold == nil && (!s.breaker.open || t.era == s.breaker.era || t.round && s.goesRound())
+	return s.hold == nil && (!s.breaker.open || t.era == s.breaker.era)
 }
 
 // forgo lets another probe take the place of one that made no call.
@@ -122,8 +121,7 @@ func (h *Host) Breakers() (open []*tesselv1.Breaker) {
 		for name, action := range k.actions {
 			s := action.starts
 			s.mu.Lock()
-			resting := s.goesRound() && h.clock.Uptime()-s.rounds.failedAt <= actionBackoff.Last+slowRoundGap
-			if b := &s.breaker; b.open && (!b.probeDue || s.waiting() > 0 || resting) {
+			if b := &s.breaker; b.open && (!b.probeDue || s.waiting() > 0) {
 				open = append(open, &tesselv1.Breaker{
 					Kind: kindName, Action: name, Reason: refusal.Clip(b.reason), FailedProbes: uint32(b.failedProbes), Since: timestamppb.New(b.since),
 				})

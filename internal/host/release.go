@@ -43,7 +43,7 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 		line = &action.starts.retried
 	}
 	due := a.retries[c.Id].at
-	ticket, taken := a.takeSlot(line, a.longestWaits.goesBefore(line, due))
+	ticket, taken := a.takeSlot(line, c.Promise.Data, a.longestWaits.goesBefore(line, due))
 	if taken {
 		a.slotsHeld, a.tickets = a.slotsHeld+1, append(a.tickets, ticket)
 		a.table.ending.attempts.Add(1)
@@ -220,7 +220,7 @@ func (a *incarnation) end(at *attempt, result kind.Result) {
 	switch {
 	case c.Release.Epoch != a.epoch:
 	case unsent && heldBack:
-		a.setRetry(c.Id, retry{failures: 1}) // The breaker spaces its tries.
+		a.setRetry(c.Id, retry{failures: 1, at: a.uptime()}) // The breaker spaces its tries.
 	case unsent:
 		a.delay(c.Id)
 	case result.Ending == kind.Failed && c.Repeats > 0 && a.current(at):
@@ -255,9 +255,6 @@ func (a *incarnation) drop(at *attempt) {
 	starts := at.action.starts
 	if at.ticket.probe && !at.observed {
 		starts.forgo(at.ticket)
-	}
-	if at.ticket.round {
-		starts.endInRound()
 	}
 	if !at.observed || !a.keepSlot(starts) {
 		starts.give(1)

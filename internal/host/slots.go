@@ -50,7 +50,9 @@ type slots struct {
 	untried, retried line
 	breaker          breaker
 	probeTimer       *time.Timer
-	rounds           rounds
+	// failing is of the calls that have failed since the last success. offers is one more than how many waiters may yet pass a probe on.
+	failing common
+	offers  int
 	// hold is nil unless the target has asked for no call yet. That outlasts whatever the breaker does meanwhile.
 	hold *hold
 	calls
@@ -71,8 +73,8 @@ func newSlots(most int) *slots {
 func (s *slots) waiting() int { return s.untried.waiters.Len() + s.retried.waiters.Len() }
 
 // takeSlot takes a slot, or else arranges for the subject's chores to run when one is free.
-// If it yields, it leaves a scarce one to another of the subject's commitments.
-func (a *incarnation) takeSlot(l *line, yields bool) (_ ticket, taken bool) {
+// If it yields, it leaves a probe to another of the subject's commitments.
+func (a *incarnation) takeSlot(l *line, payload []byte, yields bool) (_ ticket, taken bool) {
 	called, queued := slices.Contains(a.offeredSlots, l), slices.Contains(a.awaitedSlots, l)
 	if queued && !called {
 		return ticket{}, false
@@ -85,21 +87,17 @@ func (a *incarnation) takeSlot(l *line, yields bool) (_ ticket, taken bool) {
 	}
 	// Only a subject that was called may pass those that wait before it.
 	first := called || l.waiting() == 0 || l == &l.untried && l.waiters.Len() == 0 && l.breaker.wary()
-	inWindow := l.breaker.hasRoom(l.used-l.ahead, l == &l.retried)
-	passes := called && yields && l.goesRound() && (l.breaker.open || !inWindow)
+	passes := called && l.breaker.open && (yields || l == &l.untried && l.offers > 0 && l.failing.fits(a.id, payload))
 	switch {
-	case !inWindow && l.goesRound() && a.sitsOutRounds(l.slots):
 	case first && !passes && l.hasRoom(l.used, l == &l.retried):
-		if l.used++; !inWindow {
-			return l.issueInRound(l == &l.retried), true
-		}
+		l.used++
 		t := l.breaker.issue(l == &l.retried)
 		if t.probe {
 			l.probeAfter(actionBackoff.Last) // In case it never ends.
 		}
 		return t, true
 	case queued:
-	case l.waiting() >= actionSlots && a.table.host.overBudget():
+	case !passes && l.waiting() >= actionSlots && a.table.host.overBudget():
 		// A waiter stays in memory. This one may leave it, and its shard's leader will wake it again.
 		a.setAlarm(a.uptime() + actionBackoff.Last)
 	default:
@@ -115,12 +113,12 @@ func (s *slots) give(n int) {
 	s.mu.Lock()
 	s.used -= n
 	l := &s.retried
-	if l.waiters.Len() == 0 || s.untried.waiters.Len() > 0 && s.breaker.wary() && (!s.rounds.retriedIsNext || !s.roundHasRoom(s.used)) {
+	if l.waiters.Len() == 0 || s.untried.waiters.Len() > 0 && s.breaker.wary() {
 		l = &s.untried
 	}
 	if s.hasRoom(s.used+s.breaker.gathered(), l == &s.retried) && l.waiters.Len() > 0 {
-		// Probes come from both ends in turn, so that a backlog for dead cranes does not take them all.
-		if s.breaker.open && !s.goesRound() && s.breaker.failedProbes%2 == 1 && l == &s.untried {
+		// Probes that all have passed on come from both ends in turn, so that a backlog for dead cranes does not take them all.
+		if s.offers = max(s.offers-1, 0); s.offers == 0 && s.breaker.open && s.breaker.failedProbes%2 == 1 && l == &s.untried {
 			next = l.waiters.PopNewest()
 		} else {
 			next = l.waiters.Pop()
@@ -163,6 +161,27 @@ func (a *incarnation) passOnSlots() {
 		s.give(0)
 	}
 	a.keptSlots, a.offeredSlots = nil, nil
+}
+
+// longestWaits has, for each of a subject's lines, the earliest time at which a commitment that found no slot fell due.
+// Chores go through commitments in order, so without it those in front could take all of a subject's turns.
+type longestWaits struct{ last, next map[*line]time.Duration }
+
+func (w *longestWaits) beginChores() { w.last, w.next = w.next, nil }
+
+func (w *longestWaits) goesBefore(l *line, due time.Duration) bool {
+	earliest, found := w.last[l]
+	return found && earliest < due
+}
+
+func (w *longestWaits) note(l *line, due time.Duration) {
+	if earliest, found := w.next[l]; found && earliest <= due {
+		return
+	}
+	if w.next == nil {
+		w.next = map[*line]time.Duration{}
+	}
+	w.next[l] = due
 }
 
 func without[T comparable](list []T, item T) []T {
