@@ -2,7 +2,7 @@
 
 **Found by** a model's test run on real processes. A subject had 230 slow calls under way, or a tractor kept 256 for a dead target. A second target failed for a few seconds, and got no call from it afterwards.
 
-**Cause.** A regression from the rule that [rounds](one-dead-crane-behind-a-shared-action.md) leave a subject 32 slots. Such a subject stayed out of the line for slots, and only the end of one of its own calls woke it.
+**Cause.** A regression from the rule that rounds leave a subject 32 slots. Such a subject stayed out of the line for slots, and only the end of one of its own calls woke it.
 
 **Fix.** A subject sits out only while it has a call of that round under way, and it looks again each second. A tractor counts only that action's calls, as its limit does.
 
@@ -12,3 +12,5 @@
 
 **Tests.** `host.TestASubjectWithManySlowCallsStillReachesATargetThatFailedForAWhile`, `edge.TestATargetThatComesBackIsCalledBesideOneThatIsDown`.
 The second passed without the fix at first, since its target could be checked, and each check woke the subject.
+
+**Since.** Rounds are [undone](rounds-flooded-a-failing-target.md), and this rule with them. The tests stay.

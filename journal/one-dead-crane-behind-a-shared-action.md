@@ -1,30 +1,25 @@
 # One dead crane behind a shared action held up the others
 
-**Found** by a model's reading of the code, in [breakers.md](breakers.md), and shown on real processes. **Fixed** where a failed call is harmless.
+**Found** by a model's reading of the code, in [breakers.md](breakers.md), and shown on real processes. It is **only partly fixed**.
 
 **Cause.** A breaker is for a whole action. Each untried commitment for the dead crane took one probe, up to 30 s apart, so a sound one behind 50 of them waited for over 20 minutes.
+Among one subject's commitments that had all failed, the first took every probe, so a crane that came back was not called at all.
 
-**Fix.** While the latest failure was not sent, or its action repeats, the host goes round all waiting commitments at 36 calls a second, besides what the breaker allows. Each keeps its own back-off, of 30 s at most.
-Those that were never tried and those that have failed take turns, and a subject's longest wait goes first. It has as many calls under way as the failures' duration needs, and else one more a second, in case the target has begun to hang.
-An action that is never repeated has four at most, and a call that ends in doubt stops its rounds for 30 s, doubling to 10 minutes.
-On real processes, five sound commitments among 200 were done in 2 s in both cases below.
-
-**Cost.** A target that refused connections for five minutes, with 1,500 commitments, gets up to 10,700 calls where it had got 18. Each writes two entries, so an outage can add 72 entries a second for each action on each host.
-An action that repeats has more commitments in doubt meanwhile. A commitment may rest for up to 30 s after its target is back, where all used to follow the first success.
+**Fix.** The breaker keeps what all the calls that failed since the last success had in common: their subject, and pieces of their payloads between commas. A probe is offered down the line, for a second at most,
+to a commitment that lacks any of that. Failing one, probes come from both ends of the line in turn. Their gaps are as before. Of a subject's commitments that have failed, the one that has waited longest goes first.
+On real processes, five sound commitments among 600 were done in 11 s, and a crane that came back beside four dead calls was called after 28 s. At 72dbc1e neither had happened after 100 s.
 
 **What failed.**
 - Probing from both ends alone missed whatever had many dead ones on both sides.
-- Probing first what lacked the JSON fields that all failed calls shared. Two dead cranes share none. A sound crane that failed once erased the common field, and ten rarely set flags used up a probe each. That guess is gone.
-- Counting the rounds' saves in the breaker's gauge made slow saves seem usual, so the backlog no longer yielded to callers.
-- At 50 calls a second, CI's outage on real processes grew the journals by 1.105 times a calm run's bytes, where `TestATargetsOutageLosesAndRepeatsNothing` allows 1.1. At 25 it was 1.06, but a round of 500 then took 20 s, where `TestACraneThatComesBackDoesNotWaitForOneThatStaysDead` allows 15. The pace is the one between that meets both bounds, and it leaves little room on either side. A site that owes far less than that test's 300 a second still grows by a larger share.
-- The first rounds went by the latest failure alone, which a model's test run broke twice. A target that said both 429 and 503 had up to 585 of 600 commitments put in doubt, and one that refused slowly and then hung had 625. Now they have 10 and 15.
+- [Rounds](rounds-flooded-a-failing-target.md), which tried every waiting commitment while failing was harmless. They cured most of what is left below, but broke the promise of one call at a time, and are undone.
 
-**Left.** An action that is never repeated, whose dead crane's calls end in doubt, or take long to fail: four at once get through a line slowly, and every further call under way is one more that a hang can put in doubt. With doubts, the host sees the same as when the whole target hangs, and going round would then put every commitment in doubt, perhaps each for an operator to rule on.
-Only the application can tell the two apart, by an action for each crane. Probes come from both ends there. The guess had helped with one such crane.
+**Cost.** In an outage each probe gives every waiting subject a turn, which writes nothing, and may be a second late. A sound commitment still waits for the next probe.
 
-**Tests.** `host.TestTwoDeadCranesBehindASharedActionHoldUpNoOther`, `host.TestACraneThatComesBackDoesNotWaitForOneThatStaysDead`, `host.TestATargetThatCannotBeReachedIsTriedAtASteadyPaceAndLosesNothing`.
-`host.TestATargetWhoseFailuresAreNotAllHarmlessPutsFewInDoubt` bounds the doubts.
-`host.TestALongOutageOfATargetThatCannotBeReachedCostsOnlyItsCallsAndLosesNothing` bounds the entries. At 50 calls a second its five minutes wrote 31,600, where under 3,300 were written before rounds.
-All but 3,700 are the two of each failed call. Letting a subject's rests end together brought those to 3,330, and was not kept.
-`host.TestACraneWhoseCallsEndInDoubtHoldsUpNoOther`, `host.TestACraneWhoseCallsAreSlowToFailHoldsUpNoOther` and `host.TestTwoCranesWhoseCallsAreSlowToFailHoldUpNoOther` are expected to fail.
-The last has the cases that the first rounds passed, before they were held to four calls at once.
+**Left.** Two dead cranes have no field in common, and a binary payload has no fields. Until a call succeeds, the host then sees the same as in an outage of the whole target, in which trying all is what the breaker is there to prevent.
+Only the application can tell the two apart, by an action for each crane.
+A sound crane that failed once at the outage's start erases the common field, and payloads with ten rarely set flags use up a probe for each. After 100 s, none and one of five sound commitments were done in a model's test run.
+Untried commitments get probes before those that have failed, so one of those waits for as long as new ones keep coming and none succeeds. That is from a reading of the code. The flags and this have no test of their own.
+
+**Tests.** `host.TestOneDeadCraneBehindASharedActionHoldsUpNoOther`, `host.TestAProbeFindsTheCommitmentThatIsUnlikeThoseThatFailed`, `host.TestASubjectsCommitmentsThatHaveFailedTakeTurnsToProbe`.
+Expected to fail: `host.TestTwoDeadCranesBehindASharedActionHoldUpNoOther`, `host.TestACraneThatComesBackDoesNotWaitForOneThatStaysDead`, `host.TestACraneWhoseCallsEndInDoubtHoldsUpNoOther`,
+`host.TestACraneWhoseCallsAreSlowToFailHoldsUpNoOther`, `host.TestTwoCranesWhoseCallsAreSlowToFailHoldUpNoOther`.
