@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pki"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
@@ -74,7 +73,6 @@ func TestARestoredSiteNamesTheTractorsThatItWaitsFor(t *testing.T) {
 }
 
 func TestARestoredSiteStillNamesItsSilentFleetAfterALease(t *testing.T) {
-	knownbug.Expect(t, "the silent fleet is forgotten")
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		const lease = time.Minute
 		fleet := []*tractor{y.park("t1"), y.park("t2"), y.park("t3")}
@@ -96,5 +94,19 @@ func TestARestoredSiteStillNamesItsSilentFleetAfterALease(t *testing.T) {
 		time.Sleep(lease + lease/2)
 		status := y.Await("a status", func(*tesselv1.SiteStatus) bool { return true })
 		require.Contains(t, strings.Join(status.Problems, ""), "tractors are silent", "the silent fleet is forgotten")
+
+		y.Kill(y.Servers()...)
+		y.Start("yard1", "yard2", "yard3")
+		y.Await("a restart does not forget it", func(status *tesselv1.SiteStatus) bool {
+			return strings.Contains(strings.Join(status.Problems, ""), "3 of 3 tractors are silent")
+		})
+		_, err := y.client.Admin().TakeOverSubject(y.ctx, &tesselv1.TakeOverSubjectRequest{Subject: fleet[0].subject})
+		require.NoError(t, err)
+		require.False(t, y.AwaitHealth().Tractors[0].Holds)
+		fleet[1].heal()
+		y.await("it has its subject again", func() bool { return fleet[1].describe().Holder.IsTractor() })
+		require.True(t, y.AwaitHealth().Tractors[2].Holds)
+		time.Sleep(lease + lease/2)
+		require.False(t, y.AwaitHealth().Tractors[2].Holds, "the last one's lease has lapsed")
 	})
 }

@@ -125,7 +125,9 @@ func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
 	if now.Holder != nil {
 		m.endRun(h.Run, &pb.RunRow{Host: now.Holder.Host, Ended: true, Stopped: !entry.Begin.Unvouched, Rebooted: true}, "the tractor started again")
 	}
-	m.register(entry.Run, entry.Begin.Host)
+	if m.register(entry.Run, entry.Begin.Host); entry.Begin.Host.IsTractor() {
+		m.stopAwaiting(h.subject, 0)
+	}
 	h.Epoch, h.Run, h.Ouster, h.AwaitsHost = entry.Epoch, entry.Run, nil, false
 	if h.pin(now.PinnedTo); m.format >= 4 {
 		h.PinEpoch = now.PinEpoch // A pin of an earlier format has none yet.

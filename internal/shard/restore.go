@@ -73,7 +73,7 @@ func (m *Machine) restore(r *pb.Restoration, backupRules uint32) {
 	again := reecho{echo: Echo{MS: echoOfRestore(r).MS}}
 	if r = r.CloneVT(); m.format >= 4 {
 		again, r.Earlier = reecho{echoOfRestore(r), m.restored.GetUntilUnixMs()}, m.restores()
-		r.Awaited = slices.DeleteFunc(slices.Clone(m.restored.GetAwaited()), func(a *pb.AwaitedRun) bool { return a.UntilMs <= m.clock })
+		r.Awaited = slices.Clone(m.restored.GetAwaited())
 		r.AfterUpgrade = backupRules >= 4 && (m.restored == nil || m.restored.AfterUpgrade)
 	}
 	if len(r.Earlier) > mostEarlierRestores {
@@ -192,24 +192,33 @@ func (m *Machine) awaitTractor(run *pb.Run) (awaited []*pb.AwaitedRun) {
 		h := m.head(subject)
 		h.Barriers = append(h.Barriers, &pb.Barrier{Run: run.Id, UntilMs: LeaseEnd(run.Host, m.clock), Restored: true})
 		m.save(h)
-		awaited = append(awaited, &pb.AwaitedRun{Run: run.Id, Subject: subject, UntilMs: LeaseEnd(run.Host, m.clock)})
+		awaited = append(awaited, &pb.AwaitedRun{Run: run.Id, Subject: subject})
 	}
 	return awaited
 }
 
-// AwaitedTractors lists those that held their subjects in a backup, and for which those still wait at a time of the shard's clock.
-func AwaitedTractors(tables Reader, clockMS uint64) (links []*pb.TractorLink, err error) {
+// stopAwaiting strikes a subject or a run from those whose tractors have yet to reach a restored site. It lifts no barrier.
+func (m *Machine) stopAwaiting(subject string, run uint64) {
+	struck := func(a *pb.AwaitedRun) bool { return a.Subject == subject || a.Run == run }
+	if slices.ContainsFunc(m.restored.GetAwaited(), struck) {
+		r := m.restored.CloneVT()
+		r.Awaited = slices.DeleteFunc(r.Awaited, struck)
+		m.setRestoration(r)
+	}
+}
+
+// AwaitedTractors gives, by subject, the runs of the tractors that have yet to reach a restored site.
+func AwaitedTractors(tables Reader) (runs map[string]*pb.Run, err error) {
+	runs = map[string]*pb.Run{}
 	err = guard(func() {
-		v := &view{tables: tables, clock: clockMS}
+		v := &view{tables: tables}
 		for _, a := range v.restoration().GetAwaited() {
-			stands := func(b *pb.Barrier) bool { return b.Run == a.Run && v.stands(b) }
-			if a.UntilMs > clockMS && slices.ContainsFunc(v.head(a.Subject).Barriers, stands) {
-				host := v.run(a.Run).GetHost()
-				links = append(links, &pb.TractorLink{Name: host.GetName(), Boot: host.GetBoot(), LeaseMs: host.GetLeaseMs(), Subject: a.Subject, Holds: true})
+			if run := v.run(a.Run); run.GetHost() != nil && !run.Stopped {
+				runs[a.Subject] = &pb.Run{Id: a.Run, Host: run.Host}
 			}
 		}
 	})
-	return links, err
+	return runs, err
 }
 
 // noteRestoration tells the first holder after a restore which epoch to begin, and why.

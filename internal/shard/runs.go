@@ -78,6 +78,7 @@ func (m *Machine) fence(f *pb.Fence) *tesselv1.Refusal {
 		m.writeEnded(f.Run, run)
 	}
 	m.endYielded(f.Run, f.Reason)
+	m.stopAwaiting("", f.Run)
 	return nil
 }
 

@@ -78,6 +78,7 @@ func (m *Machine) operatorsTakeover(h *head, t *pb.Takeover, row *pb.DecisionRow
 	}
 	m.oustDocked(h, docked, t)
 	m.oust(h, t)
+	m.stopAwaiting(h.subject, 0)
 	if t.Stopped {
 		m.stopWaiting(h, h.Ouster.Run, cmp.Or(h.Ouster.Tractor, m.awaitedTractor(h)))
 	}
@@ -100,6 +101,7 @@ func (m *Machine) vouchForEnded(h *head, t *pb.Takeover) *tesselv1.Refusal {
 		return refused
 	}
 	m.oustDocked(h, docked, t)
+	m.stopAwaiting(h.subject, 0)
 	tractor := m.awaitedTractor(h)
 	if tractor != "" {
 		m.stopWaiting(h, 0, tractor)

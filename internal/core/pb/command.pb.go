@@ -272,7 +272,7 @@ type Restoration struct {
 	Earlier []*Restoration `protobuf:"bytes,240,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// In a shard's row: this restore and all before it were of backups from format 4 on, which hold all that earlier releases delivered.
 	AfterUpgrade bool `protobuf:"varint,340,opt,name=after_upgrade,json=afterUpgrade,proto3" json:"after_upgrade,omitempty"`
-	// In a shard's row: the tractors' runs whose leases their subjects had to wait out.
+	// In a shard's row: the tractors' runs that held subjects in the backup, until each is back, taken over or lapsed.
 	Awaited       []*AwaitedRun `protobuf:"bytes,410,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -358,11 +358,9 @@ func (x *Restoration) GetAwaited() []*AwaitedRun {
 }
 
 type AwaitedRun struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Run     uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
-	Subject string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
-	// By the shard's clock.
-	UntilMs       uint64 `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,13 +407,6 @@ func (x *AwaitedRun) GetSubject() string {
 		return x.Subject
 	}
 	return ""
-}
-
-func (x *AwaitedRun) GetUntilMs() uint64 {
-	if x != nil {
-		return x.UntilMs
-	}
-	return 0
 }
 
 // Command changes a shard. Senders repeat whatever goes unanswered, so each may be applied
@@ -3029,12 +3020,11 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\barchived\x18\xaa\x01 \x01(\x04R\barchived\x126\n" +
 	"\aearlier\x18\xf0\x01 \x03(\v2\x1b.tessel.cluster.RestorationR\aearlier\x12$\n" +
 	"\rafter_upgrade\x18\xd4\x02 \x01(\bR\fafterUpgrade\x125\n" +
-	"\aawaited\x18\x9a\x03 \x03(\v2\x1a.tessel.cluster.AwaitedRunR\aawaited\"S\n" +
+	"\aawaited\x18\x9a\x03 \x03(\v2\x1a.tessel.cluster.AwaitedRunR\aawaited\">\n" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubject\x12\x19\n" +
-	"\buntil_ms\x18\x03 \x01(\x04R\auntilMs\"\x91\a\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\x91\a\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,9 +25,10 @@ func (r *Replica) watchTractors(ctx context.Context, t *tenure) {
 	ours := func(id string) bool { return subject.Shard(id, r.Roster.View().Shards()) == r.shard }
 	for syncx.Sleep(ctx, tractorRecheck) {
 		now := t.clock(r.Clock.Uptime())
-		r.Fleet.ReportSilent(r.withAwaited(r.silentTractors(ours), now))
+		awaited, _ := r.state.AwaitedTractors() // A failure of the store is reported by the store.
+		r.Fleet.ReportSilent(withAwaited(r.silentTractors(ours), awaited))
 		r.fireByPresence()
-		for _, run := range r.state.Runs() {
+		for _, run := range slices.AppendSeq(slices.Clone(r.state.Runs()), maps.Values(awaited)) {
 			if run.Host.IsTractor() && r.Fleet.Abandoned(run.Host) && now >= shard.LeaseEnd(run.Host, run.RenewedMs) {
 				r.Log.Warn("a tractor's lease has lapsed", "tractor", run.Host.Name)
 				r.propose(&pb.Command{Command: &pb.Command_Fence{Fence: &pb.Fence{Run: run.Id, Reason: "the lease of " + run.Host.Name + " lapsed"}}})
@@ -77,9 +79,9 @@ func (r *Replica) silentTractors(ours func(subject string) bool) (silent []*pb.T
 }
 
 // withAwaited adds the tractors that have yet to reach a restored site. They go on as holders, though the restore ended their runs.
-func (r *Replica) withAwaited(silent []*pb.TractorLink, clockMS uint64) []*pb.TractorLink {
-	awaited, _ := r.state.AwaitedTractors(clockMS) // A failure of the store is reported by the store.
-	for _, link := range awaited {
+func withAwaited(silent []*pb.TractorLink, awaited map[string]*pb.Run) []*pb.TractorLink {
+	for id, run := range awaited {
+		link := &pb.TractorLink{Name: run.Host.Name, Boot: run.Host.Boot, LeaseMs: run.Host.LeaseMs, Subject: id, Holds: true}
 		silent = append(slices.DeleteFunc(silent, func(other *pb.TractorLink) bool { return other.Name == link.Name && other.Boot == link.Boot }), link)
 	}
 	return silent

@@ -255,8 +255,8 @@ func (s *Shard) Sweep(after string, limit int, inboxes bool) ([]shard.PendingSub
 }
 
 // AwaitedTractors is shard.AwaitedTractors.
-func (s *Shard) AwaitedTractors(clockMS uint64) ([]*pb.TractorLink, error) {
-	return read(s, func(r shard.Reader) ([]*pb.TractorLink, error) { return shard.AwaitedTractors(r, clockMS) })
+func (s *Shard) AwaitedTractors() (map[string]*pb.Run, error) {
+	return read(s, shard.AwaitedTractors)
 }
 
 // DueByPresence is shard.DueByPresence.
