@@ -4,6 +4,12 @@
 
 **Cause.** A tractor keeps a release whose call was not sent, so no step carries its `not_before`, and the wait is only in memory. The cut puts the release in doubt, and an action that repeats is sent again.
 
-**Not fixed**, and no fix was tried, for lack of time. Handing the release back would save the wait, but the action could then not start offline. The spool would need a record of each action's wait.
+**Fix.** The tractor writes the end of each action's wait to the file `waits`, by the site's clock. After a start, that action's calls sit out the rest.
+They are released as usual meanwhile, so they can still start offline. A time over 20 minutes ahead is ignored, as it is in `not_before`.
 
-**Test.** `edge.TestTheWaitThatATargetAsksForOutlastsATractorsPowerCut` is expected to fail.
+**Cost.** One small file is replaced after a call that asks for over a second, at most once a second for each length of wait. The saved end is rounded up by up to a second.
+The status does not name an action that only sits out such an earlier wait. A cut during the write, or a full disk, still loses the wait.
+
+**Not built.** Handing the release back would save the wait in a step, but the action could then not start offline.
+
+**Test.** `edge.TestTheWaitThatATargetAsksForOutlastsATractorsPowerCut`.

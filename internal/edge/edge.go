@@ -151,12 +151,14 @@ func (t *Tractor) start(site string) (err error) {
 	cfg.Build = cmp.Or(cfg.Build, t.code.described.Build)
 	t.deaths = openDeaths(cfg, t.data, cfg.Build)
 	t.parts.Add(t.deaths.close)
+	waits := openWaits(t.data, cfg.Log)
+	t.parts.Add(waits.close)
 	t.uplink = uplink.Start(uplink.Config{
 		Servers: cfg.Servers, Net: cfg.Env.Net, Keys: keys, Log: cfg.Log, Code: t.code.described,
 		Standing: t.standing, Woken: t.ledger.stewardDue.Ring, Credited: t.ledger.uploadDue.Ring, Has: t.ledger.hasUnsaved,
 	})
 	t.host = host.New(host.Config{
-		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: watchedShard{localShard{t.ledger, t.uplink}, t.deaths}, Clock: cfg.Env.Clock, Log: cfg.Log,
+		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: watchedShard{localShard{t.ledger, t.uplink}, t.deaths, waits}, Clock: cfg.Env.Clock, Log: cfg.Log,
 	})
 	t.code.watch(t.host)
 	t.parts.AddStop(func() {

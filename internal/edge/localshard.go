@@ -25,6 +25,7 @@ const (
 type watchedShard struct {
 	localShard
 	*deaths
+	*waits
 }
 
 var _ host.Provisional = watchedShard{}

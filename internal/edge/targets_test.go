@@ -13,7 +13,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/host/builtin"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // gate is a second target, which gives one result until it is opened.
@@ -146,7 +145,6 @@ func TestATractorsWaitingCallsHeedALongerWaitThatComesMeanwhile(t *testing.T) {
 }
 
 func TestTheWaitThatATargetAsksForOutlastsATractorsPowerCut(t *testing.T) {
-	knownbug.Expect(t, "called within its wait")
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		target := &gate{Performer: y.crane, shut: kind.Result{Ending: kind.NotSent, RetryAfter: 2 * time.Minute}}
 		hosted := builtin.Log(map[string]builtin.Target{"gate": {URL: "http://gate.invalid", Repeat: tesselv1.Repeat_DEDUPLICATED}}).Hosted()
@@ -158,5 +156,15 @@ func TestTheWaitThatATargetAsksForOutlastsATractorsPowerCut(t *testing.T) {
 		tr.startWith(hosted).awaitHolding()
 		time.Sleep(30 * time.Second)
 		require.EqualValues(t, 1, target.tries.Load(), "the target was called within its wait")
+
+		// The wait is the action's, and a second cut neither ends it nor starts it again.
+		tr.kill()
+		tr.startWith(hosted).awaitHolding()
+		tr.oweGate("next", "next", 1)
+		time.Sleep(75 * time.Second)
+		require.EqualValues(t, 1, target.tries.Load())
+		target.open.Store(true)
+		time.Sleep(15 * time.Second)
+		require.Equal(t, 1, y.crane.started("next"))
 	})
 }

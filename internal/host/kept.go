@@ -17,6 +17,9 @@ import (
 // shownAfter spares the status the calls that are put off only briefly.
 const shownAfter = 10 * time.Second
 
+// briefWait is over before a tractor can have started again, so it is not worth a write.
+const briefWait = time.Second
+
 // unsentCalls is what a tractor knows of those, by action.
 type unsentCalls struct {
 	mu       sync.Mutex
@@ -37,6 +40,10 @@ type unsent struct {
 // noteCall takes the result of a tractor's call.
 func (a *incarnation) noteCall(at *attempt, result kind.Result) {
 	calls, name, now := &a.table.unsent, at.commitment.Promise.Action, a.uptime()
+	if p := a.table.host.provisional; result.RetryAfter > briefWait {
+		// After the lock is given up, so that other calls heed the wait while it is written.
+		defer p.KeepWait(name, p.SiteTime().Add(min(result.RetryAfter, longestRetryAfter)))
+	}
 	calls.mu.Lock()
 	defer calls.mu.Unlock()
 	if calls.byAction == nil {
@@ -85,9 +92,23 @@ func (a *incarnation) awaitTarget(at *attempt) {
 		}
 		return 0, 0
 	}
+	a.awaitEarlierWait(at)
 	first, until := look()
 	for hold := first; hold == first && a.before(until) && at.wanted.Err() == nil; hold, until = look() {
 		await(at.wanted, time.After(until-a.uptime()))
+	}
+}
+
+// awaitEarlierWait sits out what is left of a wait from before the tractor started. The site's time is known once an action may start.
+func (a *incarnation) awaitEarlierWait(at *attempt) {
+	p := a.table.host.provisional
+	until, found := p.EarlierWait(at.commitment.Promise.Action)
+	if !found || !p.AwaitStart(at.wanted, at.commitment.Release) {
+		return
+	}
+	// No target can ask for longer: that time is by a clock that was wrong.
+	if left := until.Sub(p.SiteTime()); left > 0 && left <= 2*longestRetryAfter {
+		await(at.wanted, time.After(left))
 	}
 }
 

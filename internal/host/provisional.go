@@ -42,6 +42,10 @@ type Provisional interface {
 	Called(suspect uint64, cleared bool)
 	// RestOfCall says how long such a call must still wait, if some of its deaths are excused.
 	RestOfCall(suspect uint64, excused uint32) (deaths uint32, left time.Duration)
+	// KeepWait makes the end of a wait that an action's target has asked for, by the site's clock, outlast the process.
+	// EarlierWait gives the last that earlier processes kept.
+	KeepWait(action string, until time.Time)
+	EarlierWait(action string) (until time.Time, found bool)
 }
 
 // endPoll is how often EndActions looks.

@@ -1432,6 +1432,52 @@ func (x *Deaths) GetByInput() map[uint64]uint32 {
 	return nil
 }
 
+// Waits has the last long wait that each action's target asked a tractor for.
+type Waits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the site's clock.
+	UntilUnixSeconds map[string]int64 `protobuf:"bytes,1,rep,name=until_unix_seconds,json=untilUnixSeconds,proto3" json:"until_unix_seconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Waits) Reset() {
+	*x = Waits{}
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waits) ProtoMessage() {}
+
+func (x *Waits) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waits.ProtoReflect.Descriptor instead.
+func (*Waits) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Waits) GetUntilUnixSeconds() map[string]int64 {
+	if x != nil {
+		return x.UntilUnixSeconds
+	}
+	return nil
+}
+
 // Replay is how far a tractor's replay has come.
 type Replay struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1446,7 +1492,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1504,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1517,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{14}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Replay) GetSnapshot() *tesselv1.Snapshot {
@@ -1508,7 +1554,7 @@ type MarkFile struct {
 
 func (x *MarkFile) Reset() {
 	*x = MarkFile{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1566,7 @@ func (x *MarkFile) String() string {
 func (*MarkFile) ProtoMessage() {}
 
 func (x *MarkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1579,7 @@ func (x *MarkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFile.ProtoReflect.Descriptor instead.
 func (*MarkFile) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{15}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MarkFile) GetNumber() uint64 {
@@ -1691,7 +1737,12 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\bby_input\x18\x02 \x03(\v2#.tessel.cluster.Deaths.ByInputEntryR\abyInput\x1a:\n" +
 	"\fByInputEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"c\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa7\x01\n" +
+	"\x05Waits\x12Y\n" +
+	"\x12until_unix_seconds\x18\x01 \x03(\v2+.tessel.cluster.Waits.UntilUnixSecondsEntryR\x10untilUnixSeconds\x1aC\n" +
+	"\x15UntilUnixSecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"c\n" +
 	"\x06Replay\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
@@ -1714,7 +1765,7 @@ func file_tessel_cluster_tractor_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_tractor_proto_rawDescData
 }
 
-var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Up)(nil),                   // 0: tessel.cluster.Up
 	(*RequestQuestion)(nil),      // 1: tessel.cluster.RequestQuestion
@@ -1730,65 +1781,68 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Progress)(nil),             // 11: tessel.cluster.Progress
 	(*Checkpoint)(nil),           // 12: tessel.cluster.Checkpoint
 	(*Deaths)(nil),               // 13: tessel.cluster.Deaths
-	(*Replay)(nil),               // 14: tessel.cluster.Replay
-	(*MarkFile)(nil),             // 15: tessel.cluster.MarkFile
-	nil,                          // 16: tessel.cluster.Deaths.ByInputEntry
-	(*Command)(nil),              // 17: tessel.cluster.Command
-	(*Query)(nil),                // 18: tessel.cluster.Query
-	(*tesselv1.SendRequest)(nil), // 19: tessel.v1.SendRequest
-	(*Result)(nil),               // 20: tessel.cluster.Result
-	(*Answer)(nil),               // 21: tessel.cluster.Answer
-	(*tesselv1.Receipt)(nil),     // 22: tessel.v1.Receipt
-	(*tesselv1.Refusal)(nil),     // 23: tessel.v1.Refusal
-	(*tesselv1.Code)(nil),        // 24: tessel.v1.Code
-	(*tesselv1.Breaker)(nil),     // 25: tessel.v1.Breaker
-	(*tesselv1.Snapshot)(nil),    // 26: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),      // 27: tessel.v1.Report
-	(*Base)(nil),                 // 28: tessel.cluster.Base
-	(*Remembered)(nil),           // 29: tessel.cluster.Remembered
-	(*tesselv1.InboxItem)(nil),   // 30: tessel.v1.InboxItem
-	(*tesselv1.Commitment)(nil),  // 31: tessel.v1.Commitment
-	(*tesselv1.RequestID)(nil),   // 32: tessel.v1.RequestID
+	(*Waits)(nil),                // 14: tessel.cluster.Waits
+	(*Replay)(nil),               // 15: tessel.cluster.Replay
+	(*MarkFile)(nil),             // 16: tessel.cluster.MarkFile
+	nil,                          // 17: tessel.cluster.Deaths.ByInputEntry
+	nil,                          // 18: tessel.cluster.Waits.UntilUnixSecondsEntry
+	(*Command)(nil),              // 19: tessel.cluster.Command
+	(*Query)(nil),                // 20: tessel.cluster.Query
+	(*tesselv1.SendRequest)(nil), // 21: tessel.v1.SendRequest
+	(*Result)(nil),               // 22: tessel.cluster.Result
+	(*Answer)(nil),               // 23: tessel.cluster.Answer
+	(*tesselv1.Receipt)(nil),     // 24: tessel.v1.Receipt
+	(*tesselv1.Refusal)(nil),     // 25: tessel.v1.Refusal
+	(*tesselv1.Code)(nil),        // 26: tessel.v1.Code
+	(*tesselv1.Breaker)(nil),     // 27: tessel.v1.Breaker
+	(*tesselv1.Snapshot)(nil),    // 28: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),      // 29: tessel.v1.Report
+	(*Base)(nil),                 // 30: tessel.cluster.Base
+	(*Remembered)(nil),           // 31: tessel.cluster.Remembered
+	(*tesselv1.InboxItem)(nil),   // 32: tessel.v1.InboxItem
+	(*tesselv1.Commitment)(nil),  // 33: tessel.v1.Commitment
+	(*tesselv1.RequestID)(nil),   // 34: tessel.v1.RequestID
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	4,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
 	1,  // 1: tessel.cluster.Up.answered:type_name -> tessel.cluster.RequestQuestion
-	17, // 2: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
-	18, // 3: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
-	19, // 4: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
-	20, // 5: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
-	21, // 6: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
-	22, // 7: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
-	23, // 8: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
+	19, // 2: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
+	20, // 3: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
+	21, // 4: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
+	22, // 5: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
+	23, // 6: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
+	24, // 7: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
+	25, // 8: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
 	1,  // 9: tessel.cluster.Down.question:type_name -> tessel.cluster.RequestQuestion
-	24, // 10: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
-	25, // 11: tessel.cluster.TractorLink.failing:type_name -> tessel.v1.Breaker
+	26, // 10: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
+	27, // 11: tessel.cluster.TractorLink.failing:type_name -> tessel.v1.Breaker
 	4,  // 12: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
 	4,  // 13: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
 	7,  // 14: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
 	8,  // 15: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
-	26, // 16: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
-	27, // 17: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
+	28, // 16: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
+	29, // 17: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
 	9,  // 18: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
-	28, // 19: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
+	30, // 19: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
 	10, // 20: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
 	11, // 21: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
-	29, // 22: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
-	29, // 23: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
-	30, // 24: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	31, // 25: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	31, // 22: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
+	31, // 23: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
+	32, // 24: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	33, // 25: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
 	11, // 26: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	28, // 27: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	30, // 27: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
 	9,  // 28: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	15, // 29: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
-	32, // 30: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
-	16, // 31: tessel.cluster.Deaths.by_input:type_name -> tessel.cluster.Deaths.ByInputEntry
-	26, // 32: tessel.cluster.Replay.snapshot:type_name -> tessel.v1.Snapshot
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	16, // 29: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
+	34, // 30: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
+	17, // 31: tessel.cluster.Deaths.by_input:type_name -> tessel.cluster.Deaths.ByInputEntry
+	18, // 32: tessel.cluster.Waits.until_unix_seconds:type_name -> tessel.cluster.Waits.UntilUnixSecondsEntry
+	28, // 33: tessel.cluster.Replay.snapshot:type_name -> tessel.v1.Snapshot
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }
@@ -1821,7 +1875,7 @@ func file_tessel_cluster_tractor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_tractor_proto_rawDesc), len(file_tessel_cluster_tractor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
