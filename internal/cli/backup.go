@@ -60,9 +60,9 @@ func takeCommand() *cobra.Command {
 	})
 }
 
-// emitBackup fails for a backup with gaps, unless it has just been restored.
+// emitBackup fails for a backup that diverged, and for one with gaps, unless it has just been restored.
 func emitBackup(r *remote, summary *pb.BackupSummary) error {
-	if err := emit(r, summary, render.Backup); err != nil || summary.MissingSegments == 0 || summary.EpochFloor > 0 {
+	if err := cmp.Or(emit(r, summary, render.Backup), backup.CheckReplay(summary)); err != nil || summary.MissingSegments == 0 || summary.EpochFloor > 0 {
 		return err
 	}
 	return fmt.Errorf("the backup can be restored, but lacks %d segments that had no copy left", summary.MissingSegments)
@@ -201,7 +201,7 @@ func restoreCommand() *cobra.Command {
 		err = node.Restore(ctx, node.Config{
 			Cluster: s.Cluster, Site: s.Site, Name: s.Name, Servers: launch.Members(s.Servers), Shards: s.Shards, DataDir: s.DataDir, Archive: own, Env: env.Real(),
 		}, from, *fromCluster)
-		if unread := from.Summary.UnreadSegments; err == nil && unread > 0 {
+		if unread := from.Summary.UnreadSegments; err == nil && unread > 0 && backup.CheckReplay(from.Summary) == nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The data folder is restored, so the site can start now. Checking its %d segments in the archive; an interrupt ends only that.\n", unread)
 			from.CheckUnread(ctx)
 		}

@@ -60,6 +60,9 @@ func (t *trail) Append(subject string, link Link) {
 	t.Tables.Append(subject, link)
 }
 
+// Trail is the sum of all that batches of format 4 and later have written.
+func (m *Machine) Trail() uint64 { return m.trail.sum }
+
 func (m *Machine) loadTrail() {
 	if row, found := m.get(trailTable.key()); found {
 		m.trail.sum = decodeNumber(row)

@@ -41,6 +41,9 @@ func Backup(b *pb.BackupSummary) string {
 		missing := fmt.Sprintf("%d segments of the history are lost or damaged; their entries cannot be read until they are put back", b.MissingSegments)
 		s.add("missing", append([]string{missing}, list(b.MissingObjects, uint32(b.MissingSegments), Text)...)...)
 	}
+	if len(b.DivergedShards) > 0 {
+		s.add("diverged", fmt.Sprintf("shards %v are not as the site had them, so saved steps may be lost or changed", b.DivergedShards))
+	}
 	if b.UnreadSegments > 0 {
 		s.add("unread", fmt.Sprintf("%d segments are in the archive, but were not checked for damage; tessel backup verify reads them all", b.UnreadSegments))
 	}

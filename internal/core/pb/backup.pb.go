@@ -560,7 +560,9 @@ type ShardReport struct {
 	Segments uint64 `protobuf:"varint,3,opt,name=segments,proto3" json:"segments,omitempty"`
 	Archived uint64 `protobuf:"varint,4,opt,name=archived,proto3" json:"archived,omitempty"`
 	// The name of the last of those segments, which tells them from those of another history.
-	LastSegment   string `protobuf:"bytes,410,opt,name=last_segment,json=lastSegment,proto3" json:"last_segment,omitempty"`
+	LastSegment string `protobuf:"bytes,410,opt,name=last_segment,json=lastSegment,proto3" json:"last_segment,omitempty"`
+	// The sum of all that the replica had written at the index, or 0 before batch format 4.
+	Trail         uint64 `protobuf:"fixed64,420,opt,name=trail,proto3" json:"trail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +630,13 @@ func (x *ShardReport) GetLastSegment() string {
 		return x.LastSegment
 	}
 	return ""
+}
+
+func (x *ShardReport) GetTrail() uint64 {
+	if x != nil {
+		return x.Trail
+	}
+	return 0
 }
 
 // SegmentPart is a part of the file of a sealed segment.
@@ -998,6 +1007,8 @@ type BackupSummary struct {
 	MissingObjects  []string `protobuf:"bytes,16,rep,name=missing_objects,json=missingObjects,proto3" json:"missing_objects,omitempty"`
 	// After a restore that leaves the history in the archive: how many segments it has not read.
 	UnreadSegments uint64 `protobuf:"varint,240,opt,name=unread_segments,json=unreadSegments,proto3" json:"unread_segments,omitempty"`
+	// The shards whose logs, when replayed, wrote something else than the site had by the cut.
+	DivergedShards []uint32 `protobuf:"varint,420,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1149,6 +1160,13 @@ func (x *BackupSummary) GetUnreadSegments() uint64 {
 		return x.UnreadSegments
 	}
 	return 0
+}
+
+func (x *BackupSummary) GetDivergedShards() []uint32 {
+	if x != nil {
+		return x.DivergedShards
+	}
+	return nil
 }
 
 type BackupList struct {
@@ -1398,13 +1416,14 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\abatches\x18\x01 \x03(\fR\abatches\"l\n" +
 	"\x03Cut\x120\n" +
 	"\x05taken\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x123\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\"\x99\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1b.tessel.cluster.ShardReportR\x06shards\"\xb0\x01\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x1a\n" +
 	"\bsegments\x18\x03 \x01(\x04R\bsegments\x12\x1a\n" +
 	"\barchived\x18\x04 \x01(\x04R\barchived\x12\"\n" +
-	"\flast_segment\x18\x9a\x03 \x01(\tR\vlastSegment\"b\n" +
+	"\flast_segment\x18\x9a\x03 \x01(\tR\vlastSegment\x12\x15\n" +
+	"\x05trail\x18\xa4\x03 \x01(\x06R\x05trail\"b\n" +
 	"\vSegmentPart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
@@ -1436,7 +1455,7 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"4\n" +
 	"\bCopyMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xc5\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xef\x04\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
@@ -1457,7 +1476,8 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\flost_entries\x18\x0e \x01(\x04R\vlostEntries\x12)\n" +
 	"\x10missing_segments\x18\x0f \x01(\x04R\x0fmissingSegments\x12'\n" +
 	"\x0fmissing_objects\x18\x10 \x03(\tR\x0emissingObjects\x12(\n" +
-	"\x0funread_segments\x18\xf0\x01 \x01(\x04R\x0eunreadSegments\"E\n" +
+	"\x0funread_segments\x18\xf0\x01 \x01(\x04R\x0eunreadSegments\x12(\n" +
+	"\x0fdiverged_shards\x18\xa4\x03 \x03(\rR\x0edivergedShards\"E\n" +
 	"\n" +
 	"BackupList\x127\n" +
 	"\abackups\x18\x01 \x03(\v2\x1d.tessel.cluster.BackupSummaryR\abackups\"\xd1\x02\n" +

@@ -44,7 +44,10 @@ func (s *Site) TryRestoreFrom(name string, from *backup.Reader) error {
 
 // RestoreUnchecked is TryRestoreFrom up to the moment when the site can start.
 func (s *Site) RestoreUnchecked(name string, from *backup.Reader) error {
-	return node.Restore(context.Background(), s.config(name), from, "")
+	if err := node.Restore(context.Background(), s.config(name), from, ""); err != nil {
+		return err
+	}
+	return backup.CheckReplay(from.Summary)
 }
 
 // Restore replaces the site: it kills the servers, gives the founders empty disks, restores

@@ -17,6 +17,18 @@ import (
 // recordsAhead is how many of a shard's records may wait for it, while the reader goes on to the next shard's.
 const recordsAhead = 16
 
+// ErrDiverged says that a replay did not come to the state that the site had.
+var ErrDiverged = errors.New("the backup's log, when replayed, gives another state than the site had")
+
+// CheckReplay fails if a backup that was read has diverged. That stops no restore, since there may be no other backup.
+func CheckReplay(summary *pb.BackupSummary) error {
+	if len(summary.DivergedShards) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w, in shards %v, so saved steps may be lost or changed; try another machine, then another backup, and start a site from this one only as a last resort",
+		ErrDiverged, summary.DivergedShards)
+}
+
 // replay fills a store with each shard as it was at the backup's cut. The shards work at once.
 func (r *Reader) replay(ctx context.Context, into *store.Store) (cut *pb.Cut, err error) {
 	decompressor := newDecompressor()
@@ -52,6 +64,9 @@ func (r *Reader) replay(ctx context.Context, into *store.Store) (cut *pb.Cut, er
 	for id, p := range players {
 		if !p.whole || p.state.Mark().Index != cut.Shards[id].GetIndex() {
 			return nil, fmt.Errorf("%w: shard %d does not end at the cut", ErrDamaged, id)
+		}
+		if _, trail := p.state.Trail(); cut.Shards[id].Trail != 0 && trail != cut.Shards[id].Trail {
+			r.Summary.DivergedShards = append(r.Summary.DivergedShards, uint32(id))
 		}
 	}
 	return cut, nil

@@ -146,11 +146,11 @@ func (src *source) describe(ctx context.Context, shards []uint32, replicas []*re
 				return err
 			}
 			state := r.State()
-			index := state.Mark().Index
+			index, trail := state.Trail()
 			all := state.Segments()
 			report.Shards[i] = &pb.ShardReport{
 				Index: index, Entries: state.Count(), Segments: uint64(len(all)), Archived: max(state.Archived(), src.uploaded(shards[i])),
-				LastSegment: lastOf(all, uint64(len(all))),
+				LastSegment: lastOf(all, uint64(len(all))), Trail: trail,
 			}
 			return nil
 		})

@@ -55,6 +55,7 @@ type Shard struct {
 type state struct {
 	mark      Mark
 	clock     uint64
+	trail     uint64
 	rules     uint32
 	live      []*pb.Run
 	nextDue   int64
@@ -124,7 +125,7 @@ func (s *Shard) summarize(next *state, mark Mark) {
 	next.clock, next.live = s.machine.Clock(), s.machine.Runs()
 	next.nextDue, next.anyDue = s.machine.NextDue()
 	next.nextRetry = s.machine.NextRetry()
-	next.archived = s.machine.Archived()
+	next.archived, next.trail = s.machine.Archived(), s.machine.Trail()
 	next.headBytes = s.machine.HeadBytes()
 }
 
@@ -202,6 +203,12 @@ func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err e
 
 // Mark says how much of its log the shard has applied. A read that starts later sees all of that.
 func (s *Shard) Mark() Mark { return s.state.Load().mark }
+
+// Trail is the sum of all that the shard had written at an index of its log, which is that of its mark.
+func (s *Shard) Trail() (index, sum uint64) {
+	now := s.state.Load()
+	return now.mark.Index, now.trail
+}
 
 // Clock is the shard's clock, in milliseconds.
 func (s *Shard) Clock() uint64 { return s.state.Load().clock }
