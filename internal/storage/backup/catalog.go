@@ -314,11 +314,15 @@ var ErrWhichSite = errors.New("the archive has backups of more than one site of 
 
 // checkHeir fails unless a point's site was restored after the last backup of every other site, and is no drill.
 // Servers that start on empty disks found a site of the same name, whose backups are the newest and hold nothing.
-// A drill is restored like any heir, and differs only in that it has no continuous backup.
+// A drill is restored like any heir, but should have no continuous backup. If it has one, only the end of the live site's would tell them apart.
 func checkHeir(p *pb.BackupProgress, name string, points []point) error {
 	continuous := slices.ContainsFunc(points, func(own point) bool { return own.series.siteID == p.SiteId && own.series.continuous })
 	for _, other := range slices.Backward(points) {
-		if other.series.siteID != p.SiteId && (!continuous || other.taken.UnixMilli() > int64(p.Era)) {
+		switch {
+		case other.series.siteID == p.SiteId:
+		case continuous && other.series.continuous && other.taken.UnixMilli() <= int64(p.Era):
+			return nil
+		default:
 			return fmt.Errorf("%w, so choose one with --backup: the newest is %s, but its site is not known to have replaced that of %s, another's last. "+
 				"It may have been founded anew on empty disks, or be a drill", ErrWhichSite, name, other)
 		}

@@ -121,6 +121,28 @@ func TestADrillsSingleBackupIsNotTakenForTheSites(t *testing.T) {
 	})
 }
 
+func TestADrillsContinuousBackupIsNotTakenForThatOfASiteThatRunsNone(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		objects := fault.NewArchive(1)
+		y.withArchive(objects, false)
+		y.found().send(named("a"), order{Note: "real"})
+		live, err := backup.TakeToArchive(t.Context(), y.client.Admin(), time.Minute, 0)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		catalog := y.withArchive(objects, true)
+		y.RestoreFrom(objects, "")
+		y.client = y.Client()
+		y.send(named("a"), order{Note: "practice"})
+		time.Sleep(10 * time.Second)
+
+		err = verify(t.Context(), catalog, "")
+		require.ErrorIs(t, err, backup.ErrWhichSite)
+		require.ErrorContains(t, err, live.Name)
+		require.NoError(t, catalog.Delete(t.Context(), live.Name))
+		require.NoError(t, verify(t.Context(), catalog, ""))
+	})
+}
+
 func TestDeletingEveryBackupLeavesTheRunningOneWhole(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		catalog := y.withArchive(fault.NewArchive(1), true)
