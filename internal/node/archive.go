@@ -175,7 +175,8 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 		status.Warnings = append(status.Warnings, name+" has no archive in its settings, and other servers have")
 	}
 	if all.Unconfirmed {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("no history is dropped until the archive %s is confirmed; see that it is mounted, and then make an empty file there named %s",
+		status.Warnings = append(status.Warnings, fmt.Sprintf("no history is dropped until the archive %s is confirmed, and servers fetch back any that they had dropped; "+
+			"see that it is mounted, and then make an empty file there named %s",
 			all.Address, archiver.Confirmation))
 	}
 	if all.Failure != "" {

@@ -164,6 +164,27 @@ func TestHistoryIsDroppedOnceANewFolderIsConfirmed(t *testing.T) {
 	})
 }
 
+func TestTheStatusSaysWhyHistoryIsFetchedBackFromAnArchiveThatLostItsConfirmation(t *testing.T) {
+	onNewMount(t, func(t *testing.T, s *site, _ *mount) {
+		confirm := func() {
+			require.NoError(t, s.archive.Put(t.Context(), archiver.Confirmation, archive.Bytes(nil)))
+			s.awaitLevelling()
+			kept, _ := s.local("s1")
+			require.NotZero(t, kept[0].After)
+		}
+		s.write(60)
+		confirm()
+		require.NoError(t, s.archive.Delete(t.Context(), archiver.Confirmation))
+		s.restart()
+		time.Sleep(time.Minute)
+		kept, _ := s.local("s1")
+		require.Zero(t, kept[0].After)
+		require.Contains(t, strings.Join(s.AwaitHealth().Warnings, ""), "fetch back")
+		confirm()
+		s.requireAllEvents()
+	})
+}
+
 func TestAnArchiveCanBeSwitchedOnOneServerAtATime(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
