@@ -9,9 +9,17 @@
 - **Cost.** Such a shard has no witness from the fifth server's promotion on.
 - **Tests.** `node.TestAServerThatNeverMetADeadOneOrItsDeadReplacementTakesOver`, which failed without the fix, and a row of `placement.TestWitnesses`. The first bug had only a test of the plan, so the suite had missed this one.
 
-## Left
+## The first fix was wrong on both sides
 
-A model's test run on real processes broke the rule on both sides, each in 2 of 2 runs. The causes are from reading, and each has a test that is expected to fail.
+**Found by** a model's test run on real processes.
 
-- It asks only witnesses that are well. If the fifth server restarts during its copies, the dead one is taken on meanwhile, and those shards stop until both dead servers are abandoned. An unheard witness that is not removed should count as not having met it. `placement.TestNoDeadWitnessIsTakenOnWhileOneThatNeverMetItIsAway`.
-- It refuses any unmet server, though a witness minds only two. So on a site of five with an emptied disk, a shard can lose its last witness. The rule should count all of the group's unmet servers. `placement.TestTheLastWitnessIsSucceededByTheOnlyServerThatItNeverMet`.
+| How it showed | Cause |
+| --- | --- |
+| The fifth server restarted during its copies. The dead one was taken on meanwhile, and sixteen shards stopped as before. | The rule asked only witnesses that were well. |
+| On a site of five, one server died, a second was emptied, and a third died. Two shards were left with no witness, and after a power cut they waited for the first. | The rule refused any unmet server, though a witness minds only two. |
+
+- **Fix.** The rule now counts as the witness does. A dead server is refused if a witness has met neither it nor some other server of the group. A witness that is not heard has met nobody, unless it was removed and so cannot come back.
+  A server that is well is never refused, since it will soon be met. Otherwise a dead witness would keep out its live successor.
+- **Cost.** A successor is taken on only once the last witness is heard again. That witness cannot be promoted earlier.
+- **Tests.** `placement.TestNoDeadWitnessIsTakenOnWhileOneThatNeverMetItIsAway`, `placement.TestTheLastWitnessIsSucceededByTheOnlyServerThatItNeverMet` and four rows of `placement.TestWitnesses`.
+  One row had demanded the second fault, and now has two unmet servers. Both cases failed on real processes without the fix, and passed with it.

@@ -19,7 +19,8 @@ const witnessCount = 2
 // lose power one by one, and the last must not be left without witnesses.
 // So servers that are leaving serve too, if there is no other, and even a dead
 // one is taken on before the last witness is removed or becomes a wanted voter.
-// The witnesses must have met it, since one that has yet to meet two of a group's servers notes nothing.
+// It must not silence a witness, which notes nothing while it has yet to meet two of a group's servers.
+// One that is not heard may come back, so it counts as having met nobody.
 //
 // One that is well moves to a rack with fewer of the group's servers, since the
 // loss of a rack that holds a replica and both witnesses stops the group. Once no
@@ -55,9 +56,12 @@ func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uin
 		return chosen
 	}
 	spare := slices.DeleteFunc(servers, func(id uint64) bool {
-		stranger := func(witness uint64) bool { return witness != id && well(witness) && !met(witness, id) }
+		silenced := func(witness uint64) bool {
+			unmet := func(other uint64) bool { return other != witness && !met(witness, other) }
+			return m.Server(witness).GetState() != tesselv1.ServerState_REMOVED && unmet(id) && slices.ContainsFunc(slices.Concat(voters, chosen), unmet)
+		}
 		return !lasts(id) || slices.Contains(voters, id) ||
-			!slices.Contains(current, id) && slices.ContainsFunc(slices.Concat(current, chosen), stranger)
+			!well(id) && !slices.Contains(current, id) && slices.ContainsFunc(slices.Concat(current, chosen), silenced)
 	})
 	if len(spare) == 0 {
 		return chosen

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestWitnesses(t *testing.T) {
@@ -41,7 +40,10 @@ func TestWitnesses(t *testing.T) {
 		"the dead succeed the last":       {servers: 5, voters: ids{1, 2, 4}, wanted: ids{1, 4, 5}, current: ids{5}, sick: ids{2, 3}, want: ids{3, 5}},
 		"also one that is going":          {servers: 5, voters: ids{1, 2, 4}, wanted: ids{1, 4, 5}, current: ids{5}, sick: ids{3}, going: ids{2, 3}, want: ids{3, 5}},
 		"and one that was removed":        {servers: 6, voters: ids{1, 2, 3}, current: ids{4}, sick: ids{4, 5, 6}, removed: ids{4}, want: ids{5}},
-		"but not one that it never met":   {servers: 5, voters: ids{1, 2, 4}, wanted: ids{1, 4, 5}, current: ids{5}, sick: ids{2, 3}, unmet: ids{3}, want: ids{5}},
+		"but not a second that is unmet":  {servers: 5, voters: ids{1, 2, 4}, wanted: ids{1, 4, 5}, current: ids{5}, sick: ids{2, 3}, unmet: ids{2, 3}, want: ids{5}},
+		"though the only one that is":     {servers: 5, voters: ids{1, 2, 4}, wanted: ids{1, 4, 5}, current: ids{5}, sick: ids{2, 3}, unmet: ids{3}, want: ids{3, 5}},
+		"or one beside an unmet voter":    {servers: 5, voters: ids{1, 2, 4}, wanted: ids{1, 4, 5}, current: ids{5}, sick: ids{2, 3}, unmet: ids{2}, want: ids{3, 5}},
+		"a live one will soon be met":     {servers: 6, voters: ids{1, 2, 3}, wanted: ids{1, 2, 5}, current: ids{4, 5}, sick: ids{4}, going: ids{3, 4, 6}, want: ids{5, 6}},
 		"the dead are not the first":      {servers: 5, voters: ids{1, 2, 3}, sick: ids{4, 5}},
 		"a fourth voter leaves just one":  {servers: 5, voters: ids{1, 2, 3, 4}, current: ids{5}, want: ids{5}},
 	} {
@@ -57,7 +59,7 @@ func TestWitnesses(t *testing.T) {
 				m.Server(id).State = tesselv1.ServerState_REMOVED
 			}
 			well := func(id uint64) bool { return !slices.Contains(c.sick, id) }
-			met := func(_, id uint64) bool { return !slices.Contains(c.unmet, id) }
+			met := func(witness, id uint64) bool { return well(witness) && !slices.Contains(c.unmet, id) }
 			require.Equal(t, c.want, Witnesses(m, c.voters, c.wanted, c.current, well, met))
 			require.Equal(t, c.want, Witnesses(m, c.voters, c.wanted, c.want, well, met), "the choice must come to rest")
 		})
@@ -65,7 +67,6 @@ func TestWitnesses(t *testing.T) {
 }
 
 func TestNoDeadWitnessIsTakenOnWhileOneThatNeverMetItIsAway(t *testing.T) {
-	knownbug.Expect(t, "the change would never be saved")
 	well := func(id uint64) bool { return id == 2 || id == 3 }
 	met := func(witness, id uint64) bool { return witness != 5 || well(id) }
 	chosen := Witnesses(found(5, 1).m, []uint64{1, 2, 3}, []uint64{5, 2, 3}, []uint64{5}, well, met)
@@ -73,7 +74,6 @@ func TestNoDeadWitnessIsTakenOnWhileOneThatNeverMetItIsAway(t *testing.T) {
 }
 
 func TestTheLastWitnessIsSucceededByTheOnlyServerThatItNeverMet(t *testing.T) {
-	knownbug.Expect(t, "no witness would be left")
 	well := func(id uint64) bool { return id != 1 && id != 3 }
 	met := func(witness, id uint64) bool { return witness != 2 || id != 1 }
 	chosen := Witnesses(found(5, 1).m, []uint64{3, 4, 5}, []uint64{2, 4, 5}, []uint64{2}, well, met)
