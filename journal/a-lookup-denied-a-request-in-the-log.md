@@ -11,3 +11,13 @@
 **Cost.** A lookup that finds nothing waits for two rounds of the log, one before it asks the host and one after. While a shard cannot save, it denies nothing.
 
 **Test.** `node.TestALookupDoesNotDenyARequestThatWaitsForStalledDisks`.
+
+## It also held back `superseded`
+
+**Found by** a model's test run. While two disks of three were full, the lookup of a request whose lane had gone on said `unavailable`.
+
+**Cause.** Any answer without a receipt counted as a denial, and so waited for a mark that the shard could not save. But a lane never goes back, and that answer does not say that the request never ran.
+
+**Fix.** `superseded` is given at once. It costs nothing.
+
+**Test.** `node.TestALookupSaysThatARequestIsSupersededWhileDisksAreFull`. Real processes on small disks showed the fault, and the fix.

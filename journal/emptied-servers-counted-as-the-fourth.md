@@ -20,7 +20,7 @@ An empty witness is asked again, in case its disk is put back. `abandon` takes t
 
 The manual allowed a wait in both. Those servers are in just the state of the abandoned ones, so no rule can let only one kind go on.
 Three tests demanded that they do: `multiraft.TestForgetfulSurvivorRecoversFromTheOther` and `TestSurvivorsGetASavedEntryFromTheWitnesses` in their cases with an empty disk, and `TestOneReplicaRestartsByTheWordOfItsOnlyWitness`.
-They now demand the wait, and that nothing is lost once the group is forced or a fourth server returns. A server of an earlier release does not say that it is empty, and counts as a witness all the same.
+They now demand the wait, and that nothing is lost once the group is forced or a fourth server returns. A server of an earlier release does not say that it is empty, but servers of this one refuse to link to it, so it never counts.
 
 **Tests.** `node.TestFourAbandonedServersSaveNothingThatIsUndoneWhicheverAreEmptied`, `node.TestAnAbandonedReplicaThatNeverStoppedSavesNothingWithEmptiedServers`, and `spec/abandon.pml`.
 The way back is tested by `node.TestAfterAPowerCutASiteOfFiveRefillsAnyTwoEmptiedServers`, `node.TestAfterAPowerCutFourOfFiveWithAnEmptyDiskNameTheFifthAndLoseNothingWithoutIt` and `multiraft.TestAWitnessCountsAsTheFourthOnceItsDiskIsPutBack`.

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/shard/shardtest"
@@ -113,6 +114,23 @@ func TestAnOutvotedReplicaIsKeptIfTheOtherTwoNoLongerAgree(t *testing.T) {
 		s.Start("s2")
 		time.Sleep(30 * time.Second)
 		requireAllDifferAndAreKept(t, s, load)
+	})
+}
+
+// s1 has given up its store, so the other two have nobody to decide between them.
+func TestAReplicaThatGoesWrongWhileAnotherIsRebuiltDoesNotOutvoteTheSoundOne(t *testing.T) {
+	knownbug.Expect(t, "the only sound store was set aside")
+	longtest.Only(t)
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, _ *nodetest.Load) {
+		s.Kill("s1")
+		require.NoError(t, s.Disks["s1"].RemoveAll("/data/store"))
+		s.Kill("s2")
+		mislead(t, s, "s2", 8)
+		s.Start("s2")
+		s.Start("s1")
+		time.Sleep(time.Minute)
+		status := s.Await("a status", func(*tesselv1.SiteStatus) bool { return true })
+		require.Empty(t, nodetest.Host(status, "s3").SetAside, "the only sound store was set aside")
 	})
 }
 

@@ -6,16 +6,24 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // justFull leaves most of the reserve.
@@ -59,6 +67,86 @@ func TestAFullWitnessKeepsItsReserve(t *testing.T) {
 		before := bytesIn(t, s.Disks[witness], "/data/log")
 		saveBulk(s)
 		require.Less(t, bytesIn(t, s.Disks[witness], "/data/log")-before, 50_000)
+	})
+}
+
+func TestALookupSaysThatARequestIsSupersededWhileDisksAreFull(t *testing.T) {
+	inSickSite(t, 3, func(t *testing.T, s *sickSite) {
+		api, req := s.Direct("s3"), nodetest.Append(precious, "step")
+		for sequence := range uint64(2) {
+			req.RequestId, req.Sequence = "lane", sequence+1
+			_, err := api.Send(t.Context(), req)
+			require.NoError(t, err)
+		}
+		s.setFree(justFull, "s1", "s2")
+		awaitProblem(s.Site, "nothing can be saved")
+		time.Sleep(2 * time.Second)
+		for sequence, want := range map[uint64]refusal.Code{1: refusal.Superseded, 3: refusal.Unavailable} {
+			_, err := api.GetOutcome(t.Context(), &tesselv1.GetOutcomeRequest{Subject: precious, RequestId: "lane", Sequence: sequence})
+			why, _ := apiwire.FromStatus(err)
+			require.EqualValues(t, want, why.GetCode(), "request %d", sequence)
+		}
+	})
+}
+
+func TestReadsGoOnWhenTwoDisksRefuseEveryWrite(t *testing.T) {
+	knownbug.Expect(t, "it cannot be read")
+	longtest.Only(t)
+	inSickSite(t, 3, func(t *testing.T, s *sickSite) {
+		load := s.StartLoad(24, 50*time.Millisecond)
+		for _, name := range []string{"s1", "s2"} {
+			time.Sleep(3 * time.Second)
+			s.setFree(0, name)
+		}
+		time.Sleep(8 * time.Second)
+		var failed error
+		for api, i := s.Direct("s3"), 0; i < len(load.Subjects) && failed == nil; i++ {
+			_, failed = api.Describe(t.Context(), &tesselv1.DescribeRequest{Subject: load.Subjects[i]})
+		}
+		s.setFree(fault.SmallDiskBytes, "s1", "s2")
+		s.AwaitHealth()
+		load.Verify()
+		require.NoError(t, failed, "it cannot be read")
+	})
+}
+
+// tinyDisk has a reserve of 1 MiB. Once it is filled to just below that, it loses as much room as written says.
+type tinyDisk struct {
+	vfs.FS
+	filled  *atomic.Bool
+	written *atomic.Int64
+}
+
+const tinyReserve = 1 << 20
+
+func (d tinyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.filled.Load() {
+		return vfs.DiskUsage{TotalBytes: 8 * tinyReserve, AvailBytes: uint64(max(tinyReserve-1-d.written.Load(), 0))}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 8 * tinyReserve, AvailBytes: 8 * tinyReserve}, nil
+}
+
+func TestATinyDiskThatCatchesUpKeepsSomeOfItsReserve(t *testing.T) {
+	knownbug.Expect(t, "the whole reserve is gone")
+	longtest.Only(t)
+	synctest.Test(t, func(t *testing.T) {
+		s, filled, written := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), new(atomic.Bool), new(atomic.Int64)
+		s.Adjust = func(cfg *node.Config) {
+			if cfg.Name == "s1" {
+				cfg.Env.FS = tinyDisk{cfg.Env.FS, filled, written}
+			}
+		}
+		s.Found()
+		filled.Store(true)
+		time.Sleep(3 * time.Second)
+		saveBulk(&sickSite{Site: s})
+		before := bytesIn(t, s.Disks["s1"], "/data/log")
+		s.Kill("s2")
+		for range 300 {
+			time.Sleep(10 * time.Millisecond)
+			written.Store(int64(bytesIn(t, s.Disks["s1"], "/data/log") - before))
+		}
+		require.Less(t, written.Load(), int64(tinyReserve), "the whole reserve is gone")
 	})
 }
 

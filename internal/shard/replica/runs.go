@@ -32,9 +32,10 @@ func (r *Replica) askWithRuns(ctx context.Context, t *tenure, q *pb.Query) *pb.A
 	return answer
 }
 
-// denies reports whether the shard has no answer to a caller's lookup.
+// denies reports whether the shard has no answer to a caller's lookup. That a request is superseded is an answer.
 func denies(q *pb.Query, answer *pb.Answer) bool {
-	return q.AsksHost && answer.GetOutcome() != nil && answer.GetOutcome().Receipt == nil
+	outcome := answer.GetOutcome()
+	return q.AsksHost && outcome != nil && outcome.Receipt == nil && !outcome.Superseded
 }
 
 // saveQueued reports whether all the commands that this leader has taken so far are applied, or else can never be.
