@@ -12,5 +12,5 @@
 - **Found by** a model's test run on real processes. On a restored site, a tractor's step from before an abandonment took a new message, which never ran.
 - **Cause.** The restore's scale was 7% too steep, so its leap was years ahead of every forced recovery's. The test compared no two items from after the restore.
 - **Fix.** The scales are now equal. The first forced recovery after a restore also leaps if its clock is behind the restore's.
-- **Limit.** A second one leaps only by a few sequences until the clock has passed the restore's time. Adding the two leaps would mend that, but a later restore could then not leap. `shard.TestEachAbandonmentLeapsThoughTheClockIsBehindTheRestore` is expected to fail.
+- **Limit.** A second one leapt only by a few sequences until the clock had passed the restore's time. That took [another fix](a-second-abandonment-behind-a-restore.md).
 - **Test.** `shard.TestRestoresAndAbandonmentsEachLeapPastTheOthersSequences`.

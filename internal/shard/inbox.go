@@ -96,8 +96,10 @@ const sequencesPerMS = 2_000_000
 func (m *Machine) nextSequence(h *head) uint64 {
 	if m.format >= 4 {
 		leaps := pb.Leaps(m.term)
-		// A restore begins the terms again, and its first forced recovery adds billions of leaps, even by a clock that is behind.
-		h.LastSequence = max(h.LastSequence, leaps*leapSequences, m.restored.GetEpochFloor()*sequencesPerMS+leaps)
+		// Forced terms may be behind a restore's time, so forced recoveries are counted from it too. Each adds
+		// half a second on that scale and takes longer, which leaves a later restore ahead.
+		sinceRestore := m.restored.GetEpochFloor()*sequencesPerMS + m.forcings*leapSequences + leaps
+		h.LastSequence = max(h.LastSequence, leaps*leapSequences, sinceRestore)
 	}
 	h.LastSequence++
 	return h.LastSequence

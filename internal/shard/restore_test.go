@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -281,7 +280,7 @@ func TestAReaderIsToldOfARestoreThatAnEarlierReleaseMade(t *testing.T) {
 
 // leapingRig also returns a check that a message which is delivered after a forced recovery at some time gets a far later sequence.
 func leapingRig(t *testing.T) (*rig, func(forcedAt uint64, why string)) {
-	r, last, sent := newRig(t), uint64(0), uint64(0)
+	r, last, sent, forcings := newRig(t), uint64(0), uint64(0), uint64(0)
 	r.ok(r.begin(job, runA))
 	return r, func(forcedAt uint64, why string) {
 		sent++
@@ -289,7 +288,10 @@ func leapingRig(t *testing.T) (*rig, func(forcedAt uint64, why string)) {
 			From: other, Destination: &pb.Parcels_To{To: job},
 			Parcels: []*pb.Parcel{{Position: sent, Content: &pb.Parcel_Message{Message: &tesselv1.Message{To: job, Command: "do"}}}},
 		}))
-		batch.Term = forcedAt*1_000_000_000 + 2
+		if forcings++; forcedAt == 0 { // A restore begins the log again.
+			forcings = 0
+		}
+		batch.Term, batch.Forcings = forcedAt*1_000_000_000+2, forcings
 		require.Equal(t, pb.Verdict_ACCEPTED, r.apply(batch)[0].Verdict)
 		inbox := r.inbox(job)
 		require.Len(t, inbox, int(sent))
@@ -311,11 +313,13 @@ func TestRestoresAndAbandonmentsEachLeapPastTheOthersSequences(t *testing.T) {
 }
 
 func TestEachAbandonmentLeapsThoughTheClockIsBehindTheRestore(t *testing.T) {
-	knownbug.Expect(t, "the second abandonment")
 	const at = 1_800_000_000
 	r, requireLeap := leapingRig(t)
 	r.restore(at*1000, ranOnMS)
 	requireLeap(0, "a restore")
 	requireLeap(at-3600, "an abandonment by a clock that is behind")
 	requireLeap(at-3500, "the second abandonment")
+	requireLeap(at-3496, "the third")
+	r.restore((at+12)*1000, ranOnMS)
+	requireLeap(0, "a restore as soon as three abandonments allow")
 }
