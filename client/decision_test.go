@@ -37,3 +37,24 @@ func TestARulingIsRefusedOnlyIfItsUnansweredAttemptCannotLand(t *testing.T) {
 		})
 	}
 }
+
+func TestAListingOfEchoesThatGetsNoAnswerLeavesNoDoubt(t *testing.T) {
+	for name, fails := range map[string]func(){"the shard fails": func() {}, "the server hangs": func() { time.Sleep(10 * time.Second) }} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				for _, server := range c.servers {
+					server.OnCommand(func(*pb.Command) (*pb.Result, error) {
+						fails()
+						return nil, refusal.New(refusal.Unknown, "no answer")
+					})
+				}
+				for dryRun, want := range map[bool]refusal.Code{true: refusal.Unavailable, false: refusal.Unknown} {
+					ask := &tesselv1.EndEchoRequest{Subject: "north/log/a", By: "lee", Reason: "I looked", DryRun: dryRun}
+					_, err := c.connect(addresses).API().EndEcho(c.within(5*time.Second), ask)
+					requireCode(c, want, err)
+				}
+				time.Sleep(10 * time.Second)
+			})
+		})
+	}
+}
