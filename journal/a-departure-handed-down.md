@@ -7,7 +7,7 @@
   So a restored site starts an action only if its causes go back to a new request or to an operator's ruling. `tessel subject end-echo` is the ruling for timers.
   It ends only spent echoes, so an operator who ends all at once is as safe as under the released rule.
 - **Cost.** After a restore, no timer starts an action that is not harmless until an operator has ended its echo. A ticking subject puts each round in doubt until then, and its messages to other sites may be parked. There is one more call in the API.
-  Handlers run once again, not up to three times. A tractor of version 3 or earlier still lets its timers' echoes run out, and so do the echoes of a restore that such a version made.
+  Handlers run once again, not up to three times. The echoes of a restore that version 3 or earlier made still run out. Those on such a tractor took [another fix](an-echo-ran-out-on-an-older-tractor.md).
 - **Tests.** Those in `internal/storage/backup/timetable_test.go`, `edge.TestAnEchoOnBoardGoesOnUntilAnOperatorEndsIt` and `shard.TestOnlyARulingFromAfterTheLastRestoreEndsAnEcho`.
 
 ## What the first fix missed
@@ -18,16 +18,6 @@ A model's test run found these on real processes.
   [Other loops](an-echo-went-round-for-ever.md) took a second fix.
 - A tractor of version 3 took the ruling and ignored it. Its timers are now counted as staying: `shard.TestAnOlderTractorIsGivenNoRulingThatEndsAnEcho`.
 - Nothing named the new step. `backup restore` now does. So does [the status](ending-all-echoes-lifted-twice.md).
-
-## Why the site cannot keep an older tractor's echo
-
-This is from a reading of the code, and was not built. A tractor of version 3 or earlier drops the echo of a timer whose wait uses it up. The site could keep the mark on the timer's row,
-but the tractor fires its own copy, and records a step with no echo that opens and releases the action. The site can only save that step whole, or reject it.
-
-- If it saves it, the action starts, mark or no mark.
-- If it rejects it, the tractor loses every provisional step after it, on every such timer. That trades a possible repeat for a certain loss.
-
-Such a tractor is as safe as under its own release. Upgrade it, or keep its subject on a server until its echoes are dealt with.
 
 ## Why no rule can end one
 

@@ -77,6 +77,30 @@ func SetBy(entry *tesselv1.Entry, timer *tesselv1.Timer) *tesselv1.SetTimer {
 	return set
 }
 
+func (m *Machine) onOlderTractor(h *head) bool {
+	holder := m.live[h.Run].GetHost()
+	return m.format >= 4 && holder.IsTractor() && holder.Version < 4
+}
+
+// setBy is SetBy for the shard's own row. An older tractor has dropped its echo's date, without which that would run out.
+func (m *Machine) setBy(d *draft, timer *tesselv1.Timer) *tesselv1.SetTimer {
+	entry := d.entry
+	if entry.EchoMs > 0 && m.onOlderTractor(d.head) {
+		until := cmp.Or(d.taken.GetEchoUntilUnixMs(), m.restored.GetUntilUnixMs(), m.wallUnixMS)
+		entry = &tesselv1.Entry{Position: entry.Position, Time: entry.Time, EchoMs: entry.EchoMs, EchoUntilUnixMs: until}
+	}
+	return SetBy(entry, timer)
+}
+
+// firedTimer is the inbox item for a timer. It bears the echo for an older tractor, whose own copy of the timer may have none left.
+func (m *Machine) firedTimer(h *head, name string, setAt uint64) *tesselv1.InboxItem {
+	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Timer{Timer: &tesselv1.FiredTimer{Name: name, SetAt: setAt}}}
+	if m.onOlderTractor(h) {
+		item.EchoMs, item.EchoUntilUnixMs = EchoIn(read[tesselv1.SetTimer](m.view, timerKey(h.subject, name))).Fields()
+	}
+	return item
+}
+
 // fileEcho keeps the index of timers that are echoes. Either may be nil.
 func (m *Machine) fileEcho(subject string, before, after *tesselv1.SetTimer) {
 	key := func(set *tesselv1.SetTimer) rowKey {
@@ -150,8 +174,8 @@ func (m *Machine) countEchoes(h *head, ruling *tesselv1.EchoEnding) (ending, sta
 	})
 	if h.InboxItems > 0 {
 		m.scan(inboxKey(h.subject, h.InboxFloor+1), inboxTable.of(h.subject).end(), func(_, value []byte) bool {
-			echo := EchoIn(decode[tesselv1.InboxItem](value))
-			return count(echo.MS > 0, echo.spent())
+			item := decode[tesselv1.InboxItem](value)
+			return item.GetTimer() != nil || count(item.EchoMs > 0, EchoIn(item).spent()) // A timer is counted already.
 		})
 	}
 	return ending, staying
@@ -174,7 +198,7 @@ func (m *Machine) postEchoEnding(p *pb.Post) *pb.Result {
 	ruling := &tesselv1.EchoEnding{By: asked.By, Reason: asked.Reason, UnixMs: m.wallUnixMS}
 	result.EchoesEnding, result.EchoesStaying = m.countEchoes(h, ruling)
 	// An older tractor would take the ruling, and do nothing.
-	if holder := m.live[h.Run].GetHost(); holder.IsTractor() && holder.Version < 4 {
+	if m.onOlderTractor(h) {
 		result.EchoesEnding, result.EchoesStaying = 0, result.EchoesStaying+result.EchoesEnding
 	}
 	if p.DryRun {
@@ -183,12 +207,22 @@ func (m *Machine) postEchoEnding(p *pb.Post) *pb.Result {
 	if result.EchoesStaying > 0 {
 		ruling.Through = h.position // They may be spent by the time that the holder takes it.
 	}
-	if result.EchoesEnding > 0 {
-		m.enqueueOnce(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_EndEcho{EndEcho: ruling}})
+	if result.EchoesEnding > m.endingAlready(h, ruling) {
+		m.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_EndEcho{EndEcho: ruling}})
 	}
 	h.EchoEndedUnixMs, h.EchoEndedIn = ruling.UnixMs, m.era()
 	m.save(h)
 	return result
+}
+
+// endingAlready keeps repeats of a ruling from filling an inbox. It counts what a like one ends that is last there.
+// That cannot be replaced by a wider one, since a tractor may have taken it.
+func (m *Machine) endingAlready(h *head, ruling *tesselv1.EchoEnding) (ending uint32) {
+	last := read[tesselv1.InboxItem](m.view, inboxKey(h.subject, h.LastSequence)).GetEndEcho()
+	if last != nil && last.Through == ruling.Through {
+		ending, _ = m.countEchoes(h, last)
+	}
+	return ending
 }
 
 // commitEchoEnding leaves the timers' alarms alone, since some may have fired.
@@ -263,13 +297,15 @@ func (d *draft) forbidsOfEcho(c *tesselv1.Commitment, change *tesselv1.Commitmen
 }
 
 // checkEcho refuses a step that follows from an echo, and does not say so.
-func (d *draft) checkEcho() *tesselv1.Refusal {
+func (m *Machine) checkEcho(d *draft) *tesselv1.Refusal {
 	least := d.taken.GetEchoMs()
 	if d.entry.EndsEcho != nil && !proto.Equal(d.entry.EndsEcho, d.taken.GetEndEcho()) {
 		return wrongState("only an operator's ruling ends an echo")
 	}
 	if fired := d.taken.GetTimer(); fired != nil {
-		if set := d.timers.find(fired.Name).before; set.GetSetAt() == fired.SetAt {
+		set := d.timers.find(fired.Name).before
+		// A tractor may have been upgraded since its copy ran out, and would lose all its later steps.
+		if excused := d.byTractor && m.format >= 4 && EchoIn(set).spent(); set.GetSetAt() == fired.SetAt && !excused {
 			least = max(least, set.GetEchoMs())
 		}
 	}

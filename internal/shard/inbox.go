@@ -19,8 +19,6 @@ func aboutRuling(commitment string) topic       { return topic{'r'}.last(commitm
 
 func aboutMove() topic { return topic{'m'} }
 
-func aboutEchoEnding() topic { return topic{'h'} }
-
 func aboutRunEnded(run uint64) topic { return topic{'e'}.number(run) }
 
 func aboutReport(outcome byte, commitment string, release *tesselv1.Release) topic {
@@ -40,8 +38,6 @@ func about(item *tesselv1.InboxItem) topic {
 		return aboutCancel(item.Cancel.Commitment)
 	case *tesselv1.InboxItem_Move:
 		return aboutMove()
-	case *tesselv1.InboxItem_EndEcho:
-		return aboutEchoEnding()
 	case *tesselv1.InboxItem_RunEnded:
 		return aboutRunEnded(item.RunEnded.Run)
 	case *tesselv1.InboxItem_Report:

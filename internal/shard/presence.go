@@ -82,7 +82,7 @@ func (m *Machine) fireTimer(f *pb.FireTimer) *tesselv1.Refusal {
 	}
 	m.remove(key)
 	h := m.head(f.Subject)
-	m.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Timer{Timer: &tesselv1.FiredTimer{Name: strings.Clone(f.Timer.Name), SetAt: set.SetAt}}})
+	m.enqueue(h, m.firedTimer(h, strings.Clone(f.Timer.Name), set.SetAt))
 	m.save(h)
 	return nil
 }

@@ -113,14 +113,14 @@ func (m *Machine) fire(key rowKey, setAt uint64) {
 	m.remove(key)
 	subject, rest := cutText(key[1+numberBytes:])
 	alarm, name := rest[0], string(rest[1:])
+	h := m.head(subject)
 	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Overdue{Overdue: name}}
 	switch alarm {
 	case timerAlarm:
-		item.Item = &tesselv1.InboxItem_Timer{Timer: &tesselv1.FiredTimer{Name: name, SetAt: setAt}}
+		item = m.firedTimer(h, name, setAt)
 	case retryAlarm:
 		item = handlerRetry(name, uint32(setAt))
 	}
-	h := m.head(subject)
 	m.enqueue(h, item)
 	m.save(h)
 }
@@ -150,7 +150,7 @@ func (m *Machine) draftTimers(d *draft) {
 		e := m.editTimer(d, timer.Name)
 		e.after = nil
 		if timer.Due != nil {
-			e.after = SetBy(d.entry, timer)
+			e.after = m.setBy(d, timer)
 		}
 	}
 }

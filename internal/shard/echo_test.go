@@ -1,0 +1,108 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+)
+
+// waitsFor is an echo's step that sets a timer. A tractor before version 4 gives no untilUnixMS.
+func waitsFor(timer string, waitMS, untilUnixMS int64) *entry {
+	return &entry{
+		EchoMs: ranOnMS, EchoUntilUnixMs: untilUnixMS, Time: timestamppb.New(time.UnixMilli(0)),
+		Timers: []*tesselv1.Timer{{Name: timer, Due: timestamppb.New(time.UnixMilli(waitMS))}},
+	}
+}
+
+func TestARulingEndsWhatItCountsThoughAnEarlierOneWaits(t *testing.T) {
+	spendsTimer := func(r *rig) { r.ok(r.step(job, waitsFor("a", 80_000, ranOnMS))) }
+	for name, c := range map[string]struct{ before, between func(*rig) }{
+		"a timer that was not spent": {func(r *rig) { r.ok(r.step(job, waitsFor("a", 40_000, ranOnMS))) }, spendsTimer},
+		"a harmless action that was not outlived": {
+			func(r *rig) {
+				poll := st.Open("c", &tesselv1.Promise{Action: "act", Repeat: tesselv1.Repeat_HARMLESS})
+				r.ok(r.step(job, &entry{EchoMs: ranOnMS, EchoUntilUnixMs: ranOnMS, Commitments: changes{poll}}))
+			},
+			func(r *rig) { r.wall = ranOnMS },
+		},
+		"a message that came after the first": {func(*rig) {}, func(r *rig) {
+			r.ok(r.beginAt(other, floor+1))
+			r.ok(r.step(other, &entry{EchoMs: 1, EchoUntilUnixMs: ranOnMS, Messages: []*tesselv1.Message{{To: job, Command: "do"}}}))
+			r.wall = 20_000
+			r.carry()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			restored(func(*rig) {})(r)
+			rule := func() *pb.Result { return r.apply(st.Batch(r.clock, r.wall, endingEcho(job)))[0] }
+			r.ok(r.step(job, waitsFor("b", 90_000, ranOnMS)))
+			c.before(r)
+			require.EqualValues(t, 1, rule().EchoesEnding)
+			c.between(r)
+			require.EqualValues(t, 2, rule().EchoesEnding)
+			waiting := r.inbox(job)
+			rule()
+			require.Len(t, r.inbox(job), len(waiting), "a ruling that adds nothing is kept")
+
+			for _, item := range waiting {
+				step := &entry{EndsEcho: item.GetEndEcho()}
+				if item.GetMessage() != nil {
+					step = waitsFor("a", 80_000, ranOnMS)
+				}
+				step.Takes = item.Sequence
+				r.ok(r.step(job, step))
+			}
+			left := rule()
+			require.Zero(t, left.EchoesEnding+left.EchoesStaying)
+		})
+	}
+}
+
+// onOlderTractor has a tractor of version 3 set a timer whose wait uses up its echo. Its own copy is then no echo.
+func onOlderTractor(t *testing.T, when *tesselv1.TractorPresence) *rig {
+	r := newRig(t)
+	r.restore(floor, ranOnMS)
+	older := hostOf(firstBoot)
+	older.Version = 3
+	r.ok(r.step(job, &entry{Run: firstBoot, Epoch: floor + 1, Begin: &tesselv1.Begin{Host: older}}))
+	step := waitsFor("t", 90_000, 0)
+	step.Timers[0].When = when
+	r.ok(r.step(job, step))
+	return r
+}
+
+func TestAnEchoDoesNotRunOutOnAnOlderTractor(t *testing.T) {
+	for name, when := range map[string]*tesselv1.TractorPresence{"by the clock": nil, "on a silence": {Subject: other, Silent: true}} {
+		t.Run(name, func(t *testing.T) {
+			r := onOlderTractor(t, when)
+			set := r.image(job).Timers[0]
+			require.EqualValues(t, 1, set.EchoMs, "a server that takes the subject over goes by this")
+			r.wall = 90_000
+			if r.tick(); when != nil {
+				r.ok(&pb.Command{Command: &pb.Command_FireTimer{FireTimer: &pb.FireTimer{Subject: job, Timer: &tesselv1.FiredTimer{Name: "t", SetAt: set.SetAt}}}})
+			}
+			require.EqualValues(t, 1, r.inbox(job)[0].EchoMs, "the tractor goes by this")
+			require.EqualValues(t, 1, r.ok(endingEcho(job)).EchoesStaying)
+		})
+	}
+}
+
+func TestATractorThatIsUpgradedLosesNoStepOverAnEchoThatItHadDropped(t *testing.T) {
+	r := onOlderTractor(t, nil)
+	upgraded := hostOf(secondBoot)
+	upgraded.Version = 4
+	r.ok(r.step(job, &entry{Run: secondBoot, Begin: &tesselv1.Begin{Host: upgraded}}))
+	r.wall = 90_000
+	r.tick()
+	inbox := r.inbox(job)
+	fired := inbox[len(inbox)-1]
+	require.NotNil(t, fired.GetTimer())
+	r.ok(r.step(job, &entry{Takes: fired.Sequence, EchoMs: fired.EchoMs}))
+}
