@@ -29,4 +29,4 @@ One count for the whole site would miss a shard that is forced a moment after an
 **Tests.** `backup.TestAMessageThatOnlyAbandonedDisksTookIsSentAgain`, `backup.TestAMessageThatIsSentAgainAfterAnAbandonmentRepeatsNothing`, `backup.TestMessagesAreSentAgainAfterEachAbandonmentAndARestore`,
 `backup.TestAShardThatWentOnEmptyIsSentItsMessagesAgainByTheOthersOfItsSite`, `shard.TestAMessageThatAnAbandonedStepMayHaveSentAwaitsARuling`.
 
-**A false alarm, not fixed.** A model's test run on real processes had a tractor reboot in the lost history. The site rejected its later steps, and then parked its next new message as `may_repeat`. By reading, `noteCut` takes the Begin that follows a rejection for a reboot that is uploaded again. Nothing is lost or doubled. `shard.TestATractorsNewMessageAfterItsLostStepsWereRejectedIsNotHeld` is expected to fail.
+**Not fixed.** [A tractor's new message is held](a-tractors-new-message-is-held.md), and [pending work runs again](pending-work-after-an-abandonment.md).
