@@ -8,4 +8,4 @@
 - **Cost.** Such a tractor's timers start only harmless actions until its subject has been docked for a ruling. The shard reads one more row when it fires one.
 - **Limit.** If the tractor is upgraded while such a timer waits, its copy has no echo, and nor has the item, so that echo still runs out. Marking the item for every tractor would undo a ruling that waits ahead of it.
   The shard does not refuse that step, since the tractor would lose all later ones. So it no longer checks that a tractor's step has the spent echo of its timer.
-- **Tests.** `shard.TestAnEchoDoesNotRunOutOnAnOlderTractor`, `shard.TestATractorThatIsUpgradedLosesNoStepOverAnEchoThatItHadDropped`.
+- **Tests.** `shard.TestAnEchoDoesNotRunOutOnAnOlderTractor`, `shard.TestATractorThatIsUpgradedLosesNoStepOverAnEchoThatItHadDropped`. `shard.TestAnEchoDoesNotRunOutAsItsTractorIsUpgraded` is expected to fail.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -41,7 +42,7 @@ func TestARulingEndsWhatItCountsThoughAnEarlierOneWaits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			restored(func(*rig) {})(r)
-			rule := func() *pb.Result { return r.apply(st.Batch(r.clock, r.wall, endingEcho(job)))[0] }
+			rule := func() *pb.Result { return r.apply(st.Batch(r.clock, r.wall, endingEcho()))[0] }
 			r.ok(r.step(job, waitsFor("b", 90_000, ranOnMS)))
 			c.before(r)
 			require.EqualValues(t, 1, rule().EchoesEnding)
@@ -89,12 +90,13 @@ func TestAnEchoDoesNotRunOutOnAnOlderTractor(t *testing.T) {
 				r.ok(&pb.Command{Command: &pb.Command_FireTimer{FireTimer: &pb.FireTimer{Subject: job, Timer: &tesselv1.FiredTimer{Name: "t", SetAt: set.SetAt}}}})
 			}
 			require.EqualValues(t, 1, r.inbox(job)[0].EchoMs, "the tractor goes by this")
-			require.EqualValues(t, 1, r.ok(endingEcho(job)).EchoesStaying)
+			require.EqualValues(t, 1, r.ok(endingEcho()).EchoesStaying)
 		})
 	}
 }
 
-func TestATractorThatIsUpgradedLosesNoStepOverAnEchoThatItHadDropped(t *testing.T) {
+// firedAfterUpgrade is onOlderTractor, whose timer then fires once the tractor has been upgraded.
+func firedAfterUpgrade(t *testing.T) (*rig, *tesselv1.InboxItem) {
 	r := onOlderTractor(t, nil)
 	upgraded := hostOf(secondBoot)
 	upgraded.Version = 4
@@ -104,5 +106,16 @@ func TestATractorThatIsUpgradedLosesNoStepOverAnEchoThatItHadDropped(t *testing.
 	inbox := r.inbox(job)
 	fired := inbox[len(inbox)-1]
 	require.NotNil(t, fired.GetTimer())
+	return r, fired
+}
+
+func TestATractorThatIsUpgradedLosesNoStepOverAnEchoThatItHadDropped(t *testing.T) {
+	r, fired := firedAfterUpgrade(t)
 	r.ok(r.step(job, &entry{Takes: fired.Sequence, EchoMs: fired.EchoMs}))
+}
+
+func TestAnEchoDoesNotRunOutAsItsTractorIsUpgraded(t *testing.T) {
+	knownbug.Expect(t, "the tractor is not told of the echo")
+	_, fired := firedAfterUpgrade(t)
+	require.NotZero(t, fired.EchoMs, "the tractor is not told of the echo")
 }

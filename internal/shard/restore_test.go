@@ -171,8 +171,8 @@ func TestOnlyARulingFromAfterTheLastRestoreEndsAnEcho(t *testing.T) {
 	requireEchoes(20_000, 0)
 }
 
-func endingEcho(subject string) *pb.Command {
-	return st.Post(subject, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_EndEcho{EndEcho: &tesselv1.EchoEnding{By: "ops"}}})
+func endingEcho() *pb.Command {
+	return st.Post(job, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_EndEcho{EndEcho: &tesselv1.EchoEnding{By: "ops"}}})
 }
 
 func TestARulingMeetsTheMessagesOfItsMoment(t *testing.T) {
@@ -193,7 +193,7 @@ func TestARulingMeetsTheMessagesOfItsMoment(t *testing.T) {
 			r.ok(r.beginAt(other, floor+1))
 			r.ok(r.step(other, &entry{EchoMs: ranOnMS, EchoUntilUnixMs: ranOnMS, Messages: []*tesselv1.Message{{To: job, Command: "do"}}}))
 			r.wall = c.ruledAt
-			r.apply(st.Batch(r.clock, r.wall, endingEcho(job)))
+			r.apply(st.Batch(r.clock, r.wall, endingEcho()))
 			c.then(r)
 			r.apply(st.Batch(r.clock, r.wall, st.Deliver(r.fronts()[0])))
 			require.Equal(t, c.echoMS, r.inbox(job)[0].EchoMs)
@@ -212,7 +212,7 @@ func TestARulingThatWaitsSparesWhatItCountedAsStaying(t *testing.T) {
 	}
 	set("a", 40_000)
 	set("b", 90_000)
-	require.EqualValues(t, 1, r.ok(endingEcho(job)).EchoesStaying)
+	require.EqualValues(t, 1, r.ok(endingEcho()).EchoesStaying)
 	set("a", 80_000)
 	ruling := r.inbox(job)[0]
 	r.ok(r.step(job, &entry{Takes: ruling.Sequence, EndsEcho: ruling.GetEndEcho()}))
