@@ -42,7 +42,9 @@ func (s *slots) hasRoom(used int, retried bool) bool {
 	if s.breaker.backlog {
 		s.ahead = 0
 	}
-	return s.hold == nil && s.breaker.hasRoom(used-s.ahead, retried)
+	// Only a success widens the window, so calls that are put off must not fill it. They still count against the limit.
+	beside := min(s.putOff, int(s.breaker.most)-int(s.breaker.window))
+	return s.hold == nil && s.breaker.hasRoom(used-s.ahead-beside, retried)
 }
 
 // start makes an attempt's call as soon as a goroutine is free for it.

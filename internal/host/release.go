@@ -213,6 +213,9 @@ func (a *incarnation) end(at *attempt, result kind.Result) {
 		a.noteUnperformed(c, result.Reason)
 	}
 	if unsent && a.keepRelease(at, result.RetryAfter) {
+		if at.tries == 1 {
+			at.action.starts.countPutOff(1)
+		}
 		return
 	}
 	at.observed = !unsent || !at.lapsed.Load() && !result.Unreadable
@@ -255,6 +258,9 @@ func (a *incarnation) drop(at *attempt) {
 	starts := at.action.starts
 	if at.ticket.probe && !at.observed {
 		starts.forgo(at.ticket)
+	}
+	if at.tries > 0 {
+		starts.countPutOff(-1)
 	}
 	if !at.observed || !a.keepSlot(starts) {
 		starts.give(1)

@@ -46,6 +46,8 @@ func newHostedKind(hosted kind.Hosted) *hostedKind {
 type slots struct {
 	mu   sync.Mutex
 	used int
+	// putOff is how many of those are for releases that a tractor keeps, since their calls were not sent.
+	putOff int
 	// Commitments that have failed before wait apart, so that a few which always fail cannot take every probe.
 	untried, retried line
 	breaker          breaker
@@ -130,6 +132,16 @@ func (s *slots) give(n int) {
 			next.awaitedSlots, next.streak = without(next.awaitedSlots, l), 0
 			next.offeredSlots, next.choresDue = append(next.offeredSlots, l), true
 		})
+	}
+}
+
+// countPutOff adds to putOff, and calls the next waiter if there is room.
+func (s *slots) countPutOff(n int) {
+	s.mu.Lock()
+	s.putOff += n
+	s.mu.Unlock()
+	if n > 0 {
+		s.give(0)
 	}
 }
 
