@@ -62,7 +62,7 @@ func (a *incarnation) perform(at *attempt, pause time.Duration) {
 	at.trial = nil
 	trial.begin(ctx) // A shard that cannot save the note grants no lease either.
 	// A tractor keeps its release, since it could not get another offline.
-	if holds, denied := a.awaitLease(ctx, at); !holds || h.provisional == nil && !at.action.starts.honours(at.ticket) {
+	if holds, denied := a.awaitLeave(ctx, at); !holds || h.provisional == nil && !at.action.starts.honours(at.ticket) {
 		trial.end(false)
 		a.tell(func() { a.leaseDenied(at, denied) })
 		return

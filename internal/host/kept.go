@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // A tractor keeps a release whose call was not sent, and tries it again itself. No breaker hears of that, since one that
@@ -19,6 +20,9 @@ const shownAfter = 10 * time.Second
 
 // briefWait is over before a tractor can have started again, so it is not worth a write.
 const briefWait = time.Second
+
+// moment is longer than it takes to see that a lease holds. The tries that a wait's end lets go within it count as under way together.
+const moment = 10 * time.Millisecond
 
 // unsentCalls is what a tractor knows of those, by action.
 type unsentCalls struct {
@@ -82,7 +86,7 @@ func (a *incarnation) noteCall(at *attempt, result kind.Result) {
 
 // awaitTarget sits out the wait that an action's target has asked for, however that is lengthened meanwhile. It does not
 // heed one that begins after that, or a call that is put off time after time would keep all others from their turn.
-func (a *incarnation) awaitTarget(at *attempt) {
+func (a *incarnation) awaitTarget(at *attempt) (waited bool) {
 	look := func() (hold int, until time.Duration) {
 		calls := &a.table.unsent
 		calls.mu.Lock()
@@ -96,6 +100,21 @@ func (a *incarnation) awaitTarget(at *attempt) {
 	first, until := look()
 	for hold := first; hold == first && a.before(until) && at.wanted.Err() == nil; hold, until = look() {
 		await(at.wanted, time.After(until-a.uptime()))
+		waited = true
+	}
+	return waited
+}
+
+// awaitLeave is awaitLease for a try that is about to begin. If a tractor had to wait for its link, its target may have asked for a wait meanwhile.
+func (a *incarnation) awaitLeave(ctx context.Context, at *attempt) (holds bool, denied *pb.Result) {
+	if a.table.host.provisional == nil {
+		return a.awaitLease(ctx, at)
+	}
+	for {
+		began := a.uptime()
+		if holds, denied = a.awaitLease(ctx, at); !holds || a.before(began+moment) || !a.awaitTarget(at) {
+			return holds, denied
+		}
 	}
 }
 

@@ -100,6 +100,25 @@ func TestASubjectsCommitmentsThatHaveFailedTakeTurnsToProbe(t *testing.T) {
 	}
 }
 
+func TestACommitmentThatIsAlwaysAskedToWaitLeavesProbesToTheNext(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		back := time.Now().Add(time.Second)
+		a, to := s.startWith(func(c *tesselv1.Commitment) kind.Result {
+			switch {
+			case len(c.Promise.Data) > 0:
+				return kind.Result{Ending: kind.NotSent, RetryAfter: 2 * time.Second}
+			case time.Now().Before(back):
+				return kind.Result{Ending: kind.NotSent}
+			}
+			return kind.Result{Ending: kind.Done}
+		})
+		a.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Data: []byte("busy")}, {Action: "lift"}}})
+		pass(10 * time.Second)
+		_, done, _ := to.record()
+		require.Equal(t, 1, done)
+	})
+}
+
 // cranes is an action that serves many. Only one of them is sound.
 type cranes struct {
 	subjects, commitments int
