@@ -9,6 +9,6 @@
 **Cost.** That move waits for each handler ahead of it, for up to 30 s if one hangs. A host that finds a move behind a slow handler makes one more query.
 
 **Left.** A handler that is put off for another cause just before the undock, as when the outcome handler in its step hangs, is still dropped. Its retry joins the inbox behind the move.
-Letting it pass the move was not tried. Keeping it from the tractor would hold back the outcome handler until the subject next docks.
+Letting it pass the move was not tried: a host takes its inbox in order, and only the step that takes the retry may run the handler again, so the shard's rules would have to change. Keeping it from the tractor would hold back the outcome handler until the subject next docks.
 
 **Tests.** `host.TestAnUndockToAnOlderTractorLetsAnOverdueHandlerEnd`. `host.TestAnUndockToAnOlderTractorWaitsForAnOverdueHandlerThatWasPutOff` is expected to fail.
