@@ -14,3 +14,6 @@ In under 5 s, 503 and 179 ended so, presumably as the starved servers lost links
 **Cost.** During such a burst, any request to that host can wait longer before it is given up, as on a slow link. A delay of under 0.7 s still counts against the host.
 
 **Test.** `dispatch.TestALargeRequestsTimeOnTheWayIsNotTakenFromItsHosts`.
+
+**What is left is within the promises.** In six more bursts of 300 appends of 75,000 events, on three real servers that shared two cores, 487 ended `unknown`. A retry under the same id left each saved exactly once, and no refused one had run.
+In like runs, each such answer was for a forwarded request that its server did not answer, and the starved servers logged each other as silent.
