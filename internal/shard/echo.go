@@ -92,10 +92,11 @@ func (m *Machine) setBy(d *draft, timer *tesselv1.Timer) *tesselv1.SetTimer {
 	return SetBy(entry, timer)
 }
 
-// firedTimer is the inbox item for a timer. It bears the echo for an older tractor, whose own copy of the timer may have none left.
+// firedTimer is the inbox item for a timer. It bears the echo of one that an older tractor may have set,
+// since that tractor's own copy may have none left, even once it is upgraded.
 func (m *Machine) firedTimer(h *head, name string, setAt uint64) *tesselv1.InboxItem {
 	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Timer{Timer: &tesselv1.FiredTimer{Name: name, SetAt: setAt}}}
-	if m.onOlderTractor(h) {
+	if setAt <= h.OlderEchoAt {
 		item.EchoMs, item.EchoUntilUnixMs = EchoIn(read[tesselv1.SetTimer](m.view, timerKey(h.subject, name))).Fields()
 	}
 	return item
@@ -297,15 +298,13 @@ func (d *draft) forbidsOfEcho(c *tesselv1.Commitment, change *tesselv1.Commitmen
 }
 
 // checkEcho refuses a step that follows from an echo, and does not say so.
-func (m *Machine) checkEcho(d *draft) *tesselv1.Refusal {
+func (d *draft) checkEcho() *tesselv1.Refusal {
 	least := d.taken.GetEchoMs()
 	if d.entry.EndsEcho != nil && !proto.Equal(d.entry.EndsEcho, d.taken.GetEndEcho()) {
 		return wrongState("only an operator's ruling ends an echo")
 	}
 	if fired := d.taken.GetTimer(); fired != nil {
-		set := d.timers.find(fired.Name).before
-		// A tractor may have been upgraded since its copy ran out, and would lose all its later steps.
-		if excused := d.byTractor && m.format >= 4 && EchoIn(set).spent(); set.GetSetAt() == fired.SetAt && !excused {
+		if set := d.timers.find(fired.Name).before; set.GetSetAt() == fired.SetAt {
 			least = max(least, set.GetEchoMs())
 		}
 	}

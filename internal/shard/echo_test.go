@@ -9,7 +9,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -95,8 +94,7 @@ func TestAnEchoDoesNotRunOutOnAnOlderTractor(t *testing.T) {
 	}
 }
 
-// firedAfterUpgrade is onOlderTractor, whose timer then fires once the tractor has been upgraded.
-func firedAfterUpgrade(t *testing.T) (*rig, *tesselv1.InboxItem) {
+func TestAnEchoDoesNotRunOutAsItsTractorIsUpgraded(t *testing.T) {
 	r := onOlderTractor(t, nil)
 	upgraded := hostOf(secondBoot)
 	upgraded.Version = 4
@@ -106,16 +104,6 @@ func firedAfterUpgrade(t *testing.T) (*rig, *tesselv1.InboxItem) {
 	inbox := r.inbox(job)
 	fired := inbox[len(inbox)-1]
 	require.NotNil(t, fired.GetTimer())
-	return r, fired
-}
-
-func TestATractorThatIsUpgradedLosesNoStepOverAnEchoThatItHadDropped(t *testing.T) {
-	r, fired := firedAfterUpgrade(t)
-	r.ok(r.step(job, &entry{Takes: fired.Sequence, EchoMs: fired.EchoMs}))
-}
-
-func TestAnEchoDoesNotRunOutAsItsTractorIsUpgraded(t *testing.T) {
-	knownbug.Expect(t, "the tractor is not told of the echo")
-	_, fired := firedAfterUpgrade(t)
 	require.NotZero(t, fired.EchoMs, "the tractor is not told of the echo")
+	r.ok(r.step(job, &entry{Takes: fired.Sequence, EchoMs: fired.EchoMs}))
 }

@@ -128,7 +128,7 @@ func (m *Machine) check(d *draft) *pb.Result {
 	}
 	m.draftTimers(d)
 	d.draftMessages()
-	refused := cmp.Or(m.checkEcho(d), d.checkUnsettledRoom(), d.checkTimerRoom(), m.checkOutboxRoom(d))
+	refused := cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), m.checkOutboxRoom(d))
 	if refused == nil && d.mayWait {
 		return d.holdBack()
 	}

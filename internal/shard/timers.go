@@ -183,6 +183,9 @@ func (m *Machine) commitTimers(d *draft) {
 			m.write(timerKey(h.subject, e.name), e.after)
 		}
 	}
+	if d.entry.GetEchoMs() > 0 && len(d.entry.Timers) > 0 && m.onOlderTractor(h) {
+		h.OlderEchoAt = d.entry.Position
+	}
 	growth := d.timers.growth(weighTimer)
 	h.TimerItems += growth.items
 	h.TimerBytes += growth.bytes

@@ -54,6 +54,7 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 	r.PinEpoch = m.PinEpoch
 	r.EchoEndedUnixMs = m.EchoEndedUnixMs
 	r.EchoEndedIn = m.EchoEndedIn
+	r.OlderEchoAt = m.OlderEchoAt
 	r.Forcings = m.Forcings
 	if rhs := m.Eras; rhs != nil {
 		tmpContainer := make([]*EraStart, len(rhs))
@@ -359,6 +360,13 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1a
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.OlderEchoAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OlderEchoAt))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.EchoEndedIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoEndedIn))
@@ -1400,6 +1408,9 @@ func (m *SubjectRow) SizeVT() (n int) {
 	if m.EchoEndedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoEndedIn))
 	}
+	if m.OlderEchoAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OlderEchoAt))
+	}
 	if m.Forcings != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Forcings))
 	}
@@ -2411,6 +2422,25 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoEndedIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 412:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OlderEchoAt", wireType)
+			}
+			m.OlderEchoAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OlderEchoAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4780,6 +4810,25 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoEndedIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 412:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OlderEchoAt", wireType)
+			}
+			m.OlderEchoAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OlderEchoAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
