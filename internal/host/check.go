@@ -1,8 +1,10 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -25,6 +27,11 @@ func (a *incarnation) startChecks() {
 	if a.epoch == 0 {
 		return
 	}
+	type dueCheck struct {
+		c     *tesselv1.Commitment
+		since time.Duration
+	}
+	var due []dueCheck
 	for _, c := range a.view.Owed(decide.InDoubt) {
 		action := a.kind.actions[c.Promise.Action]
 		// One that lost its key after a restore must not ask about, or close, the key of another.
@@ -36,19 +43,24 @@ func (a *incarnation) startChecks() {
 		if !repeats && !action.canCheck || a.quiet() && (repeats || !c.Overdue) {
 			continue
 		}
-		ownEpoch := c.Release.GetEpoch() == a.epoch
 		if r := a.retries[c.Id]; !r.inDoubt {
-			r.inDoubt, r.failures = true, int(c.Repeats+c.FreshKeys)
+			r.inDoubt, r.failures, r.at = true, int(c.Repeats+c.FreshKeys), max(r.at, a.uptime())
 			a.setRetry(c.Id, r)
 			// A late report may save the question. A check that follows a repeat has had its wait, before the repeat.
-			if repeats || !ownEpoch || c.Repeats == 0 {
+			if repeats || c.Release.GetEpoch() != a.epoch || c.Repeats == 0 {
 				a.delay(c.Id)
 			}
 			a.firstCheckAt = max(a.firstCheckAt, a.retries[c.Id].at)
 		}
-		if repeats || a.rests(c, checkCall) || a.delayed(c.Id) {
-			continue
+		if !repeats && !a.rests(c, checkCall) && !a.delayed(c.Id) {
+			due = append(due, dueCheck{c, a.retries[c.Id].at})
 		}
+	}
+	// The longest wait goes first, or the oldest doubts could take every slot while their checks are slow.
+	slices.SortStableFunc(due, func(x, y dueCheck) int { return cmp.Compare(x.since, y.since) })
+	for _, next := range due {
+		c := next.c
+		action, ownEpoch := a.kind.actions[c.Promise.Action], c.Release.GetEpoch() == a.epoch
 		if _, taken := a.takeSlot(&action.checks.untried, nil, false); !taken {
 			continue
 		}

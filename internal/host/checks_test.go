@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -139,5 +140,34 @@ func TestAHarmlessActionThatWasRestoredKeepsItsKeyOpen(t *testing.T) {
 		c := s.commitment(box, id)
 		require.True(t, c.Reopened)
 		require.Equal(t, fulfilled, c.State, c)
+	})
+}
+
+// deafCrane leaves each call in doubt, and answers no check.
+type deafCrane struct{ asked *sync.Map }
+
+func (deafCrane) Do(context.Context, *tesselv1.Commitment) kind.Result {
+	time.Sleep(time.Second)
+	return kind.Result{}
+}
+
+func (c deafCrane) Check(ctx context.Context, commitment *tesselv1.Commitment) kind.Result {
+	c.asked.Store(commitment.Id, true)
+	<-ctx.Done()
+	return kind.Result{}
+}
+
+func TestASubjectsDoubtsTakeTurnsWhileTheirChecksHang(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		const doubts = 250
+		crane := deafCrane{new(sync.Map)}
+		a := s.start("a", func(c *host.Config) { c.Kinds[0].Performers["lift"] = crane })
+		a.save(box, script{Opens: slices.Repeat(lift.Opens, doubts)})
+		pass(3*time.Minute + 10*time.Second) // Each minute has room for 64.
+		asked := 0
+		for range crane.asked.Range {
+			asked++
+		}
+		require.Equal(t, doubts, asked)
 	})
 }
