@@ -8,4 +8,5 @@ This is not fixed.
 - **Weighed by reading, and not built.** The site cannot tell such a tractor from one that lost nothing, so either of these would reach both.
   - Ending the runs of older tractors in a forced shard, as a restore does. That rejects the unsynced steps of those that lost nothing, and so trades a wait for a loss.
   - Naming a later position than the shard has. The tractor also uses that to tell which queued requests have run on board, so one could run twice.
-- **Test.** `shard.TestAnOlderTractorWhoseStepsWereAbandonedIsGivenItsInbox` is expected to fail.
+  - Ending only a linked run with no backlog. That still puts a sound tractor's releases in doubt, and races with its next step.
+- **Tests.** `shard.TestAnOlderTractorWhoseStepsWereAbandonedIsGivenItsInbox` is expected to fail. So is `release.TestAnOlderTractorTakesItsInboxAfterItsStepsWereAbandoned`, with that release's own program. It also shows that a takeover and an undock end the wait.
