@@ -69,6 +69,19 @@ func TestAGuestAndARestoreThatNameNoNumberOfShardsTakeTheSites(t *testing.T) {
 	})
 }
 
+func TestTheFirstStatusOfAnotherSiteIsRightThoughItsShardsWereNotNamed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		net := nodetest.NewNetwork(1)
+		east, west := nodetest.NewSite(t, net, "east", 3), nodetest.NewSite(t, net, "west", 3).Found()
+		east.Adjust = func(cfg *node.Config) { cfg.Others = map[string]node.OtherSite{"west": {Servers: west.Founders}} }
+		status, err := east.Found().Client().Admin().GetSite(t.Context(), &tesselv1.GetSiteRequest{Site: "west"})
+		require.NoError(t, err)
+		require.Empty(t, status.Problems)
+		require.Len(t, status.Shards, nodetest.Shards)
+	})
+}
+
 func TestAServerThatWasStoppedBeforeItMetItsSiteStillTakesItsNumberOfShards(t *testing.T) {
 	inSite(t, 3, func(_ *testing.T, s *nodetest.Site) {
 		s.Kill("s3")

@@ -35,6 +35,10 @@ func (a admin) GetSite(ctx context.Context, req *tesselv1.GetSiteRequest) (*tess
 		return nil, refused
 	}
 	now := status(ctx, at, max(req.MapVersion, 1))
+	// The first way into another site may have guessed its shards wrong, and so been replaced before it heard anything.
+	if next, refused := operable(a.anySite(at.Name)); refused == nil && next.Shards != at.Shards {
+		now = status(ctx, next, max(req.MapVersion, 1))
+	}
 	if now.MapVersion < req.MapVersion {
 		return nil, refusal.New(refusal.Unavailable, "this server has version %d of the site map, and has not heard of version %d", now.MapVersion, req.MapVersion)
 	}
