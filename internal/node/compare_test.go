@@ -119,8 +119,8 @@ func TestAnOutvotedReplicaIsKeptIfTheOtherTwoNoLongerAgree(t *testing.T) {
 
 // s1 has given up its store, so the other two have nobody to decide between them.
 func TestAReplicaThatGoesWrongWhileAnotherIsRebuiltDoesNotOutvoteTheSoundOne(t *testing.T) {
-	knownbug.Expect(t, "the only sound store was set aside")
 	longtest.Only(t)
+	knownbug.Expect(t, "the only sound store was set aside")
 	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, _ *nodetest.Load) {
 		s.Kill("s1")
 		require.NoError(t, s.Disks["s1"].RemoveAll("/data/store"))

@@ -90,8 +90,8 @@ func TestALookupSaysThatARequestIsSupersededWhileDisksAreFull(t *testing.T) {
 }
 
 func TestReadsGoOnWhenTwoDisksRefuseEveryWrite(t *testing.T) {
-	knownbug.Expect(t, "it cannot be read")
 	longtest.Only(t)
+	knownbug.Expect(t, "it cannot be read")
 	inSickSite(t, 3, func(t *testing.T, s *sickSite) {
 		load := s.StartLoad(24, 50*time.Millisecond)
 		for _, name := range []string{"s1", "s2"} {
@@ -127,8 +127,8 @@ func (d tinyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestATinyDiskThatCatchesUpKeepsSomeOfItsReserve(t *testing.T) {
-	knownbug.Expect(t, "the whole reserve is gone")
 	longtest.Only(t)
+	knownbug.Expect(t, "the whole reserve is gone")
 	synctest.Test(t, func(t *testing.T) {
 		s, filled, written := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), new(atomic.Bool), new(atomic.Int64)
 		s.Adjust = func(cfg *node.Config) {

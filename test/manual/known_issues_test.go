@@ -10,7 +10,7 @@ import (
 func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	var marked []string
 	for _, path := range files(t, "_test.go") {
-		marked = append(marked, matches(`(?m)^func (Test\w+)\(t \*testing\.T\) \{\n(?:\tt\.Parallel\(\)\n)?\tknownbug\.Expect\(`, read(t, path))...)
+		marked = append(marked, matches(`(?m)^func (Test\w+)\(t \*testing\.T\) \{\n(?:\t(?:t\.Parallel\(\)|longtest\.Only\(t\))\n)?\tknownbug\.Expect\(`, read(t, path))...)
 	}
 	_, section, found := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
 	assert.True(t, found)

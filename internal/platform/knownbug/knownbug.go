@@ -12,7 +12,7 @@ import (
 // Variable is the environment variable under which such a test runs as any other, and so fails.
 const Variable = "TESSEL_SHOW_KNOWN_BUGS"
 
-// Expect goes first in a top-level test. It runs that test in another process, which must fail and
+// Expect goes first in a top-level test, after only what may skip it. It runs that test in another process, which must fail and
 // print symptom, and then skips the rest. So the test fails once the bug is gone, or if it breaks in another way.
 func Expect(t *testing.T, symptom string) {
 	t.Helper()
