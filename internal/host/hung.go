@@ -125,12 +125,12 @@ func (t *table) giveUp(m *member, after time.Duration) {
 	if !ended {
 		return
 	}
-	a := m.serving
+	a, ran := m.serving, m.seenFor
 	m.serving, m.givenUp, m.returned = nil, true, make(chan struct{})
 	// This goroutine takes the member's place, so that a stop does not wait for the handler.
 	go func() {
 		defer t.host.goroutines.Done()
-		t.leaveBehind(a.id, a.inputSuspect(&a.kit.input), after, m.returned)
+		t.leaveBehind(a.id, a.inputSuspect(&a.kit.input), ran, m.returned)
 		t.finishTurn(a, refusal.New(refusal.HandlerHung, "the handler did not return within %v", after), after < giveUpAfter)
 	}()
 }

@@ -223,3 +223,20 @@ func TestBothCopiesOfAHandlerThatAMoveLeftBehindCount(t *testing.T) {
 		})
 	}
 }
+
+func TestAHandlerThatAMoveLeftBehindLateIsBlamedThirtySecondsAfterItBegan(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		defer pass(time.Minute)
+		a := s.start("a")
+		a.save(box, script{Timers: []*tesselv1.Timer{timer("t", 0, script{Sleep: time.Minute})}})
+		trials := func() []*pb.Trial {
+			return s.shard.Query(&pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: box}}}).GetImage().Trials
+		}
+		pass(18 * time.Second)
+		require.NoError(t, a.HandOver(t.Context(), box, "elsewhere", "balance"))
+		pass(9 * time.Second)
+		require.Empty(t, trials())
+		pass(5 * time.Second)
+		require.Len(t, trials(), 1)
+	})
+}
