@@ -31,6 +31,25 @@ func awaitSafeToStop(s *nodetest.Site, name string) {
 	s.Await(name+" to be safe to stop", func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, name).GetSafeToStop() })
 }
 
+// The answer races the server's next report, so there are many rounds.
+func TestAnUndrainedServerIsNoLongerSafeToStop(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		admin, server := clientOf(t, s, "ops", "s2").Admin(), &tesselv1.ServerRequest{Server: "s1"}
+		for range 20 {
+			_, err := admin.DrainServer(t.Context(), server)
+			require.NoError(t, err)
+			awaitSafeToStop(s, "s1")
+			status, err := admin.UndrainServer(t.Context(), server)
+			require.NoError(t, err)
+			host := nodetest.Host(status, "s1")
+			require.Equal(t, tesselv1.ServerState_ACTIVE, host.State)
+			require.False(t, host.SafeToStop)
+			require.False(t, host.Drained)
+			time.Sleep(200 * time.Millisecond)
+		}
+	})
+}
+
 func TestAServerThatAShardNeedsIsNotSafeToStop(t *testing.T) {
 	longtest.Only(t)
 	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {

@@ -130,6 +130,10 @@ func hostStatuses(m *pb.SiteMap, view *membership.View) []*tesselv1.HostStatus {
 		if since, known := view.SilentSince[server.Name]; known {
 			host.SilentSince = timestamppb.New(since)
 		}
+		// With no reason to drain, its report is from before an undrain, and work is on its way back.
+		if server.State == tesselv1.ServerState_ACTIVE && host.Heard && !view.Heard[server.Name].Stopping && host.Trouble == "" && host.Slowness == "" {
+			host.Drained, host.SafeToStop = false, false
+		}
 		// A silent server's runs are fenced, once every shard has a leader to do it.
 		if !host.Heard && server.State != tesselv1.ServerState_ACTIVE {
 			host.Drained = !slices.Contains(view.Routes.Leaders, -1)
