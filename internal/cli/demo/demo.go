@@ -95,8 +95,11 @@ func (d *demo) assign(ctx context.Context) (err error) {
 	if err := d.read(ctx); err != nil {
 		return err
 	}
-	d.check(d.commitment.State == tesselv1.CommitmentState_OPEN && d.commitment.Release != nil,
-		"the crane has the call but has not answered, so the commitment is open")
+	want, claim := tesselv1.CommitmentState_OPEN, "the crane has the call but has not answered, so the commitment is open"
+	if d.journal[len(d.journal)-1].Entry.Epoch > d.commitment.Release.GetEpoch() && d.commitment.State != want {
+		want, claim = tesselv1.CommitmentState_IN_DOUBT, "the crane has the call, but this machine is so busy that the subject has failed over already, so the commitment is in doubt"
+	}
+	d.check(d.commitment.State == want && d.commitment.Release != nil, "%s", claim)
 	return nil
 }
 
@@ -131,7 +134,7 @@ func (d *demo) recover(ctx context.Context) error {
 		return err
 	}
 	sameHash := func(a, b *tesselv1.JournalEntry) bool { return bytes.Equal(a.Hash, b.Hash) }
-	d.check(len(d.journal) > len(before) && slices.EqualFunc(before, d.journal[:len(before)], sameHash),
+	d.check(len(d.journal) >= len(before) && slices.EqualFunc(before, d.journal[:len(before)], sameHash) && d.journal[len(d.journal)-1].Entry.Epoch > epoch,
 		"did:  its journal is whole: unchanged from before the crash, and the hash chain adds up")
 	d.check(d.commitment.State == tesselv1.CommitmentState_IN_DOUBT, "owes: the commitment is in doubt")
 	d.say("   No server knows whether the container moved. Calling again might move it twice, so Tessel only asks.")
