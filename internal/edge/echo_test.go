@@ -110,3 +110,43 @@ func TestARestoredSiteStillNamesItsSilentFleetAfterALease(t *testing.T) {
 		require.False(t, y.AwaitHealth().Tractors[2].Holds, "the last one's lease has lapsed")
 	})
 }
+
+func TestARestoredSiteAwaitsNoDockedTractorThatHasLinked(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		fleet := []*tractor{y.park("t1"), y.park("t2"), y.park("t3")}
+		for _, tr := range fleet {
+			tr.lease = 10 * time.Second
+			tr.start().awaitHolding()
+		}
+		file := y.Backup()
+		for _, tr := range fleet {
+			tr.goOffline()
+		}
+		y.Kill(y.Servers()...)
+		clear(y.Disks)
+		require.NoError(t, y.TryRestore("yard1", file))
+		y.Start("yard1", "yard2", "yard3")
+		y.Await("the outage is a problem", func(status *tesselv1.SiteStatus) bool {
+			return strings.Contains(strings.Join(status.Problems, ""), "tractors are silent")
+		})
+		time.Sleep(15 * time.Second)
+		for _, tr := range fleet {
+			_, err := y.client.Admin().MoveSubject(y.ctx, &tesselv1.MoveSubjectRequest{Subject: tr.subject, To: "yard1"})
+			require.NoError(t, err)
+			y.await("it is docked", func() bool { return tr.describe().Holder.GetName() == "yard1" })
+			tr.heal()
+		}
+		y.AwaitHealth()
+		time.Sleep(10 * time.Second)
+		for _, tr := range fleet {
+			tr.goOffline()
+		}
+		time.Sleep(time.Minute)
+		status := y.Await("a status", func(*tesselv1.SiteStatus) bool { return true })
+		require.NotContains(t, strings.Join(status.Problems, ""), "tractors are silent")
+		require.Len(t, status.Tractors, len(fleet))
+		for _, tractor := range status.Tractors {
+			require.False(t, tractor.Holds, tractor.Name)
+		}
+	})
+}

@@ -35,6 +35,10 @@ func (r *Replica) watchTractors(ctx context.Context, t *tenure) {
 			}
 		}
 		for _, link := range r.Fleet.Links(ours) {
+			// The restore has ended that run, so a fence only strikes it from the awaited.
+			if run := awaited[link.Subject]; run != nil && run.Host.Name == link.Name {
+				r.propose(&pb.Command{Command: &pb.Command_Fence{Fence: &pb.Fence{Run: run.Id, Reason: link.Name + " has reached the restored site"}}})
+			}
 			if authority, err := r.state.Authority(link.Subject); err == nil {
 				r.tend(link, authority)
 			}
