@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -379,5 +381,23 @@ func TestATractorThatPassedASnapshotOverStartsOfflineAfterOneLink(t *testing.T) 
 		tr.goOffline()
 		startUpgraded()
 		tr.record(provisional, "offline")
+	})
+}
+
+func TestAWaitForAVerdictEndsWithItsTractor(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		receipt := tr.record(provisional, "step")
+		ctx, cancel := context.WithTimeout(y.ctx, time.Minute)
+		defer cancel()
+		stopped := make(chan error)
+		time.AfterFunc(time.Second, func() { stopped <- tr.Stop() })
+		for _, when := range []string{"as it stops", "afterwards"} {
+			_, err := tr.Await(ctx, receipt)
+			assert.True(t, refusal.Is(err, refusal.Unavailable), "%s: %v", when, err)
+			assert.NoError(t, ctx.Err(), when)
+		}
+		require.NoError(t, <-stopped)
 	})
 }

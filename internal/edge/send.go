@@ -78,11 +78,23 @@ func (t *Tractor) Track(req *tesselv1.SendRequest, done func(*tesselv1.Receipt))
 }
 
 // Await returns what became of a provisional receipt, even one from before a
-// reboot: the receipt as saved, or one that is REJECTED. A failure becomes retryable if the request was queued too. It waits for a link.
+// reboot: the receipt as saved, or one that is REJECTED. A failure becomes retryable if the request was queued too. It waits for a link,
+// and is refused as unavailable once the tractor is closed.
 func (t *Tractor) Await(ctx context.Context, receipt *tesselv1.Receipt) (*tesselv1.Receipt, error) {
 	if receipt.GetProvisionalRun() == 0 {
 		return receipt, nil
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.tasks.Context(), cancel)()
+	verdict, err := t.awaitVerdict(ctx, receipt)
+	if err != nil && t.tasks.Context().Err() != nil {
+		return nil, errShuttingDown
+	}
+	return verdict, err
+}
+
+func (t *Tractor) awaitVerdict(ctx context.Context, receipt *tesselv1.Receipt) (*tesselv1.Receipt, error) {
 	l := t.ledger
 	decided := func() bool {
 		// Without a chain, the spool may hold salvaged steps that will yet be saved.
