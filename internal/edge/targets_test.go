@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/host/builtin"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // gate is a second target, which gives one result until it is opened.
@@ -166,5 +167,46 @@ func TestTheWaitThatATargetAsksForOutlastsATractorsPowerCut(t *testing.T) {
 		target.open.Store(true)
 		time.Sleep(15 * time.Second)
 		require.Equal(t, 1, y.crane.started("next"))
+	})
+}
+
+// requireWaitAfterDock cuts a tractor's power within a wait, and has it started and docked. A check lets the commitment go on.
+func (y *yard) requireWaitAfterDock(startAndDock func(*tractor, kind.Hosted)) {
+	hosted := y.kinds()[0]
+	hosted.Performers["crane"] = &gate{Performer: y.crane, shut: kind.Result{Ending: kind.NotSent, RetryAfter: 2 * time.Minute}}
+	y.crane.set(func() { y.crane.answers = true })
+	tr := y.park("t1").startWith(hosted).awaitHolding()
+	tr.promise(saved, "job")
+	time.Sleep(5 * time.Second)
+	tr.kill()
+	startAndDock(tr, hosted)
+	tr.awaitAshore()
+	time.Sleep(100 * time.Second)
+	require.Zero(y.T, y.crane.started("job"), "the target was called within its wait")
+	time.Sleep(20 * time.Second)
+	require.Equal(y.T, 1, y.crane.started("job"))
+}
+
+func TestTheWaitThatATargetAsksForOutlastsADockAfterAPowerCut(t *testing.T) {
+	for _, after := range []time.Duration{0, 5 * time.Second} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			inYard(t, 1, func(_ *testing.T, y *yard) {
+				y.requireWaitAfterDock(func(tr *tractor, hosted kind.Hosted) {
+					tr.startWith(hosted).awaitHolding()
+					time.Sleep(after)
+					tr.dock()
+				})
+			})
+		})
+	}
+}
+
+func TestTheWaitThatATargetAsksForOutlastsADockDuringAPowerCut(t *testing.T) {
+	knownbug.Expect(t, "called within its wait")
+	inYard(t, 1, func(_ *testing.T, y *yard) {
+		y.requireWaitAfterDock(func(tr *tractor, hosted kind.Hosted) {
+			tr.dock()
+			tr.startWith(hosted)
+		})
 	})
 }

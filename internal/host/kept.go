@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -129,6 +131,16 @@ func (a *incarnation) awaitEarlierWait(at *attempt) {
 	if left := until.Sub(p.SiteTime()); left > 0 && left <= 2*longestRetryAfter {
 		await(at.wanted, time.After(left))
 	}
+}
+
+// EarlierWait implements decide.Host. The doubt that a power cut leaves takes the wait along to the subject's next host.
+func (a *incarnation) EarlierWait(action string) *timestamppb.Timestamp {
+	if p := a.table.host.provisional; p != nil {
+		if until, found := p.EarlierWait(action); found && until.After(p.SiteTime()) {
+			return timestamppb.New(until)
+		}
+	}
+	return nil
 }
 
 // FailingOnBoard lists a tractor's open breakers, and the actions whose calls have not been sent for a while.

@@ -25,6 +25,8 @@ type Host interface {
 	MayRelease(c *tesselv1.Commitment) bool
 	// MayHaveClosedKey reports whether any host may have checked a commitment in doubt.
 	MayHaveClosedKey(c *tesselv1.Commitment) bool
+	// EarlierWait is the end of a wait that an action's target asked an earlier process for, and that no step has. It is nil if there is none.
+	EarlierWait(action string) *timestamppb.Timestamp
 	// RunEnding reports whether a notice that the run ended is yet to be taken.
 	RunEnding(run uint64) bool
 	// InboxTime is the time by which queued requests expire.
@@ -69,7 +71,7 @@ type Draft struct {
 	// blamed and spared are as in Blame and Spare.
 	blamed, spared string
 
-	// notBefore is from the report that the step records.
+	// notBefore is from the report, or the end of a run, that the step records.
 	notBefore *timestamppb.Timestamp
 
 	// bytes is an upper bound on the entry's size.

@@ -140,7 +140,9 @@ func (d *Draft) runEnded(ended *tesselv1.RunEnded) {
 	reason = strings.ToValidUTF8(reason[:min(len(reason), doubtBytes)], "")
 	for _, c := range d.view.Owed(Released) {
 		if c.Release.Run == ended.Run {
+			d.notBefore = d.host.EarlierWait(c.Promise.Action)
 			d.doubt(c.Id, reason)
+			d.notBefore = nil
 		}
 	}
 }
