@@ -106,7 +106,7 @@ func (a *incarnation) noteChanges(changes []*tesselv1.CommitmentChange) {
 			a.choresDue = a.choresDue || a.quiet()
 		case *tesselv1.CommitmentChange_HandBack, *tesselv1.CommitmentChange_FreshKey:
 			if a.retries[change.Id].inDoubt {
-				delete(a.retries, change.Id)
+				a.setRetry(change.Id, retry{at: a.uptime()}) // Its wait for a probe counts from now.
 			}
 			a.choresDue = true
 		case *tesselv1.CommitmentChange_Settle:
