@@ -7,5 +7,6 @@
 **Fix.** The doubt that has been due for longest goes first. One that follows a repeat is due from that moment, so it cannot always go in front. On real processes all 250 now have a check within 31 s.
 
 **Cost.** A subject sorts its doubts that are due each time that it looks at them. More slow checks than the 64 slots can serve are still further apart than 30 s, but now evenly so.
+The promise of 30 s did not name that limit, which the page of limits has had since at least version 3. It now does.
 
 **Test.** `host.TestASubjectsDoubtsTakeTurnsWhileTheirChecksHang`. It has no case of an action that repeats.
