@@ -7,7 +7,7 @@
   So a restored site starts an action only if its causes go back to a new request or to an operator's ruling. `tessel subject end-echo` is the ruling for timers.
   It ends only spent echoes, so an operator who ends all at once is as safe as under the released rule.
 - **Cost.** After a restore, no timer starts an action that is not harmless until an operator has ended its echo. A ticking subject puts each round in doubt until then, and its messages to other sites may be parked. There is one more call in the API.
-  Handlers run once again, not up to three times. The echoes of a restore that version 3 or earlier made still run out. Those on such a tractor took [another fix](an-echo-ran-out-on-an-older-tractor.md).
+  Handlers run once again, not up to three times. The echoes of a restore that version 3 or earlier made run out until the site is upgraded. Those on such a tractor took [another fix](an-echo-ran-out-on-an-older-tractor.md).
 - **Tests.** Those in `internal/storage/backup/timetable_test.go`, `edge.TestAnEchoOnBoardGoesOnUntilAnOperatorEndsIt` and `shard.TestOnlyARulingFromAfterTheLastRestoreEndsAnEcho`.
 
 ## What the first fix missed

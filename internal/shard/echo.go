@@ -82,18 +82,31 @@ func (m *Machine) onOlderTractor(h *head) bool {
 	return m.format >= 4 && holder.IsTractor() && holder.Version < 4
 }
 
-// setBy is SetBy for the shard's own row. An older tractor has dropped its echo's date, without which that would run out.
+// undated holds for the echo of an older tractor, and of any host's step that follows from a commitment of one.
+func (m *Machine) undated(entry *tesselv1.Entry) bool {
+	return m.format >= 4 && entry.GetEchoMs() > 0 && entry.EchoUntilUnixMs == 0
+}
+
+// echoDate is the date of a step's echo for its timers and messages, which would run out without one.
+// Its commitments stay as their holder has them, or a ruling could end the holder's copy and not the row.
+func (m *Machine) echoDate(d *draft) int64 {
+	if m.undated(d.entry) {
+		return cmp.Or(d.taken.GetEchoUntilUnixMs(), m.restored.GetUntilUnixMs(), m.wallUnixMS)
+	}
+	return d.entry.EchoUntilUnixMs
+}
+
+// setBy is SetBy for the shard's own row.
 func (m *Machine) setBy(d *draft, timer *tesselv1.Timer) *tesselv1.SetTimer {
 	entry := d.entry
-	if entry.EchoMs > 0 && m.onOlderTractor(d.head) {
-		until := cmp.Or(d.taken.GetEchoUntilUnixMs(), m.restored.GetUntilUnixMs(), m.wallUnixMS)
-		entry = &tesselv1.Entry{Position: entry.Position, Time: entry.Time, EchoMs: entry.EchoMs, EchoUntilUnixMs: until}
+	if m.undated(entry) {
+		entry = &tesselv1.Entry{Position: entry.Position, Time: entry.Time, EchoMs: entry.EchoMs, EchoUntilUnixMs: m.echoDate(d)}
 	}
 	return SetBy(entry, timer)
 }
 
-// firedTimer is the inbox item for a timer. It bears the echo of one that an older tractor may have set,
-// since that tractor's own copy may have none left, even once it is upgraded.
+// firedTimer is the inbox item for a timer. It bears the echo of one that an undated step may have set,
+// since the holder's own copy may have none left.
 func (m *Machine) firedTimer(h *head, name string, setAt uint64) *tesselv1.InboxItem {
 	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Timer{Timer: &tesselv1.FiredTimer{Name: name, SetAt: setAt}}}
 	if setAt <= h.OlderEchoAt {

@@ -107,3 +107,30 @@ func TestAnEchoDoesNotRunOutAsItsTractorIsUpgraded(t *testing.T) {
 	require.NotZero(t, fired.EchoMs, "the tractor is not told of the echo")
 	r.ok(r.step(job, &entry{Takes: fired.Sequence, EchoMs: fired.EchoMs}))
 }
+
+// An older tractor leaves undated commitments, from which a server or an upgraded tractor takes undated steps.
+func TestAnUndatedEchoDoesNotRunOutOnANewerHost(t *testing.T) {
+	for name, run := range map[string]uint64{"a server": runA, "an upgraded tractor": firstBoot} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.restore(floor, ranOnMS)
+			host := hostOf(run)
+			host.Version = 4
+			r.ok(r.step(job, &entry{Run: run, Epoch: floor + 1, Begin: &tesselv1.Begin{Host: host}}))
+			r.ok(r.step(job, waitsFor("t", 90_000, 0)))
+			require.EqualValues(t, 1, r.image(job).Timers[0].EchoMs)
+			r.wall = 90_000
+			r.tick()
+			fired := r.inbox(job)[0]
+			require.EqualValues(t, 1, fired.EchoMs, "the host's own copy has run out")
+			require.NotZero(t, fired.EchoUntilUnixMs)
+			require.EqualValues(t, 1, r.ok(endingEcho()).EchoesEnding)
+		})
+	}
+}
+
+func TestAnOlderTractorsEchoLeavesItsSiteWithADate(t *testing.T) {
+	r := onOlderTractor(t, nil)
+	r.ok(r.step(job, &entry{EchoMs: ranOnMS, Messages: []*tesselv1.Message{{To: "north/job/a", Command: "do"}}}))
+	require.EqualValues(t, ranOnMS, r.fronts()[0].Parcels[0].EchoUntilUnixMs)
+}

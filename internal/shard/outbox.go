@@ -88,9 +88,9 @@ func (d *draft) send(kind byte, to string, index int, parcel *pb.Parcel) {
 	d.parcels = append(d.parcels, outgoing{queue{d.head.subject, kind, to}, parcel})
 }
 
-func (d *draft) draftMessages() {
+func (m *Machine) draftMessages(d *draft) {
 	for i, message := range d.entry.Messages {
-		d.send(toSubject, message.To, i, &pb.Parcel{Content: &pb.Parcel_Message{Message: message}, EchoMs: d.entry.EchoMs, EchoUntilUnixMs: d.entry.EchoUntilUnixMs})
+		d.send(toSubject, message.To, i, &pb.Parcel{Content: &pb.Parcel_Message{Message: message}, EchoMs: d.entry.EchoMs, EchoUntilUnixMs: m.echoDate(d)})
 	}
 }
 

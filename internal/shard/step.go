@@ -127,7 +127,7 @@ func (m *Machine) check(d *draft) *pb.Result {
 		return refuse(refused)
 	}
 	m.draftTimers(d)
-	d.draftMessages()
+	m.draftMessages(d)
 	refused := cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), m.checkOutboxRoom(d))
 	if refused == nil && d.mayWait {
 		return d.holdBack()

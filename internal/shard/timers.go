@@ -183,7 +183,7 @@ func (m *Machine) commitTimers(d *draft) {
 			m.write(timerKey(h.subject, e.name), e.after)
 		}
 	}
-	if d.entry.GetEchoMs() > 0 && len(d.entry.Timers) > 0 && m.onOlderTractor(h) {
+	if m.undated(d.entry) && len(d.entry.Timers) > 0 {
 		h.OlderEchoAt = d.entry.Position
 	}
 	growth := d.timers.growth(weighTimer)

@@ -74,7 +74,7 @@ type SubjectRow struct {
 	// When an operator last ended its echoes, and in which of the site's eras.
 	EchoEndedUnixMs int64  `protobuf:"varint,410,opt,name=echo_ended_unix_ms,json=echoEndedUnixMs,proto3" json:"echo_ended_unix_ms,omitempty"`
 	EchoEndedIn     uint64 `protobuf:"varint,411,opt,name=echo_ended_in,json=echoEndedIn,proto3" json:"echo_ended_in,omitempty"`
-	// The last position at which an echo set a timer on a tractor before version 4.
+	// The last position at which an echo with no date set a timer.
 	OlderEchoAt uint64 `protobuf:"varint,412,opt,name=older_echo_at,json=olderEchoAt,proto3" json:"older_echo_at,omitempty"`
 	// Its shard's forcings at its last entry.
 	Forcings      uint64 `protobuf:"varint,430,opt,name=forcings,proto3" json:"forcings,omitempty"`
