@@ -9,6 +9,7 @@
 **Cost.** A target that puts calls off and then comes back gets all the kept ones within a second, as it does if the breaker never opened.
 
 **Left.** While the breaker is open, a probe that is kept puts the next off for 30 s. Passing it on at once would release every waiting commitment to a target that has been putting calls in doubt.
-That is from a reading of the code, and is a case of [dead cranes](one-dead-crane-behind-a-shared-action.md).
+That is a case of [dead cranes](one-dead-crane-behind-a-shared-action.md), which a reading of the code found. In memory, a sound crane waits 121 s behind four calls for one that is away.
+`edge.TestACraneThatIsAwayHoldsUpNoOtherWhileATractorsBreakerIsOpen` is expected to fail.
 
 **Tests.** `edge.TestCallsThatATractorPutsOffHoldUpNoOtherAfterAnOutage`, `edge.TestCallsThatATractorPutsOffCountAgainstItsCallsAtOnce`.

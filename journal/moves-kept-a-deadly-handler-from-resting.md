@@ -11,6 +11,6 @@ So the trial was to begin 47 s after the handler, which had killed the process b
 
 **Cost.** A slow but sound handler that a move leaves behind goes on trial sooner, when it would have with no move.
 
-**Left.** A handler that a move leaves behind, and that kills within its first 30 s, is not on this trial. That was not tested.
+**Left.** A handler that a move leaves behind, and that kills within its first 30 s, is [not counted](a-handler-that-kills-soon-after-a-move.md).
 
 **Test.** `host.TestAHandlerThatAMoveLeftBehindLateIsBlamedThirtySecondsAfterItBegan`.

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/host/builtin"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // moody does with each call what its data says. It cannot be asked about one.
@@ -90,5 +91,19 @@ func TestACallThatWaitedForATractorsLinkHeedsAWaitThatCameMeanwhile(t *testing.T
 		// The other is put off again and again, and this one still has its turn.
 		time.Sleep(5 * time.Second)
 		require.Equal(t, 1, y.crane.started("sound"))
+	})
+}
+
+func TestACraneThatIsAwayHoldsUpNoOtherWhileATractorsBreakerIsOpen(t *testing.T) {
+	knownbug.Expect(t, "it waits behind the crane that is away")
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, _ := y.tractorWithMoodyGate(0)
+		for i := range 3 {
+			tr.awaitState(tr.oweGate(fmt.Sprint("fails ", i), "fails", 1)[0], tesselv1.CommitmentState_IN_DOUBT)
+		}
+		tr.oweGate("away", "away", 4)
+		sound := tr.oweGate("sound", "sound", 1)[0]
+		time.Sleep(time.Minute)
+		require.Equal(t, fulfilled, tr.commitment(sound).State, "it waits behind the crane that is away")
 	})
 }

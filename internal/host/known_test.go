@@ -100,6 +100,29 @@ func TestASubjectsCommitmentsThatHaveFailedTakeTurnsToProbe(t *testing.T) {
 	}
 }
 
+// closingCranes answers each check by closing the key.
+type closingCranes struct{ *cranes }
+
+func (closingCranes) CanCheck() bool { return true }
+
+func (closingCranes) Check(context.Context, *tesselv1.Commitment) kind.Result {
+	return kind.Result{Ending: kind.Failed}
+}
+
+func TestASubjectsCommitmentsThatGetFreshKeysTakeTurnsToProbe(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		c := &cranes{ending: kind.Unknown, back: time.Now().Add(5 * time.Minute)}
+		a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers["lift"] = closingCranes{c} })
+		var opens []*tesselv1.Promise
+		for _, crane := range []string{"dead", "dead", "dead", "sound", "dead"} {
+			opens = append(opens, &tesselv1.Promise{Action: "lift", Data: []byte(crane)})
+		}
+		a.save(box, script{Opens: opens})
+		pass(time.Until(c.back) + 5*32*time.Second)
+		require.EqualValues(t, 1, c.done.Load(), "those in front take every probe")
+	})
+}
+
 func TestACommitmentThatIsAlwaysAskedToWaitLeavesProbesToTheNext(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		back := time.Now().Add(time.Second)
@@ -248,5 +271,49 @@ func TestAMoveBehindALongInboxWaitsLittleForAHungHandler(t *testing.T) {
 		holder := s.describe(box).Holder
 		pass(stuckFor)
 		require.Nil(t, holder)
+	})
+}
+
+func TestACommitmentThatHasFailedDoesNotWaitBehindLaterOnes(t *testing.T) {
+	knownbug.Expect(t, "later ones take every probe")
+	run(t, func(t *testing.T, s *site) {
+		c := &cranes{ending: kind.NotSent, back: time.Now().Add(time.Second)}
+		a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers["lift"] = c })
+		a.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Data: []byte("sound")}}})
+		for range 600 {
+			a.save(other, script{Opens: slices.Repeat([]*tesselv1.Promise{{Action: "lift", Data: []byte("dead")}}, 4)})
+			pass(time.Second)
+		}
+		require.EqualValues(t, 1, c.done.Load(), "later ones take every probe")
+	})
+}
+
+// slowCrane asks its first call to wait a second. A call with a payload takes a minute.
+type slowCrane struct {
+	*crane
+	asked *atomic.Bool
+}
+
+func (p slowCrane) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	if !p.asked.Swap(true) {
+		return kind.Result{Ending: kind.NotSent, RetryAfter: time.Second}
+	}
+	if len(c.Promise.Data) > 0 {
+		syncx.Sleep(ctx, time.Minute)
+	}
+	return p.crane.Do(ctx, c)
+}
+
+func TestTwoSlowCallsHoldUpNoOtherLongAfterAnOutage(t *testing.T) {
+	knownbug.Expect(t, "it waits behind the slow calls")
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers["lift"] = slowCrane{s.crane, new(atomic.Bool)} })
+		first := a.owe()
+		pass(time.Hour)
+		require.Equal(t, fulfilled, s.commitment(box, first).State)
+		a.save(other, script{Opens: slices.Repeat([]*tesselv1.Promise{{Action: "lift", Data: []byte("slow")}}, 2)})
+		quick := a.owe()
+		pass(10 * time.Second)
+		require.Equal(t, fulfilled, s.commitment(box, quick).State, "it waits behind the slow calls")
 	})
 }

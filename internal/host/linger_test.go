@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // fuse stands for code that ends its process some time after it is entered.
@@ -238,5 +239,22 @@ func TestAHandlerThatAMoveLeftBehindLateIsBlamedThirtySecondsAfterItBegan(t *tes
 		require.Empty(t, trials())
 		pass(5 * time.Second)
 		require.Len(t, trials(), 1)
+	})
+}
+
+func TestAHandlerThatKillsSoonAfterAMoveLeftItBehindIsBlamed(t *testing.T) {
+	knownbug.Expect(t, "it goes on killing")
+	run(t, func(t *testing.T, s *site) {
+		first := s.start("first")
+		first.save(box, script{Timers: []*tesselv1.Timer{timer("t", time.Second, script{})}})
+		s.crash(first)
+		deaths, _ := s.deathsWithin(9*time.Minute, 20*time.Second, func(c *host.Config, f fuse) {
+			c.Kinds[0].Kind = fused{c.Kinds[0].Kind, f, "a timer"}
+		}, func(n *node, _ int) {
+			pass(10 * time.Second)
+			s.chosen.Store(nil)
+			require.NoError(t, n.HandOver(t.Context(), box, "", "balance"))
+		})
+		require.LessOrEqual(t, deaths, limits.Trials+2, "it goes on killing")
 	})
 }
