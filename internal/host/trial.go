@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -28,6 +29,7 @@ import (
 //
 // An inbox's deadly item is soon its first, but requests and the ends of commitments come in any order, and sound ones must
 // not clear a deadly one's count. So once a trial of those has not ended, each runs on a trial that names it.
+// A busy subject cannot wait for a save before each request, so those that have no count of their own begin their trials together.
 
 const (
 	// youngFor is how long after its start a host suspects every subject. The process
@@ -38,6 +40,10 @@ const (
 	suspectFor, firstAttemptsFor = 30 * time.Second, 5 * time.Second
 	// mostTrials may run at once after one death, and each further death divides that by trialsNarrowBy.
 	mostTrials, trialsNarrowBy = 256, 16
+	// deathsInCompany is how many a request can have from one kill: the one that its count went on from, and that of its company.
+	deathsInCompany = 2
+	// A subject with mostUnended trials gives its requests no company, so that a run of kills cannot swell its image.
+	mostUnended = 1024
 	// aloneFor bounds how long one trial keeps others waiting, as its shard may be out of reach.
 	aloneFor = time.Second
 	// steadyWrite is how soon a steady shard saves a command. Each miss doubles it, so that a site which is always slow gets its trials.
@@ -66,12 +72,16 @@ type suspicion struct {
 	trial   *trial
 	// paused holds the inputs for which a trial has had the pause that follows a death.
 	paused inputs
+	// pausedAfter is the most deaths of its own after which a request has had a pause, up to deathsInCompany.
+	pausedAfter uint32
 	// clearedCalls holds the performers' calls that have returned on trial.
 	clearedCalls map[uint64]bool
 }
 
 type trial struct {
 	note *pb.Trial
+	// company holds the notes of other requests, which differ only in their suspects.
+	company []*pb.Trial
 	// saved says that handlers may run, and used that some have.
 	saved, used bool
 	// follows is the unended trial of the same input that it goes on from, or nil.
@@ -80,6 +90,29 @@ type trial struct {
 	makeWay func()
 	// unmark does not block.
 	unmark func()
+}
+
+func (t *trial) covers(input pb.TrialInput, suspect uint64) bool {
+	return t.note.Input == input && (t.note.Suspect == suspect || unendedTrialOf(t.company, input, suspect) != nil)
+}
+
+// noteAll gives a trial's notes a stage, and calls then once all are saved.
+func (t *table) noteAll(of *trial, stage pb.TrialStage, then func()) {
+	var left atomic.Int32
+	left.Store(int32(1 + len(of.company)))
+	noted := func() {
+		if left.Add(-1) == 0 {
+			then()
+		}
+	}
+	for _, note := range append([]*pb.Trial{of.note}, of.company...) {
+		if stage == pb.TrialStage_TRIAL_BEGUN {
+			t.openTrials.Store(note, nil)
+		} else {
+			t.openTrials.Delete(note)
+		}
+		t.noteTrial(note, stage, noted)
+	}
 }
 
 // checkTrials refuses a subject that has killed this build too often, until its next try is due, and has its shard show that.
@@ -117,7 +150,7 @@ func (a *incarnation) suspect(image *pb.Image) {
 	h := a.table.host
 	if a.trial == nil && h.provisional == nil && (image.Fallen != nil || image.AnotherFell || len(image.Trials) > 0 || h.young()) {
 		a.suspected, a.inherited, a.unended = everyInput, image.Position, slices.Clone(image.Trials)
-		a.suspectUntil, a.paused, a.clearedCalls = a.uptime()+suspectFor, 0, nil
+		a.suspectUntil, a.paused, a.pausedAfter, a.clearedCalls = a.uptime()+suspectFor, 0, 0, nil
 		// What reaches the inbox from now on cannot have killed an earlier host.
 		if len(image.Trials) == 0 && len(image.Inbox.GetItems()) == 0 && !image.Inbox.GetMore() {
 			a.suspected &^= 1 << pb.TrialInput_INBOX_INPUT
@@ -169,12 +202,36 @@ func (a *incarnation) Deciding(in *kind.Input, fromInbox bool) *tesselv1.Refusal
 	}
 }
 
-// mayDecideRequest spares most first attempts the trial, since those cannot have killed anything yet.
+// mayDecideRequest is mayDecide for the first waiting request.
 func (a *incarnation) mayDecideRequest(r *request) bool {
+	return !a.suspects(r) || a.onTrial(pb.TrialInput_REQUEST_INPUT, requestSuspect(r))
+}
+
+// suspects spares most first attempts the trial, since those cannot have killed anything yet.
+func (a *incarnation) suspects(r *request) bool {
 	const input = pb.TrialInput_REQUEST_INPUT
-	suspected := r.send.Retry && a.before(a.suspectUntil) || unendedTrialOf(a.unended, input, requestSuspect(r)) != nil ||
+	return r.send.Retry && a.before(a.suspectUntil) || unendedTrialOf(a.unended, input, requestSuspect(r)) != nil ||
 		unendedTrial(a.unended, input) != nil && a.before(a.suspectUntil-suspectFor+firstAttemptsFor)
-	return !suspected || a.onTrial(input, requestSuspect(r))
+}
+
+// companyFor gives the suspects that wait behind a note's request, as far as one turn may get. A request with a count
+// of its own has no company and is none, so one kill at most counts against it for being near another.
+// Slow requests have none either: they gain little, and a kill would too easily find them on trial again.
+func (a *incarnation) companyFor(note *pb.Trial) (company []uint64) {
+	if note.Input != pb.TrialInput_REQUEST_INPUT || note.Suspect == 0 || !a.wasQuick ||
+		len(a.unended) >= mostUnended || unendedTrial(a.unended, note.Input).GetCount() >= deathsInCompany {
+		return nil
+	}
+	for r, n := a.waiting.first, 0; r != nil && n < stepsPerTurn; r, n = r.next, n+1 {
+		suspect := requestSuspect(r)
+		if unendedTrialOf(a.unended, note.Input, suspect) != nil {
+			break
+		}
+		if r.known == nil && a.suspects(r) && suspect != note.Suspect && !slices.Contains(company, suspect) {
+			company = append(company, suspect)
+		}
+	}
+	return company
 }
 
 // mayEnd is mayDecide for a commitment's outcome handler. One that was opened on this host has killed no other.
@@ -211,10 +268,14 @@ func (a *incarnation) onTrial(input pb.TrialInput, suspect uint64) bool {
 		// The many sound inputs of a bystander share one pause.
 		pause := own != nil || a.paused&(1<<input) == 0
 		a.paused |= 1 << input
+		// So do the requests that one kill found in company.
+		if deaths := own.Deaths(); own != nil && input == pb.TrialInput_REQUEST_INPUT && deaths <= deathsInCompany {
+			pause, a.pausedAfter = deaths > a.pausedAfter, max(deaths, a.pausedAfter)
+		}
 		note := &pb.Trial{Subject: a.id, Input: input, Suspect: suspect}
-		a.trial = a.table.beginTrial(note, cmp.Or(own, unendedTrial(a.unended, input)), pause, func(t *trial) { a.tell(func() { t.saved = true }) })
+		a.trial = a.table.beginTrial(note, cmp.Or(own, unendedTrial(a.unended, input)), a.companyFor(note), pause, func(t *trial) { a.tell(func() { t.saved = true }) })
 		a.trial.follows = own
-	case t.saved && t.note.Input == input && t.note.Suspect == suspect:
+	case t.saved && t.covers(input, suspect):
 		t.used = true
 		return true
 	}
@@ -222,20 +283,25 @@ func (a *incarnation) onTrial(input pb.TrialInput, suspect uint64) bool {
 }
 
 // beginTrial completes a note that follows the last trial, which may be nil. It calls saved once the handlers may run, unless the host closes first.
-func (t *table) beginTrial(note, last *pb.Trial, pause bool, saved func(*trial)) *trial {
+func (t *table) beginTrial(note, last *pb.Trial, company []uint64, pause bool, saved func(*trial)) *trial {
 	h := t.host
 	note.Id, note.Count = rand.Uint64(), last.GetCount()+1
 	begun := &trial{note: note, makeWay: func() {}, unmark: func() {}}
 	begun.note.Hosts = []*tesselv1.Host{h.self}
 	// A failover has thousands of first trials, so those leave no mark.
-	if last.GetCount() == 0 {
-		t.openTrials.Store(note, nil)
-		t.noteTrial(begun.note, pb.TrialStage_TRIAL_BEGUN, func() { saved(begun) })
-		return begun
-	}
-	begun.note.Builds, begun.note.Alibis = h.buildsAfter(last), last.Alibis
-	if h.markTrial != nil {
+	first := last.GetCount() == 0
+	begun.note.Builds, begun.note.Alibis = h.buildsAfter(last), last.GetAlibis()
+	if !first && h.markTrial != nil {
 		begun.note.Marking = []uint64{h.self.Boot}
+	}
+	for _, suspect := range company {
+		other := note.CloneVT()
+		other.Suspect = suspect
+		begun.company = append(begun.company, other)
+	}
+	if first {
+		t.noteAll(begun, pb.TrialStage_TRIAL_BEGUN, func() { saved(begun) })
+		return begun
 	}
 	h.goroutines.Go(func() {
 		if deaths := last.Deaths(); deaths > 0 {
@@ -248,8 +314,7 @@ func (t *table) beginTrial(note, last *pb.Trial, pause bool, saved func(*trial))
 			h.log.Warn("an earlier host may have died in this subject's handlers, so they now run on trial", "subject", note.Subject, "deaths", deaths)
 		}
 		noted := make(chan *trial, 1)
-		t.openTrials.Store(note, nil)
-		t.noteTrial(begun.note, pb.TrialStage_TRIAL_BEGUN, func() { noted <- begun })
+		t.noteAll(begun, pb.TrialStage_TRIAL_BEGUN, func() { noted <- begun })
 		if await(h.ctx, noted) != nil {
 			h.mark(begun)
 			saved(begun)
@@ -288,9 +353,8 @@ func (h *Host) mark(t *trial) {
 func (t *table) conclude(ended *trial) { t.finishTrial(ended, pb.TrialStage_TRIAL_ENDED) }
 
 func (t *table) finishTrial(ended *trial, how pb.TrialStage) {
-	t.openTrials.Delete(ended.note)
 	ended.unmark()
-	t.noteTrial(ended.note, how, ended.makeWay)
+	t.noteAll(ended, how, ended.makeWay)
 }
 
 // withdrawTrials keeps a planned stop from counting as a death.
@@ -314,7 +378,7 @@ func (l *load) awaitTrial() error {
 		return errAwaitsTrial
 	case l.repeats && (h.young() || l.image.AnotherFell) && l.view.Begins() && l.image.Position > 0:
 		saved := make(chan *trial, 1)
-		t.beginTrial(l.trialNote(), nil, true, func(begun *trial) { saved <- begun })
+		t.beginTrial(l.trialNote(), nil, nil, true, func(begun *trial) { saved <- begun })
 		if l.trial = await(h.ctx, saved); l.trial == nil {
 			return h.ctx.Err()
 		}
@@ -330,7 +394,7 @@ func (l *load) trialNote() *pb.Trial {
 func (l *load) resumeOnTrial() {
 	t, last := l.a.table, unendedTrial(l.image.Trials, pb.TrialInput_JOURNAL_INPUT)
 	l.image, l.view = nil, nil
-	t.beginTrial(l.trialNote(), last, true, func(begun *trial) {
+	t.beginTrial(l.trialNote(), last, nil, true, func(begun *trial) {
 		l.trial = begun
 		t.loads.submit(jobFunc(l.try))
 	})
@@ -339,7 +403,7 @@ func (l *load) resumeOnTrial() {
 func (h *Host) young() bool { return h.clock.Uptime() < h.startedAt+youngFor }
 
 // awaitRoomForTrial returns once any pause has passed, and few enough other trials run. After a second death the
-// shard must also be steady. It returns nil if the host closes first.
+// shard must also be steady, which those that share a pause find out once. It returns nil if the host closes first.
 func (t *table) awaitRoomForTrial(deaths uint32, pause bool) (makeWay func()) {
 	h, share := t.host, int64(1)
 	for range deaths - 1 {
@@ -351,7 +415,7 @@ func (t *table) awaitRoomForTrial(deaths uint32, pause bool) (makeWay func()) {
 		}
 		makeWay = sync.OnceFunc(func() { h.trialRoom.Release(share) })
 		alone := time.AfterFunc(aloneFor, makeWay)
-		steady := deaths == 1 || t.savesWithin(quick)
+		steady := deaths == 1 || deaths == deathsInCompany && !pause || t.savesWithin(quick)
 		if alone.Stop() && steady {
 			time.AfterFunc(aloneFor, makeWay)
 			return makeWay

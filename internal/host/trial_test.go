@@ -285,3 +285,104 @@ func TestAHostThatStopsDuringATrialIsNoDeath(t *testing.T) {
 		require.Equal(t, []string{"sound"}, s.notes(box))
 	})
 }
+
+// retryMany begins a thousand sound retries, which all differ.
+func (n *node) retryMany(id string) (retries []pending) {
+	for i := range 1000 {
+		request := script{Note: fmt.Sprint(i)}.to(id)
+		request.Retry = true
+		retries = append(retries, n.begin(request))
+	}
+	return retries
+}
+
+// catchUp returns how long retryMany takes on a new host whose saves take 20 ms.
+func (s *site) catchUp(id string) time.Duration {
+	b, began := s.start("b"), time.Now()
+	b.delay.Store(int64(20 * time.Millisecond))
+	for _, retry := range b.retryMany(id) {
+		require.Equal(s.t, tesselv1.Status_SAVED, retry.wait(s.t).Status)
+	}
+	return time.Since(began)
+}
+
+// killOnTrial starts a host with many retries. It dies once the shard has saved so many of its trials, whatever they are.
+func (s *site) killOnTrial(id string, trials int) {
+	n, left := s.start("killed"), trials
+	n.delay.Store(int64(20 * time.Millisecond))
+	n.setRefuse(func(c *pb.Command) *pb.Result {
+		if left == 0 {
+			n.answers.shut()
+			return pb.Accepted
+		}
+		if trial := c.GetTrial(); trial.GetInput() == pb.TrialInput_REQUEST_INPUT && trial.Stage == pb.TrialStage_TRIAL_BEGUN {
+			left--
+		}
+		return nil
+	})
+	n.retryMany(id)
+	pass(10 * time.Second)
+	s.chosen.Store(nil)
+	n.Close()
+	s.fence(n, true)
+}
+
+func TestABusySubjectKeepsUpOnceItsLastHostHasEndedItsTrial(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		id := s.leaveOnTrial(1, pb.TrialInput_REQUEST_INPUT, 1)[0]
+		time.AfterFunc(time.Second, func() {
+			s.apply(&pb.Command{Command: &pb.Command_Trial{Trial: &pb.Trial{Subject: id, Input: pb.TrialInput_REQUEST_INPUT, Id: 1, Count: 1, Stage: pb.TrialStage_TRIAL_ENDED}}})
+		})
+		require.Less(t, s.catchUp(id), 3*time.Second)
+	})
+}
+
+func TestABusySubjectKeepsUpAfterAKillDuringItsTrial(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		id := s.leaveOnTrial(1, pb.TrialInput_REQUEST_INPUT, 1)[0]
+		require.Less(t, s.catchUp(id), 3*time.Second)
+	})
+}
+
+func TestABusySubjectKeepsUpAfterAKillDuringManyTrials(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		id := s.leaveOnTrial(1, pb.TrialInput_REQUEST_INPUT, 1)[0]
+		s.killOnTrial(id, 129)
+		require.Less(t, s.catchUp(id), 7*time.Second)
+	})
+}
+
+func TestKillsThatEachFindABusySubjectOnTrialDoNotSetItAside(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		id := s.leaveOnTrial(1, pb.TrialInput_REQUEST_INPUT, 1)[0]
+		for kill := range 2 * limits.Trials {
+			s.killOnTrial(id, 100-10*kill)
+		}
+		s.catchUp(id)
+		require.Empty(t, s.describe(id).Parked)
+	})
+}
+
+func TestADeadlyRequestAmongManyRetriesCostsNoMoreHosts(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		work := func(n *node) {
+			n.delay.Store(int64(20 * time.Millisecond))
+			for i := range 300 {
+				if n.begin(retryOf(script{Note: fmt.Sprint(i)})); i == 100 {
+					n.begin(retryOf(script{Note: "deadly"}))
+				}
+			}
+			pass(20 * time.Second)
+		}
+		for range limits.Trials {
+			require.True(t, s.liveUntil(work))
+		}
+		require.False(t, s.liveUntil(work))
+		for _, trial := range s.shard.Query(&pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: box}}}).GetImage().Trials {
+			if trial.Stage != pb.TrialStage_TRIAL_SET_ASIDE {
+				require.LessOrEqual(t, trial.Count, uint32(2), "the count of a sound request")
+			}
+		}
+		require.Contains(t, s.describe(box).Parked[0].Failure.Reason, "a request")
+	})
+}
