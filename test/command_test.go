@@ -61,7 +61,7 @@ func privateTemp(t *testing.T) {
 func TestDemo(t *testing.T) {
 	privateTemp(t)
 	output := run(t, 0, "demo")
-	for _, claim := range []string{"under epoch", "journal is whole", "is in doubt", "on the crane's evidence", "called exactly once", "it works on", "it has synced"} {
+	for _, claim := range []string{"under epoch", "journal is whole", "owes: the commitment is in doubt", "on the crane's evidence", "called exactly once", "it works on", "it has synced"} {
 		require.Regexp(t, `(?m)^   ok .*`+claim, output)
 	}
 }

@@ -39,5 +39,6 @@ func TestTheDemoGoesOnIfAFailoverComesBeforeItsKill(t *testing.T) {
 	privateTemp(t)
 	screen := &stallingScreen{t: t}
 	require.NoError(t, demo.Run(t.Context(), screen), screen.shown.String())
+	require.Contains(t, screen.shown.String(), "failed over already")
 	require.Regexp(t, `(?m)^   ok .*called exactly once`, screen.shown.String())
 }

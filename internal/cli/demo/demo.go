@@ -39,7 +39,8 @@ type demo struct {
 	receipt    *tesselv1.Receipt
 	commitment *tesselv1.Commitment
 	journal    []*tesselv1.JournalEntry // as last read
-	victim     *devcluster.Server
+	// caller called the crane. It is the victim, unless a failover came first.
+	caller, victim *devcluster.Server
 }
 
 // Run tells the story on out and cleans up. It returns nil only if every check held.
@@ -106,12 +107,15 @@ func (d *demo) assign(ctx context.Context) (err error) {
 func (d *demo) crash(context.Context) error {
 	d.step("3. Kill the subject's server in the middle of the hand-off.")
 	for _, e := range d.journal {
-		if e.Entry.Begin != nil && e.Entry.Epoch == d.commitment.Release.Epoch {
+		if e.Entry.Begin != nil {
 			d.victim = d.cluster.Server(e.Entry.Begin.Host.GetName())
+		}
+		if e.Entry.Epoch == d.commitment.Release.Epoch {
+			d.caller = d.victim
 		}
 	}
 	if d.victim == nil {
-		return errors.New("the journal names no server for the epoch that called the crane")
+		return errors.New("the journal names no server for the subject's last epoch")
 	}
 	d.victim.Kill()
 	d.check(!d.victim.Running(), "%s is dead (kill -9 %d), and the crane's answer can never reach it", d.victim.Name, d.victim.PID())
@@ -128,13 +132,13 @@ func (d *demo) recover(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	before, epoch := d.journal, d.commitment.Release.Epoch
+	before, epoch := d.journal, d.journal[len(d.journal)-1].Entry.Epoch
 	d.check(now.Epoch > epoch, "who:  it now runs on %s under epoch %d, which shuts out %s and its epoch %d", now.Holder.Name, now.Epoch, d.victim.Name, epoch)
 	if err := d.read(ctx); err != nil {
 		return err
 	}
 	sameHash := func(a, b *tesselv1.JournalEntry) bool { return bytes.Equal(a.Hash, b.Hash) }
-	d.check(len(d.journal) >= len(before) && slices.EqualFunc(before, d.journal[:len(before)], sameHash) && d.journal[len(d.journal)-1].Entry.Epoch > epoch,
+	d.check(len(d.journal) > len(before) && slices.EqualFunc(before, d.journal[:len(before)], sameHash),
 		"did:  its journal is whole: unchanged from before the crash, and the hash chain adds up")
 	d.check(d.commitment.State == tesselv1.CommitmentState_IN_DOUBT, "owes: the commitment is in doubt")
 	d.say("   No server knows whether the container moved. Calling again might move it twice, so Tessel only asks.")
@@ -151,7 +155,8 @@ func (d *demo) settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.check(d.commitment.State == tesselv1.CommitmentState_FULFILLED && d.commitment.Settlement.GetBasis() == tesselv1.Basis_LOOKUP,
+	basis := d.commitment.Settlement.GetBasis()
+	d.check(d.commitment.State == tesselv1.CommitmentState_FULFILLED && (basis == tesselv1.Basis_LOOKUP || basis == tesselv1.Basis_REPORT && d.caller != d.victim),
 		"the commitment is fulfilled, on the crane's evidence")
 	return nil
 }
