@@ -288,7 +288,7 @@ func leapingRig(t *testing.T) (*rig, func(forcedAt uint64, why string)) {
 			From: other, Destination: &pb.Parcels_To{To: job},
 			Parcels: []*pb.Parcel{{Position: sent, Content: &pb.Parcel_Message{Message: &tesselv1.Message{To: job, Command: "do"}}}},
 		}))
-		if forcings++; forcedAt == 0 { // A restore begins the log again.
+		if forcings++; forcedAt == 0 { // The restore is of a backup from before them.
 			forcings = 0
 		}
 		batch.Term, batch.Forcings = forcedAt*1_000_000_000+2, forcings
