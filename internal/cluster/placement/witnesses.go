@@ -21,6 +21,7 @@ const witnessCount = 2
 // one is taken on before the last witness is removed or becomes a wanted voter.
 // It must not silence a witness, which notes nothing while it has yet to meet two of a group's servers.
 // One that is not heard may come back, so it counts as having met nobody.
+// For the same reason, a witness that a new server has never met is replaced first, and alone.
 //
 // One that is well moves to a rack with fewer of the group's servers, since the
 // loss of a rack that holds a replica and both witnesses stops the group. Once no
@@ -41,15 +42,31 @@ func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uin
 	if len(voters) == Copies && !slices.ContainsFunc(m.Groups, (*pb.Placement).Moving) {
 		even = spreadWitnesses(m, staying)[setOf(voters, 0, 0)]
 	}
+	stranger := func(id uint64) bool {
+		return !well(id) && slices.ContainsFunc(staying, func(other uint64) bool { return well(other) && !met(other, id) })
+	}
+	unfit := func(id uint64) uint64 { return one(!well(id)) }
+	if slices.ContainsFunc(current, stranger) {
+		unfit = func(id uint64) uint64 { return 2*one(stranger(id)) + one(!slices.Contains(current, id)) }
+	}
 	choose := func(from []uint64) []uint64 {
 		candidates := slices.DeleteFunc(slices.Clone(from), func(id uint64) bool { return !well(id) && !slices.Contains(current, id) })
 		return chooseWitnesses(m, voters, candidates, func(id, rackMates uint64) preference {
-			return preference{one(!well(id)), rackMates, one(!slices.Contains(even, id)), one(!slices.Contains(current, id))}
+			return preference{unfit(id), rackMates, one(!slices.Contains(even, id)), one(!slices.Contains(current, id))}
 		})
 	}
 	chosen := choose(staying)
 	if chosen == nil {
 		chosen = choose(servers)
+	}
+	// A server that would note nothing is no successor, and the witness whose place it took may come back.
+	silent := func(witness uint64) bool {
+		unmet := slices.DeleteFunc(slices.Concat(voters, chosen), func(id uint64) bool { return well(id) || met(witness, id) })
+		return !slices.Contains(current, witness) && len(unmet) > 1
+	}
+	gone := func(id uint64) bool { return !slices.Contains(staying, id) || slices.Contains(wanted, id) }
+	if len(current) == witnessCount && !slices.ContainsFunc(current, gone) && slices.ContainsFunc(chosen, silent) {
+		return current
 	}
 	lasts := func(id uint64) bool { return !slices.Contains(wanted, id) }
 	if len(current) == 0 || len(chosen) == witnessCount || slices.ContainsFunc(chosen, lasts) {

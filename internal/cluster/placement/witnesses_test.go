@@ -44,6 +44,9 @@ func TestWitnesses(t *testing.T) {
 		"though the only one that is":     {servers: 5, voters: ids{1, 2, 4}, wanted: ids{1, 4, 5}, current: ids{5}, sick: ids{2, 3}, unmet: ids{3}, want: ids{3, 5}},
 		"or one beside an unmet voter":    {servers: 5, voters: ids{1, 2, 4}, wanted: ids{1, 4, 5}, current: ids{5}, sick: ids{2, 3}, unmet: ids{2}, want: ids{3, 5}},
 		"a live one will soon be met":     {servers: 6, voters: ids{1, 2, 3}, wanted: ids{1, 2, 5}, current: ids{4, 5}, sick: ids{4}, going: ids{3, 4, 6}, want: ids{5, 6}},
+		"a stranger is replaced first":    {servers: 6, voters: ids{1, 2, 3}, current: ids{4, 5}, sick: ids{2, 4, 5}, unmet: ids{2, 4}, want: ids{5, 6}},
+		"two strangers stay":              {servers: 6, voters: ids{1, 2, 3}, current: ids{4, 5}, sick: ids{2, 4, 5}, unmet: ids{2, 4, 5}, want: ids{4, 5}},
+		"unless a successor would note":   {servers: 6, voters: ids{1, 2, 3}, current: ids{4, 5}, sick: ids{4, 5}, unmet: ids{4, 5}, want: ids{4, 6}},
 		"the dead are not the first":      {servers: 5, voters: ids{1, 2, 3}, sick: ids{4, 5}},
 		"a fourth voter leaves just one":  {servers: 5, voters: ids{1, 2, 3, 4}, current: ids{5}, want: ids{5}},
 	} {
@@ -78,4 +81,13 @@ func TestTheLastWitnessIsSucceededByTheOnlyServerThatItNeverMet(t *testing.T) {
 	met := func(witness, id uint64) bool { return witness != 2 || id != 1 }
 	chosen := Witnesses(found(5, 1).m, []uint64{3, 4, 5}, []uint64{2, 4, 5}, []uint64{2}, well, met)
 	require.Equal(t, []uint64{1, 2}, chosen, "no witness would be left")
+}
+
+func TestTwoNewServersReplaceADeadWitnessBeforeADrainedOne(t *testing.T) {
+	m, voters := found(7, 1).m, []uint64{1, 2, 3}
+	well := func(id uint64) bool { return id != 1 && id != 4 && id != 5 }
+	met := func(witness, id uint64) bool { return witness < 6 || id != 1 && id != 4 }
+	chosen := Witnesses(m, voters, voters, []uint64{4, 5}, well, met)
+	require.Equal(t, []uint64{5, 6}, chosen, "neither answers while the dead one is a witness")
+	require.Equal(t, []uint64{6, 7}, Witnesses(m, voters, voters, chosen, well, met))
 }
