@@ -71,3 +71,22 @@ func TestALookupOnBoardDoesNotDenyARequestThatIsInItsHandler(t *testing.T) {
 		})
 	})
 }
+
+func TestASendBehindAHungHandlerEndsWithItsTractor(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.park("t1")
+		hosted := y.kinds()[0]
+		hosted.Kind = sleepy{hosted.Kind}
+		tr.startWith(hosted).awaitHolding()
+		tr.Track(tr.request("slow"), func(*tesselv1.Receipt) {})
+		closed := make(chan error, 1)
+		time.AfterFunc(time.Second, func() { closed <- tr.Close() })
+		began := time.Now()
+		_, err := tr.Send(y.ctx, tr.request("behind it"))
+		waited := time.Since(began)
+		require.NoError(t, <-closed)
+		time.Sleep(20 * time.Second)
+		require.True(t, refusal.Is(err, refusal.Unknown), err)
+		require.Less(t, waited, 10*time.Second)
+	})
+}
