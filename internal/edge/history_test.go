@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -142,5 +143,26 @@ func TestATractorWorksOfflineThoughItsSubjectsOldEntriesCannotBeRead(t *testing.
 		}
 		receipt, _ := tr.Send(y.ctx, tr.request("new"))
 		require.Equal(t, tesselv1.Status_PROVISIONAL, receipt.GetStatus(), "it refuses new ids offline")
+	})
+}
+
+func TestManyOldRetriesForATractorsSubjectGetTheirFirstResults(t *testing.T) {
+	inArchivedYard(t, func(t *testing.T, y *yard, _ *fault.Archive) {
+		tr := y.tractor("t1")
+		tr.dock()
+		tr.awaitAshore()
+		var positions []uint64
+		for i := range 100 {
+			positions = append(positions, tr.call(fmt.Sprint(i)).Position)
+		}
+		y.archiveHistory(tr.subject)
+		tr.undock()
+		tr.awaitHolding()
+		server := y.direct()
+		for i, position := range positions {
+			receipt, err := server.Send(y.ctx, tr.request(fmt.Sprint(i)))
+			require.NoError(t, err, i)
+			require.Equal(t, position, receipt.Position, receipt)
+		}
 	})
 }

@@ -41,6 +41,22 @@ type excerptFetch struct {
 	done    chan struct{}
 	excerpt *pb.Excerpt
 	err     error
+	// used says that a command has had it, so that it may make way for another.
+	used atomic.Bool
+	// dropped is closed once it has made way.
+	dropped chan struct{}
+}
+
+// makeRoom drops an excerpt that has been used, if there is one.
+func (e *excerpts) makeRoom() bool {
+	for key, f := range e.fetches {
+		if f.used.Load() {
+			close(f.dropped)
+			delete(e.fetches, key)
+			return true
+		}
+	}
+	return false
 }
 
 var errExcerptPending = errors.New("the entries have yet to be fetched")
@@ -63,6 +79,7 @@ func (r *Replica) excerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, e
 	}
 	select {
 	case <-f.done:
+		f.used.Store(true)
 		return f.excerpt, f.err
 	default:
 		return nil, errExcerptPending
@@ -78,19 +95,21 @@ func (r *Replica) fetchExcerpt(lack *pb.Excerpt) *excerptFetch {
 		f.asked.Ring()
 		return f
 	}
-	if len(all.fetches) == mostExcerpts {
+	if len(all.fetches) == mostExcerpts && !all.makeRoom() {
 		return nil
 	}
 	if all.fetches == nil {
 		all.fetches = map[excerptKey]*excerptFetch{}
 	}
-	f := &excerptFetch{asked: syncx.NewBell(), done: make(chan struct{})}
+	f := &excerptFetch{asked: syncx.NewBell(), done: make(chan struct{}), dropped: make(chan struct{})}
 	all.fetches[key] = f
 	r.tasks.Go(func(ctx context.Context) {
 		r.keepExcerpt(ctx, f, lack)
 		all.mu.Lock()
 		defer all.mu.Unlock()
-		delete(all.fetches, key)
+		if all.fetches[key] == f {
+			delete(all.fetches, key)
+		}
 	})
 	return f
 }
@@ -104,6 +123,8 @@ func (r *Replica) keepExcerpt(ctx context.Context, f *excerptFetch, lack *pb.Exc
 	for close(f.done); f.err == nil; {
 		select {
 		case <-f.asked:
+		case <-f.dropped:
+			return
 		case <-time.After(excerptLife):
 			return
 		case <-ctx.Done():
