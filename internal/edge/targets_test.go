@@ -210,3 +210,13 @@ func TestTheWaitThatATargetAsksForOutlastsADockDuringAPowerCut(t *testing.T) {
 		})
 	})
 }
+
+func TestTheWaitThatATargetAsksForOutlastsATakeover(t *testing.T) {
+	knownbug.Expect(t, "called within its wait")
+	inYard(t, 1, func(_ *testing.T, y *yard) {
+		y.requireWaitAfterDock(func(tr *tractor, hosted kind.Hosted) {
+			tr.takeOver()
+			tr.startWith(hosted)
+		})
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/limits"
@@ -192,4 +193,15 @@ func TestARejectedHandBackCountsOnlyForTheReleaseThatItIsAbout(t *testing.T) {
 			require.Equal(t, earlier == nil, len(r.inbox(job)) > 0, "the holder is told that the saved release never started")
 		})
 	}
+}
+
+func TestARejectedHandBackPassesOnItsWait(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, firstBoot, plain("c"), st.Release("c")))
+	r.ok(st.Fence(firstBoot, true))
+	handBack := st.HandBack("c")
+	handBack.NotBefore = &timestamppb.Timestamp{Seconds: 1_900_000_000}
+	require.True(t, r.apply(st.Batch(r.clock, r.wall, r.upload(&entry{Run: firstBoot, Epoch: 1, Commitments: changes{handBack}})))[0].Listed)
+	inbox := r.inbox(job)
+	require.Equal(t, handBack.NotBefore.Seconds, inbox[len(inbox)-1].GetReport().GetNotBefore().GetSeconds())
 }

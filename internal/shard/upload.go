@@ -166,6 +166,9 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 		return
 	case change.GetHandBack() && (m.firstRules || entry.Position > release.Position) && (row.PassedRelease == 0 || row.PassedRelease != release.Position):
 		report.Outcome = &tesselv1.Report_Unstarted{Unstarted: true}
+		if m.format >= 4 {
+			report.NotBefore = change.NotBefore
+		}
 	case settled.GetBasis() == tesselv1.Basis_REPORT:
 		report.Outcome = &tesselv1.Report_Settled{Settled: settled}
 	default:
