@@ -401,3 +401,20 @@ func TestAWaitForAVerdictEndsWithItsTractor(t *testing.T) {
 		require.NoError(t, <-stopped)
 	})
 }
+
+func TestAProvisionalRefusalNamesTheIDThatItsRequestWasGiven(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		request := &tesselv1.SendRequest{Subject: tr.subject, Command: "append", Data: []byte(`{"expected_position": 99, "events": [{"type": "e"}]}`)}
+		receipt, err := tr.Send(y.ctx, request)
+		require.Error(t, err)
+		require.NotZero(t, receipt.ProvisionalRun, receipt)
+		require.NotEmpty(t, receipt.RequestId)
+		tr.syncBacklog()
+		verdict, err := tr.ownAPI().GetOutcome(y.ctx, &tesselv1.GetOutcomeRequest{Subject: tr.subject, RequestId: receipt.RequestId, Sequence: receipt.Sequence})
+		require.NoError(t, err)
+		require.Equal(t, receipt.Refusal.Code, verdict.Refusal.GetCode())
+		require.Zero(t, verdict.ProvisionalRun)
+	})
+}

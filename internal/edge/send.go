@@ -57,11 +57,6 @@ func (t *Tractor) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 		return withError(tell(receipt))
 	case <-ctx.Done():
 		return withError(tell(refusal.Receipt(refusal.New(refusal.Unknown, "no answer came in time; the request may yet run"))))
-	case <-t.closed:
-		if len(answers) > 0 {
-			return withError(tell(<-answers))
-		}
-		return withError(tell(refusal.Receipt(refusal.New(refusal.Unknown, "this tractor was closed before it answered"))))
 	}
 }
 
@@ -73,7 +68,7 @@ func withError(receipt *tesselv1.Receipt) (*tesselv1.Receipt, error) {
 }
 
 // Track runs a request without blocking. done gets its first answer and, if that
-// has a ProvisionalRun, later the verdict. Neither need come once the tractor is closed. done must not block. req is copied.
+// has a ProvisionalRun, later the verdict, unless the tractor is closed first. done must not block. req is copied.
 func (t *Tractor) Track(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
 	if req.GetAwaitSettlementMs() > 0 {
 		done(refusal.Receipt(refusal.New(refusal.Invalid, "Track does not wait for settlements; Send does")))

@@ -75,7 +75,7 @@ func (p *Pool) Finish(id ID, last *tesselv1.Receipt) (freed bool) {
 // Final reports whether a receipt leaves its caller no reason to send the request again, or to look it up.
 func Final(receipt *tesselv1.Receipt) bool {
 	if receipt.GetStatus() == tesselv1.Status_REFUSED {
-		return !receipt.Refusal.Retryable()
+		return !receipt.Refusal.Retryable() && receipt.ProvisionalRun == 0
 	}
 	unsettled := func(s *tesselv1.Settlement) bool { return !s.State.Settled() }
 	return receipt.GetStatus() == tesselv1.Status_SAVED && !slices.ContainsFunc(receipt.Settlements, unsettled)
