@@ -103,6 +103,8 @@ type Tractor struct {
 	pages    pages
 	// forwards holds a token for each request that is on its way to the site.
 	forwards chan struct{}
+	// unanswered is the set of trips from Send and Track that have had no answer.
+	unanswered sync.Map
 
 	failed syncx.Failure
 	parts  syncx.Closers
@@ -118,6 +120,7 @@ func Start(cfg Config) (*Tractor, error) {
 		cfg: cfg, tasks: syncx.NewGroup(), failed: syncx.NewFailure(), forwards: make(chan struct{}, maxForwards),
 		self: &tesselv1.Host{Name: cfg.Name, Class: tesselv1.HostClass_TRACTOR, Boot: rand.Uint64() | 1, LeaseMs: uint32(cfg.Lease.Milliseconds()), Version: version.Current},
 	}
+	t.parts.AddStop(t.giveUpUnanswered)
 	t.routes.Store(&tesselv1.Routes{Site: id.Site, Self: -1, Leaders: []int32{-1}})
 	t.pages = pages{tasks: t.tasks, abandoned: map[pageKey]*pageFetch{}}
 	t.awaiting = settle.NewWaits(t.tasks)

@@ -79,6 +79,8 @@ func TestASendBehindAHungHandlerEndsWithItsTractor(t *testing.T) {
 		hosted.Kind = sleepy{hosted.Kind}
 		tr.startWith(hosted).awaitHolding()
 		tr.Track(tr.request("slow"), func(*tesselv1.Receipt) {})
+		tracked := make(chan *tesselv1.Receipt, 2)
+		tr.Track(tr.request("tracked"), func(receipt *tesselv1.Receipt) { tracked <- receipt })
 		closed := make(chan error, 1)
 		time.AfterFunc(time.Second, func() { closed <- tr.Close() })
 		began := time.Now()
@@ -88,5 +90,7 @@ func TestASendBehindAHungHandlerEndsWithItsTractor(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.True(t, refusal.Is(err, refusal.Unknown), err)
 		require.Less(t, waited, 10*time.Second)
+		require.Len(t, tracked, 1)
+		require.True(t, refusal.Is((<-tracked).Refusal, refusal.Unknown))
 	})
 }

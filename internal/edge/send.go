@@ -142,7 +142,21 @@ func (t *Tractor) check(r *trip) {
 		r.refuse(refused)
 		return
 	}
+	first := r.first
+	r.first = func(receipt *tesselv1.Receipt) {
+		if _, waits := t.unanswered.LoadAndDelete(r); waits {
+			first(receipt)
+		}
+	}
+	t.unanswered.Store(r, nil)
 	t.route(r)
+}
+
+// giveUpUnanswered runs once every other part has closed. Nothing else would answer a request behind a hung handler.
+func (t *Tractor) giveUpUnanswered() {
+	for r := range t.unanswered.Range {
+		r.(*trip).refuse(refusal.New(refusal.Unknown, "this tractor was closed before it answered"))
+	}
 }
 
 // route runs a request here if the tractor holds its subject, and otherwise forwards it.
