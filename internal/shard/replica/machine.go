@@ -34,10 +34,13 @@ func (m machine) Led(leadership multiraft.Leadership) {
 }
 
 func (m machine) NextProposal(term uint64) ([]byte, multiraft.Waiter) {
+	if !m.knowsTime.Load() { // Until then it may not have its group either.
+		return nil, nil
+	}
 	if !m.mayLead(term) {
 		return m.askForTrails(), nil
 	}
-	if !m.knowsTime.Load() || !m.gapIsKnown(term) {
+	if !m.gapIsKnown(term) {
 		return nil, nil
 	}
 	t := m.beginTenure(term)

@@ -1,0 +1,16 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAReplicaThatIsElectedBeforeItHasItsGroupProposesNothing(t *testing.T) {
+	f := newFollower(t)
+	f.Outvoted = func(uint32) bool { return false }
+	f.take(1, 1, 1)
+	f.comparison.unvouched.Store(true)
+	data, _ := f.NextProposal(2)
+	require.Nil(t, data)
+}
