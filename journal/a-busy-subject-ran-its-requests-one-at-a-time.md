@@ -9,8 +9,9 @@ No death is needed: a host that was overtaken may end its trial after its succes
 
 **Fix.** Up to 128 waiting requests begin their trials together. Each still has its own note and count, and the shard is unchanged. A request that already has a count runs alone, so a deadly one costs as many processes as before.
 Those that one kill found together share one pause, and one test that the shard is steady. From a third death on, each has its own.
+Each request takes one of the host's 256 places for trials. A first version gave a whole company one place, so a kill could leave thousands with two deaths, of which only 16 run at once.
 
-**On real processes,** one subject had 1,000 requests a second, and its host was killed in a retry that took a second. The builds ran side by side on a crowded machine, twice each.
+**On real processes,** one subject had 1,000 requests a second, and its host was killed in a retry that took a second. The builds ran side by side on a crowded machine, twice each, with the first version.
 
 | | Before | After |
 | --- | --- | --- |
@@ -25,5 +26,11 @@ Requests whose handlers take over a millisecond get no company, since kills woul
 **Not taken.** Forgetting a trial that the shard no longer has mends only the case without a death. One note for a whole turn, withdrawn afterwards, would let unrelated kills add up on a busy subject.
 A kill every 2 s proved nothing: on that machine it left shards without a leader, with either build.
 
+**Still open.** The benchmark's long waits were not explained. With 8,000 requests a second to 300 subjects, on a machine with seven or more tasks waiting for each core, the longest wait was 5.2 s before the fix (one run)
+and 13, 14, 18 and 74 s with its first version. A fifth run did not end. In two of them no subject was on trial after a death, and no host reported a request that had waited for 2.5 s.
+In the run of 74 s some restarts took over 10 s, so shards had no majority. In three runs, waits of 5 or 12 s began with one kill and ended only after a later one.
+That points to replicas that had not recovered when the next server was killed, which a site of five would survive. It needs a quiet machine.
+
 **Tests.** `host.TestABusySubjectKeepsUpAfterAKillDuringItsTrial`, `host.TestABusySubjectKeepsUpOnceItsLastHostHasEndedItsTrial` and `host.TestABusySubjectKeepsUpAfterAKillDuringManyTrials` took over 20 s without the fix.
+`host.TestRequestsInCompanyCountAgainstTheTrialsThatMayRunAtOnce` fails with the first version.
 `host.TestADeadlyRequestAmongManyRetriesCostsNoMoreHosts` and `host.TestKillsThatEachFindABusySubjectOnTrialDoNotSetItAside` pass with and without it.

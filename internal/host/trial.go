@@ -305,7 +305,7 @@ func (t *table) beginTrial(note, last *pb.Trial, company []uint64, pause bool, s
 	}
 	h.goroutines.Go(func() {
 		if deaths := last.Deaths(); deaths > 0 {
-			begun.makeWay = t.awaitRoomForTrial(deaths, pause)
+			begun.makeWay = t.awaitRoomForTrial(deaths, len(company), pause)
 			if begun.makeWay == nil {
 				return
 			}
@@ -404,8 +404,8 @@ func (h *Host) young() bool { return h.clock.Uptime() < h.startedAt+youngFor }
 
 // awaitRoomForTrial returns once any pause has passed, and few enough other trials run. After a second death the
 // shard must also be steady, which those that share a pause find out once. It returns nil if the host closes first.
-func (t *table) awaitRoomForTrial(deaths uint32, pause bool) (makeWay func()) {
-	h, share := t.host, int64(1)
+func (t *table) awaitRoomForTrial(deaths uint32, company int, pause bool) (makeWay func()) {
+	h, share := t.host, int64(1+company)
 	for range deaths - 1 {
 		share = min(share*trialsNarrowBy, mostTrials)
 	}

@@ -386,3 +386,27 @@ func TestADeadlyRequestAmongManyRetriesCostsNoMoreHosts(t *testing.T) {
 		require.Contains(t, s.describe(box).Parked[0].Failure.Reason, "a request")
 	})
 }
+
+func TestRequestsInCompanyCountAgainstTheTrialsThatMayRunAtOnce(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		ids := s.leaveOnTrial(8, pb.TrialInput_REQUEST_INPUT, 1)
+		b, open, most := s.start("b"), 0, 0
+		b.setRefuse(func(c *pb.Command) *pb.Result {
+			if trial := c.GetTrial(); trial.GetSuspect() != 0 {
+				open += map[pb.TrialStage]int{pb.TrialStage_TRIAL_BEGUN: 1, pb.TrialStage_TRIAL_ENDED: -1}[trial.Stage]
+				most = max(most, open)
+			}
+			return nil
+		})
+		b.delay.Store(int64(20 * time.Millisecond))
+		var requests []pending
+		for i := range 300 * len(ids) {
+			requests = append(requests, b.begin(script{Note: fmt.Sprint(i)}.to(ids[i%len(ids)])))
+		}
+		for _, request := range requests {
+			require.Equal(t, tesselv1.Status_SAVED, request.wait(t).Status)
+		}
+		pass(time.Second)
+		require.LessOrEqual(t, most, 256)
+	})
+}
