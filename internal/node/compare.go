@@ -36,11 +36,18 @@ func (g *groups) compareReplicas() {
 		g.dissent.Store(new(fmt.Sprintf("its replica of shard %d differs from the other two, and is to be rebuilt", shard)))
 		outvoted.Ring()
 	}
+	g.rememberCopies()
 	g.jury = consistency.New(consistency.Config{
 		Others:   g.otherReplicas,
 		Found:    func(found map[uint32]string) { n.roster.Announce(func(p *pb.Presence) { p.Findings = found }) },
 		Outvoted: dissent,
-		Weighed:  func(shard uint32, agreed bool) { g.shards.Weighed(shard, agreed) },
+		Disputed: func(shard uint32) { g.disputed.set(shard, true) },
+		Confirmed: func(shard uint32) {
+			if !g.health.Load().Full { // This is said again at each slice, and the write can wait.
+				g.copied.set(shard, false)
+			}
+		},
+		Weighed: func(shard uint32, agreed bool) { g.shards.Weighed(shard, agreed) },
 	})
 	if stored := new(wrapperspb.UInt32Value); g.data.Load(dissentFile, stored) == nil && int(stored.Value) < n.cfg.Shards {
 		dissent(stored.Value)
@@ -77,6 +84,7 @@ func (g *groups) otherReplicas(shard uint32) []string {
 func (g *groups) outvoted(shard uint32) bool { return g.outvotedIn[shard].Load() }
 
 func (g *groups) digested(digest *pb.Digest, lap uint64) {
+	digest.Copied = g.copied.has(digest.Shard)
 	servers := g.otherReplicas(digest.Shard)
 	// A voter that the map does not name may be waiting to lead.
 	if group := g.Raft(digest.Shard); group != nil {

@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/shard/shardtest"
@@ -120,7 +119,6 @@ func TestAnOutvotedReplicaIsKeptIfTheOtherTwoNoLongerAgree(t *testing.T) {
 // s1 has given up its store, so the other two have nobody to decide between them.
 func TestAReplicaThatGoesWrongWhileAnotherIsRebuiltDoesNotOutvoteTheSoundOne(t *testing.T) {
 	longtest.Only(t)
-	knownbug.Expect(t, "the only sound store was set aside")
 	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, _ *nodetest.Load) {
 		s.Kill("s1")
 		require.NoError(t, s.Disks["s1"].RemoveAll("/data/store"))
@@ -131,6 +129,82 @@ func TestAReplicaThatGoesWrongWhileAnotherIsRebuiltDoesNotOutvoteTheSoundOne(t *
 		time.Sleep(time.Minute)
 		status := s.Await("a status", func(*tesselv1.SiteStatus) bool { return true })
 		require.Empty(t, nodetest.Host(status, "s3").SetAside, "the only sound store was set aside")
+		awaitProblem(s, disputed)
+	})
+}
+
+const disputed = "may be a copy of the other"
+
+// copyWrongReplica has s1 rebuilt from s2, which has a stray row. It returns before they are compared with s3.
+func copyWrongReplica(t *testing.T, s *nodetest.Site) {
+	for _, other := range []string{"s1", "s3"} {
+		_, err := s.Client().Admin().DrainServer(t.Context(), &tesselv1.ServerRequest{Server: other})
+		require.NoError(t, err)
+	}
+	s.Kill("s1", "s2")
+	require.NoError(t, s.Disks["s1"].RemoveAll("/data/store"))
+	mislead(t, s, "s2", 8)
+	s.Start("s2")
+	s.Start("s1")
+	s.Await("the copy", func(status *tesselv1.SiteStatus) bool {
+		return len(status.Shards) > 0 && status.Shards[0].Leader == "s2" && status.Shards[0].Copies == 3
+	})
+}
+
+func requireNothingSetAside(t *testing.T, s *nodetest.Site) {
+	time.Sleep(30 * time.Second)
+	for _, host := range awaitProblem(s, "s3: its replica of shard 0 differs from the other two, but one of those "+disputed).Hosts {
+		require.Empty(t, host.SetAside)
+	}
+}
+
+func TestACopyRemembersThatItIsOneAfterARestart(t *testing.T) {
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+		copyWrongReplica(t, s)
+		s.Kill("s1")
+		s.Start("s1")
+		requireNothingSetAside(t, s)
+		load.Verify()
+	})
+}
+
+func TestNoCopyReplacesADisputedReplicaUntilAnOperatorGivesItUp(t *testing.T) {
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+		copyWrongReplica(t, s)
+		awaitProblem(s, disputed)
+		s.Kill("s3")
+		id := "s/log/a"
+		for subject.Shard(id, nodetest.Shards) != 0 {
+			id += "a"
+		}
+		pad(t, s, id, 24)
+		s.Start("s3")
+		requireNothingSetAside(t, s)
+		awaitProblem(s, "shard 0: 2 of 3 copies")
+		load.Verify()
+
+		s.Kill("s3")
+		require.NoError(t, s.Disks["s3"].RemoveAll("/data"))
+		s.Start("s3")
+		s.Await("three copies, and no dispute", func(status *tesselv1.SiteStatus) bool {
+			return len(status.Shards) > 0 && status.Shards[0].Copies == 3 && nodetest.Host(status, "s3").GetTrouble() == ""
+		})
+		load.Verify()
+	})
+}
+
+func TestACopyThatHasAgreedWithBothOthersHasAVote(t *testing.T) {
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+		s.Kill("s2")
+		require.NoError(t, s.Disks["s2"].RemoveAll("/data/store"))
+		s.Start("s2")
+		s.AwaitHealth()
+		time.Sleep(90 * time.Second)
+		s.Kill("s1")
+		mislead(t, s, "s1", 7)
+		s.Start("s1")
+		s.Await("the rebuild", func(status *tesselv1.SiteStatus) bool { return len(nodetest.Host(status, "s1").GetSetAside()) > 0 })
+		verifyOnS1(t, s, load)
 	})
 }
 

@@ -242,7 +242,9 @@ type Digest struct {
 	Index  uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Sum    uint64 `protobuf:"fixed64,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	// Names the first entry that does not extend its journal's chain.
-	Broken        string `protobuf:"bytes,5,opt,name=broken,proto3" json:"broken,omitempty"`
+	Broken string `protobuf:"bytes,5,opt,name=broken,proto3" json:"broken,omitempty"`
+	// The replica's state came from a copy, and has not agreed with both others for a whole lap since.
+	Copied        bool `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +314,58 @@ func (x *Digest) GetBroken() string {
 	return ""
 }
 
+func (x *Digest) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
+// ShardSet is the content of the files "copied" and "disputed".
+type ShardSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardSet) Reset() {
+	*x = ShardSet{}
+	mi := &file_tessel_cluster_compare_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardSet) ProtoMessage() {}
+
+func (x *ShardSet) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_compare_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardSet.ProtoReflect.Descriptor instead.
+func (*ShardSet) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_compare_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShardSet) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 var File_tessel_cluster_compare_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_compare_proto_rawDesc = "" +
@@ -332,13 +386,16 @@ const file_tessel_cluster_compare_proto_rawDesc = "" +
 	"\aStretch\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\"v\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"\x8e\x01\n" +
 	"\x06Digest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\x06R\x03sum\x12\x16\n" +
-	"\x06broken\x18\x05 \x01(\tR\x06brokenB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\x06broken\x18\x05 \x01(\tR\x06broken\x12\x16\n" +
+	"\x06copied\x18\x06 \x01(\bR\x06copied\"\"\n" +
+	"\bShardSet\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shardsB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_compare_proto_rawDescOnce sync.Once
@@ -352,12 +409,13 @@ func file_tessel_cluster_compare_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_compare_proto_rawDescData
 }
 
-var file_tessel_cluster_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tessel_cluster_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tessel_cluster_compare_proto_goTypes = []any{
 	(*Slice)(nil),    // 0: tessel.cluster.Slice
 	(*Bookmark)(nil), // 1: tessel.cluster.Bookmark
 	(*Stretch)(nil),  // 2: tessel.cluster.Stretch
 	(*Digest)(nil),   // 3: tessel.cluster.Digest
+	(*ShardSet)(nil), // 4: tessel.cluster.ShardSet
 }
 var file_tessel_cluster_compare_proto_depIdxs = []int32{
 	1, // 0: tessel.cluster.Slice.from:type_name -> tessel.cluster.Bookmark
@@ -382,7 +440,7 @@ func file_tessel_cluster_compare_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_compare_proto_rawDesc), len(file_tessel_cluster_compare_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

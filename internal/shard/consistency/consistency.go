@@ -21,6 +21,10 @@ type Config struct {
 	Others func(shard uint32) []string
 	// Outvoted says that this server differs from both others, which agree.
 	Outvoted func(shard uint32)
+	// Disputed comes in its place if one of those may only be repeating the other, so that it is one against one.
+	Disputed func(shard uint32)
+	// Confirmed says that all three have agreed for a whole lap since this server last took a copy.
+	Confirmed func(shard uint32)
 	// Weighed says whether this server's latest digest agrees with another's, as soon as it does, or it is known that none will.
 	Weighed func(shard uint32, agreed bool)
 	// Found gives all that is amiss and cannot be mended, by shard, whenever that changes.
@@ -43,6 +47,9 @@ type docket struct {
 	theirs   map[string][]*pb.Digest
 	lap      uint64
 	foundLap uint64
+	// copiedAt is the index of the last copy. All three have agreed at each later slice since some time in
+	// agreedSince, a lap. That is never lap 0, which a replica also gives until it has met a bookmark.
+	copiedAt, agreedSince uint64
 }
 
 // New returns a jury that has heard nothing.
@@ -79,6 +86,14 @@ func (j *Jury) Theirs(server string, digest *pb.Digest) {
 	kept := d.theirs[server]
 	d.theirs[server] = append(kept[max(0, len(kept)-keptDigests):], digest)
 	j.judge(d, false)
+}
+
+// Copying says that this server is about to take another's state, as of an index.
+func (j *Jury) Copying(shard uint32, index uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	d := j.docket(shard)
+	d.copiedAt, d.agreedSince = index, 0
 }
 
 // Running takes another server's boot. What it digested in an earlier one says nothing of what it has read from its disk since.
@@ -149,10 +164,16 @@ func (j *Jury) judge(d *docket, lastChance bool) {
 	if !agreed && len(differing) > 0 {
 		defer j.cfg.Weighed(own.Shard, false)
 	}
+	j.countAgreement(d, len(theirs) == 2 && len(differing) == 0)
 	finding := own.Broken
 	switch d.own = nil; {
 	case len(differing) == 2 && agree(theirs[0], theirs[1]) && theirs[0].Broken == "":
-		j.cfg.Outvoted(own.Shard)
+		// A broken chain needs no vote.
+		if own.Broken == "" && (theirs[0].Copied || theirs[1].Copied) {
+			j.cfg.Disputed(own.Shard)
+		} else {
+			j.cfg.Outvoted(own.Shard)
+		}
 		return
 	case finding == "" && len(differing) > 0 && len(differing) == len(theirs):
 		finding = fmt.Sprintf("its replica differs from that on %s at entry %d of the log, and no majority says which is right", strings.Join(differing, " and "), own.Index)
@@ -160,6 +181,18 @@ func (j *Jury) judge(d *docket, lastChance bool) {
 	if finding != "" {
 		d.foundLap = d.lap
 		j.find(own.Shard, finding)
+	}
+}
+
+// countAgreement asks for a whole lap, since a row that changed after it was written is copied too, and is in no trail.
+func (j *Jury) countAgreement(d *docket, unanimous bool) {
+	switch {
+	case !unanimous || d.own.Index <= d.copiedAt:
+		d.agreedSince = 0
+	case d.agreedSince == 0 || d.lap < d.agreedSince:
+		d.agreedSince = d.lap
+	case d.lap > d.agreedSince+1 && d.own.Copied:
+		j.cfg.Confirmed(d.own.Shard)
 	}
 }
 

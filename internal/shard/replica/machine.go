@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/store"
@@ -17,6 +18,9 @@ const usualCommandBytes = 320
 
 // subjectsFollowIn is how long after an election the last leader may still hold the subjects. Later they are the leader's own, or a worker's.
 const subjectsFollowIn = 10 * time.Second
+
+// refusalPause spares a leader whose copy is refused, since it writes a checkpoint for each try.
+const refusalPause = 2 * time.Second
 
 // machine is the face that a replica shows to its Raft group.
 type machine struct{ *Replica }
@@ -153,6 +157,10 @@ func (m machine) Export() (multiraft.Mark, io.ReadCloser, error) {
 }
 
 func (m machine) Import(mark multiraft.Mark, data io.Reader) error {
+	if err := m.Importing(m.shard, mark.Index); err != nil {
+		syncx.Sleep(m.tasks.Context(), refusalPause)
+		return err
+	}
 	defer func() { m.watch.set(m.state.Mark().Index, m.state.Clock()) }()
 	if m.Imported != nil {
 		defer m.Imported()
