@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/shard/shardtest"
@@ -135,19 +136,39 @@ func TestAReplicaThatGoesWrongWhileAnotherIsRebuiltDoesNotOutvoteTheSoundOne(t *
 
 const disputed = "may be a copy of the other"
 
-// copyWrongReplica has s1 rebuilt from s2, which has a stray row. It returns before they are compared with s3.
-func copyWrongReplica(t *testing.T, s *nodetest.Site) {
+// copyWrongReplica has s1 rebuilt from s2, which has a stray request, and returns that request's subject.
+func copyWrongReplica(t *testing.T, s *nodetest.Site) string {
 	for _, other := range []string{"s1", "s3"} {
 		_, err := s.Client().Admin().DrainServer(t.Context(), &tesselv1.ServerRequest{Server: other})
 		require.NoError(t, err)
 	}
 	s.Kill("s1", "s2")
 	require.NoError(t, s.Disks["s1"].RemoveAll("/data/store"))
-	mislead(t, s, "s2", 8)
+	id := inShardZero("s/unhosted/a")
+	misleadWith(t, s, "s2", shardtest.Queue(id, &tesselv1.RequestID{Name: "stray"}, nil))
 	s.Start("s2")
 	s.Start("s1")
 	s.Await("the copy", func(status *tesselv1.SiteStatus) bool {
 		return len(status.Shards) > 0 && status.Shards[0].Leader == "s2" && status.Shards[0].Copies == 3
+	})
+	return id
+}
+
+func inShardZero(id string) string {
+	for subject.Shard(id, nodetest.Shards) != 0 {
+		id += "a"
+	}
+	return id
+}
+
+func TestAWrongReplicaThatWasCopiedGivesNoWrongAnswer(t *testing.T) {
+	longtest.Only(t)
+	knownbug.Expect(t, "nobody sent it")
+	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, _ *nodetest.Load) {
+		id := copyWrongReplica(t, s)
+		awaitProblem(s, disputed)
+		receipt, _ := s.Client().API().GetOutcome(t.Context(), &tesselv1.GetOutcomeRequest{Subject: id, RequestId: "stray"})
+		require.Nil(t, receipt, "nobody sent it")
 	})
 }
 
@@ -173,11 +194,7 @@ func TestNoCopyReplacesADisputedReplicaUntilAnOperatorGivesItUp(t *testing.T) {
 		copyWrongReplica(t, s)
 		awaitProblem(s, disputed)
 		s.Kill("s3")
-		id := "s/log/a"
-		for subject.Shard(id, nodetest.Shards) != 0 {
-			id += "a"
-		}
-		pad(t, s, id, 24)
+		pad(t, s, inShardZero("s/log/a"), 24)
 		s.Start("s3")
 		requireNothingSetAside(t, s)
 		awaitProblem(s, "shard 0: 2 of 3 copies")

@@ -157,9 +157,11 @@ func (m machine) Export() (multiraft.Mark, io.ReadCloser, error) {
 }
 
 func (m machine) Import(mark multiraft.Mark, data io.Reader) error {
-	if err := m.Importing(m.shard, mark.Index); err != nil {
-		syncx.Sleep(m.tasks.Context(), refusalPause)
-		return err
+	if m.Importing != nil {
+		if err := m.Importing(m.shard, mark.Index); err != nil {
+			syncx.Sleep(m.tasks.Context(), refusalPause)
+			return err
+		}
 	}
 	defer func() { m.watch.set(m.state.Mark().Index, m.state.Clock()) }()
 	if m.Imported != nil {

@@ -53,7 +53,7 @@ type Config struct {
 	Digested func(digest *pb.Digest, lap uint64)
 	// Outvoted says that the other two have found this replica of a shard to differ. It must be quick.
 	Outvoted func(shard uint32) bool
-	// Importing comes before each copy that a replica takes, and may refuse it.
+	// Importing comes before each copy that a replica takes, and may refuse it. It may be nil.
 	Importing func(shard uint32, index uint64) error
 	// Imported follows each copy that a replica takes, before its leader hears of it. It may be nil.
 	Imported func()
