@@ -13,6 +13,7 @@
   - To remember a difference that was seen before the copy joined. The copy can come before any comparison.
   - To treat it as three that all differ, and let any of them lead. The lone replica is at least as likely to be the wrong one, and it would answer where it had been stopped before.
   - To let a dispute end by itself. A sound replica that fell behind would be copied over, and all three would agree.
+- **What failed.** The first form held a `sync.Mutex` while it flushed. Simulated time cannot pass while a goroutine waits for one, and the seeded days hung.
 - **Left.** The two that agree still answer, and may be wrong. It is one against one, and only stopping the shard would rule that out, which one faulty follower could then do to a sound shard.
   `node.TestAWrongReplicaThatWasCopiedGivesNoWrongAnswer` is expected to fail. A disputed replica that is moved to another server is deleted, though the status keeps the dispute.
   Nothing shows if both other replicas copy the wrong one before they are compared.

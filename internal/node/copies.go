@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -45,12 +44,12 @@ type shardSet struct {
 	in      []atomic.Bool
 	changed syncx.Bell
 	failed  func(error)
-	saving  sync.Mutex
+	saving  syncx.Lock
 }
 
 // openShardSet starts with every shard, or with none, if the file is there and cannot be read.
 func (g *groups) openShardSet(file string, allIfUnreadable bool) *shardSet {
-	s := &shardSet{data: g.data, file: file, in: make([]atomic.Bool, g.node.cfg.Shards), changed: syncx.NewBell(), failed: g.node.failed.Report}
+	s := &shardSet{data: g.data, file: file, in: make([]atomic.Bool, g.node.cfg.Shards), changed: syncx.NewBell(), failed: g.node.failed.Report, saving: syncx.NewLock()}
 	stored := new(pb.ShardSet)
 	if err := g.data.Load(file, stored); err != nil && !errors.Is(err, fs.ErrNotExist) && allIfUnreadable {
 		for shard := range uint32(len(s.in)) {
