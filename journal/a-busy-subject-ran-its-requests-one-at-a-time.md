@@ -20,8 +20,10 @@ Each request takes one of the host's 256 places for trials. A first version gave
 | With a second kill 4 s later | 7.5 and 7.7 s | 1.6 and 1.6 s |
 | Servers that a stack overflow among those requests killed before it was set aside (one run) | 5 | 5 |
 
+One later run of the final version, with no control, gave 2.3 s, 2.2 s and 5 servers.
+
 **Cost.** A kill can give a second death to 128 sound requests, and not to one. Setting their subject aside still takes two more kills, both in the lone trial of the same request. A kill also leaves more notes in the shard, until a host has held the subject for 30 s.
-Requests whose handlers take over a millisecond get no company, since kills would find them on trial too easily. Nor do those of a subject with 1,024 such notes. They still run one for each save.
+Requests whose handlers take over a millisecond get no company, since kills would find them on trial too easily. Nor do those of a subject with 1,024 such notes. They still run one for each save: `host.TestASubjectWithSlowerRequestsKeepsUpAfterAKillDuringItsTrial` is expected to fail.
 
 **Not taken.** Forgetting a trial that the shard no longer has mends only the case without a death. One note for a whole turn, withdrawn afterwards, would let unrelated kills add up on a busy subject.
 A kill every 2 s proved nothing: on that machine it left shards without a leader, with either build.

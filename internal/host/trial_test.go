@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // leaveOnTrial gives subjects a journal, a queued request and no host, and leaves each with some trials that never ended.
@@ -408,5 +409,24 @@ func TestRequestsInCompanyCountAgainstTheTrialsThatMayRunAtOnce(t *testing.T) {
 		}
 		pass(time.Second)
 		require.LessOrEqual(t, most, 256)
+	})
+}
+
+func TestASubjectWithSlowerRequestsKeepsUpAfterAKillDuringItsTrial(t *testing.T) {
+	knownbug.Expect(t, "it falls behind")
+	run(t, func(t *testing.T, s *site) {
+		id := s.leaveOnTrial(1, pb.TrialInput_REQUEST_INPUT, 1)[0]
+		b, began := s.start("b"), time.Now()
+		b.delay.Store(int64(20 * time.Millisecond))
+		var retries []pending
+		for i := range 200 {
+			request := script{Note: fmt.Sprint(i), Sleep: 5 * time.Millisecond}.to(id)
+			request.Retry = true
+			retries = append(retries, b.begin(request))
+		}
+		for _, retry := range retries {
+			require.Equal(t, tesselv1.Status_SAVED, retry.wait(t).Status, "it falls behind")
+		}
+		require.Less(t, time.Since(began), 3*time.Second, "it falls behind")
 	})
 }
