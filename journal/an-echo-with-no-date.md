@@ -7,6 +7,6 @@
 - **Fix.** The shard dates the timers and messages of every undated echo, whoever took the step. Only a timer's wait uses an echo up, so this also covers one that came through a commitment, a parked item or a message that was sent again from the journal.
   In the same run each of ten boxes was lifted once, and no step was rejected.
 - **Not done.** Dating the commitment's row looked simpler. But by a reading of the code, a ruling could then end the holder's undated copy of a harmless one and not the row, and the shard would refuse the holder's next step.
-  So a ruling still takes an undated harmless commitment as outlived, however soon after the restore it comes.
+  So a ruling still took an undated harmless commitment as outlived, however soon after the restore it came. Now [the ruling brings the date](a-ruling-brings-its-own-date.md).
 - **Cost.** An echo from a restore that version 3 or earlier made also stops running out, if it sets a timer once the site is upgraded. It then takes a ruling like any other.
 - **Tests.** `shard.TestAnUndatedEchoDoesNotRunOutOnANewerHost`, `shard.TestAnOlderTractorsEchoLeavesItsSiteWithADate`.

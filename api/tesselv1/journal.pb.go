@@ -279,9 +279,11 @@ type EchoEnding struct {
 	// When the site accepted it.
 	UnixMs int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// If not 0, some echoes were to stay, so it spares what the subject set or opened after this position.
-	Through       uint64 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Through uint64 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
+	// The latest echo_until_unix_ms that the site knew of for the subject. It judges harmless commitments by this, unless their own is later.
+	EchoUntilUnixMs int64 `protobuf:"varint,5,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EchoEnding) Reset() {
@@ -338,6 +340,13 @@ func (x *EchoEnding) GetUnixMs() int64 {
 func (x *EchoEnding) GetThrough() uint64 {
 	if x != nil {
 		return x.Through
+	}
+	return 0
+}
+
+func (x *EchoEnding) GetEchoUntilUnixMs() int64 {
+	if x != nil {
+		return x.EchoUntilUnixMs
 	}
 	return 0
 }
@@ -1181,13 +1190,14 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12*\n" +
 	"\x06parked\x182 \x01(\v2\x12.tessel.v1.ParkingR\x06parked\x12\x19\n" +
 	"\bnew_form\x18M \x01(\bR\anewForm\x123\n" +
-	"\tends_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingR\bendsEcho\"g\n" +
+	"\tends_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingR\bendsEcho\"\x94\x01\n" +
 	"\n" +
 	"EchoEnding\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\x04R\athrough\"\\\n" +
+	"\athrough\x18\x04 \x01(\x04R\athrough\x12+\n" +
+	"\x12echo_until_unix_ms\x18\x05 \x01(\x03R\x0fechoUntilUnixMs\"\\\n" +
 	"\fJournalEntry\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.tessel.v1.EntryR\x05entry\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x10\n" +

@@ -90,6 +90,7 @@ func (m *EchoEnding) CloneVT() *EchoEnding {
 	r.Reason = m.Reason
 	r.UnixMs = m.UnixMs
 	r.Through = m.Through
+	r.EchoUntilUnixMs = m.EchoUntilUnixMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -600,6 +601,11 @@ func (m *EchoEnding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EchoUntilUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoUntilUnixMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Through != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Through))
@@ -1448,6 +1454,9 @@ func (m *EchoEnding) SizeVT() (n int) {
 	}
 	if m.Through != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Through))
+	}
+	if m.EchoUntilUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EchoUntilUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2427,6 +2436,25 @@ func (m *EchoEnding) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Through |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
+			}
+			m.EchoUntilUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoUntilUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5030,6 +5058,25 @@ func (m *EchoEnding) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Through |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
+			}
+			m.EchoUntilUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoUntilUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -88,7 +88,7 @@ func (m *Machine) undated(entry *tesselv1.Entry) bool {
 }
 
 // echoDate is the date of a step's echo for its timers and messages, which would run out without one.
-// Its commitments stay as their holder has them, or a ruling could end the holder's copy and not the row.
+// Its commitments stay as their holder has them, and a ruling brings a date for those.
 func (m *Machine) echoDate(d *draft) int64 {
 	if m.undated(d.entry) {
 		return cmp.Or(d.taken.GetEchoUntilUnixMs(), m.restored.GetUntilUnixMs(), m.wallUnixMS)
@@ -130,9 +130,33 @@ func (m *Machine) fileEcho(subject string, before, after *tesselv1.SetTimer) {
 const RestoreSlack = time.Minute
 
 // outlivedAt is spent for an echo in a loop of actions or messages, which has no waits to count:
-// the restored site has run for as long as the earlier one may have.
+// the restored site has run for as long as the earlier one may have. Without a date that cannot be told.
 func (e Echo) outlivedAt(unixMS int64) bool {
-	return e.MS > 0 && unixMS >= e.UntilUnixMS-RestoreSlack.Milliseconds()+int64(e.MS)
+	return e.MS > 0 && e.UntilUnixMS != 0 && unixMS >= e.UntilUnixMS-RestoreSlack.Milliseconds()+int64(e.MS)
+}
+
+// noteItemsEcho keeps the date of an echo that comes to a subject. One that has none is from a restore before now.
+func (m *Machine) noteItemsEcho(h *head, item *tesselv1.InboxItem) {
+	if m.format >= 4 && item.EchoMs > 0 {
+		h.LatestEchoUnixMs = max(h.LatestEchoUnixMs, cmp.Or(item.EchoUntilUnixMs, m.wallUnixMS+RestoreSlack.Milliseconds()))
+	}
+}
+
+// noteStepsEcho finds a date for an echo that came before the site kept any, so that its loop can be outlived.
+func (m *Machine) noteStepsEcho(d *draft) {
+	if m.undated(d.entry) && d.head.LatestEchoUnixMs == 0 {
+		d.head.LatestEchoUnixMs = cmp.Or(m.restored.GetUntilUnixMs(), m.wallUnixMS+RestoreSlack.Milliseconds())
+	}
+}
+
+// rulingDate is no earlier than the date that any of a subject's commitments has, or had before an older tractor dropped it.
+func (m *Machine) rulingDate(h *head) int64 {
+	date := max(h.LatestEchoUnixMs, m.restored.GetUntilUnixMs())
+	m.unsettled(h, func(row *pb.CommitmentRow) bool {
+		date = max(date, row.Commitment.EchoUntilUnixMs)
+		return true
+	})
+	return date
 }
 
 func covers(ruling *tesselv1.EchoEnding, position uint64) bool {
@@ -152,8 +176,10 @@ func harmlessEcho(c *tesselv1.Commitment) bool {
 }
 
 // EndedHarmless is Ended for an unsettled commitment. A harmless one takes no ruling of its own, and may be a round of a loop that has no timer.
+// It goes by the ruling's date, so that the row and its holder's copy end together, though one may have lost its own.
 func EndedHarmless(c *tesselv1.Commitment, ruling *tesselv1.EchoEnding) *tesselv1.Commitment {
-	if echo := EchoIn(c); !harmlessEcho(c) || !echo.spent() && !echo.outlivedAt(ruling.UnixMs) || !covers(ruling, c.OpenedAt) {
+	echo := Echo{c.EchoMs, max(c.EchoUntilUnixMs, ruling.EchoUntilUnixMs)}
+	if !harmlessEcho(c) || !echo.spent() && !echo.outlivedAt(ruling.UnixMs) || !covers(ruling, c.OpenedAt) {
 		return nil
 	}
 	c = shallowCopy(c)
@@ -209,7 +235,7 @@ func (m *Machine) postEchoEnding(p *pb.Post) *pb.Result {
 	if refused := h.checkExists(); refused != nil {
 		return refuse(refused)
 	}
-	ruling := &tesselv1.EchoEnding{By: asked.By, Reason: asked.Reason, UnixMs: m.wallUnixMS}
+	ruling := &tesselv1.EchoEnding{By: asked.By, Reason: asked.Reason, UnixMs: m.wallUnixMS, EchoUntilUnixMs: m.rulingDate(h)}
 	result.EchoesEnding, result.EchoesStaying = m.countEchoes(h, ruling)
 	// An older tractor would take the ruling, and do nothing.
 	if m.onOlderTractor(h) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -133,4 +134,71 @@ func TestAnOlderTractorsEchoLeavesItsSiteWithADate(t *testing.T) {
 	r := onOlderTractor(t, nil)
 	r.ok(r.step(job, &entry{EchoMs: ranOnMS, Messages: []*tesselv1.Message{{To: "north/job/a", Command: "do"}}}))
 	require.EqualValues(t, ranOnMS, r.fronts()[0].Parcels[0].EchoUntilUnixMs)
+}
+
+// polls is an echo's step that opens a harmless commitment.
+func polls(id string, untilUnixMS int64) *entry {
+	poll := st.Open(id, &tesselv1.Promise{Action: "act", Repeat: tesselv1.Repeat_HARMLESS})
+	return &entry{EchoMs: ranOnMS, EchoUntilUnixMs: untilUnixMS, Commitments: changes{poll}}
+}
+
+func TestARulingEndsAnUndatedHarmlessEchoOnlyOnceItIsOutlived(t *testing.T) {
+	const later = 5 * ranOnMS
+	byMessage := func(r *rig) {
+		r.ok(r.beginAt(other, floor+1))
+		r.ok(r.step(other, &entry{EchoMs: ranOnMS, EchoUntilUnixMs: later, Messages: []*tesselv1.Message{{To: job, Command: "do"}}}))
+		r.carry()
+		step := polls("c", 0)
+		step.Takes = r.inbox(job)[0].Sequence
+		r.ok(r.step(job, step))
+	}
+	for name, c := range map[string]struct {
+		restored   bool
+		opens      func(*rig)
+		outlivedAt int64
+	}{
+		"from the site's restore": {true, func(r *rig) { r.ok(r.step(job, polls("c", 0))) }, ranOnMS},
+		"from a later one":        {true, byMessage, later},
+		"from an unknown one": {false, func(r *rig) {
+			r.apply(st.Batch(r.clock, later, r.step(job, polls("c", 0))))
+			r.apply(st.Batch(r.clock, later+1000, r.step(job, &entry{EchoMs: ranOnMS, Timers: []*tesselv1.Timer{{Name: "none"}}})))
+		}, later + ranOnMS},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			if c.restored {
+				restored(func(*rig) {})(r)
+			} else {
+				r.ok(r.begin(job, runA))
+			}
+			c.opens(r)
+			rule := func(at int64) []uint32 {
+				r.wall = at
+				result := r.apply(st.Batch(r.clock, r.wall, endingEcho()))[0]
+				return []uint32{result.EchoesEnding, result.EchoesStaying}
+			}
+			require.Equal(t, []uint32{0, 1}, rule(c.outlivedAt-1))
+			require.Equal(t, []uint32{1, 0}, rule(c.outlivedAt))
+		})
+	}
+}
+
+// An older tractor's checkpoint drops the date from its copy, and keeps that through an upgrade.
+func TestARulingEndsARowAndItsUndatedCopyTogether(t *testing.T) {
+	for _, until := range []int64{ranOnMS, 2 * ranOnMS} {
+		for _, ruledAt := range []int64{0, until - 1, until} {
+			r := newRig(t)
+			restored(func(*rig) {})(r)
+			r.ok(r.step(job, waitsFor("spent", 90_000, ranOnMS)))
+			r.ok(r.step(job, polls("c", until)))
+			held := r.image(job).Commitments[0].CloneVT()
+			held.EchoUntilUnixMs = 0
+			r.wall = ruledAt
+			r.apply(st.Batch(r.clock, r.wall, endingEcho()))
+			item := r.inbox(job)[0]
+			r.ok(r.step(job, &entry{Takes: item.Sequence, EndsEcho: item.GetEndEcho()}))
+			require.Equal(t, ruledAt == until, r.image(job).Commitments[0].EchoMs == 0, "the row, at %d of %d", ruledAt, until)
+			require.Equal(t, ruledAt == until, shard.EndedHarmless(held, item.GetEndEcho()) != nil, "the copy, at %d of %d", ruledAt, until)
+		}
+	}
 }

@@ -116,6 +116,7 @@ func (m *Machine) enqueue(h *head, item *tesselv1.InboxItem) {
 	h.MailItems += weight.items
 	h.MailBytes += weight.bytes
 	m.countInboxRequest(h, item, 1)
+	m.noteItemsEcho(h, item)
 	m.stir(h.subject)
 }
 

@@ -158,6 +158,7 @@ func (m *Machine) commit(d *draft, link Link) {
 		m.commitTake(d)
 	}
 	m.commitCommitments(d)
+	m.noteStepsEcho(d)
 	m.commitEchoEnding(d)
 	m.commitTimers(d)
 	m.commitGrant(d)

@@ -76,6 +76,8 @@ type SubjectRow struct {
 	EchoEndedIn     uint64 `protobuf:"varint,411,opt,name=echo_ended_in,json=echoEndedIn,proto3" json:"echo_ended_in,omitempty"`
 	// The last position at which an echo with no date set a timer.
 	OlderEchoAt uint64 `protobuf:"varint,412,opt,name=older_echo_at,json=olderEchoAt,proto3" json:"older_echo_at,omitempty"`
+	// The latest date of an echo that has come to it, which an older tractor's steps do not keep.
+	LatestEchoUnixMs int64 `protobuf:"varint,413,opt,name=latest_echo_unix_ms,json=latestEchoUnixMs,proto3" json:"latest_echo_unix_ms,omitempty"`
 	// Its shard's forcings at its last entry.
 	Forcings      uint64 `protobuf:"varint,430,opt,name=forcings,proto3" json:"forcings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -332,6 +334,13 @@ func (x *SubjectRow) GetEchoEndedIn() uint64 {
 func (x *SubjectRow) GetOlderEchoAt() uint64 {
 	if x != nil {
 		return x.OlderEchoAt
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetLatestEchoUnixMs() int64 {
+	if x != nil {
+		return x.LatestEchoUnixMs
 	}
 	return 0
 }
@@ -1075,7 +1084,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xa0\t\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xd0\t\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
 	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x15\n" +
@@ -1117,7 +1126,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\tpin_epoch\x18\xca\x02 \x01(\x04R\bpinEpoch\x12,\n" +
 	"\x12echo_ended_unix_ms\x18\x9a\x03 \x01(\x03R\x0fechoEndedUnixMs\x12#\n" +
 	"\recho_ended_in\x18\x9b\x03 \x01(\x04R\vechoEndedIn\x12#\n" +
-	"\rolder_echo_at\x18\x9c\x03 \x01(\x04R\volderEchoAt\x12\x1b\n" +
+	"\rolder_echo_at\x18\x9c\x03 \x01(\x04R\volderEchoAt\x12.\n" +
+	"\x13latest_echo_unix_ms\x18\x9d\x03 \x01(\x03R\x10latestEchoUnixMs\x12\x1b\n" +
 	"\bforcings\x18\xae\x03 \x01(\x04R\bforcingsB\x11\n" +
 	"\x0f_exact_snapshot\"j\n" +
 	"\x06Ouster\x12\x10\n" +

@@ -55,6 +55,7 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 	r.EchoEndedUnixMs = m.EchoEndedUnixMs
 	r.EchoEndedIn = m.EchoEndedIn
 	r.OlderEchoAt = m.OlderEchoAt
+	r.LatestEchoUnixMs = m.LatestEchoUnixMs
 	r.Forcings = m.Forcings
 	if rhs := m.Eras; rhs != nil {
 		tmpContainer := make([]*EraStart, len(rhs))
@@ -360,6 +361,13 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1a
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.LatestEchoUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestEchoUnixMs))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.OlderEchoAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OlderEchoAt))
@@ -1411,6 +1419,9 @@ func (m *SubjectRow) SizeVT() (n int) {
 	if m.OlderEchoAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OlderEchoAt))
 	}
+	if m.LatestEchoUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestEchoUnixMs))
+	}
 	if m.Forcings != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Forcings))
 	}
@@ -2441,6 +2452,25 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OlderEchoAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 413:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestEchoUnixMs", wireType)
+			}
+			m.LatestEchoUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestEchoUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4829,6 +4859,25 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OlderEchoAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 413:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestEchoUnixMs", wireType)
+			}
+			m.LatestEchoUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestEchoUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
