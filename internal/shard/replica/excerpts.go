@@ -65,6 +65,10 @@ func (r *Replica) excerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, e
 	if excerpt, err := r.state.Excerpt(store.Near, lack); err == nil {
 		return excerpt, nil
 	}
+	return r.awaitExcerpt(ctx, lack)
+}
+
+func (r *Replica) awaitExcerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, error) {
 	f := r.fetchExcerpt(lack)
 	if f == nil {
 		return nil, errExcerptPending
