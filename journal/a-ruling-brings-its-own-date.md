@@ -11,3 +11,4 @@
 - **Cost.** One more field in a ruling and in a subject's row. A subject that has had echoes of several restores waits from the latest before its harmless ones can be ended.
   Builds of version 4 from before this change ignore the ruling's date, so a tractor must not stay on one.
 - **Tests.** `shard.TestARulingEndsAnUndatedHarmlessEchoOnlyOnceItIsOutlived`, `shard.TestARulingEndsARowAndItsUndatedCopyTogether`. On real processes the box is lifted once, and no step is rejected.
+  With a wait until the echo is outlived, the ruling ends both copies and no step is rejected. The box is then lifted again, as the manual warns of a ruling on work that was done.

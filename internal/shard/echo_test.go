@@ -137,8 +137,8 @@ func TestAnOlderTractorsEchoLeavesItsSiteWithADate(t *testing.T) {
 }
 
 // polls is an echo's step that opens a harmless commitment.
-func polls(id string, untilUnixMS int64) *entry {
-	poll := st.Open(id, &tesselv1.Promise{Action: "act", Repeat: tesselv1.Repeat_HARMLESS})
+func polls(untilUnixMS int64) *entry {
+	poll := st.Open("c", &tesselv1.Promise{Action: "act", Repeat: tesselv1.Repeat_HARMLESS})
 	return &entry{EchoMs: ranOnMS, EchoUntilUnixMs: untilUnixMS, Commitments: changes{poll}}
 }
 
@@ -148,7 +148,7 @@ func TestARulingEndsAnUndatedHarmlessEchoOnlyOnceItIsOutlived(t *testing.T) {
 		r.ok(r.beginAt(other, floor+1))
 		r.ok(r.step(other, &entry{EchoMs: ranOnMS, EchoUntilUnixMs: later, Messages: []*tesselv1.Message{{To: job, Command: "do"}}}))
 		r.carry()
-		step := polls("c", 0)
+		step := polls(0)
 		step.Takes = r.inbox(job)[0].Sequence
 		r.ok(r.step(job, step))
 	}
@@ -157,10 +157,10 @@ func TestARulingEndsAnUndatedHarmlessEchoOnlyOnceItIsOutlived(t *testing.T) {
 		opens      func(*rig)
 		outlivedAt int64
 	}{
-		"from the site's restore": {true, func(r *rig) { r.ok(r.step(job, polls("c", 0))) }, ranOnMS},
+		"from the site's restore": {true, func(r *rig) { r.ok(r.step(job, polls(0))) }, ranOnMS},
 		"from a later one":        {true, byMessage, later},
 		"from an unknown one": {false, func(r *rig) {
-			r.apply(st.Batch(r.clock, later, r.step(job, polls("c", 0))))
+			r.apply(st.Batch(r.clock, later, r.step(job, polls(0))))
 			r.apply(st.Batch(r.clock, later+1000, r.step(job, &entry{EchoMs: ranOnMS, Timers: []*tesselv1.Timer{{Name: "none"}}})))
 		}, later + ranOnMS},
 	} {
@@ -190,7 +190,7 @@ func TestARulingEndsARowAndItsUndatedCopyTogether(t *testing.T) {
 			r := newRig(t)
 			restored(func(*rig) {})(r)
 			r.ok(r.step(job, waitsFor("spent", 90_000, ranOnMS)))
-			r.ok(r.step(job, polls("c", until)))
+			r.ok(r.step(job, polls(until)))
 			held := r.image(job).Commitments[0].CloneVT()
 			held.EchoUntilUnixMs = 0
 			r.wall = ruledAt
