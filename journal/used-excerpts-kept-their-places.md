@@ -8,3 +8,4 @@
 - **Wrong guess.** The first test saved its requests on the tractor, and passed without the fix. It needs requests that ran ashore.
 - **Cost.** Past 64, a second repeat may fetch again.
 - **Test.** `edge.TestManyOldRetriesForATractorsSubjectGetTheirFirstResults`.
+- **Unit test.** `replica.TestAnExcerptThatWasUsedMakesRoomForAnother`.
