@@ -167,16 +167,19 @@ func MayBeHandingOver(m *pb.SiteMap, view *membership.View) bool {
 
 func groupStatus(m *pb.SiteMap, view *membership.View, group uint32) *tesselv1.ShardStatus {
 	var waitingFor, lost []uint64
+	lostAfterForcing := false
 	for _, member := range view.Heard {
-		waitingFor = append(waitingFor, member.Groups[group].GetWaitingFor()...)
-		lost = append(lost, member.Groups[group].GetLostCopies()...)
+		report := member.Groups[group]
+		waitingFor = append(waitingFor, report.GetWaitingFor()...)
+		lost = append(lost, report.GetLostCopies()...)
+		lostAfterForcing = lostAfterForcing || len(report.GetLostCopies()) > 0 && report.GetForcings() > 0
 	}
 	status := &tesselv1.ShardStatus{
 		Shard: group, Leader: view.Leaders[group].Link.Name, Replicas: m.Names(m.Groups[group].Want),
 		Copies: view.Report(group).GetCopies(), Moving: m.Groups[group].Moving(),
 	}
-	// One lost copy stops no group, and nor do replicas that have yet to hear from its leader.
-	if names := distinctNames(m, lost); status.Leader == "" && len(names) > 1 {
+	// One lost copy stops only a group that was forced to go on with no other. Replicas that have yet to hear from its leader stop none.
+	if names := distinctNames(m, lost); status.Leader == "" && (len(names) > 1 || lostAfterForcing) {
 		status.LostCopies = names
 		for _, id := range m.Groups[group].Want {
 			if _, heard := view.Heard[m.Server(id).GetName()]; !heard {
@@ -200,7 +203,9 @@ func groupTrouble(group *tesselv1.ShardStatus) string {
 	} else if group.Copies < placement.Copies {
 		troubles = append(troubles, fmt.Sprintf("%d of %d copies are up to date", group.Copies, placement.Copies))
 	}
-	if len(group.LostCopies) > 0 {
+	if len(group.LostCopies) == 1 {
+		troubles = append(troubles, group.LostCopies[0]+" has lost its copy, so saved steps may be missing (see server abandon)")
+	} else if len(group.LostCopies) > 1 {
 		troubles = append(troubles, strings.Join(group.LostCopies, ", ")+" have lost their copies, so saved steps may be missing (see server abandon)")
 	}
 	if len(group.WaitingFor) > 0 {

@@ -15,6 +15,8 @@ import (
 //   - if there are some and another voter is away or has restarted too, any servers that make four with their disks, or else
 //     the whole site, since fewer may have been abandoned, and the rest may have gone on without them (spec/abandon.pml).
 //
+// A sole voter has no answer to wait for, so it consults every other server as it starts: the group may have grown since its disk was written.
+//
 // A replica that has lost its log knows that it forgot. If a quorum has, and the witnesses cannot
 // vouch for them, nothing shows whether entries are missing, and only Force lets the group go on.
 // spec/moves.pml checks this, and journal/two-forgetful-disks.md has the reasons.
@@ -134,9 +136,9 @@ func (g *Group) overdue() []NodeID {
 	return g.awaited()
 }
 
-// mayMoveUnwitnessed leaves out a group with too few voters, which was forced to do without the rest of the site.
+// mayMoveUnwitnessed includes a group with too few voters. It was forced to do without the rest of the site, but may have grown since.
 func (m members) mayMoveUnwitnessed() bool {
-	return len(m.witnesses) == 0 && len(m.voters) >= minVoters
+	return len(m.witnesses) == 0 || len(m.voters) < minVoters
 }
 
 func (g *Group) otherServers() []NodeID {
@@ -146,9 +148,10 @@ func (g *Group) otherServers() []NodeID {
 	return except(g.engine.config.Servers(), g.self)
 }
 
-// restartedTogether reports whether two or more voters have yet to show that they forgot nothing.
+// restartedTogether reports whether two or more voters, or the only one, have yet to show that they forgot nothing.
 func (g *Group) restartedTogether(answers map[NodeID]*report) bool {
-	return len(g.those(g.view.voters, answers, func(r *report) bool { return r.recovering })) > 1
+	restarted := len(g.those(g.view.voters, answers, func(r *report) bool { return r.recovering }))
+	return restarted > 1 || restarted == 1 && len(g.view.voters) == 1
 }
 
 // those picks servers by their answers, and this one by what it would answer.
@@ -171,7 +174,7 @@ func (g *Group) unvouched() []NodeID {
 		emptied := g.those(m.voters, r.answers, func(r *report) bool { return r.emptied })
 		vouching := g.those(except(m.witnesses, g.self), r.attested, func(r *report) bool { return r.end != point{} })
 		vouched := len(emptied) < thinServers && len(m.witnesses) > 0 && len(vouching) == len(m.witnesses)
-		if m.isVoter(g.self) && len(emptied) >= max(m.quorum(), 2) && !vouched {
+		if m.isVoter(g.self) && len(emptied) >= m.quorum() && !vouched {
 			return emptied
 		}
 	}

@@ -240,7 +240,7 @@ func (g *Group) mayLackEntries(s *survey, voters []NodeID, reached point) bool {
 	unvouched := slices.ContainsFunc(emptied, func(id NodeID) bool {
 		return id == g.self && !g.vouched() || id != g.self && !s.answers[id].vouched
 	})
-	return len(whole) == 0 && g.view.index > 0 || len(emptied) > 1 && unvouched
+	return len(whole) == 0 && g.view.index > 0 || (len(emptied) > 1 || len(g.view.voters) == 1) && unvouched
 }
 
 // checkAbsences demands that the named servers are silent, and that no other is which may hold a copy.

@@ -163,9 +163,10 @@ func (g *Group) alignLog() error {
 		if behind {
 			return errors.New("its state is older than its log, and it has no other replica to catch up from")
 		}
-		if store.damaged != "" {
+		// Another server may know that the group has grown. If none does, the replica waits for Force (unvouched).
+		if store.damaged != "" && len(g.otherServers()) == 0 {
 			return fmt.Errorf("its log was damaged, and it has no other replica to catch up from; "+
-				"to go on and lose its latest writes, move %s elsewhere", store.damaged)
+				"to go on and lose its latest writes, move %s elsewhere, start it, and run `tessel server abandon --yes`", store.damaged)
 		}
 	}
 	if behind {

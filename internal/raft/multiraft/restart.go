@@ -67,6 +67,9 @@ func (r *restart) floor() point {
 func (g *Group) beginRestart() {
 	g.restart = restart{recovering: true, nonce: rand.Uint64(), answers: map[NodeID]*report{}, began: g.engine.now}
 	g.restart.attested, g.restart.witnessNonce = map[NodeID]*report{}, rand.Uint64()
+	if len(g.view.voters) == 1 {
+		g.consult()
+	}
 	g.pollRestart()
 }
 

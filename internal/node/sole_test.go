@@ -1,0 +1,104 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+)
+
+func requireNothingIsSaved(t *testing.T, s *nodetest.Site) {
+	_, err := trySend(t, s.Client(), precious, "usurper", 10*time.Second)
+	require.Error(t, err)
+}
+
+func requireAllForced(t *testing.T, s *nodetest.Site, lost ...string) {
+	losses, err := abandon(t, s, true, lost...)
+	require.NoError(t, err)
+	require.Len(t, losses, nodetest.Shards+1)
+	for _, loss := range losses {
+		require.True(t, loss.Forced, loss)
+	}
+}
+
+func TestSurvivorsWithDisksFromBeforeTheSiteGrewBackWaitForTheOthers(t *testing.T) {
+	for name, one := range map[string]struct{ survivors, lost []string }{
+		"one": {[]string{"s3"}, []string{"s1", "s2"}},
+		"two": {[]string{"s2", "s3"}, []string{"s1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+				s.Kill(s.Servers()...)
+				s.Start(one.survivors...)
+				awaitProblem(s, "no leader")
+				requireAllForced(t, s, one.lost...)
+				save(t, s.Client(), "few", precious)
+				old := map[string]*vfs.MemFS{}
+				for _, name := range one.survivors {
+					old[name] = s.Disks[name].CrashClone(vfs.CrashCloneCfg{})
+				}
+				for _, name := range one.lost {
+					delete(s.Disks, name)
+				}
+				s.Start(one.lost...)
+				s.AwaitHealth()
+				save(t, s.Client(), "later", precious)
+				time.Sleep(time.Second)
+
+				s.Kill(s.Servers()...)
+				for name, disk := range old {
+					s.Disks[name] = disk
+				}
+				s.Start(one.survivors...)
+				requireNothingIsSaved(t, s)
+				awaitProblem(s, "a restarted replica waits for s1")
+				s.Start(one.lost...)
+				s.AwaitHealth()
+				require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "later"))
+			})
+		})
+	}
+}
+
+func TestASoleSurvivorThatRestartsGoesOnOnceTheOthersAnswerOrAreAbandonedAgain(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		abandonAndSave(t, s, []string{"s1", "s2"})
+		save(t, s.Client(), "alone", precious)
+		s.Kill("s3")
+		s.Start("s3")
+		awaitProblem(s, "a restarted replica waits for s1, s2")
+		requireAllForced(t, s, "s1", "s2")
+		save(t, s.Client(), "alone", precious)
+
+		s.Kill("s3")
+		delete(s.Disks, "s1")
+		delete(s.Disks, "s2")
+		s.Start("s3", "s1", "s2")
+		s.AwaitHealth()
+		require.Equal(t, 2, count(nodetest.Events(t, s.Client(), precious), "alone"))
+	})
+}
+
+func TestASoleSurvivorThatHasLostItsLogWaitsUntilTheLossIsAccepted(t *testing.T) {
+	for name, named := range map[string][]string{"the others are back": nil, "the others are away": {"s1", "s2"}} {
+		t.Run(name, func(t *testing.T) {
+			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+				abandonAndSave(t, s, []string{"s1", "s2"})
+				s.Kill("s3")
+				require.NoError(t, s.Disks["s3"].RemoveAll("/data/log"))
+				s.Start("s3")
+				if delete(s.Disks, "s1"); named == nil {
+					delete(s.Disks, "s2")
+					s.Start("s1", "s2")
+				}
+				requireNothingIsSaved(t, s)
+				awaitProblem(s, "s3 has lost its copy")
+				requireAllForced(t, s, named...)
+				save(t, s.Client(), "afterwards", precious)
+			})
+		})
+	}
+}
