@@ -8,11 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func requireNothingIsSaved(t *testing.T, s *nodetest.Site) {
 	_, err := trySend(t, s.Client(), precious, "usurper", 10*time.Second)
-	require.Error(t, err)
+	require.Error(t, err, "a step was saved")
 }
 
 func requireAllForced(t *testing.T, s *nodetest.Site, lost ...string) {
@@ -101,4 +103,45 @@ func TestASoleSurvivorThatHasLostItsLogWaitsUntilTheLossIsAccepted(t *testing.T)
 			})
 		})
 	}
+}
+
+// The two servers that s3's old disk knows of have no replicas left, so only their maps tell of the others.
+func TestASoleSurvivorsOldDiskWaitsForServersThatJoinedSince(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		abandonAndSave(t, s, []string{"s1", "s2"})
+		old := s.Disks["s3"].CrashClone(vfs.CrashCloneCfg{})
+		s.Start("s1", "s2", "s4", "s5")
+		s.AwaitHealth()
+		for _, name := range []string{"s1", "s2"} {
+			remove(t, s, name)
+			awaitRemoved(s, name)
+		}
+		save(t, s.Client(), "later", precious)
+		time.Sleep(5 * time.Second)
+		s.Kill("s3", "s4", "s5")
+		s.Disks["s3"] = old
+		s.Start("s3")
+		requireNothingIsSaved(t, s)
+		s.Start("s4", "s5")
+		s.AwaitHealth()
+		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "later"))
+	})
+}
+
+func TestASoleSurvivorsOldDiskAndAnEmptyOneWaitForTheThirdHoweverLongItIsAway(t *testing.T) {
+	longtest.Only(t)
+	knownbug.Expect(t, "a step was saved")
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		abandonAndSave(t, s, []string{"s1", "s2"})
+		old := s.Copy("s3")
+		s.Start("s1", "s2")
+		s.AwaitHealth()
+		save(t, s.Client(), "later", precious)
+		s.Kill(s.Servers()...)
+		s.Disks["s3"] = old
+		delete(s.Disks, "s2")
+		s.Start("s2", "s3")
+		time.Sleep(time.Minute)
+		requireNothingIsSaved(t, s)
+	})
 }
