@@ -130,7 +130,7 @@ func (e *Engine) blank() bool {
 // does not wait for that while a server is away, since it goes on without one that it knows of too.
 func (g *Group) listening() bool {
 	config := &g.engine.config
-	if config.Unused || !g.restartedTogether(g.restart.answers) {
+	if config.Unused || len(g.view.voters) < minVoters || !g.restartedTogether(g.restart.answers) {
 		return false
 	}
 	hidesFork := config.HidesFork != nil && config.HidesFork(g.log.id)
