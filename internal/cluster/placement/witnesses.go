@@ -59,10 +59,13 @@ func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uin
 	if chosen == nil {
 		chosen = choose(servers)
 	}
-	// A server that would note nothing is no successor, and the witness whose place it took may come back.
+	// A server that would note nothing is no successor. One that is leaving serves on, and one that is away may come back.
 	silent := func(witness uint64) bool {
 		unmet := slices.DeleteFunc(slices.Concat(voters, chosen), func(id uint64) bool { return well(id) || met(witness, id) })
 		return !slices.Contains(current, witness) && len(unmet) > 1
+	}
+	if slices.ContainsFunc(chosen, silent) || !slices.ContainsFunc(chosen, well) && slices.ContainsFunc(current, well) {
+		chosen = choose(servers)
 	}
 	gone := func(id uint64) bool { return !slices.Contains(staying, id) || slices.Contains(wanted, id) }
 	if len(current) == witnessCount && !slices.ContainsFunc(current, gone) && slices.ContainsFunc(chosen, silent) {

@@ -91,3 +91,11 @@ func TestTwoNewServersReplaceADeadWitnessBeforeADrainedOne(t *testing.T) {
 	require.Equal(t, []uint64{5, 6}, chosen, "neither answers while the dead one is a witness")
 	require.Equal(t, []uint64{6, 7}, Witnesses(m, voters, voters, chosen, well, met))
 }
+
+func TestALeavingWitnessStaysBesideANewServerThatNeverMetTheOther(t *testing.T) {
+	m, voters := found(6, 1).m, []uint64{1, 2, 3}
+	m.Server(5).State = tesselv1.ServerState_LEAVING
+	well := func(id uint64) bool { return id != 2 && id != 4 }
+	met := func(witness, id uint64) bool { return witness != 6 || well(id) }
+	require.Equal(t, []uint64{5, 6}, Witnesses(m, voters, voters, []uint64{4, 5}, well, met))
+}
