@@ -138,7 +138,7 @@ func (d *demo) recover(ctx context.Context) error {
 		return err
 	}
 	sameHash := func(a, b *tesselv1.JournalEntry) bool { return bytes.Equal(a.Hash, b.Hash) }
-	d.check(len(d.journal) > len(before) && slices.EqualFunc(before, d.journal[:len(before)], sameHash),
+	d.check(len(d.journal) > len(before) && slices.EqualFunc(before, d.journal[:len(before)], sameHash) && d.journal[len(d.journal)-1].Entry.Epoch > epoch,
 		"did:  its journal is whole: unchanged from before the crash, and the hash chain adds up")
 	d.check(d.commitment.State == tesselv1.CommitmentState_IN_DOUBT, "owes: the commitment is in doubt")
 	d.say("   No server knows whether the container moved. Calling again might move it twice, so Tessel only asks.")
