@@ -36,3 +36,6 @@ That points to replicas that had not recovered when the next server was killed, 
 **Tests.** `host.TestABusySubjectKeepsUpAfterAKillDuringItsTrial`, `host.TestABusySubjectKeepsUpOnceItsLastHostHasEndedItsTrial` and `host.TestABusySubjectKeepsUpAfterAKillDuringManyTrials` took over 20 s without the fix.
 `host.TestRequestsInCompanyCountAgainstTheTrialsThatMayRunAtOnce` fails with the first version.
 `host.TestADeadlyRequestAmongManyRetriesCostsNoMoreHosts` and `host.TestKillsThatEachFindABusySubjectOnTrialDoNotSetItAside` pass with and without it.
+
+**It did not cure the benchmark.** On a quiet machine, three runs with the fix had longest waits of 13, 1.0 and 2.1 s. The slow run logged no trial after a death among its commonest warnings, and its waits began at the eleventh kill and lasted to the end.
+The same runs showed that the peak of plain steps has fallen to about 120,000 a second. A site with so little room may not catch up between kills, but that is a guess.
