@@ -91,9 +91,14 @@ func (m *Machine) undated(entry *tesselv1.Entry) bool {
 // Its commitments stay as their holder has them, and a ruling brings a date for those.
 func (m *Machine) echoDate(d *draft) int64 {
 	if m.undated(d.entry) {
-		return cmp.Or(d.taken.GetEchoUntilUnixMs(), m.restored.GetUntilUnixMs(), m.wallUnixMS)
+		return cmp.Or(d.taken.GetEchoUntilUnixMs(), m.latestEcho(d.head))
 	}
 	return d.entry.EchoUntilUnixMs
+}
+
+// latestEcho is the latest date that a subject's echo can have had. If none is known, it is that of a restore just now.
+func (m *Machine) latestEcho(h *head) int64 {
+	return cmp.Or(max(h.LatestEchoUnixMs, m.restored.GetUntilUnixMs()), m.wallUnixMS+RestoreSlack.Milliseconds())
 }
 
 // setBy is SetBy for the shard's own row.
@@ -145,7 +150,7 @@ func (m *Machine) noteItemsEcho(h *head, item *tesselv1.InboxItem) {
 // noteStepsEcho finds a date for an echo that came before the site kept any, so that its loop can be outlived.
 func (m *Machine) noteStepsEcho(d *draft) {
 	if m.undated(d.entry) && d.head.LatestEchoUnixMs == 0 {
-		d.head.LatestEchoUnixMs = cmp.Or(m.restored.GetUntilUnixMs(), m.wallUnixMS+RestoreSlack.Milliseconds())
+		d.head.LatestEchoUnixMs = m.latestEcho(d.head)
 	}
 }
 

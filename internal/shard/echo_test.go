@@ -202,3 +202,28 @@ func TestARulingEndsARowAndItsUndatedCopyTogether(t *testing.T) {
 		}
 	}
 }
+
+// The step that sends is an outcome's, so it takes no item that could give the date.
+func TestAnUndatedEchoHandsOnTheDateOfTheRestoreThatItCameFrom(t *testing.T) {
+	const later, wall = 5 * ranOnMS, 7 * ranOnMS
+	handsOn := func(r *rig) int64 {
+		r.apply(st.Batch(r.clock, wall, r.step(job, &entry{EchoMs: ranOnMS, Messages: []*tesselv1.Message{{To: "north/job/a", Command: "do"}}})))
+		return r.fronts()[0].Parcels[0].EchoUntilUnixMs
+	}
+	t.Run("a later one", func(t *testing.T) {
+		r := newRig(t)
+		restored(func(*rig) {})(r)
+		r.ok(r.beginAt(other, floor+1))
+		r.ok(r.step(other, &entry{EchoMs: ranOnMS, EchoUntilUnixMs: later, Messages: []*tesselv1.Message{{To: job, Command: "do"}}}))
+		r.carry()
+		step := polls(0)
+		step.Takes = r.inbox(job)[0].Sequence
+		r.ok(r.step(job, step))
+		require.EqualValues(t, later, handsOn(r))
+	})
+	t.Run("an unknown one", func(t *testing.T) {
+		r := newRig(t)
+		r.ok(r.begin(job, runA))
+		require.Equal(t, wall+shard.RestoreSlack.Milliseconds(), handsOn(r))
+	})
+}
