@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -42,14 +43,30 @@ type coreLane struct {
 	quick bool
 }
 
+// corePlace is a request's place in its lane.
+type corePlace struct {
+	lane coreLane
+	// began is an uptime.
+	began time.Duration
+	// computing is unset while it hands on replies or steps, or waits for a lock. On full cores cheap requests take long
+	// there too. If that counted they would hold each other back, and those that ask again would keep the locks busy.
+	computing atomic.Bool
+}
+
+// setComputing does nothing for a step that has no place.
+func (p *corePlace) setComputing(is bool) {
+	if p != nil {
+		p.computing.Store(is)
+	}
+}
+
 // coreShare is used only while the host has more helpers than cores.
 type coreShare struct {
 	read  env.Cores
 	count int
 
-	mu sync.Mutex
-	// began has the uptimes at which the running handlers did.
-	began map[coreLane][]time.Duration
+	mu     sync.Mutex
+	places map[coreLane][]*corePlace
 	// costly is the last handler that took long enough to shorten a wait.
 	costly struct {
 		like          likeness
@@ -61,8 +78,8 @@ func (a *incarnation) likenessOf(r *request) likeness {
 	return likeness{a.kind, r.send.Command, bits.Len(uint(len(r.send.Data))) / 4}
 }
 
-// takeCore reports whether a request's handler may start now. If leave is not nil, it must be called when that has returned.
-func (a *incarnation) takeCore(r *request) (leave func(), ok bool) {
+// takeCore reports whether a request's handler may start now. If place is not nil, it must be left when that has returned.
+func (a *incarnation) takeCore(r *request) (place *corePlace, ok bool) {
 	h := a.table.host
 	s := &h.cores
 	// A trial that is not used must be saved again.
@@ -76,11 +93,11 @@ func (a *incarnation) takeCore(r *request) (leave func(), ok bool) {
 			return refusal.New(refusal.Overloaded, "host %s has more such requests than its cores can run, and this one waited for over %v", h.self.Name, wait.Round(time.Millisecond))
 		})
 	}
-	lane := coreLane{like, a.wasQuick}
-	entered := a.waiting.first == r && s.enter(lane, now)
-	if !entered && a.waiting.first == r && lane.quick {
-		lane.quick = false
-		entered = s.enter(lane, now)
+	place = &corePlace{lane: coreLane{like, a.wasQuick}, began: now}
+	entered := a.waiting.first == r && s.enter(place)
+	if !entered && a.waiting.first == r && place.lane.quick {
+		place.lane.quick = false
+		entered = s.enter(place)
 	}
 	if !entered {
 		if a.waiting.first != nil {
@@ -89,7 +106,12 @@ func (a *incarnation) takeCore(r *request) (leave func(), ok bool) {
 		a.setAlarm(now + coresPoll)
 		return nil, false
 	}
-	return func() { s.leave(lane, now, a.uptime()) }, true
+	return place, true
+}
+
+func (h *Host) leaveCore(place *corePlace) {
+	place.setComputing(false)
+	h.cores.leave(place, h.clock.Uptime())
 }
 
 func (s *coreShare) longestWait(like likeness, now time.Duration) time.Duration {
@@ -101,15 +123,16 @@ func (s *coreShare) longestWait(like likeness, now time.Duration) time.Duration 
 	return max(answerWithin-s.costly.took, leastCoreWait)
 }
 
-func (s *coreShare) enter(lane coreLane, now time.Duration) bool {
+func (s *coreShare) enter(place *corePlace) bool {
+	lane, now := place.lane, place.began
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	running, most := 0, likeHandlersPerCore*s.count
 	if lane.quick {
 		most = quickHandlersPerCore * s.count
 	}
-	for _, began := range s.began[lane] {
-		if age := now - began; age >= helpAfter && age < countsFor {
+	for _, other := range s.places[lane] {
+		if age := now - other.began; age >= helpAfter && age < countsFor && other.computing.Load() {
 			running++
 		}
 	}
@@ -118,18 +141,19 @@ func (s *coreShare) enter(lane coreLane, now time.Duration) bool {
 			return false
 		}
 	}
-	s.began[lane] = append(s.began[lane], now)
+	s.places[lane] = append(s.places[lane], place)
 	return true
 }
 
-func (s *coreShare) leave(lane coreLane, began, now time.Duration) {
+func (s *coreShare) leave(place *corePlace, now time.Duration) {
+	lane := place.lane
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if took := now - began; took > answerWithin-backlogWait {
+	if took := now - place.began; took > answerWithin-backlogWait {
 		s.costly.like, s.costly.took, s.costly.endedAt = lane.likeness, took, now
 	}
-	i := slices.Index(s.began[lane], began)
-	if s.began[lane] = slices.Delete(s.began[lane], i, i+1); len(s.began[lane]) == 0 {
-		delete(s.began, lane)
+	i := slices.Index(s.places[lane], place)
+	if s.places[lane] = slices.Delete(s.places[lane], i, i+1); len(s.places[lane]) == 0 {
+		delete(s.places, lane)
 	}
 }

@@ -108,12 +108,17 @@ func (a *incarnation) draftStep(cause any) *flight {
 }
 
 // takeOff seals the draft and submits it.
-func (a *incarnation) takeOff(f *flight) {
+func (a *incarnation) takeOff(f *flight) { a.takeOffFrom(nil, f) }
+
+// takeOffFrom is takeOff for a request that may have a place among like ones.
+func (a *incarnation) takeOffFrom(place *corePlace, f *flight) {
 	a.endDeciding()
 	a.draft.Seal()
 	step := a.draft.Step()
 	a.noteReleases(f, step.Released)
+	place.setComputing(false)
 	a.submit(f, step)
+	place.setComputing(true)
 	if a.view.Spoiled() {
 		a.discard()
 	} else if step.Entry.HandOver == nil {

@@ -153,7 +153,7 @@ func New(config Config) *Host {
 	h.trialRoom, h.startedAt, h.build, h.markTrial = semaphore.NewWeighted(mostTrials), h.clock.Uptime(), config.Build, config.MarkTrial
 	h.inquire, h.withoutBreakers = config.Inquire, config.WithoutBreakers
 	if config.Cores != nil {
-		h.cores.read, h.cores.began = config.Cores, map[coreLane][]time.Duration{}
+		h.cores.read, h.cores.places = config.Cores, map[coreLane][]*corePlace{}
 		h.cores.count, _ = config.Cores()
 	}
 	h.provisional, _ = config.Cluster.(Provisional)

@@ -13,6 +13,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/reply"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
@@ -153,6 +155,85 @@ func TestFullCoresHoldBackOnlyLikeRequestsAndOnlyBehindYoungHandlers(t *testing.
 		require.Less(t, time.Since(began), 20*time.Millisecond, "handlers that hang shut a like request out")
 		pass(20 * time.Second)
 	})
+}
+
+// sluggish stands for a goroutine that loses its core as it hands a step on.
+type sluggish struct {
+	host.Cluster
+	stalls atomic.Int32
+}
+
+func (c *sluggish) Propose(shard uint32, commands [][]byte, done func([]*pb.Result)) {
+	if c.stalls.Add(-1) >= 0 {
+		time.Sleep(time.Second)
+	}
+	c.Cluster.Propose(shard, commands, done)
+}
+
+func TestCheapRequestsThatWaitToHandOnTheirStepsHoldBackNoLikeOne(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		const shards, stalled = 8, 4
+		cluster := new(sluggish)
+		a := s.start("a", withFullCores, func(cfg *host.Config) { cluster.Cluster, cfg.Cluster, cfg.Shards = cfg.Cluster, cluster, shards })
+		var ids [shards]string
+		for i := range 200 {
+			ids[subject.Shard(fmt.Sprint(box, i), shards)] = fmt.Sprint(box, i)
+		}
+		for _, id := range ids {
+			a.save(id, script{})
+		}
+		// Two that sleep in one shard give the host a helper.
+		for i, found := 200, 0; found < 2; i++ {
+			if id := fmt.Sprint(box, i); subject.Shard(id, shards) == shards-1 {
+				a.begin(script{Sleep: 2 * time.Second, Note: strings.Repeat("x", 1000)}.to(id))
+				found++
+			}
+		}
+		pass(50 * time.Millisecond)
+
+		cluster.stalls.Store(stalled)
+		for _, id := range ids[:stalled] {
+			a.begin(script{}.to(id))
+			pass(5 * time.Millisecond)
+		}
+		began := time.Now()
+		a.save(ids[stalled], script{})
+		require.Less(t, time.Since(began), 20*time.Millisecond)
+		pass(2 * time.Second)
+	})
+}
+
+func TestCheapRequestsThatWaitToHandOnRepliesHoldBackNoLikeOne(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", withFullCores)
+		a.save(other, script{})
+		var repeats []*tesselv1.SendRequest
+		for i := range 8 {
+			repeats = append(repeats, script{}.to(fmt.Sprint(box, i)))
+			a.send(repeats[i].CloneVT())
+		}
+		for _, repeat := range repeats {
+			// A repeat is answered in the turn of the request behind it, before that one's handler.
+			repeat.Retry = true
+			a.Offer(0, []*tesselv1.SendRequest{repeat, script{}.to(repeat.Subject)}, &slowReceiver{})
+			pass(5 * time.Millisecond)
+		}
+		began := time.Now()
+		a.save(other, script{})
+		require.Less(t, time.Since(began), 20*time.Millisecond)
+		pass(2 * time.Second)
+	})
+}
+
+func withFullCores(cfg *host.Config) { cfg.Cores = func() (count, waiting int) { return 1, 100 } }
+
+// slowReceiver stands for a goroutine that loses its core as it hands the first reply on.
+type slowReceiver struct{ stalled atomic.Bool }
+
+func (r *slowReceiver) Receive([]reply.Reply) {
+	if !r.stalled.Swap(true) {
+		time.Sleep(time.Second)
+	}
 }
 
 func TestMoreLargeRequestsThanTheirShardCanSaveAreRefusedInTime(t *testing.T) {

@@ -125,16 +125,17 @@ func (a *incarnation) stepRequest() bool {
 		return false
 	}
 	behindInbox := a.items.Len() > 0 || a.moreItems || a.wakesRead < r.wakes
+	var place *corePlace
 	if r.known == nil {
 		if behindInbox || !a.shardHasRoom(r) || !a.mayDecideRequest(r) {
 			return false
 		}
-		leave, ok := a.takeCore(r)
-		if !ok {
+		var ok bool
+		if place, ok = a.takeCore(r); !ok {
 			return false
 		}
-		if leave != nil {
-			defer leave()
+		if place != nil {
+			defer a.table.host.leaveCore(place)
 		}
 	}
 	a.waiting.pop()
@@ -146,14 +147,15 @@ func (a *incarnation) stepRequest() bool {
 	case a.table.enrolment.cameLongAfter(r) && a.refusals[r].count == 0:
 		a.refuse(r, refusal.New(refusal.Moving, "host %s was out of its shard's reach while it had the request", a.table.host.self.Name))
 	case !a.join(r):
-		a.decideRequest(r)
+		a.decideRequest(r, place)
 	}
 	return true
 }
 
-func (a *incarnation) decideRequest(r *request) {
+func (a *incarnation) decideRequest(r *request, place *corePlace) {
 	f := a.draftStep(r)
 	f.request = r
+	place.setComputing(true)
 	postponed := a.draft.Request(decide.Request{
 		ID: r.send.RequestId, Sequence: r.send.Sequence, Digest: r.digest, Command: r.send.Command, Data: r.send.Data,
 	})
@@ -161,7 +163,7 @@ func (a *incarnation) decideRequest(r *request) {
 		a.refuse(r, postponed)
 		return
 	}
-	a.takeOff(f)
+	a.takeOffFrom(place, f)
 	r.submitted = true
 }
 
