@@ -204,6 +204,14 @@ func TestAServerThatGoesOverToTheRestoredSiteLeavesTheOldSitesAbandonmentsBehind
 		time.Sleep(time.Minute)
 		require.Empty(t, s.Running["s1"].Failed())
 		require.Empty(t, s.Running["s2"].Failed())
+
+		requireWaitFor(t, s, "s3") // s1's disk could be from before its shards grew to s3.
+		requireAllForced(t, s, "s3")
+		s.Await("s2 to be refilled", func(status *tesselv1.SiteStatus) bool {
+			return !slices.ContainsFunc(status.Shards, func(shard *tesselv1.ShardStatus) bool { return shard.Copies < 2 })
+		})
+		require.Empty(t, s.Running["s1"].Failed())
+		require.Empty(t, s.Running["s2"].Failed())
 		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "since"))
 	})
 }

@@ -26,6 +26,11 @@ func abandonAndSave(t *testing.T, s *nodetest.Site, abandoned []string) {
 
 // reviveAbandoned abandons servers, and starts them after the survivors were switched off. A step that they acknowledge must last.
 func reviveAbandoned(t *testing.T, s *nodetest.Site, abandoned []string, meanwhile ...func()) {
+	reviveAbandonedAndThen(t, s, abandoned, func() {}, meanwhile...)
+}
+
+// reviveAbandonedAndThen runs goOn once the survivors have been back for a minute.
+func reviveAbandonedAndThen(t *testing.T, s *nodetest.Site, abandoned []string, goOn func(), meanwhile ...func()) {
 	abandonAndSave(t, s, abandoned)
 	survivors := s.Servers()
 	s.Kill(survivors...)
@@ -37,6 +42,7 @@ func reviveAbandoned(t *testing.T, s *nodetest.Site, abandoned []string, meanwhi
 	_, err := trySend(t, s.Client(), precious, "unheard", 20*time.Second)
 	s.Start(slices.DeleteFunc(survivors, func(name string) bool { return s.Running[name] != nil })...)
 	time.Sleep(time.Minute)
+	goOn()
 	events := nodetest.Events(t, s.Client(), precious)
 	require.Equal(t, 1, count(events, "since"))
 	require.True(t, err != nil || count(events, "unheard") == 1, "an acknowledged step is gone")
@@ -198,12 +204,21 @@ func TestFourAbandonedServersThatWentOnAloneUndoNothingThatTheSurvivorSaved(t *t
 
 // A server that stays away is replaced by a witness, and that leaves one.
 func TestTwoAbandonedReplicasAndTheirOnlyWitnessSaveNothingThatWouldBeUndone(t *testing.T) {
-	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
-		s.Kill(replicas[0])
-		time.Sleep(2 * placement.RepairAfter)
-		survivor := shardOf(s, precious).Replicas[0]
-		reviveAbandoned(t, s, slices.DeleteFunc(s.Servers(), func(name string) bool { return name == survivor }))
-	})
+	for name, goOn := range waysOn {
+		t.Run(name, func(t *testing.T) {
+			inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
+				dead := replicas[0]
+				s.Kill(dead)
+				time.Sleep(2 * placement.RepairAfter)
+				survivor := shardOf(s, precious).Replicas[0]
+				reviveAbandonedAndThen(t, s, slices.DeleteFunc(s.Servers(), func(name string) bool { return name == survivor }), func() {
+					requireWaitFor(t, s, dead) // The survivor's disk could be from before the shard grew to that server.
+					goOn(t, s, dead)
+					save(t, s.Client(), "afterwards", precious)
+				})
+			})
+		})
+	}
 }
 
 func restartAll(s *nodetest.Site) {

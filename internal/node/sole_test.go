@@ -8,13 +8,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
-	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func requireNothingIsSaved(t *testing.T, s *nodetest.Site) {
 	_, err := trySend(t, s.Client(), precious, "usurper", 10*time.Second)
 	require.Error(t, err, "a step was saved")
+}
+
+func requireWaitFor(t *testing.T, s *nodetest.Site, away string) {
+	requireNothingIsSaved(t, s)
+	awaitProblem(s, "a restarted replica waits for "+away)
+}
+
+// waysOn are what an operator can do for shards that wait for a server.
+var waysOn = map[string]func(t *testing.T, s *nodetest.Site, away string){
+	"it returns": func(_ *testing.T, s *nodetest.Site, away string) { s.Start(away) },
+	"it is abandoned": func(t *testing.T, s *nodetest.Site, away string) {
+		_, err := abandon(t, s, true, away)
+		require.NoError(t, err)
+	},
 }
 
 func requireAllForced(t *testing.T, s *nodetest.Site, lost ...string) {
@@ -129,19 +141,30 @@ func TestASoleSurvivorsOldDiskWaitsForServersThatJoinedSince(t *testing.T) {
 }
 
 func TestASoleSurvivorsOldDiskAndAnEmptyOneWaitForTheThirdHoweverLongItIsAway(t *testing.T) {
-	longtest.Only(t)
-	knownbug.Expect(t, "a step was saved")
-	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
-		abandonAndSave(t, s, []string{"s1", "s2"})
-		old := s.Copy("s3")
-		s.Start("s1", "s2")
-		s.AwaitHealth()
-		save(t, s.Client(), "later", precious)
-		s.Kill(s.Servers()...)
-		s.Disks["s3"] = old
-		delete(s.Disks, "s2")
-		s.Start("s2", "s3")
-		time.Sleep(time.Minute)
-		requireNothingIsSaved(t, s)
-	})
+	for name, goOn := range waysOn {
+		t.Run(name, func(t *testing.T) {
+			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+				abandonAndSave(t, s, []string{"s1", "s2"})
+				old := s.Copy("s3")
+				s.Start("s1", "s2")
+				s.AwaitHealth()
+				save(t, s.Client(), "later", precious)
+				time.Sleep(time.Second) // for s1 to have it, whichever two saved it
+				s.Kill(s.Servers()...)
+				s.Disks["s3"] = old
+				delete(s.Disks, "s2")
+				s.Start("s2", "s3")
+				time.Sleep(time.Minute)
+				requireWaitFor(t, s, "s1")
+
+				goOn(t, s, "s1")
+				save(t, s.Client(), "afterwards", precious)
+				events := nodetest.Events(t, s.Client(), precious)
+				require.Equal(t, 1, count(events, "since"))
+				if s.Running["s1"] != nil {
+					require.Equal(t, 1, count(events, "later"))
+				}
+			})
+		})
+	}
 }

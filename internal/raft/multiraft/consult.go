@@ -24,8 +24,6 @@ import (
 const (
 	// witnessPatience is how long a witness is waited for though it is silent, or its disk hangs.
 	witnessPatience = time.Second
-	// solePatience is how long a sole voter waits for one silent server, if all the others have answered.
-	solePatience = 30 * time.Second
 	// listenTime lets a server that joined the site after these disks were copied make itself known. It dials twice in that span.
 	listenTime = 220 * time.Millisecond
 )
@@ -68,17 +66,7 @@ func (g *Group) awaited() []NodeID {
 	if restarted && g.view.mayMoveUnwitnessed() || g.tooFewAnswered() {
 		awaited = union(awaited, g.possibleWitnesses(), except(g.otherServers(), g.possibleVoters()...))
 	}
-	if awaited = except(awaited, r.consultation.answered...); len(awaited) == 1 && g.doesWithout(awaited[0]) {
-		return nil
-	}
-	return awaited
-}
-
-// doesWithout reports whether a sole voter may stop waiting for the last server. Had the group grown back
-// to three, another would have said so, unless that forgot too. journal/a-sole-survivor-went-on-alone-again.md has the risk.
-func (g *Group) doesWithout(last NodeID) bool {
-	c := &g.restart.consultation
-	return len(g.view.voters) == 1 && len(c.answered) > 0 && g.engine.now-c.began >= solePatience && g.engine.silent(last)
+	return except(awaited, r.consultation.answered...)
 }
 
 func (e *Engine) hung(id NodeID) bool { return e.config.Hung != nil && e.config.Hung(id) }
