@@ -1,12 +1,17 @@
 package node_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/topology"
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 )
 
@@ -134,6 +139,43 @@ func TestASoleSurvivorsOldDiskWaitsForServersThatJoinedSince(t *testing.T) {
 		s.Disks["s3"] = old
 		s.Start("s3")
 		requireNothingIsSaved(t, s)
+		s.Start("s4", "s5")
+		s.AwaitHealth()
+		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "later"))
+	})
+}
+
+// The two servers that s3's old disk knows of have witnessed nothing, and they answer before their map is on that disk.
+func TestASoleSurvivorsOldDiskWaitsForALaterMapThatIsSlowToBeStored(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		abandonAndSave(t, s, []string{"s1", "s2"})
+		old := s.Copy("s3")
+		s.Start("s4", "s5")
+		s.Await("s4 and s5 to join", func(status *tesselv1.SiteStatus) bool {
+			return nodetest.Host(status, "s4").GetState() == tesselv1.ServerState_ACTIVE && nodetest.Host(status, "s5").GetState() == tesselv1.ServerState_ACTIVE
+		})
+		for _, name := range []string{"s1", "s2"} {
+			remove(t, s, name)
+			awaitRemoved(s, name)
+			delete(s.Disks, name)
+		}
+		s.AwaitHealth()
+		save(t, s.Client(), "later", precious)
+		s.Start("s1", "s2")
+		time.Sleep(5 * time.Second)
+
+		s.Kill("s3", "s4", "s5")
+		s.Disks["s3"] = old
+		slowMap := errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, topology.File) {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		s.Adjust = func(cfg *node.Config) { cfg.Env.FS = errorfs.Wrap(cfg.Env.FS, slowMap) }
+		s.Start("s3")
+		s.Adjust = nil
+		requireWaitFor(t, s, "s4, s5")
 		s.Start("s4", "s5")
 		s.AwaitHealth()
 		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "later"))

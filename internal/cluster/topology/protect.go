@@ -57,6 +57,14 @@ func (k *Keeper) HidesFork() bool {
 	return !k.outlives(k.postponed.Load()) && !k.ask(k.Map())
 }
 
+// MayLackServersOf reports whether another server has a later map with more servers, or has yet to say which it has.
+// A map that waits counts as seen, since it may wait for the very shard that asks.
+func (k *Keeper) MayLackServersOf(name string) bool {
+	own, other := k.Map(), k.cfg.Roster.View().Heard[name]
+	later := other.GetMapVersion() > max(own.Version, k.postponed.Load().GetVersion())
+	return other.GetMapVersion() == 0 || later && len(other.GetLineage().GetJoinedUnixMs()) > len(own.Servers)
+}
+
 // MayErase reports whether a map is sure to know of all that the disk has of a group, and else asks for one that is.
 // The map that a server starts with may be earlier than one that it had obeyed, if the file was damaged or not written.
 func (k *Keeper) MayErase(m *pb.SiteMap, group uint32) bool {

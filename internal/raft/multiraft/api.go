@@ -138,6 +138,8 @@ type Config struct {
 	Restored bool
 	// Servers, if set, lists every server of the site that may hold a replica. It must be cheap.
 	Servers func() []NodeID
+	// KnowsMoreServers, if set, says that another server may know of one that Servers will list, but does not yet. It must be cheap.
+	KnowsMoreServers func(NodeID) bool
 	// Removed, if set, says that a server has left the site for good, though a group may still have it as a witness. It must be cheap.
 	Removed func(NodeID) bool
 	// Hung, if set, says that another server is heard, but can answer nothing since its disk hangs. It must be cheap.

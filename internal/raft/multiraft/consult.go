@@ -16,6 +16,7 @@ import (
 //     the whole site, since fewer may have been abandoned, and the rest may have gone on without them (spec/abandon.pml).
 //
 // A sole voter has no answer to wait for, so it consults every other server as it starts: the group may have grown since its disk was written.
+// Any one of them may be the only one to know that, so only Force does without one.
 //
 // A replica that has lost its log knows that it forgot. If a quorum has, and the witnesses cannot
 // vouch for them, nothing shows whether entries are missing, and only Force lets the group go on.
@@ -67,6 +68,13 @@ func (g *Group) awaited() []NodeID {
 		awaited = union(awaited, g.possibleWitnesses(), except(g.otherServers(), g.possibleVoters()...))
 	}
 	return except(awaited, r.consultation.answered...)
+}
+
+// mayMissServersKnownTo reports whether a group that was forced must ask a server again. It may have grown to
+// servers that joined after this disk was written, and then the one that answers has only a later map to show for it.
+func (g *Group) mayMissServersKnownTo(id NodeID) bool {
+	knowsMore := g.engine.config.KnowsMoreServers
+	return len(g.view.voters) < minVoters && knowsMore != nil && knowsMore(id)
 }
 
 func (e *Engine) hung(id NodeID) bool { return e.config.Hung != nil && e.config.Hung(id) }

@@ -104,7 +104,9 @@ func (g *Group) onSealed(from NodeID, answer *report) {
 	} else if !answer.emptied {
 		earlier.emptied = false
 	}
-	r.consultation.answered = union(r.consultation.answered, []NodeID{from})
+	if !g.mayMissServersKnownTo(from) {
+		r.consultation.answered = union(r.consultation.answered, []NodeID{from})
+	}
 	g.joinIfAnswered()
 	g.endConsultation()
 	g.checkFloor()
