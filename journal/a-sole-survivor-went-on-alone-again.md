@@ -10,14 +10,14 @@
 - **Tests.** `multiraft.TestAFormerSoleVoterWhoseLogIsLostCatchesUpFromThoseThatJoinedIt`, `node.TestSurvivorsWithDisksFromBeforeTheSiteGrewBackWaitForTheOthers` and
   `node.TestASoleSurvivorThatHasLostItsLogWaitsUntilTheLossIsAccepted` fail without it.
 
-## What is left
+## What that left
 
 I first had a sole voter wait for every server, however long. `node.TestTwoAbandonedReplicasAndTheirOnlyWitnessSaveNothingThatWouldBeUndone` and
 `node.TestAServerThatGoesOverToTheRestoredSiteLeavesTheOldSitesAbandonmentsBehind` then failed: each needs a restarted survivor to go on while one server stays dead.
-So it does without one silent server after 30 s, if it has its log and another has answered (`doesWithout`).
+So it did without one silent server after 30 s, if it had its log and another had answered (`doesWithout`).
 
-It cannot tell that case from an old disk whose group has since grown to the silent server, while the others were emptied or had not been refilled.
-`node.TestASoleSurvivorsOldDiskAndAnEmptyOneWaitForTheThirdHoweverLongItIsAway` shows that, and is expected to fail. Deleting `doesWithout` closes it, at the price of those two tests' expectation.
+It could not tell that case from an old disk whose group has since grown to the silent server, while the others were emptied or had not been refilled.
+That lost saved steps, and [is gone](a-sole-survivor-did-without-the-last-server.md).
 
 I also had such a group wait for a new map, so that it would surely learn of servers that joined since. Forced shards then waited for a control group that was stuck, and four tests failed, so I took that out.
-`node.TestASoleSurvivorsOldDiskWaitsForServersThatJoinedSince` passes without it, but nothing makes the later map arrive before the answers of servers that no longer hold the shard.
+`node.TestASoleSurvivorsOldDiskWaitsForServersThatJoinedSince` passes without it, but nothing made the later map arrive before the answers of servers that no longer hold the shard. [Now an answer waits for it](a-sole-survivor-outran-a-later-map.md).
