@@ -13,7 +13,13 @@ import (
 // outlived reports whether a request has waited for so long, as for a load during a cut, that its caller must be gone.
 func (a *incarnation) outlived(r *request) bool {
 	waited := max(a.table.host.timeFor(hasTimeToLive(r.send)), a.loadedAt) - r.since
-	return waited > r.patience() && a.refusals[r].count == 0 // One that was tried is refused in the journal.
+	return waited > r.patience() && !a.refusedForGood(r)
+}
+
+// refusedForGood holds for a cause whose step the shard can never accept. A request's refusal then goes in the journal, however late, and runs no handler.
+func (a *incarnation) refusedForGood(cause any) bool {
+	refused, found := a.refusals[cause]
+	return found && !refused.why.Retryable()
 }
 
 // timeFor is the uptime, to within a sweep. Only a request with a time to live is worth a system call.

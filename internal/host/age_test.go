@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
@@ -28,6 +29,29 @@ func TestARequestThatWaitedOutALongCutDoesNotRun(t *testing.T) {
 		requireCode(t, refusal.Overloaded, brief.wait(t))
 		require.Equal(t, tesselv1.Status_SAVED, recent.wait(t).Status)
 		require.Equal(t, []string{"recent"}, s.notes(box))
+	})
+}
+
+func TestARequestThatMetAFullOutboxDoesNotRunAfterItsTime(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		a.save(box, script{})
+		a.setRefuse(func(c *pb.Command) *pb.Result {
+			if len(entryOf(c).Messages) == 0 {
+				return nil
+			}
+			a.refuse.Store(nil)
+			a.queries.shut() // So the subject's reload waits.
+			return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Overloaded, "full")}
+		})
+		request := script{Note: "stale", Messages: []*tesselv1.Message{message(script{})}}.to(box)
+		request.QueueSeconds = 2
+		stale := a.begin(request)
+		pass(20 * time.Second)
+		a.queries.open()
+		require.Equal(t, tesselv1.Status_UNKNOWN, stale.wait(t).Status)
+		pass(time.Minute)
+		require.NotContains(t, s.notes(box), "stale")
 	})
 }
 

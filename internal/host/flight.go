@@ -96,7 +96,8 @@ func (a *incarnation) draftStep(cause any) *flight {
 	f := &flight{work: a.work, view: a.view, cause: cause}
 	a.drafted = f
 	a.draft.Start(a.view, a, a.kit.stepTime())
-	if refused, found := a.refusals[cause]; found && !refused.why.Retryable() {
+	if a.refusedForGood(cause) {
+		refused := a.refusals[cause]
 		if _, isRequest := cause.(*request); isRequest || refused.count >= vetoAfter {
 			a.draft.Veto(refused.why)
 			a.draft.Blame(refused.blamed)

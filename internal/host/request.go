@@ -144,7 +144,7 @@ func (a *incarnation) stepRequest() bool {
 		a.finish(r, r.known)
 	case a.outlived(r):
 		a.refuse(r, refusal.New(refusal.Overloaded, "the request waited on host %s for over %v", a.table.host.self.Name, r.patience()))
-	case a.table.enrolment.cameLongAfter(r) && a.refusals[r].count == 0:
+	case a.table.enrolment.cameLongAfter(r) && !a.refusedForGood(r):
 		a.refuse(r, refusal.New(refusal.Moving, "host %s was out of its shard's reach while it had the request", a.table.host.self.Name))
 	case !a.join(r):
 		a.decideRequest(r, place)
