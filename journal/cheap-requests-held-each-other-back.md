@@ -27,3 +27,7 @@ A request on trial passes the limit, as before. In a host's first 30 s that is e
 **Wrong guess.** The client's window for each subject, since the load is skewed. That commit and its parent had the same waits.
 
 **Tests.** `host.TestCheapRequestsThatWaitToHandOnTheirStepsHoldBackNoLikeOne` and `host.TestCheapRequestsThatWaitToHandOnRepliesHoldBackNoLikeOne` wait 2 s and 1 s without the fix.
+
+**Not shown to cure** the [long waits after repeated kills](a-busy-subject-ran-its-requests-one-at-a-time.md). With the fix, on a machine with a load of 25 to 50, one run of `bench/failover` with 20 kills fell so far behind that its client refused requests.
+One with 10 kills had waits of up to 34 s and no errors. But 72dbc1e, which lacks the limit, then had 65 s and 1,467 errors, so these runs cannot tell the builds apart.
+In both, every request was slow, and the servers logged some thousands of trials after a death. That looks like a site which has not caught up when the next kill comes. No cause was traced, so there is no test.
