@@ -69,6 +69,7 @@ func withError(receipt *tesselv1.Receipt) (*tesselv1.Receipt, error) {
 
 // Track runs a request without blocking. done gets its first answer and, if that
 // has a ProvisionalRun, later the verdict, unless the tractor is closed first. done must not block. req is copied.
+// Unlike Send, it makes no id for a request that runs on board. Give one to any that you may look up or send again.
 func (t *Tractor) Track(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
 	if req.GetAwaitSettlementMs() > 0 {
 		done(refusal.Receipt(refusal.New(refusal.Invalid, "Track does not wait for settlements; Send does")))
