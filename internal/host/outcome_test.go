@@ -148,6 +148,27 @@ func TestTheWaitThatATargetAsksForOutlastsAMove(t *testing.T) {
 	}
 }
 
+func TestTheWaitThatARepeatIsAskedForOutlastsAMoveDuringIt(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		target := &limiter{results: []kind.Result{{}, tryLater(2 * time.Minute)}, takes: []time.Duration{0, 2 * time.Second}}
+		repeats := declaring(tesselv1.Repeat_DEDUPLICATED)
+		a := s.start("a", repeats, target.option)
+		id := a.oweWith(tesselv1.Repeat_DEDUPLICATED)
+		for range 600 {
+			if pass(100 * time.Millisecond); target.called() > 1 {
+				break
+			}
+		}
+		require.Equal(t, 2, target.called())
+		s.start("b", repeats, target.option)
+		require.NoError(t, a.HandOver(t.Context(), box, "", "a deploy"))
+		pass(118 * time.Second)
+		require.Equal(t, 2, target.called())
+		pass(10 * time.Second)
+		require.Equal(t, fulfilled, s.commitment(box, id).State)
+	})
+}
+
 func TestACancelThatIsSavedBeforeTheReleaseIsNotOvertaken(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		a := s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers = nil })

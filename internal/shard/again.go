@@ -42,7 +42,7 @@ func Weigh(c *tesselv1.Commitment, report *tesselv1.Report) *tesselv1.Report {
 	default:
 		return report
 	}
-	return &tesselv1.Report{Commitment: report.Commitment, Release: report.Release, Outcome: &tesselv1.Report_Unknown{Unknown: unknown}}
+	return &tesselv1.Report{Commitment: report.Commitment, Release: report.Release, NotBefore: report.NotBefore, Outcome: &tesselv1.Report_Unknown{Unknown: unknown}}
 }
 
 // NextKey is the change of key that is due to a commitment whose key the runtime made.
