@@ -41,7 +41,11 @@ func (g *groups) compareReplicas() {
 		Others:   g.otherReplicas,
 		Found:    func(found map[uint32]string) { n.roster.Announce(func(p *pb.Presence) { p.Findings = found }) },
 		Outvoted: dissent,
-		Disputed: func(shard uint32) { g.disputed.set(shard, true) },
+		Disputed: func(shard uint32) {
+			if !g.outvoted(shard) { // Two voices have decided, though one has taken a copy since.
+				g.disputed.set(shard, true)
+			}
+		},
 		Confirmed: func(shard uint32) {
 			if !g.health.Load().Full { // This is said again at each slice, and the write can wait.
 				g.copied.set(shard, false)

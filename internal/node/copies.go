@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"sync/atomic"
 
+	"github.com/tessel-freight/tessel/internal/cluster/recovery"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/storage/datadir"
@@ -26,6 +27,18 @@ func (g *groups) rememberCopies() {
 }
 
 func (g *groups) mayNotLead(shard uint32) bool { return g.outvoted(shard) || g.disputed.has(shard) }
+
+func (g *groups) verdict(group uint32) recovery.Verdict {
+	switch {
+	case g.isControl(group):
+		return recovery.Sound
+	case g.disputed.has(group):
+		return recovery.Disputed
+	case g.outvoted(group):
+		return recovery.Outvoted
+	}
+	return recovery.Sound
+}
 
 // importing saves that a shard's state is a copy, before it is one.
 func (g *groups) importing(shard uint32, index uint64) error {

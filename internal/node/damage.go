@@ -48,7 +48,7 @@ func (n *lifetime) openStore(files vfs.FS, data *datadir.Folder) (*store.Store, 
 	if err := data.SetAside(storeFolder); err != nil {
 		return nil, err
 	}
-	if err := data.Remove(dissentFile); err != nil {
+	if err := errors.Join(data.Remove(disputedFile), data.Remove(dissentFile)); err != nil {
 		return nil, err
 	}
 	if _, err := listSetAside(data); err != nil {

@@ -38,6 +38,8 @@ type Config struct {
 	Clock  env.Clock
 	// Raft returns nil if this process has no replica of the group.
 	Raft func(group uint32) *multiraft.Group
+	// Verdict is asked only about a group of which this process has a replica.
+	Verdict func(group uint32) Verdict
 }
 
 // Rescuer both leads a rescue and does one server's part in it.
@@ -135,7 +137,7 @@ func (r *Rescuer) choose(m *pb.SiteMap, found []*tesselv1.ShardLoss) map[uint32]
 			loss = found[i]
 		}
 		if loss.Obstacle == "" || view.Leaders[group].Term == 0 {
-			losses[group] = loss
+			losses[group] = heedVerdicts(loss, found)
 		}
 	}
 	return losses

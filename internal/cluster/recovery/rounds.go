@@ -143,7 +143,7 @@ func (r *Rescuer) checkAge(ask *pb.Rescue) error {
 	return nil
 }
 
-// survey says nothing of a group of which another server has a later copy.
+// survey says nothing of a group of which another server has a later copy, unless this one's is disputed.
 func (r *Rescuer) survey(ctx context.Context, group uint32, raft *multiraft.Group, ask *pb.Rescue) []*tesselv1.ShardLoss {
 	var without []multiraft.NodeID
 	for _, id := range ask.Without {
@@ -154,12 +154,15 @@ func (r *Rescuer) survey(ctx context.Context, group uint32, raft *multiraft.Grou
 		act = raft.Force
 	}
 	loss, err := act(ctx, without)
-	if _, better := errors.AsType[multiraft.BetterCopyError](err); better && !forcing {
+	verdict := r.Verdict(group)
+	if _, better := errors.AsType[multiraft.BetterCopyError](err); better && !forcing && verdict != Disputed {
 		return nil
 	}
 	found := &tesselv1.ShardLoss{Shard: group, From: r.Roster.Name(), Kept: loss.Kept, Witnessed: loss.Witnessed, Forced: forcing && err == nil}
 	if unnamed, ok := errors.AsType[multiraft.UnnamedError](err); ok {
 		found.Obstacle = r.Maps.Map().Server(uint64(unnamed.ID)).GetName() + " may hold a later copy, does not answer, and was not named"
+	} else if verdict != Sound && !forcing && len(loss.Voters) != 1 {
+		found.Obstacle = verdict.obstacle(r.Roster.Name(), err)
 	} else if err != nil {
 		found.Obstacle = err.Error()
 	}

@@ -151,7 +151,13 @@ func (m machine) Applied() multiraft.Mark { return multiraft.Mark(m.state.Mark()
 func (m machine) Durable() uint64         { return m.state.Durable() }
 func (m machine) Flush() error            { return m.state.Flush() }
 
+// Export refuses while this replica is known to differ, unless the shard has no other. Raft may elect it all the same.
 func (m machine) Export() (multiraft.Mark, io.ReadCloser, error) {
+	// Until it knows the time it may not have its group.
+	if m.Outvoted != nil && m.Outvoted(m.shard) && (!m.knowsTime.Load() || len(m.group.Status().Voters) > 1) {
+		return multiraft.Mark{}, nil, fmt.Errorf("this replica of shard %d differs from the others, and gives no copy; "+
+			"if the shard stays without a leader, tessel server abandon says how to go on", m.shard)
+	}
 	mark, data, err := m.state.Export()
 	return multiraft.Mark(mark), data, err
 }
