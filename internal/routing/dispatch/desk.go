@@ -118,7 +118,7 @@ func (d *desk) send(l leg) {
 	switch l.to {
 	case "":
 	case d.Roster.Name():
-		d.arrive(d.visitOf(l.hop, l.req), l.placed)
+		d.arrive(d.visitOf(l.hop, l.req, d.Clock.Uptime()), l.placed)
 	default:
 		forward := pb.Forward{Ticket: &pb.Ticket{Shard: d.shard, Tag: l.hop.tag, Round: l.hop.round}, Request: l.req, Placed: l.placed, HeardMs: l.heard}
 		if !d.Mesh.Offer(l.to, membership.ForwardChannel, pb.Encode(&forward)) {
@@ -128,8 +128,8 @@ func (d *desk) send(l leg) {
 }
 
 // visitOf is a hop that has come to this same process.
-func (d *desk) visitOf(h hop, req *tesselv1.SendRequest) visit {
-	return visit{req, func(receipt *tesselv1.Receipt) { d.answered(h, receipt) }, func(next string) { d.redirected(h, next) }}
+func (d *desk) visitOf(h hop, req *tesselv1.SendRequest, began time.Duration) visit {
+	return visit{req, func(receipt *tesselv1.Receipt) { d.answered(h, receipt) }, func(next string) { d.redirected(h, next) }, began}
 }
 
 // redirected sends a request on to a host or, if that is "", again to where it was found stale.

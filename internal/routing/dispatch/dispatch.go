@@ -189,6 +189,8 @@ type visit struct {
 	req    *tesselv1.SendRequest
 	done   func(*tesselv1.Receipt)
 	onward func(next string)
+	// began is when the request came to this process, or set out on this hop. The host dates it anew, so its age is checked before that.
+	began time.Duration
 }
 
 // arrive begins a visit. placed is as in pb.Forward.
@@ -240,6 +242,8 @@ func (d *Dispatcher) goTo(at spot, refused *tesselv1.Refusal, v visit) {
 	switch {
 	case refused != nil:
 		v.done(refusal.Receipt(refused))
+	case outlived(v.req, v.began, d.Clock.Uptime()):
+		v.done(refusal.Receipt(errOutlived))
 	case at.tractor:
 		d.sendToTractor(v.req, at, v.done)
 	case at.host == d.Roster.Name():
@@ -284,7 +288,7 @@ func (d *Dispatcher) forwarded(from string, frame []byte) {
 			d.start([]*tesselv1.SendRequest{forward.Request}, takenOn{reply.Func(done), from})
 		}
 	}
-	d.arrive(visit{forward.Request, done, onward}, forward.Placed)
+	d.arrive(visit{forward.Request, done, onward, d.Clock.Uptime()}, forward.Placed)
 }
 
 // takenOn answers a request for which another process waits.

@@ -127,7 +127,7 @@ func (o *offer) Receive(replies []reply.Reply) {
 		if s.receipt != nil {
 			d.answered(s.hop, s.receipt)
 		} else {
-			d.seek(d.visitOf(s.hop, s.req))
+			d.seek(d.visitOf(s.hop, s.req, o.arrived))
 		}
 	}
 }
