@@ -6,5 +6,5 @@
 - **Fix.** A visit carries the time at which it began, and its age is checked where every lookup ends.
 - **What failed.** A check when the offer comes back is not enough, since the pause can fall in the lookup.
 - **Cost.** One more reading of the clock for a request that leaves the quick path.
-- **Left.** A pause between the host's own check and the handler's start cannot be seen by any check before it. In the first trials of the fix, two single handlers in ten pauses began late, which fits that.
+- **Left.** A pause between the host's own check and the handler's start cannot be seen by any check before it. With the fix, twelve pauses on real servers of two cores let three late steps be saved, at most two at once, which fits that.
 - **Test.** `dispatch.TestARequestDoesNotRunAfterAFreezeWhileItsHostIsLookedUp`.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/cluster/topology"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
@@ -145,40 +147,83 @@ func TestASoleSurvivorsOldDiskWaitsForServersThatJoinedSince(t *testing.T) {
 	})
 }
 
+// outgrowSoleSurvivor replaces s1 and s2 with s4 and s5, saves a step, and returns s3's disk from when it was alone.
+func outgrowSoleSurvivor(t *testing.T, s *nodetest.Site) (old *vfs.MemFS) {
+	abandonAndSave(t, s, []string{"s1", "s2"})
+	old = s.Copy("s3")
+	s.Start("s4", "s5")
+	s.Await("s4 and s5 to join", func(status *tesselv1.SiteStatus) bool {
+		return nodetest.Host(status, "s4").GetState() == tesselv1.ServerState_ACTIVE && nodetest.Host(status, "s5").GetState() == tesselv1.ServerState_ACTIVE
+	})
+	for _, name := range []string{"s1", "s2"} {
+		remove(t, s, name)
+		awaitRemoved(s, name)
+		delete(s.Disks, name)
+	}
+	s.AwaitHealth()
+	save(t, s.Client(), "later", precious)
+	return old
+}
+
+func startWithSlowMap(s *nodetest.Site, name string) {
+	slowMap := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, topology.File) {
+			time.Sleep(time.Second)
+		}
+		return nil
+	})
+	s.Adjust = func(cfg *node.Config) { cfg.Env.FS = errorfs.Wrap(cfg.Env.FS, slowMap) }
+	s.Start(name)
+	s.Adjust = nil
+}
+
 // The two servers that s3's old disk knows of have witnessed nothing, and they answer before their map is on that disk.
 func TestASoleSurvivorsOldDiskWaitsForALaterMapThatIsSlowToBeStored(t *testing.T) {
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
-		abandonAndSave(t, s, []string{"s1", "s2"})
-		old := s.Copy("s3")
-		s.Start("s4", "s5")
-		s.Await("s4 and s5 to join", func(status *tesselv1.SiteStatus) bool {
-			return nodetest.Host(status, "s4").GetState() == tesselv1.ServerState_ACTIVE && nodetest.Host(status, "s5").GetState() == tesselv1.ServerState_ACTIVE
-		})
-		for _, name := range []string{"s1", "s2"} {
-			remove(t, s, name)
-			awaitRemoved(s, name)
-			delete(s.Disks, name)
-		}
-		s.AwaitHealth()
-		save(t, s.Client(), "later", precious)
+		old := outgrowSoleSurvivor(t, s)
 		s.Start("s1", "s2")
 		time.Sleep(5 * time.Second)
 
 		s.Kill("s3", "s4", "s5")
 		s.Disks["s3"] = old
-		slowMap := errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, topology.File) {
-				time.Sleep(time.Second)
-			}
-			return nil
-		})
-		s.Adjust = func(cfg *node.Config) { cfg.Env.FS = errorfs.Wrap(cfg.Env.FS, slowMap) }
-		s.Start("s3")
-		s.Adjust = nil
+		startWithSlowMap(s, "s3")
 		requireWaitFor(t, s, "s4, s5")
 		s.Start("s4", "s5")
 		s.AwaitHealth()
 		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "later"))
+	})
+}
+
+// Here those two take the old disk's own map, so the later one comes from servers that are not asked.
+func TestASoleSurvivorsOldDiskWaitsForALaterMapFromServersThatItDoesNotKnow(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		old := outgrowSoleSurvivor(t, s)
+		s.Kill("s3")
+		s.Disks["s3"] = old
+		for _, removed := range []string{"s1", "s2"} {
+			s.Net.CutBoth(removed, "s4")
+			s.Net.CutBoth(removed, "s5")
+		}
+		s.Start("s1", "s2")
+		time.Sleep(3 * time.Second)
+		startWithSlowMap(s, "s3")
+		c, err := client.New([]string{"s3:2"}, client.WithDialer(s.Net.Boot("near s3").Dial))
+		require.NoError(t, err)
+		defer c.Close()
+		var saved []string
+		for i := range 40 {
+			event := fmt.Sprint("new ", i)
+			if _, err := trySend(t, c, precious, event, 200*time.Millisecond); err == nil {
+				saved = append(saved, event)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.NotEmpty(t, saved)
+		s.Kill("s1", "s2", "s3")
+		events := nodetest.Events(t, s.Client(), precious)
+		for _, event := range append(saved, "later") {
+			require.Equal(t, 1, count(events, event), event)
+		}
 	})
 }
 

@@ -3,6 +3,7 @@ package topology
 import (
 	"slices"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
@@ -57,12 +58,17 @@ func (k *Keeper) HidesFork() bool {
 	return !k.outlives(k.postponed.Load()) && !k.ask(k.Map())
 }
 
-// MayLackServersOf reports whether another server has a later map with more servers, or has yet to say which it has.
+// MayLackServersOf reports whether the named server has yet to say which map it has, or any server has a later one with more servers.
 // A map that waits counts as seen, since it may wait for the very shard that asks.
 func (k *Keeper) MayLackServersOf(name string) bool {
-	own, other := k.Map(), k.cfg.Roster.View().Heard[name]
-	later := other.GetMapVersion() > max(own.Version, k.postponed.Load().GetVersion())
-	return other.GetMapVersion() == 0 || later && len(other.GetLineage().GetJoinedUnixMs()) > len(own.Servers)
+	own, heard := k.Map(), k.cfg.Roster.View().Heard
+	seen := max(own.Version, k.postponed.Load().GetVersion())
+	for _, other := range heard {
+		if other.GetClass() == tesselv1.HostClass_SERVER && other.MapVersion > seen && len(other.GetLineage().GetJoinedUnixMs()) > len(own.Servers) {
+			return true
+		}
+	}
+	return heard[name].GetMapVersion() == 0
 }
 
 // MayErase reports whether a map is sure to know of all that the disk has of a group, and else asks for one that is.

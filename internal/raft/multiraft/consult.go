@@ -71,10 +71,10 @@ func (g *Group) awaited() []NodeID {
 }
 
 // mayMissServersKnownTo reports whether a group that was forced must ask a server again. It may have grown to
-// servers that joined after this disk was written, and then the one that answers has only a later map to show for it.
+// servers that joined after this disk was written, and then only a later map shows it. They may be the only ones to have that map.
 func (g *Group) mayMissServersKnownTo(id NodeID) bool {
 	knowsMore := g.engine.config.KnowsMoreServers
-	return len(g.view.voters) < minVoters && knowsMore != nil && knowsMore(id)
+	return len(g.view.voters) < minVoters && knowsMore != nil && (g.engine.now < listenTime || knowsMore(id))
 }
 
 func (e *Engine) hung(id NodeID) bool { return e.config.Hung != nil && e.config.Hung(id) }
