@@ -86,11 +86,24 @@ func carry(signal context.Context, near net.Conn, server string) {
 	for to, from := range map[net.Conn]net.Conn{near: far, far: near} {
 		go func() {
 			defer hangUp()
-			_, _ = io.Copy(to, from)
+			_, _ = io.Copy(signalWriter{signal, to}, from)
 		}()
 	}
 	<-open.Done()
 	hangUp()
+}
+
+// signalWriter carries nothing once the signal has ended. The connections close only a little later.
+type signalWriter struct {
+	signal context.Context
+	to     io.Writer
+}
+
+func (a signalWriter) Write(data []byte) (int, error) {
+	if err := a.signal.Err(); err != nil {
+		return 0, err
+	}
+	return a.to.Write(data)
 }
 
 // AwaitHolding waits until the tractor runs its subject, which a new one needs the Wi-Fi for.
