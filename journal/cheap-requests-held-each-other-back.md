@@ -31,3 +31,5 @@ A request on trial passes the limit, as before. In a host's first 30 s that is e
 **Not shown to cure** the [long waits after repeated kills](a-busy-subject-ran-its-requests-one-at-a-time.md). With the fix, on a machine with a load of 25 to 50, one run of `bench/failover` with 20 kills fell so far behind that its client refused requests.
 One with 10 kills had waits of up to 34 s and no errors. But 72dbc1e, which lacks the limit, then had 65 s and 1,467 errors, so these runs cannot tell the builds apart.
 In both, every request was slow, and the servers logged some thousands of trials after a death. That looks like a site which has not caught up when the next kill comes. No cause was traced, so there is no test.
+
+**On an idle machine** the peak was 113,000 to 157,000 steps a second before the fix, and 369,000 to 411,000 after it. Three runs of `bench/failover` on three servers then had longest waits of 1.8, 4.1 and 2.0 s, and no errors, where they had had 13, 1.0 and 2.1 s. That is too few to show a cure.
