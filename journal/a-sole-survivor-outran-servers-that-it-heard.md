@@ -6,6 +6,6 @@
 - **Fix.** A replica of a group with under three voters counts no answer while any server that it hears has a later map with more servers, nor in its server's first 220 ms.
 - **Cost.** Such a restart takes at least that long.
 - **Left.** If the later servers are frozen or cut off for that moment, the old disk goes on until it hears them, and then halts. That is the stated limit of disks that all go back.
-  In three of the failing runs, reads also lacked steps from before the restart, and it was not checked whether those came back.
+  No step from before its start was lost in ten such trials. But [its history can outlive it](a-halted-history-lived-on-in-removed-servers.md).
 - **Test.** `node.TestASoleSurvivorsOldDiskWaitsForALaterMapFromServersThatItDoesNotKnow` fails without it.
 - **Wrong guess.** The test first passed without the fix, since the later servers still dialled the removed ones and gave them the later map. It now cuts those links.

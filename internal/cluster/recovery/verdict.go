@@ -34,7 +34,7 @@ func (v Verdict) obstacle(server string, surveyed error) string {
 	if v == Disputed {
 		finding = disputedReplica
 	}
-	text := fmt.Sprintf("the replica on %[1]s %[2]s; to go on without it, stop %[1]s and name it too; to go on from it, stop and name the shard's other servers", server, finding)
+	text := fmt.Sprintf("the replica on %[1]s %[2]s; to go on without it, and lose what only it holds, stop %[1]s and name it too; to go on from it, stop and name the shard's other servers", server, finding)
 	if _, better := errors.AsType[multiraft.BetterCopyError](surveyed); surveyed != nil && !better {
 		text += fmt.Sprintf(" (%v)", surveyed)
 	}
