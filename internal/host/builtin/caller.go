@@ -34,6 +34,8 @@ type Target struct {
 	ReuseConnections bool
 	// TryLater lists more statuses that the target gives only if it did nothing, and may do it later.
 	TryLater []int
+	// CancelOn lists more statuses that the target gives only if it did nothing, and never will.
+	CancelOn []int
 	// Repeat says whether a call may be sent again after an unknown outcome.
 	Repeat tesselv1.Repeat
 }
@@ -59,6 +61,8 @@ func (c *caller) Do(ctx context.Context, commitment *tesselv1.Commitment) kind.R
 	result := kind.Result{Ending: ending(answer.status), Reason: answer.String(), Data: answer.body}
 	if slices.Contains(c.target.TryLater, answer.status) {
 		result.Ending = kind.NotSent
+	} else if slices.Contains(c.target.CancelOn, answer.status) {
+		result.Ending = kind.Failed
 	}
 	if result.Ending == kind.NotSent || answer.status == http.StatusServiceUnavailable {
 		result.RetryAfter = answer.retryAfter
@@ -72,12 +76,12 @@ func ending(status int) kind.Ending {
 	switch status {
 	case http.StatusTooManyRequests, http.StatusUnauthorized, http.StatusForbidden, http.StatusProxyAuthRequired:
 		return kind.NotSent // A limit or a credential is at fault, and not the call.
-	case http.StatusBadRequest, http.StatusPaymentRequired,
-		http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotAcceptable,
+	case http.StatusBadRequest, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusMisdirectedRequest, http.StatusUpgradeRequired:
+		return kind.NotSent // A proxy that lacks a route or a certificate gives these to every call.
+	case http.StatusPaymentRequired, http.StatusNotAcceptable,
 		http.StatusGone, http.StatusLengthRequired, http.StatusPreconditionFailed, http.StatusRequestEntityTooLarge,
 		http.StatusRequestURITooLong, http.StatusUnsupportedMediaType, http.StatusExpectationFailed,
-		http.StatusMisdirectedRequest, http.StatusUnprocessableEntity, http.StatusUpgradeRequired,
-		http.StatusPreconditionRequired, http.StatusRequestHeaderFieldsTooLarge,
+		http.StatusUnprocessableEntity, http.StatusPreconditionRequired, http.StatusRequestHeaderFieldsTooLarge,
 		http.StatusUnavailableForLegalReasons:
 		return kind.Failed
 	}

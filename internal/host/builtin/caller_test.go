@@ -103,8 +103,8 @@ func TestAnyTextSurvivesAHeader(t *testing.T) {
 func TestStatusDecidesTheEndingAndNoRedirectIsFollowed(t *testing.T) {
 	for want, statuses := range map[kind.Ending][]int{
 		kind.Done:    {200, 201, 202, 204},
-		kind.Failed:  {400, 404, 412, 422},
-		kind.NotSent: {401, 403, 407, 429},
+		kind.Failed:  {410, 412, 422},
+		kind.NotSent: {400, 401, 403, 404, 405, 407, 421, 426, 429},
 		kind.Unknown: {301, 302, 303, 307, 308, 408, 409, 423, 499, 500, 502, 503, 504},
 	} {
 		for _, status := range statuses {
@@ -115,6 +115,29 @@ func TestStatusDecidesTheEndingAndNoRedirectIsFollowed(t *testing.T) {
 			require.Equal(t, want, newCaller(Target{URL: server.URL}).Do(t.Context(), commitment("x")).Ending, status)
 			require.EqualValues(t, 1, calls.Load(), status)
 		}
+	}
+}
+
+func TestATargetSaysWhichRefusalsAreFinal(t *testing.T) {
+	for status, want := range map[int]kind.Ending{400: kind.Failed, 403: kind.Failed, 404: kind.NotSent} {
+		server, _ := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
+		require.Equal(t, want, newCaller(Target{URL: server.URL, CancelOn: []int{400, 403}}).Do(t.Context(), commitment("x")).Ending, status)
+	}
+}
+
+func TestADoubtNamesTheStatusThatWasRead(t *testing.T) {
+	server, _ := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.WriteString(w, "lifted")
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	})
+	stopped, stop := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer stop()
+	for _, result := range []kind.Result{
+		newCaller(Target{URL: server.URL}).Do(stopped, commitment("")),
+		newCaller(Target{URL: server.URL, Timeout: 500 * time.Millisecond}).Do(t.Context(), commitment("")),
+	} {
+		require.Equal(t, kind.Result{Reason: "the reply broke off after HTTP 200: context deadline exceeded"}, result)
 	}
 }
 
@@ -243,7 +266,7 @@ func TestATargetSaysWhenToTryAgain(t *testing.T) {
 		{429, "-1", nil, kind.NotSent, 0},
 		{503, "7", nil, kind.Unknown, 7 * time.Second},
 		{503, "7", []int{503}, kind.NotSent, 7 * time.Second},
-		{400, "7", []int{503}, kind.Failed, 0},
+		{422, "7", []int{503}, kind.Failed, 0},
 	} {
 		server, _ := serve(t, func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Date", date)

@@ -106,15 +106,22 @@ func (e *endpoint) post(ctx context.Context, commitment *tesselv1.Commitment, bo
 	} else {
 		c.abort()
 	}
-	switch {
-	case err == nil:
-	case ctx.Err() != nil:
-		err = fmt.Errorf("no reply: %w", ctx.Err())
-	case !time.Now().Before(deadline):
-		err = fmt.Errorf("no reply: %w", context.DeadlineExceeded)
+	if broken, is := errors.AsType[*brokenExchange](err); is && ctx.Err() != nil {
+		broken.cause = ctx.Err()
+	} else if is && !time.Now().Before(deadline) {
+		broken.cause = context.DeadlineExceeded
 	}
 	return answer, sent, err
 }
+
+// brokenExchange says how far a call got, which is what an operator rules on, whatever then ended it.
+type brokenExchange struct {
+	stage string
+	cause error
+}
+
+func (b *brokenExchange) Error() string { return b.stage + ": " + b.cause.Error() }
+func (b *brokenExchange) Unwrap() error { return b.cause }
 
 // ready returns a connection on which the first byte may leave now.
 func (e *endpoint) ready(ctx context.Context, deadline time.Time) (*conn, error) {
@@ -193,7 +200,7 @@ func (c *conn) exchange(head, body []byte) (_ reply, reusable bool, _ error) {
 		err = c.awaitDelivery()
 	}
 	if err != nil {
-		return reply{}, false, fmt.Errorf("the target gave HTTP %d, and did not take the whole request: %w", answer.status, err)
+		return reply{}, false, &brokenExchange{fmt.Sprintf("the target gave HTTP %d, and did not take the whole request", answer.status), err}
 	}
 	return answer, reusable, nil
 }
@@ -202,7 +209,7 @@ func (c *conn) readReply() (answer reply, reusable bool, _ error) {
 	c.limit.N = replyBytes
 	response, err := readFinal(c.reader) //nolint:bodyclose // Closing the body would read it to its end, which an endless one does not have.
 	if err != nil {
-		return reply{}, false, fmt.Errorf("no reply: %w", err)
+		return reply{}, false, &brokenExchange{"no reply", err}
 	}
 	answer = reply{status: response.StatusCode, retryAfter: retryAfter(response.Header)}
 	if answer.status == http.StatusSwitchingProtocols {
@@ -210,7 +217,7 @@ func (c *conn) readReply() (answer reply, reusable bool, _ error) {
 	}
 	c.limit.N = unlimited
 	if answer.body, err = readBody(response); err != nil {
-		return reply{}, false, fmt.Errorf("the reply broke off after HTTP %d: %w", answer.status, err)
+		return reply{}, false, &brokenExchange{fmt.Sprintf("the reply broke off after HTTP %d", answer.status), err}
 	}
 	if len(answer.body) > replyBytes {
 		answer.body, answer.oversize = nil, true

@@ -167,6 +167,9 @@ func (t Target) check(name string) error {
 	if slices.ContainsFunc(t.TryLater, func(status int) bool { return status < 400 || status > 599 }) {
 		mistakes = append(mistakes, fmt.Errorf("the try_later of target %q takes only statuses from 400 to 599", name))
 	}
+	if slices.ContainsFunc(t.CancelOn, func(status int) bool { return status < 400 || status > 499 || slices.Contains(t.TryLater, status) }) {
+		mistakes = append(mistakes, fmt.Errorf("the cancel_on of target %q takes only statuses from 400 to 499 that are not in its try_later", name))
+	}
 	if _, known := Repeats[t.Repeat]; !known {
 		mistakes = append(mistakes, fmt.Errorf("the repeat of target %q must be never, deduplicated or harmless, not %q", name, t.Repeat))
 	}

@@ -108,6 +108,8 @@ type Target struct {
 	ReuseConnections bool `yaml:"reuse_connections,omitempty"`
 	// TryLater lists statuses, such as 503, that the target gives only if it did nothing.
 	TryLater []int `yaml:"try_later,omitempty"`
+	// CancelOn lists statuses, such as 400, that the target gives only if it did nothing and never will.
+	CancelOn []int `yaml:"cancel_on,omitempty"`
 	// Repeat is a key of Repeats.
 	Repeat string `yaml:"repeat,omitempty"`
 }
