@@ -98,7 +98,7 @@ func (s *memorySite) requireWhole(kept *recording) {
 
 // forEachRelease names the recordings in testdata.
 func forEachRelease(t *testing.T, test func(t *testing.T, s *memorySite, release string)) {
-	for _, release := range []string{"first", "second", "third"} {
+	for _, release := range []string{"first", "second", "third", "fourth"} {
 		t.Run(release, func(t *testing.T) {
 			inMemory(t, func(t *testing.T, s *memorySite) { test(t, s, release) })
 		})
