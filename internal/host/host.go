@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
@@ -39,6 +40,8 @@ type Config struct {
 	Clock   env.Clock
 	Log     *slog.Logger
 	Memory  Memory
+	// Format returns the newest that the site accepts. It must be quick. Nil means this version's.
+	Format func() uint32
 	// Cores may be nil.
 	Cores env.Cores
 	// Build names the program, so that a subject which killed one is tried on another.
@@ -83,6 +86,7 @@ type Stats struct {
 type Host struct {
 	self    *tesselv1.Host
 	cluster Cluster
+	format  func() uint32
 	// provisional is nil unless the cluster is one.
 	provisional Provisional
 	clock       env.Clock
@@ -141,7 +145,7 @@ type Host struct {
 // New starts a host.
 func New(config Config) *Host {
 	h := &Host{
-		self: config.Self, cluster: config.Cluster, clock: config.Clock,
+		self: config.Self, cluster: config.Cluster, format: config.Format, clock: config.Clock,
 		log:   cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		kinds: map[string]*hostedKind{},
 		memory: Memory{
@@ -189,6 +193,14 @@ func (h *Host) Offer(shard uint32, requests []*tesselv1.SendRequest, replyTo rep
 // Wake makes a subject see to its inbox and its unsettled commitments. Like
 // Handle, it begins an epoch if the subject is vacant, and never blocks.
 func (h *Host) Wake(subject string) { h.table(subject).wake(subject) }
+
+// Format is the newest that the host may write. It can rise at any moment.
+func (h *Host) Format() uint32 {
+	if h.format == nil {
+		return version.Current
+	}
+	return h.format()
+}
 
 // Runs returns the current run, by shard.
 func (h *Host) Runs() []uint64 {

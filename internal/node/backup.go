@@ -92,5 +92,8 @@ func (c *Config) fill(ctx context.Context, data *datadir.Folder, from *backup.Re
 		return err
 	}
 	site.Era, site.BackupUnixMs = from.Summary.EpochFloor, from.Summary.Taken.AsTime().UnixMilli()
+	if err := data.Raise(site.Logs()); err != nil {
+		return err
+	}
 	return controller.Plant(data, site)
 }

@@ -41,6 +41,8 @@ type Config struct {
 	Contacts []Member
 	// FoundsOnWord keeps a server from founding its site until AllowFounding is called.
 	FoundsOnWord bool
+	// FoundsAt is for tests: a site that this server founds starts at that format, as if an earlier release had founded it.
+	FoundsAt uint32
 	// Others are the cluster's other sites, by name.
 	Others map[string]OtherSite
 	// Rack keeps a shard's replicas apart from each other, if it is set.

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -176,8 +177,8 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.maps, err = topology.Start(topology.Config{
 		Founders: cfg.founders(), Addresses: cfg.addresses(), Shards: cfg.Shards,
 		Folder: data, Mesh: n.mesh, Roster: n.roster, Log: cfg.Log, Fatal: n.failed.Report,
-		Remains:   func() (*pb.SiteMap, bool, error) { return n.remains(data) },
-		NeedsWord: cfg.FoundsOnWord, Archived: cfg.archived, HoldsNothing: n.holdsNothing, Clock: cfg.Env.Clock,
+		Remains:  func() (*pb.SiteMap, bool, error) { return n.remains(data) },
+		FoundsAt: cmp.Or(cfg.FoundsAt, version.Current), NeedsWord: cfg.FoundsOnWord, Archived: cfg.archived, HoldsNothing: n.holdsNothing, Clock: cfg.Env.Clock,
 	})
 	if err != nil {
 		return err
@@ -192,6 +193,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.inquiries = &inquiries{node: n}
 	n.host = host.New(host.Config{
 		Inquire: n.inquiries.ask, Build: kind.Describe(nil).Build, MarkTrial: markTrial, Replicas: replicas, Cores: cfg.Env.Cores,
+		Format: n.roster.Format,
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
 	})

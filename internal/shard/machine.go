@@ -164,7 +164,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 		}
 	}
 	// A comparison bears no term, so what it put in an inbox would miss the leap of sequences.
-	if most := mostAlarms(batch); most > 0 && (batch.GetCompare() == nil || m.format < 4) {
+	if most := mostAlarms(batch); most > 0 && (batch.GetCompare() == nil || !m.follows(comparisonsFireNothing)) {
 		m.fireDue(m.wallUnixMS-int64(batch.WallDoubtMs), most)
 		m.fireRetries()
 	}

@@ -6,13 +6,12 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/schema"
 	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
-// A batch's format names the rules by which its commands are judged. A log can
-// hold batches that an earlier release wrote and never applied, and replicas that
-// did apply them must be matched. So a rule that changes a verdict or a row
-// applies only from a new format on.
+// A batch's format names the rules by which its commands are judged. See formats.go.
 const (
 	// FirstFormat is the first release's.
 	FirstFormat = version.First
@@ -24,19 +23,13 @@ const (
 var knownSince = func() (since [256]uint32) {
 	fields := new(pb.Command).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
-		since[fields.Get(i).Number()] = BatchFormat
-	}
-	for _, number := range []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 12} {
-		since[number] = FirstFormat
-	}
-	for _, number := range []int{30, 40, 50, 51} {
-		since[number] = 2
-	}
-	for _, number := range []int{170, 171} {
-		since[number] = 3
+		since[fields.Get(i).Number()] = schema.FieldSince(fields.Get(i))
 	}
 	return since
 }()
+
+// newerThanPrevious screens the inside of commands until an upgrade is finished. No leader writes an older format.
+var newerThanPrevious = schema.ForLog(new(pb.Command), version.Previous)
 
 // unknownField returns the first field of an encoded command that a format lacks, or 0.
 // What does not parse is left to the decoder, which every version refuses alike.
@@ -57,6 +50,11 @@ func unknownField(command []byte, format uint32) protowire.Number {
 // Screen refuses a command that may not go into a batch of a format, and otherwise returns nil.
 // A replica halts on such a command, so a leader screens whatever it is sent.
 func Screen(command []byte, format uint32) *pb.Result {
+	if format < BatchFormat {
+		if newer := newerThanPrevious.Newer(command); newer != "" {
+			return refuse(refusal.AwaitsFinish(string(newer)))
+		}
+	}
 	if number := unknownField(command, format); number != 0 {
 		return refuse(invalid("the command has field %d, which version %d of the rules does not know", number, format))
 	}

@@ -71,10 +71,13 @@ func TestAShardRemembersItsRules(t *testing.T) {
 	require.ErrorContains(t, err, "follows rules of format")
 }
 
-// A command that no list names counts as the newest format's, so a release's own must be listed before the format is raised.
 func TestAReleasesCommandsPassTheScreenOfItsFormat(t *testing.T) {
-	for _, command := range []*pb.Command{{Command: &pb.Command_Archived{Archived: 1}}, {Command: &pb.Command_Sending{Sending: new(pb.Sending)}}} {
-		require.Nil(t, shard.Screen(pb.Encode(command), 3))
-		require.NotNil(t, shard.Screen(pb.Encode(command), 2))
+	for command, since := range map[*pb.Command]uint32{
+		{Command: &pb.Command_Archived{Archived: 1}}:             3,
+		{Command: &pb.Command_Sending{Sending: new(pb.Sending)}}: 3,
+		{Command: &pb.Command_ArchiveMarked{ArchiveMarked: 1}}:   4,
+	} {
+		require.Nil(t, shard.Screen(pb.Encode(command), since), command)
+		require.NotNil(t, shard.Screen(pb.Encode(command), since-1), command)
 	}
 }

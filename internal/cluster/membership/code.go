@@ -3,7 +3,6 @@ package membership
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -12,20 +11,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
-
-// VersionOfAll is the newest version that every server of a map knows, or 0 while one is silent.
-func (v *View) VersionOfAll(m *pb.SiteMap) uint32 {
-	if len(m.GetServers()) == 0 {
-		return 0
-	}
-	all := uint32(math.MaxUint32)
-	for _, server := range m.Servers {
-		if server.State != tesselv1.ServerState_REMOVED {
-			all = min(all, v.Heard[server.Name].GetCode().GetVersion())
-		}
-	}
-	return all
-}
 
 // Mixed reports whether the hosts of a kind differ in what they read. Only then do a subject's needs decide where it runs.
 func (v *View) Mixed(kindName string) bool { return v.mixedKinds != nil && v.mixedKinds()[kindName] }

@@ -73,6 +73,9 @@ func (r *Roster) Died(host *tesselv1.Host) bool {
 // View returns the current view.
 func (r *Roster) View() *View { return r.view.Load() }
 
+// Format is that of the current view.
+func (r *Roster) Format() uint32 { return r.View().Format }
+
 // Watch returns the current view, and a channel that closes when there is a newer one.
 func (r *Roster) Watch() (*View, <-chan struct{}) {
 	changed := r.changes.Next()
@@ -99,6 +102,9 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 	view := newView(r.cfg.Site, r.cfg.Name, r.cfg.Shards, heard)
 	view.SilentSince = silentSince(old, heard, r.cfg.Clock.Now())
 	view.lost = losses(old, heard, r.cfg.Clock.Uptime())
+	if view.Format = max(view.Format, own.ActiveFormat); own.SiteId != 0 && old.Heard[r.cfg.Name].GetSiteId() != 0 {
+		view.Format = max(view.Format, old.Format)
+	}
 	view.Strangers, view.Routes.Cluster = strangers, r.cfg.Cluster
 	if own.SiteId != 0 {
 		view.Routes.Era = own.Era + 1

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 // Link is one unbroken connection to a process. When the link to a name
@@ -58,6 +59,8 @@ type View struct {
 	Leaders []Leader
 	// Forcings is indexed likewise. It has the most forced recoveries that any replica reports.
 	Forcings []uint64
+	// Format is the newest that the site is known to accept. What is newer must wait until its upgrade is finished.
+	Format uint32
 	// Routes is the same knowledge for clients.
 	Routes *tesselv1.Routes
 	// suspicions counts the servers that suspect each host.
@@ -124,7 +127,11 @@ func newView(site, self string, shards int, heard map[string]Member) *View {
 	view := &View{Heard: heard, Leaders: make([]Leader, shards+1), Routes: &tesselv1.Routes{Site: site}}
 	view.mixedKinds = sync.OnceValue(view.findMixedKinds)
 	view.suspicions, view.Forcings = map[string]int{}, make([]uint64, shards+1)
+	view.Format = version.Previous
 	for _, member := range heard {
+		if member.Class == tesselv1.HostClass_SERVER {
+			view.Format = max(view.Format, member.ActiveFormat)
+		}
 		for group, report := range member.Groups {
 			if int(group) <= shards {
 				view.Forcings[group] = max(view.Forcings[group], report.GetForcings())

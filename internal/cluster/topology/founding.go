@@ -91,8 +91,10 @@ func (k *Keeper) found(ctx context.Context) {
 		return
 	}
 	var founders []*pb.Server
+	format := k.cfg.FoundsAt
 	for _, name := range k.cfg.Founders {
 		member := view.Heard[name]
+		format = min(format, member.GetCode().GetVersion())
 		founders = append(founders, &pb.Server{
 			Name: name, Address: member.PeerAddress, Rack: member.Rack, State: tesselv1.ServerState_ACTIVE, FoundingDisk: member.UnusedDisk,
 		})
@@ -100,6 +102,7 @@ func (k *Keeper) found(ctx context.Context) {
 	k.cfg.Log.Info("founding the site", "servers", k.cfg.Founders)
 	m := placement.Found(rand.Uint64()|1, founders, k.cfg.Shards+1)
 	m.Begin(k.cfg.Clock.Now().UnixMilli())
+	m.StartAt(format)
 	k.Offer(m)
 }
 

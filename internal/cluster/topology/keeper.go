@@ -4,6 +4,7 @@
 package topology
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ type Config struct {
 	Remains func() (_ *pb.SiteMap, used bool, _ error)
 	// NeedsWord keeps a server from founding its site until datadir.GiveWord is called.
 	NeedsWord bool
+	// FoundsAt is the newest format at which a new site may start.
+	FoundsAt uint32
 	// Archived names something that the site's archive has of it, or nothing.
 	Archived func(context.Context) (string, error)
 	// HoldsNothing reports whether no replica of this server has had an entry.
@@ -295,6 +298,11 @@ func (k *Keeper) storeWhenDue(ctx context.Context) {
 			return
 		case <-k.storeDue:
 		}
+		if k.cfg.Folder != nil {
+			if err := k.cfg.Folder.Raise(cmp.Or(k.unstored.Load(), k.Map()).Logs()); err != nil {
+				k.cfg.Log.Warn("closing the data folder to earlier versions", "error", err)
+			}
+		}
 		if m := k.unstored.Load(); m != nil {
 			if err := k.cfg.Folder.Save(File, m); err != nil {
 				k.cfg.Log.Warn("storing the site map", "error", err)
@@ -326,10 +334,13 @@ func (k *Keeper) publish(m *pb.SiteMap) error {
 	if err := k.bind(m.SiteId); err != nil {
 		return err
 	}
+	k.cfg.Mesh.RefuseServersBefore(m.LogFormat)
 	k.setPeers(m, k.cfg.Roster.View())
 	k.current.Store(m)
+	k.storeDue.Ring()
 	k.cfg.Roster.Announce(func(p *pb.Presence) {
 		p.SiteId, p.MapVersion, p.Era, p.Lineage = m.SiteId, m.Version, m.Era, m.LineageNow()
+		p.ActiveFormat = m.ActiveFormat
 	})
 	k.changes.Fire()
 	return nil

@@ -52,6 +52,8 @@ type hello struct {
 	Worker   bool          `json:"worker,omitempty"`
 	// rank comes from the credential, never from the wire.
 	rank Rank
+	// agreed is the newest version that both ends speak.
+	agreed uint32
 }
 
 // verdict follows the hellos. One that has neither a refusal nor a decline is a yes.
@@ -131,20 +133,29 @@ func (m *Mesh) introduce(h hello) hello {
 }
 
 func (m *Mesh) checkHello(conn net.Conn, h *hello) error {
-	switch _, agreed := version.Peers.Agree(h.Versions); {
-	case !agreed:
+	agreed, ok := version.Peers.Agree(h.Versions)
+	switch h.agreed = agreed; {
+	case !ok:
 		return otherVersion(strconv.Quote(h.Name), h.Versions)
 	case h.Cluster != m.cfg.Cluster:
 		if unproved := m.checkProof(conn, h); unproved == nil && h.rank == Server && m.cfg.OtherCluster != nil {
 			m.cfg.OtherCluster(h.Cluster, h.Status)
 		}
 		return fmt.Errorf("%w: %q belongs to cluster %q, and this process to cluster %q", errRefused, h.Name, h.Cluster, m.cfg.Cluster)
+	case !h.Worker && agreed < m.oldestServerVersion():
+		return fmt.Errorf("%w: %w: the server %q speaks %v, and its site has finished the upgrade to version %d", errProtocol, errVersion, h.Name, h.Versions, m.oldestServerVersion())
 	case h.Name == m.cfg.Name:
 		return fmt.Errorf("%w: the other end is also named %q", errRefused, h.Name)
 	case h.Name == "":
 		return fmt.Errorf("%w: the other end has no name", errRefused)
 	}
 	return m.checkProof(conn, h)
+}
+
+func (m *Mesh) oldestServerVersion() uint32 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.oldestServer
 }
 
 // greet is the dialler's half of the exchange of hellos.

@@ -17,15 +17,16 @@ import (
 
 // link is one connection to a peer, after the handshake.
 type link struct {
-	peer   string
-	boot   uint64
-	rank   Rank
-	worker bool
-	via    string // the server that relays it, if any
-	conn   net.Conn
-	ctx    context.Context // ends with the link
-	end    context.CancelFunc
-	out    outbox
+	peer    string
+	boot    uint64
+	rank    Rank
+	worker  bool
+	version uint32
+	via     string // the server that relays it, if any
+	conn    net.Conn
+	ctx     context.Context // ends with the link
+	end     context.CancelFunc
+	out     outbox
 
 	// What the reader tells the detector.
 	received *atomic.Bool // bytes arrived since the last tick
@@ -83,7 +84,7 @@ func lowestTap(conn net.Conn) *atomic.Bool {
 func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 	p := m.peerNamed(h.Name)
 	m.dropLink(p)
-	l := &link{peer: h.Name, boot: h.Boot, via: h.Via, conn: conn, rank: h.rank, worker: h.Worker, born: m.awake, lastBeat: kindHearing}
+	l := &link{peer: h.Name, boot: h.Boot, via: h.Via, conn: conn, rank: h.rank, worker: h.Worker, version: h.agreed, born: m.awake, lastBeat: kindHearing}
 	l.ctx, l.end = context.WithCancel(m.ctx)
 	l.received = lowestTap(conn)
 	l.out.ready = syncx.NewBell()
@@ -93,6 +94,7 @@ func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 	}
 	earlier, drained := p.drained, make(chan struct{})
 	p.link, p.serial, p.drained, p.met = l, serial, drained, true
+	p.Version = h.agreed
 	p.Rank, p.Silent, p.Refuses, p.OtherVersion, p.Silence = h.rank, false, false, false, 0
 	m.raiseGeneration(p)
 	m.news.Ring()

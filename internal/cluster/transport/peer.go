@@ -15,6 +15,8 @@ type Peer struct {
 	Status []byte
 	Rank   Rank
 	Silent bool
+	// Version is the one that its latest link speaks.
+	Version uint32
 	// Refuses says that its address has refused a connection since its last link, so its process has ended.
 	Refuses bool
 	// OtherVersion says that it has answered since its last link, but with a version that this process cannot speak.
@@ -75,6 +77,26 @@ func (m *Mesh) Peer(name string) (Peer, bool) {
 		return p.Peer, true
 	}
 	return Peer{}, false
+}
+
+// Version returns the one that the link to a peer speaks, or 0 if there is no link.
+func (m *Mesh) Version(name string) uint32 {
+	if l := m.linkTo(name); l != nil {
+		return l.version
+	}
+	return 0
+}
+
+// RefuseServersBefore ends the links to servers that lack a version, and makes no more.
+func (m *Mesh) RefuseServersBefore(version uint32) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.oldestServer = max(m.oldestServer, version)
+	for _, p := range m.peers {
+		if p.link != nil && !p.link.worker && p.link.version < m.oldestServer {
+			m.dropLink(p)
+		}
+	}
 }
 
 // Peers describes every peer, in order of name.

@@ -75,14 +75,15 @@ type Mesh struct {
 	news       syncx.Bell // wakes the goroutine that calls the watchers
 	warnings   warnings
 
-	mu         sync.RWMutex
-	peers      map[string]*peer
-	status     []byte
-	changed    []string      // peers that the watchers have yet to hear about
-	awake      time.Duration // time since Start, less what was spent frozen
-	load       streak        // of a worker
-	generation uint64        // the last one given to any peer
-	serial     uint64        // the last one given to any link
+	mu           sync.RWMutex
+	peers        map[string]*peer
+	status       []byte
+	changed      []string      // peers that the watchers have yet to hear about
+	awake        time.Duration // time since Start, less what was spent frozen
+	load         streak        // of a worker
+	generation   uint64        // the last one given to any peer
+	serial       uint64        // the last one given to any link
+	oldestServer uint32        // as in RefuseServersBefore
 }
 
 // New returns a mesh that does nothing until Start.

@@ -49,6 +49,8 @@ type Presence struct {
 	// Of the newest site map that it has. Both are 0 until it has one.
 	SiteId     uint64 `protobuf:"fixed64,10,opt,name=site_id,json=siteId,proto3" json:"site_id,omitempty"`
 	MapVersion uint64 `protobuf:"varint,11,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// As in that map.
+	ActiveFormat uint32 `protobuf:"varint,500,opt,name=active_format,json=activeFormat,proto3" json:"active_format,omitempty"`
 	// For each group that it leads, or in which it waits.
 	Groups map[uint32]*GroupReport `protobuf:"bytes,12,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// How its drain stands, and its counters.
@@ -228,6 +230,13 @@ func (x *Presence) GetSiteId() uint64 {
 func (x *Presence) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *Presence) GetActiveFormat() uint32 {
+	if x != nil {
+		return x.ActiveFormat
 	}
 	return 0
 }
@@ -1180,7 +1189,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xac\x0e\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xdc\x0e\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1198,7 +1207,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\asite_id\x18\n" +
 	" \x01(\x06R\x06siteId\x12\x1f\n" +
 	"\vmap_version\x18\v \x01(\x04R\n" +
-	"mapVersion\x12<\n" +
+	"mapVersion\x12.\n" +
+	"\ractive_format\x18\xf4\x03 \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\factiveFormat\x12<\n" +
 	"\x06groups\x18\f \x03(\v2$.tessel.cluster.Presence.GroupsEntryR\x06groups\x12-\n" +
 	"\x06status\x18\r \x01(\v2\x15.tessel.v1.HostStatusR\x06status\x12\x14\n" +
 	"\x05guest\x18\x0e \x01(\bR\x05guest\x12&\n" +

@@ -35,6 +35,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.Rack = m.Rack
 	r.SiteId = m.SiteId
 	r.MapVersion = m.MapVersion
+	r.ActiveFormat = m.ActiveFormat
 	r.Guest = m.Guest
 	r.StartedUnixMs = m.StartedUnixMs
 	r.Recovered = m.Recovered
@@ -480,6 +481,13 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ActiveFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveFormat))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Backlogs) > 0 {
 		var pksize2 int
@@ -1989,6 +1997,9 @@ func (m *Presence) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ActiveFormat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveFormat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3910,6 +3921,25 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Backlogs", wireType)
+			}
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveFormat", wireType)
+			}
+			m.ActiveFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -7645,6 +7675,25 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Backlogs", wireType)
+			}
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveFormat", wireType)
+			}
+			m.ActiveFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -38,7 +38,11 @@ type SiteMap struct {
 	// When the backup of that restore was taken.
 	BackupUnixMs int64 `protobuf:"varint,170,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
 	// Absent until version 4 has planned a map.
-	Lineage       *Lineage `protobuf:"bytes,200,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,200,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The format that shards' leaders write. Finishing an upgrade raises this first, and then there is no way back. 0 means 4.
+	LogFormat uint32 `protobuf:"varint,6,opt,name=log_format,json=logFormat,proto3" json:"log_format,omitempty"`
+	// The format that every shard has applied, and so that anyone may use. 0 means 4.
+	ActiveFormat  uint32 `protobuf:"varint,7,opt,name=active_format,json=activeFormat,proto3" json:"active_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +131,20 @@ func (x *SiteMap) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *SiteMap) GetLogFormat() uint32 {
+	if x != nil {
+		return x.LogFormat
+	}
+	return 0
+}
+
+func (x *SiteMap) GetActiveFormat() uint32 {
+	if x != nil {
+		return x.ActiveFormat
+	}
+	return 0
 }
 
 // Lineage tells a map from one of another history of the same site. Its times are those of the servers
@@ -781,7 +799,7 @@ var File_tessel_cluster_site_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\"\xa6\x02\n" +
+	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\x1a\x15tessel/v1/since.proto\"\xf6\x02\n" +
 	"\aSiteMap\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\x06R\x06siteId\x12\x18\n" +
@@ -790,7 +808,10 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x19.tessel.cluster.PlacementR\x06groups\x12\x10\n" +
 	"\x03era\x18( \x01(\x04R\x03era\x12%\n" +
 	"\x0ebackup_unix_ms\x18\xaa\x01 \x01(\x03R\fbackupUnixMs\x122\n" +
-	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\"\xe2\x01\n" +
+	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\x12#\n" +
+	"\n" +
+	"log_format\x18\x06 \x01(\rB\x04\x88\xb5\x18\x05R\tlogFormat\x12)\n" +
+	"\ractive_format\x18\a \x01(\rB\x04\x88\xb5\x18\x05R\factiveFormat\"\xe2\x01\n" +
 	"\aLineage\x12&\n" +
 	"\x0ffounded_unix_ms\x18\x01 \x01(\x03R\rfoundedUnixMs\x12&\n" +
 	"\x0fplanned_unix_ms\x18\x02 \x01(\x03R\rplannedUnixMs\x12$\n" +

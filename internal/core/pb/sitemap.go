@@ -58,3 +58,19 @@ func (p *Placement) Awaited(by uint64) *Former {
 
 // Moving reports whether the group has yet to become what is wanted.
 func (p *Placement) Moving() bool { return len(p.Leaving) > 0 }
+
+// unmarkedFormat is that of a site whose map names none.
+const unmarkedFormat = 4
+
+// Logs is the format of the site's new batches.
+func (m *SiteMap) Logs() uint32 { return max(m.GetLogFormat(), unmarkedFormat) }
+
+// Active is the format that all of the site's shards accept.
+func (m *SiteMap) Active() uint32 { return max(m.GetActiveFormat(), unmarkedFormat) }
+
+// StartAt gives a new or restored site its format.
+func (m *SiteMap) StartAt(format uint32) {
+	if format > unmarkedFormat {
+		m.LogFormat, m.ActiveFormat = format, format
+	}
+}

@@ -9,7 +9,9 @@ const (
 	First = 1
 	// Current is this release's. Raise it with any change to a verdict, a stored
 	// row or a message that the last release would misread.
-	Current = 4
+	Current = 5
+	// Previous is the last release's. A site that it founded keeps to it until an operator finishes the upgrade.
+	Previous = 4
 	// ExactSnapshots is the first whose snapshots of a Go kind cannot differ from the journal.
 	ExactSnapshots = 4
 )
@@ -25,9 +27,8 @@ type Range struct {
 
 // What this release speaks.
 var (
-	// Peers is for servers and workers, of any site. Earlier versions lack
-	// safeguards that hold only if every peer keeps them, so they cannot be among them.
-	Peers = Range{4, Current}
+	// Peers is for servers and workers, of any site.
+	Peers = Range{Previous, Current}
 	// WithTractors is a server's end of a tractor's link.
 	WithTractors = Range{First, Current}
 	// WithServers is the tractor's end. An earlier server would reject its steps.

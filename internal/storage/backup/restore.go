@@ -37,6 +37,9 @@ func (r *Reader) Restore(ctx context.Context, into *store.Store, to archive.Stor
 	}
 	restoration := r.restoration(now())
 	r.Summary.EpochFloor = restoration.EpochFloor
+	if err := startAtFormatOf(into, r.Summary.Shards, site); err != nil {
+		return err
+	}
 	for id := range r.Summary.Shards {
 		state, err := into.Shard(id)
 		if err != nil {
@@ -46,12 +49,24 @@ func (r *Reader) Restore(ctx context.Context, into *store.Store, to archive.Stor
 			restoration.Archived = uint64(len(state.Segments()))
 		}
 		mark := multiraft.Seed(max(state.Mark().Index, 1)+1, site.Groups[id].Want)
-		if _, err := state.Apply([]*pb.Batch{{Format: shard.BatchFormat, Restore: restoration}}, store.Mark(mark)); err != nil {
+		if _, err := state.Apply([]*pb.Batch{{Format: site.Logs(), Restore: restoration}}, store.Mark(mark)); err != nil {
 			return err
 		}
 		if err := state.Flush(); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// startAtFormatOf finishes no upgrade that had not begun, so the last release can still run what it could have restored.
+func startAtFormatOf(restored *store.Store, shards uint32, site *pb.SiteMap) error {
+	for id := range shards {
+		state, err := restored.Shard(id)
+		if err != nil {
+			return err
+		}
+		site.StartAt(max(site.Logs(), state.Rules()))
 	}
 	return nil
 }

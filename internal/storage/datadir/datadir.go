@@ -10,18 +10,23 @@ import (
 	"io/fs"
 	"math/bits"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 const (
-	// format covers all that a folder holds. It is raised before anything else is written, which keeps earlier releases out.
-	format       = 4
-	lockFile     = "LOCK"
-	identityFile = "identity.json"
+	// format covers all that a folder holds. Raise keeps earlier releases out before anything is written that they would misread.
+	format = version.Current
+	// openingFormat is the least that a folder has once this version has opened it.
+	openingFormat = version.Previous
+	lockFile      = "LOCK"
+	identityFile  = "identity.json"
 	// rememberedBoots is how many earlier lifetimes a folder can vouch for.
 	rememberedBoots = 8
 )
@@ -65,6 +70,9 @@ type Folder struct {
 	lock io.Closer
 	// aside names the folder for what this lifetime finds damaged.
 	aside string
+	// format is the identity's, and amending is held while that file changes.
+	format   atomic.Uint32
+	amending sync.Mutex
 }
 
 // Open makes or checks a folder, locks it, and records this lifetime in it.
@@ -94,9 +102,9 @@ func (f *Folder) claim(machine env.Env, owner Owner, boot uint64) error {
 	found, err := f.readIdentity()
 	if errors.Is(err, ErrDamaged) {
 		// The rest is kept. The site map says which site it is of, and a server that has lost both does not start.
-		found, err = identity{Format: format, Owner: owner}, f.SetAside(identityFile)
+		found, err = identity{Owner: owner}, f.SetAside(identityFile)
 	} else if errors.Is(err, fs.ErrNotExist) {
-		found, err = identity{Format: format, Owner: owner}, nil
+		found, err = identity{Owner: owner}, nil
 	}
 	switch {
 	case err != nil:
@@ -117,7 +125,8 @@ func (f *Folder) claim(machine env.Env, owner Owner, boot uint64) error {
 	}
 	found.Place, found.Hardware, found.Boots = place, machine.Hardware, append([]uint64{}, f.StoppedBoots...)
 	found.Boots = append(found.Boots, boot)
-	found.Format, f.SiteID = format, found.SiteID
+	found.Format, f.SiteID = max(found.Format, openingFormat), found.SiteID
+	f.format.Store(uint32(found.Format))
 	return f.writeIdentity(found)
 }
 
@@ -150,7 +159,24 @@ func (f *Folder) SetSite(id uint64) error {
 	return f.amend(func(i *identity) { i.SiteID = id })
 }
 
+// Format is the oldest version that may open the folder.
+func (f *Folder) Format() uint32 { return f.format.Load() }
+
+// Raise closes the folder to the versions before a format. It costs nothing if it is closed to them already.
+func (f *Folder) Raise(to uint32) error {
+	if f.Format() >= to {
+		return nil
+	}
+	err := f.amend(func(i *identity) { i.Format = max(i.Format, int(to)) })
+	if err == nil {
+		f.format.Store(to)
+	}
+	return err
+}
+
 func (f *Folder) amend(change func(*identity)) error {
+	f.amending.Lock()
+	defer f.amending.Unlock()
 	found, err := f.readIdentity()
 	if err != nil {
 		return err

@@ -1,0 +1,11 @@
+package refusal
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/version"
+)
+
+// AwaitsFinish refuses a feature of this version on a site that still keeps to the last.
+func AwaitsFinish(feature string) *tesselv1.Refusal {
+	return New(WrongState, "%s needs version %d, and waits until the site's upgrade is finished with `tessel upgrade finish`", feature, version.Current)
+}

@@ -1,0 +1,15 @@
+package version
+
+// Waiting lists the fixes and features that a site gains only when its upgrade to Current is finished.
+// `tessel upgrade status` shows each as it is written here.
+var Waiting = []string{
+	// Commitments and their actions.
+
+	// Requests, messages and hosts.
+
+	// Tractors.
+
+	// Raft and replicas.
+
+	// Recovery and membership.
+}

@@ -1,0 +1,34 @@
+package shard
+
+// A rule is a change to some verdict or row. Its value is the first format that has it.
+// A log can hold batches that an earlier release wrote, and a site writes the last release's
+// format until its upgrade is finished. Replicas of that release must be matched.
+type rule uint32
+
+// follows reports whether the batch that is being applied is judged by a rule. That a command has a newer
+// field is no proof, since an earlier release's leader logs the nested fields that it does not know.
+func (m *Machine) follows(r rule) bool { return m.format >= uint32(r) }
+
+// Commitments and their keys.
+const ()
+
+// Requests, inboxes and parked work.
+const ()
+
+// Messages and timers.
+const ()
+
+// Runs, moves and trials.
+const ()
+
+// Tractors.
+const ()
+
+// Restores and forced recoveries.
+const ()
+
+// Snapshots and comparisons.
+const (
+	// No timer or retry fires in the batch of a comparison.
+	comparisonsFireNothing rule = 4
+)
