@@ -76,9 +76,6 @@ func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, op
 		if t.decision != nil {
 			return t.decision.attempt(s, method, reply, options)
 		}
-		if err := checkFiltersKnown(s, req); err != nil {
-			return err
-		}
 		return s.conn.Invoke(s.ctx, method, req, reply, options...)
 	})
 	if err != nil && decides && t.mayHaveRun && !a.client.rulesOutAll(ctx, req, refusal.From(err)) {

@@ -56,7 +56,7 @@ func deniesAccess(refused *tesselv1.Refusal) bool {
 	return refusal.Is(refused, refusal.Unauthenticated) || refusal.Is(refused, refusal.Forbidden)
 }
 
-// denial returns a server's refusal of this client's credential, once every given
+// denial returns a server's refusal of this client's credential, or this client's of an old server, once every given
 // server has been tried and none has a link that works, or that may work again.
 func (c *Client) denial() (denied *tesselv1.Refusal) {
 	for _, s := range c.servers {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -80,7 +81,7 @@ func (c *Client) keepLinked(ctx context.Context, s *server) {
 			failures = 0
 		}
 		refused, _ := apiwire.FromStatus(context.Cause(l.ctx))
-		if s.link, s.tried, s.denied = nil, true, nil; deniesAccess(refused) {
+		if s.link, s.tried, s.denied = nil, true, nil; deniesAccess(refused) || errors.Is(context.Cause(l.ctx), errTooOld) {
 			s.denied = refused
 		}
 		if s.given() {
@@ -112,8 +113,11 @@ func (c *Client) runLink(l *link) (err error) {
 		return err
 	}
 	c.running.Go(func() { c.write(l, stream) })
-	for {
+	for first := true; ; first = false {
 		batch, err := stream.Recv()
+		if err == nil && first {
+			err = l.checkVersion(batch)
+		}
 		if err != nil {
 			return err
 		}

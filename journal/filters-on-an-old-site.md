@@ -15,3 +15,5 @@
 **Not taken.** Filtering again in the client cannot apply `opened_before`. A version in each page would also have refused versions 2 and 3, which know the filters.
 
 **A wrong guess.** The first release was expected to say `Unimplemented`. It says `forbidden`, since the call is not in its table of roles. Only the test against its real servers showed that.
+
+The client now refuses every server before version 4; see [tractors before version 4](tractors-before-version-4.md).

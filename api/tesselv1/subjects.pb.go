@@ -97,7 +97,9 @@ type ReceiptBatch struct {
 	// The server's monotonic clock; see SendBatch.
 	UptimeMs uint64 `protobuf:"varint,7,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// With uptime_ms: how many requests of all callers wait at this server for settlements. If it fails, spread their retries.
-	Awaiting      uint32 `protobuf:"varint,8,opt,name=awaiting,proto3" json:"awaiting,omitempty"`
+	Awaiting uint32 `protobuf:"varint,8,opt,name=awaiting,proto3" json:"awaiting,omitempty"`
+	// With routes: the version of Tessel that the server runs. Those before 5 leave it out.
+	Version       uint32 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *ReceiptBatch) GetUptimeMs() uint64 {
 func (x *ReceiptBatch) GetAwaiting() uint32 {
 	if x != nil {
 		return x.Awaiting
+	}
+	return 0
+}
+
+func (x *ReceiptBatch) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -1645,14 +1654,15 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\tSendBatch\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.tessel.v1.SendRequestR\brequests\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12\x19\n" +
-	"\bheard_ms\x18\x03 \x01(\x04R\aheardMs\"\xd8\x01\n" +
+	"\bheard_ms\x18\x03 \x01(\x04R\aheardMs\"\xf2\x01\n" +
 	"\fReceiptBatch\x12.\n" +
 	"\breceipts\x18\x01 \x03(\v2\x12.tessel.v1.ReceiptR\breceipts\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12)\n" +
 	"\x06routes\x18\x03 \x01(\v2\x11.tessel.v1.RoutesR\x06routes\x12 \n" +
 	"\vrevocations\x18\x04 \x01(\fR\vrevocations\x12\x1b\n" +
 	"\tuptime_ms\x18\a \x01(\x04R\buptimeMs\x12\x1a\n" +
-	"\bawaiting\x18\b \x01(\rR\bawaiting\"\xac\x01\n" +
+	"\bawaiting\x18\b \x01(\rR\bawaiting\x12\x18\n" +
+	"\aversion\x18\t \x01(\rR\aversion\"\xac\x01\n" +
 	"\x06Routes\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +

@@ -25,8 +25,7 @@ func endEchoCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "end-echo SUBJECT... | --all", Short: "After a restore, list echoes, or let them start actions again",
 		Long: "List the echoes of these subjects. With --yes, rule that the earlier site did none of the work that they lead to.\n\n" + endEchoAdvice +
-			"\n\nAn echo that is not spent yet stays, so run this again later if any are left.\n" +
-			"So does one on a tractor of version 3 or earlier, until you move its subject to a server.",
+			"\n\nAn echo that is not spent yet stays, so run this again later if any are left.",
 		Example: "  tessel subject end-echo --all\n" + `  tessel subject end-echo --all --kind meter --reason "each round is new work" --yes`,
 	}
 	all := cmd.Flags().Bool("all", false, "every subject of the site; with --yes, of one --kind")

@@ -204,10 +204,8 @@ func (t *table) seekMove(m *member, id string, turn, after uint64) {
 	for more := true; more; {
 		answer, _ := t.query(&pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: &pb.ReadInbox{Subject: id, After: after}}})
 		items := answer.GetInbox().GetItems()
-		if i := slices.IndexFunc(items, func(item *tesselv1.InboxItem) bool { return item.GetMove() != nil }); i >= 0 {
-			if t.takesOnPutOff(id, items[i].GetMove().GetHandOver().GetTo()) {
-				t.hurry(id)
-			}
+		if slices.ContainsFunc(items, func(item *tesselv1.InboxItem) bool { return item.GetMove() != nil }) {
+			t.hurry(id)
 			break
 		}
 		if more = answer.GetInbox().GetMore() && len(items) > 0; len(items) > 0 {
@@ -217,16 +215,6 @@ func (t *table) seekMove(m *member, id string, turn, after uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	m.seeksMove, m.soughtIn, m.soughtTo = false, turn, after
-}
-
-// takesOnPutOff reports whether a subject's next host is known to run an overdue handler that was put off. A tractor before version 4 drops it.
-func (t *table) takesOnPutOff(id, next string) bool {
-	if next == "" {
-		return true
-	}
-	answer, err := t.query(&pb.Query{Relaxed: true, Query: &pb.Query_Describe{Describe: &tesselv1.DescribeRequest{Subject: id}}})
-	tractor := answer.GetDescription().GetTractor()
-	return err == nil && (tractor.GetName() != next || tractor.Version >= 4)
 }
 
 // hurry says that a hand-over waits for a subject's present turn.

@@ -14,9 +14,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestADeadlineIsFlaggedThoughTheOutcomeOvertakesItsNotice(t *testing.T) {
@@ -279,41 +277,5 @@ func TestAFindingDoesNotWaitForABacklogOfSlowItems(t *testing.T) {
 		state := s.commitment(box, id).State
 		pass(2 * time.Minute)
 		require.Equal(t, fulfilled, state)
-	})
-}
-
-// undockWhileLate moves box to a tractor of version 3 while the handlers of a late outcome run.
-func (s *site) undockWhileLate(overdueTakes time.Duration, options ...func(*host.Config)) {
-	a := s.start("a", options...)
-	a.rewrite.Store(new(func(_ *pb.Query, answer *pb.Answer) *pb.Answer {
-		if d := answer.GetDescription(); d != nil {
-			d.Tractor = &tesselv1.TractorStatus{Name: "old", Server: "a", Version: 3}
-		}
-		return answer
-	}))
-	s.crane.busy.shut()
-	due := timestamppb.New(time.Now().Add(2 * time.Second))
-	a.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Deadline: due, Data: script{OverdueTakes: overdueTakes}.data()}}})
-	pass(1500 * time.Millisecond)
-	time.AfterFunc(time.Second, s.crane.busy.open)
-	s.post(queued("slow", script{Sleep: 2 * time.Second}, time.Hour))
-	pass(3 * time.Second)
-	s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: 1, HandOver: &tesselv1.HandOver{To: "old"}}}})
-	pass(2 * time.Minute)
-	require.Equal(s.t, "old", s.describe(box).PinnedTo)
-}
-
-func TestAnUndockToAnOlderTractorLetsAnOverdueHandlerEnd(t *testing.T) {
-	run(t, func(t *testing.T, s *site) {
-		s.undockWhileLate(5 * time.Second)
-		require.Equal(t, []string{"overdue", "FULFILLED"}, s.notes(box))
-	})
-}
-
-func TestAnUndockToAnOlderTractorWaitsForAnOverdueHandlerThatWasPutOff(t *testing.T) {
-	knownbug.Expect(t, "left to a tractor that does not run it")
-	run(t, func(t *testing.T, s *site) {
-		s.undockWhileLate(0, func(cfg *host.Config) { cfg.Kinds[0].Kind = hangsAtFirstOutcome{cfg.Kinds[0].Kind, new(atomic.Bool)} })
-		require.Contains(t, s.notes(box), "overdue", "the handler was left to a tractor that does not run it")
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -89,6 +90,22 @@ func codeWarnings(view *membership.View, tractors []*tesselv1.TractorStatus) (wa
 			len(behind), first.Name, cmp.Or(first.Subject, "no subject"), first.CannotRead))
 	}
 	return warnings
+}
+
+// oldTractorWarnings names the tractors that the site refuses, and whose subjects wait for them.
+func oldTractorWarnings(old []*tesselv1.TractorStatus) []string {
+	const named = 10
+	if len(old) == 0 {
+		return nil
+	}
+	var names []string
+	for _, t := range old[:min(len(old), named)] {
+		names = append(names, fmt.Sprintf("%s (version %d)", t.Name, t.Version))
+	}
+	if len(old) > named {
+		names = append(names, fmt.Sprintf("and %d more in tessel host list", len(old)-named))
+	}
+	return []string{"tractors that are too old are refused, and keep their subjects and steps until you upgrade them or take those over: " + strings.Join(names, ", ")}
 }
 
 // unreadable counts the site's subjects that are stopped for want of newer code.

@@ -71,16 +71,12 @@ func TestATractorOfTheFirstReleaseIsNotToldThatARepeatedActionNeverRan(t *testin
 	}
 }
 
-func TestATractorOfTheFirstReleaseIsToldThatARestoredCommitmentMayHaveRunUnderAnotherKey(t *testing.T) {
-	toldSo := func(situation func(*rig), tractor uint32) bool {
-		r := newRig(t)
-		situation(r)
-		base := r.Query(&pb.Query{Query: &pb.Query_Base{Base: &pb.GetBase{Subject: job, Version: tractor}}}).GetBase()
-		require.False(t, r.commitment("c").Reopened)
-		return base.Image.Commitments[0].Reopened
+func TestATractorBeforeVersion4IsGivenNoSubject(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	for tractor := range uint32(version.Current + 1) {
+		answer := r.Query(&pb.Query{Query: &pb.Query_Base{Base: &pb.GetBase{Subject: job, Version: tractor}}})
+		require.Equal(t, tractor < 4, refusal.Is(answer.GetRefusal(), refusal.Invalid), tractor)
+		require.Equal(t, tractor < 4, answer.GetBase() == nil, tractor)
 	}
-	require.True(t, toldSo(restored(released), 0), "it would cancel the commitment on finding its key closed")
-	require.False(t, toldSo(restored(released), version.Current))
-	require.False(t, toldSo(restored(claiming), 0))
-	require.False(t, toldSo(released, 0))
 }

@@ -90,16 +90,3 @@ func TestATractorsNewMessageAfterItsLostStepsWereRejectedIsNotHeld(t *testing.T)
 func TestTheMessageOfAnAbandonedRequestThatATractorRunsAgainIsHeld(t *testing.T) {
 	require.Len(t, afterLostChain(t, "lost"), 1)
 }
-
-// Such a tractor takes an answer that names it as the holder, and is behind its saved steps, for a stale replica's.
-func TestAnOlderTractorWhoseStepsWereAbandonedIsGivenItsInbox(t *testing.T) {
-	knownbug.Expect(t, "it waits for the shard to catch up")
-	const saved = 2 // The survivor has only the first step.
-	survivor, older := newRig(t), hostOf(firstBoot)
-	older.Version = 3
-	survivor.ok(survivor.step(job, &entry{Run: firstBoot, Begin: &tesselv1.Begin{Host: older}}))
-	require.Nil(t, survivor.forced(st.Queue(job, &tesselv1.RequestID{Name: "r"}, nil)).Refusal)
-	standing := survivor.Query(&pb.Query{Query: &pb.Query_Standing{Standing: &pb.GetStanding{Subject: job}}}).GetStanding()
-	require.NotNil(t, standing)
-	require.True(t, standing.Authority.GetHolder().GetId() != firstBoot || standing.Position >= saved, "it waits for the shard to catch up")
-}

@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -34,11 +33,11 @@ func TestARepeatedUploadIsToldAgainWhichFailuresDoNotStand(t *testing.T) {
 	require.Zero(t, r.inbox(job)[0].AnsweredAt)
 }
 
-func TestAFailureOnAnOlderTractorSparesAQueuedCopy(t *testing.T) {
-	knownbug.Expect(t, "the copy is used up")
+// Its tractor knew no other outcome, and replicas of version 4 have applied such steps.
+func TestAFailureInASpoolOfVersion3KeepsItsVerdict(t *testing.T) {
 	r := newRig(t)
-	r.ok(failOnBoard(r, 3))
-	require.Zero(t, r.inbox(job)[0].AnsweredAt, "the copy is used up")
+	require.Empty(t, r.ok(failOnBoard(r, 3)).Spared)
+	require.EqualValues(t, 2, r.inbox(job)[0].AnsweredAt)
 }
 
 func TestAParkedRequestThatRanOnBoardCannotBeDiscardedAndIsSoonGone(t *testing.T) {

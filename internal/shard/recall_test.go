@@ -25,7 +25,7 @@ func TestATractorIsToldEachIDOfTheLastDayOnce(t *testing.T) {
 		r.ok(r.step(job, &entry{Time: timestamppb.New(at), Request: &tesselv1.Handled{Id: &tesselv1.RequestID{Name: name(position)}}}))
 	}
 	told := func(ask *pb.GetBase) (ids int) {
-		ask.Subject = job
+		ask.Subject, ask.Version = job, 4
 		next := func(id *tesselv1.RequestID) {
 			require.Equal(t, name(head-ids), id.Name)
 			ids++

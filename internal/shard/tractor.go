@@ -79,17 +79,14 @@ func (v *view) runsOf(h *head, tractor string) (runs []*pb.Run) {
 }
 
 func (v *view) base(h *head, q *pb.GetBase) *pb.Answer {
+	// A server of version 4 still passes such a tractor's calls on.
+	if runs := version.Of(q.Version); version.TooOld(runs) {
+		return Refused(invalid("a tractor of version %d is given no subject; upgrade it", runs))
+	}
 	image := v.load(h, new(pb.Load)).GetImage()
 	image.Inbox = nil
-	if version.Of(q.Version) == version.First {
-		markOtherKeys(image.Commitments)
-		v.holdForRulings(h, image.Commitments)
-	}
-	base := &pb.Base{Image: image, EpochFloor: v.restoration().GetEpochFloor()}
-	stretch := &pb.Recall{Subject: h.subject, Through: h.position}
-	if q.Version >= 4 {
-		base.Reserved, stretch.Version = v.reserved(h), q.Version
-	}
+	base := &pb.Base{Image: image, EpochFloor: v.restoration().GetEpochFloor(), Reserved: v.reserved(h)}
+	stretch := &pb.Recall{Subject: h.subject, Through: h.position, Version: q.Version}
 	// Otherwise the tractor's position is one of another history.
 	if q.EpochFloor == base.EpochFloor {
 		stretch.After = q.RequestsAfter

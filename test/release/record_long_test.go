@@ -159,3 +159,9 @@ func (y *yard) requireOutboxFull() {
 	_, err := y.client.Send(ctx, request("full", depot.Order{Note: "one more", To: nowhere}))
 	require.ErrorContains(y.t, err, "not yet delivered")
 }
+
+func (s *realSite) startLoadFor(span time.Duration, prefix string, names []string) *load {
+	l := s.startLoad(prefix, names, 20*time.Millisecond)
+	time.Sleep(span)
+	return l
+}

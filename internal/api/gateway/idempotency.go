@@ -41,7 +41,7 @@ func (s *service) takeIdempotencyKey(ctx context.Context, r *http.Request, send 
 }
 
 // keepOldQuotes makes the quotes part of the id, as the first release did, if that release ran the request or
-// its tractor may. Without this, a retry that spans the upgrade, or goes on board, would run again.
+// a tractor's unsynced steps may have. Without this, a retry that spans an upgrade would run again.
 func (s *service) keepOldQuotes(ctx context.Context, send *tesselv1.SendRequest, quoted string) error {
 	outcome, err := s.recall(ctx, send, quoted)
 	keep := isKnown(outcome)

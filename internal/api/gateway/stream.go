@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 // SendStream runs many requests on two goroutines: one reads, and this one writes.
@@ -72,7 +73,7 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 			return err
 		}
 		if routes := s.home.Backend.Routes(); routes != told {
-			batch.Routes, told = routes, routes
+			batch.Routes, batch.Version, told = routes, version.Current, routes
 		}
 		if list := s.keys.Revocations(); beat && !bytes.Equal(list, toldRevoked) {
 			batch.Revocations, toldRevoked = list, list

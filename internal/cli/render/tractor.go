@@ -7,6 +7,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 // Hosts shows a site's servers and workers, and then its tractors.
@@ -29,6 +30,9 @@ func Hosts(status *tesselv1.SiteStatus) string {
 }
 
 func link(t *tesselv1.TractorStatus) string {
+	if t.Server == "" && version.TooOld(t.Version) {
+		return fmt.Sprintf("refused until it is upgraded from version %d", t.Version)
+	}
 	if t.Server == "" {
 		return "silent since " + moment(t.SilentSince)
 	}

@@ -905,7 +905,7 @@ type Outcome struct {
 	Refusable bool `protobuf:"varint,51,opt,name=refusable,proto3" json:"refusable,omitempty"`
 	// Other content may yet prove to have the id, since a tractor has steps that are not saved, or may have.
 	Undecided bool `protobuf:"varint,200,opt,name=undecided,proto3" json:"undecided,omitempty"`
-	// The subject's tractor runs the first release.
+	// A tractor of the first release holds the subject, so its spool may have ids with quotes.
 	FirstReleaseTractor bool `protobuf:"varint,201,opt,name=first_release_tractor,json=firstReleaseTractor,proto3" json:"first_release_tractor,omitempty"`
 	// If nothing is known: the host that holds the subject, or that it is pinned to.
 	Host string `protobuf:"bytes,202,opt,name=host,proto3" json:"host,omitempty"`

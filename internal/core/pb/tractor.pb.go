@@ -323,15 +323,14 @@ type Down struct {
 	Leader string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Why the server ends the link. Nothing follows it.
 	Refusal *tesselv1.Refusal `protobuf:"bytes,8,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// In the first message, unless the tractor is of the first release: the version that the link speaks.
+	// In the first message: the version that the link speaks.
 	Version uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	// The server's monotonic clock.
 	UptimeMs uint64 `protobuf:"varint,12,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// In answer to a heartbeat that names no tractor: the server's name.
 	Server string `protobuf:"bytes,100,opt,name=server,proto3" json:"server,omitempty"`
 	// Servers that the site has just begun to suspect. A tractor that uses one should take its other link.
-	Suspects []string `protobuf:"bytes,101,rep,name=suspects,proto3" json:"suspects,omitempty"`
-	// Only for a tractor of version 4 or later.
+	Suspects      []string         `protobuf:"bytes,101,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	Question      *RequestQuestion `protobuf:"bytes,200,opt,name=question,proto3" json:"question,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -30,10 +30,13 @@ var (
 	// Peers is for servers and workers, of any site.
 	Peers = Range{Previous, Current}
 	// WithTractors is a server's end of a tractor's link.
-	WithTractors = Range{First, Current}
+	WithTractors = Range{4, Current}
 	// WithServers is the tractor's end. An earlier server would reject its steps.
 	WithServers = Range{4, Current}
 )
+
+// TooOld reports whether a tractor's version is known, and is one that servers refuse.
+func TooOld(tractor uint32) bool { return tractor != 0 && tractor < WithTractors.Oldest }
 
 // Agree returns the newest version that both ends speak, if there is one.
 func (r Range) Agree(other Range) (agreed uint32, ok bool) {

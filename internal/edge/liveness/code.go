@@ -1,6 +1,8 @@
 package liveness
 
 import (
+	"cmp"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/version"
 )
@@ -11,14 +13,8 @@ func (f *Fleet) Code() map[string]*tesselv1.Code {
 	defer f.mu.RUnlock()
 	code := map[string]*tesselv1.Code{}
 	for name, records := range f.byName {
-		switch r := latest(records); {
-		case r.code != nil:
-			code[name] = r.code
-		case r.server != "":
-			code[name] = &tesselv1.Code{Version: version.Of(r.Version)}
-		default:
-			code[name] = new(tesselv1.Code)
-		}
+		r := latest(records)
+		code[name] = cmp.Or(r.code, &tesselv1.Code{Version: r.Version})
 	}
 	return code
 }
@@ -31,4 +27,14 @@ func (f *Fleet) CodeOf(name string) *tesselv1.Code {
 		return latest(records).code
 	}
 	return nil
+}
+
+// awaitsUpgrade reports whether a tractor holds its subject, and is too old to be served.
+// It is silent because the site refuses it, so that must cost it no step.
+func (r *record) awaitsUpgrade() bool { return r.Holds && version.TooOld(r.Version) }
+
+// AwaitingUpgrade returns the tractors that hold their subjects and are too old to be served, by name.
+// Each shard's leader reports its own, within a second of its election.
+func (f *Fleet) AwaitingUpgrade() (list []*tesselv1.TractorStatus) {
+	return f.list((*record).awaitsUpgrade)
 }

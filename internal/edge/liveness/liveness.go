@@ -110,6 +110,7 @@ func (f *Fleet) hear(server string, report *pb.TractorLinks) {
 			continue
 		}
 		f.index(r, link.Subject)
+		link.Version = version.Of(link.Version)
 		*r = record{TractorLink: link, code: cmp.Or(link.Code, r.code), server: server, heardAt: now - time.Duration(link.UnheardMs)*time.Millisecond}
 	}
 	for _, word := range report.Silent {
@@ -118,6 +119,7 @@ func (f *Fleet) hear(server string, report *pb.TractorLinks) {
 			// A link is shared with those who asked for it, so it is never changed.
 			link := r.CloneVT()
 			link.Subject, link.LeaseMs, link.Holds = cmp.Or(r.Subject, word.Subject), word.LeaseMs, word.Holds
+			link.Version = cmp.Or(r.Version, word.Version)
 			r.TractorLink = link
 		}
 	}
@@ -152,11 +154,11 @@ func (f *Fleet) linked(records []*record, match func(*record) bool) bool {
 	return slices.ContainsFunc(records, func(r *record) bool { return r.linked(now) && match(r) })
 }
 
-// Linked reports whether a tractor of that name is linked for a subject.
+// Linked reports whether a tractor of that name is linked for a subject, and may be given it.
 func (f *Fleet) Linked(subject, name string) bool {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	return f.linked(f.bySubject[subject], func(r *record) bool { return r.Name == name })
+	return f.linked(f.bySubject[subject], func(r *record) bool { return r.Name == name && !version.TooOld(r.Version) })
 }
 
 // Silent reports whether a lifetime of a tractor is known to be silent. A later
@@ -261,29 +263,29 @@ func (f *Fleet) Of(subject string, holder *tesselv1.Host) *tesselv1.TractorStatu
 	return status
 }
 
-// VersionOf returns the version of a subject's tractor as it was last heard, or 0 if it has not been.
-func (f *Fleet) VersionOf(subject string) uint32 {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	if records := f.bySubject[subject]; len(records) > 0 && latest(records).server != "" {
-		return version.Of(latest(records).Version)
-	}
-	return 0
-}
-
 // List returns every tractor, by name.
-func (f *Fleet) List() (list []*tesselv1.TractorStatus) {
+func (f *Fleet) List() []*tesselv1.TractorStatus { return f.list(func(*record) bool { return true }) }
+
+func (f *Fleet) list(match func(*record) bool) (list []*tesselv1.TractorStatus) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	for _, records := range f.byName {
-		list = append(list, f.status(latest(records)))
+		if r := latest(records); match(r) {
+			list = append(list, f.status(r))
+		}
 	}
 	slices.SortFunc(list, func(a, b *tesselv1.TractorStatus) int { return cmp.Compare(a.Name, b.Name) })
 	return list
 }
 
+// latest prefers the holder among lifetimes that this server has not heard.
 func latest(records []*record) *record {
-	return slices.MaxFunc(records, func(a, b *record) int { return cmp.Compare(a.heardAt, b.heardAt) })
+	return slices.MaxFunc(records, func(a, b *record) int {
+		if a.heardAt == b.heardAt && b.Holds && !a.Holds {
+			return -1
+		}
+		return cmp.Compare(a.heardAt, b.heardAt)
+	})
 }
 
 func (f *Fleet) status(r *record) *tesselv1.TractorStatus {

@@ -17,7 +17,7 @@ const (
 )
 
 // outage says whether so many tractors are silent that the network is to blame.
-// It counts only those that hold their subjects, and have not been given up.
+// It counts only those that hold their subjects, and have not been given up or refused.
 type outage struct {
 	silent, counted int
 	// endedAt is when there last was one, or else when this server started.
@@ -43,7 +43,8 @@ func (f *Fleet) Abandoned(host *tesselv1.Host) bool {
 	defer f.mu.RUnlock()
 	records := f.byName[host.Name]
 	lapsed := slices.ContainsFunc(records, func(r *record) bool { return r.Boot == host.Boot && r.lapsed })
-	return lapsed && !f.outage.on() && !slices.ContainsFunc(records, func(r *record) bool { return r.BacklogBytes > 0 && !r.lapsed })
+	return lapsed && !f.outage.on() && !latest(records).awaitsUpgrade() &&
+		!slices.ContainsFunc(records, func(r *record) bool { return r.BacklogBytes > 0 && !r.lapsed })
 }
 
 func (f *Fleet) review() {
@@ -52,7 +53,7 @@ func (f *Fleet) review() {
 	now := f.clock.Uptime()
 	f.outage.silent, f.outage.counted = 0, 0
 	for _, records := range f.byName {
-		if r := latest(records); r.Holds && !r.lapsed {
+		if r := latest(records); r.Holds && !r.lapsed && !r.awaitsUpgrade() {
 			f.outage.counted++
 			if !r.linked(now) {
 				f.outage.silent++
@@ -63,6 +64,9 @@ func (f *Fleet) review() {
 		f.outage.endedAt = now
 	}
 	for _, records := range f.byName {
+		if latest(records).awaitsUpgrade() {
+			continue
+		}
 		for _, r := range slices.Clone(records) {
 			silence, lease := now-max(r.heardAt, f.outage.endedAt), time.Duration(r.LeaseMs)*time.Millisecond
 			// A leader has had its chance to ask about an earlier lifetime that has lapsed.

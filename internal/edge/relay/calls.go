@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
-	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -23,7 +22,6 @@ type caller struct {
 	subject  string
 	shard    uint32
 	onCredit bool
-	version  uint32
 }
 
 // serve starts a call. An error ends the link.
@@ -34,9 +32,8 @@ func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
 			return nil
 		}
 	}
-	// A tractor of the first release does not say when it last heard this server.
 	age := limits.RequestAge(0, len(call.GetSend().GetData()))
-	if call.GetSend() != nil && call.HeardMs != 0 && limits.OlderThan(age, call.HeardMs, limits.Reading(l.Clock.Uptime())) {
+	if call.GetSend() != nil && limits.OlderThan(age, call.HeardMs, limits.Reading(l.Clock.Uptime())) {
 		answer(refuse(call, refusal.New(refusal.Unavailable, "the request may have been on its way for over %v", age)))
 		return nil
 	}
@@ -70,7 +67,7 @@ func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error 
 		if inner.Upload.GetSubject() != from.subject {
 			return refusal.New(refusal.Forbidden, "a tractor uploads only to its own subject")
 		}
-		refused, inner.Upload.AnchorsTruly = checkSizes(inner.Upload), from.version > version.First
+		refused, inner.Upload.AnchorsTruly = checkSizes(inner.Upload), true
 		answer = l.watchUpload(answer)
 	case *pb.Command_Post:
 		l.tasks.Go(func(context.Context) { answer(&pb.Down{Result: l.post(c)}) })

@@ -23,7 +23,7 @@ func (r *Relay) inquire(inquiry *pb.Inquiry, done func(has bool)) {
 func (l *link) open(inquiry *pb.Inquiry, done func(has bool)) *pb.RequestQuestion {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.tractor.GetBoot() != inquiry.TractorBoot || l.tractor.Version < 4 || l.Clock.Uptime()-l.usedAt > unusedAfter || len(l.questions) >= maxQuestions {
+	if l.tractor.GetBoot() != inquiry.TractorBoot || l.Clock.Uptime()-l.usedAt > unusedAfter || len(l.questions) >= maxQuestions {
 		return nil
 	}
 	if l.questions == nil {

@@ -199,7 +199,7 @@ func (l *link) piece(joiner *uplink.Joiner, up *pb.Up) error {
 		down.Tag = tag
 		l.send(down)
 	}
-	if err = l.serve(call, caller{tractor.Subject, shard, up.OnCredit, tractor.Version}, answer); err != nil {
+	if err = l.serve(call, caller{tractor.Subject, shard, up.OnCredit}, answer); err != nil {
 		q.give(1, size)
 	}
 	return err

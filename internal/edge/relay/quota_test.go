@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"net"
 	"runtime"
 	"slices"
@@ -19,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/edge/liveness"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
 	"github.com/tessel-freight/tessel/internal/pki"
@@ -57,7 +57,7 @@ func dialRelay(t *testing.T, r *Relay, name string) rawLink {
 		wire.Part(nil)
 	}()
 	l := rawLink{near, id.Subject}
-	_, _ = io.WriteString(l, uplink.Mark+"\x01")
+	_, _ = l.Write(append([]byte(uplink.Mark), version.Current, version.Current))
 	l.write(&pb.Up{Link: &pb.TractorLink{Name: name, Subject: id.Subject}})
 	return l
 }

@@ -58,10 +58,22 @@ func TestAnotherVersionIsToldWhy(t *testing.T) {
 	require.Contains(t, down.Refusal.Reason, "version 99")
 }
 
+func TestATractorBeforeVersion4IsToldToUpgrade(t *testing.T) {
+	for said, want := range map[string]string{"\x01": "version 1", "\x02\x02": "version 2", "\x03\x02": "version 3"} {
+		conn, server := connect(t)
+		_, err := conn.Write([]byte(Mark + said))
+		require.NoError(t, err)
+		server.Part(server.ReceiveGreeting())
+		var down pb.Down
+		require.NoError(t, dialled(conn).Receive(&down))
+		require.False(t, down.Refusal.Retryable(), "it logs no other")
+		require.Regexp(t, want+".*upgrade the tractor", down.Refusal.Reason)
+	}
+}
+
 func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
 	for said, want := range map[string]uint32{
-		Mark + "\x01":                         version.First,
-		string(greeting(version.WithServers)): version.Current,
+		string(greeting(version.WithServers)):                                version.Current,
 		string(greeting(version.Range{Oldest: version.Current, Newest: 99})): version.Current,
 	} {
 		conn, server := connect(t)

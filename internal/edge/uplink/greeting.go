@@ -9,7 +9,7 @@ import (
 // Mark tells a tractor's link from the other connections to an API port.
 const Mark = "TUP"
 
-// greeting is Mark, the tractor's newest version, and its oldest. The first release's ends after the newest.
+// greeting is Mark, the tractor's newest version, and its oldest.
 func greeting(speaks version.Range) []byte {
 	return append([]byte(Mark), byte(speaks.Newest), byte(speaks.Oldest))
 }
@@ -20,20 +20,20 @@ func (w *Wire) ReceiveGreeting() error {
 	if err != nil {
 		return err
 	}
-	theirs := version.Range{Oldest: version.First, Newest: uint32(start[len(Mark)])}
-	if theirs.Newest > version.First {
-		oldest, err := w.take(1)
-		if err != nil {
-			return err
-		}
-		theirs.Oldest = uint32(oldest[0])
+	theirs := version.Range{Newest: version.Of(uint32(start[len(Mark)]))}
+	if version.TooOld(theirs.Newest) { // The rest of its greeting may never come.
+		return refusal.New(refusal.Invalid, "the tractor runs version %d of Tessel, and this server takes only %v; upgrade the tractor, which keeps its steps until then",
+			theirs.Newest, version.WithTractors)
 	}
+	oldest, err := w.take(1)
+	if err != nil {
+		return err
+	}
+	theirs.Oldest = uint32(oldest[0])
 	agreed, ok := version.WithTractors.Agree(theirs)
 	if !ok {
 		return refusal.New(refusal.Invalid, "the tractor speaks %v, and this server %v; servers are upgraded before tractors", theirs, version.WithTractors)
 	}
-	if agreed > version.First {
-		w.Send(&pb.Down{Version: agreed})
-	}
+	w.Send(&pb.Down{Version: agreed})
 	return nil
 }

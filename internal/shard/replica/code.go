@@ -24,10 +24,10 @@ func cannotRead(code *tesselv1.Code, id string, needs kind.Forms) string {
 }
 
 // mayHave reports whether a tractor can read its subject. If the tractor thinks otherwise it is
-// told to look again, since status repeats its word. One of the first release says nothing, and is trusted.
+// told to look again, since status repeats its word.
 func (r *Replica) mayHave(link *pb.TractorLink) bool {
-	if version.Of(link.Version) == version.First {
-		return true
+	if version.TooOld(link.Version) {
+		return false
 	}
 	code, needs := r.Fleet.CodeOf(link.Name), r.needs(link.Subject)
 	if code == nil && len(needs) > 0 {

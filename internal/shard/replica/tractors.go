@@ -59,16 +59,18 @@ func (r *Replica) fireByPresence() {
 func (r *Replica) silentTractors(ours func(subject string) bool) (silent []*pb.TractorLink) {
 	for _, last := range r.Fleet.Unheard(ours) {
 		if now, err := r.state.Authority(last.Subject); err == nil {
-			holder := now.Holder.GetHost()
-			holds := holder.IsTractor() && holder.Name == last.Name
-			silent = append(silent, &pb.TractorLink{Name: last.Name, Boot: last.Boot, LeaseMs: last.LeaseMs, Subject: last.Subject, Holds: holds})
+			link := &pb.TractorLink{Name: last.Name, Boot: last.Boot, LeaseMs: last.LeaseMs, Subject: last.Subject}
+			if holder := now.Holder.GetHost(); holder.IsTractor() && holder.Name == last.Name {
+				link.Holds, link.Version = true, version.Of(holder.Version)
+			}
+			silent = append(silent, link)
 		}
 	}
 	for _, run := range r.state.Runs() {
 		if !run.Host.IsTractor() || r.Fleet.Knows(run.Host) {
 			continue
 		}
-		link := &pb.TractorLink{Name: run.Host.Name, Boot: run.Host.Boot, LeaseMs: run.Host.LeaseMs}
+		link := &pb.TractorLink{Name: run.Host.Name, Boot: run.Host.Boot, LeaseMs: run.Host.LeaseMs, Version: version.Of(run.Host.Version)}
 		held := r.state.Query(&pb.Query{Query: &pb.Query_Held{Held: &pb.ListHeld{Run: run.Id}}}).GetHeld()
 		if held == nil {
 			continue
@@ -128,10 +130,6 @@ func (r *Replica) giveBack(link *pb.TractorLink, now *pb.Authority) {
 
 // withHearsay adds to an answer what only the fleet and the leader's clocks know.
 func (r *Replica) withHearsay(t *tenure, q *pb.Query, answer *pb.Answer) *pb.Answer {
-	if outcome := answer.GetOutcome(); outcome != nil && !q.Relaxed && !outcome.FirstReleaseTractor {
-		// One that is docked forwards requests, and will have the subject again.
-		outcome.FirstReleaseTractor = r.Fleet.VersionOf(q.GetOutcome().Subject) == version.First
-	}
 	if outcome := answer.GetOutcome(); q.AsksHost && outcome.GetTractorBoot() != 0 {
 		outcome.LinkedTo = r.Fleet.LinkedTo(outcome.Host, outcome.TractorBoot)
 	}

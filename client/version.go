@@ -1,0 +1,31 @@
+package client
+
+import (
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+)
+
+var errTooOld = status.Error(codes.Unimplemented,
+	"the server runs version 3 of Tessel or an earlier one, and this program needs 4 or later; upgrade the server, and use its own release until then")
+
+// checkVersion is given a link's first batch. An old server ignores the fields that it does not know,
+// such as a listing's filters or the doubt that a ruling is about, and so would do something else than it is asked.
+func (l *link) checkVersion(first *tesselv1.ReceiptBatch) error {
+	if first.Version != 0 {
+		return nil
+	}
+	// Version 4 does not say what it is. It is the first with this call, and refuses it at once for want of a subject.
+	_, err := tesselv1.NewSubjectsClient(l.conn).EndEcho(l.ctx, &tesselv1.EndEchoRequest{DryRun: true})
+	switch refused, answered := apiwire.FromStatus(err); {
+	case strings.Contains(refused.Reason, "is not in this server's table of calls"):
+		return errTooOld
+	case answered && !refused.Retryable():
+		return nil
+	}
+	return err
+}
