@@ -1650,19 +1650,19 @@ var File_tessel_v1_subjects_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
-	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x17tessel/v1/tractor.proto\"n\n" +
+	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x17tessel/v1/tractor.proto\"n\n" +
 	"\tSendBatch\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.tessel.v1.SendRequestR\brequests\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12\x19\n" +
-	"\bheard_ms\x18\x03 \x01(\x04R\aheardMs\"\xf2\x01\n" +
+	"\bheard_ms\x18\x03 \x01(\x04R\aheardMs\"\xfc\x01\n" +
 	"\fReceiptBatch\x12.\n" +
 	"\breceipts\x18\x01 \x03(\v2\x12.tessel.v1.ReceiptR\breceipts\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12)\n" +
 	"\x06routes\x18\x03 \x01(\v2\x11.tessel.v1.RoutesR\x06routes\x12 \n" +
 	"\vrevocations\x18\x04 \x01(\fR\vrevocations\x12\x1b\n" +
 	"\tuptime_ms\x18\a \x01(\x04R\buptimeMs\x12\x1a\n" +
-	"\bawaiting\x18\b \x01(\rR\bawaiting\x12\x18\n" +
-	"\aversion\x18\t \x01(\rR\aversion\"\xac\x01\n" +
+	"\bawaiting\x18\b \x01(\rR\bawaiting\x12\"\n" +
+	"\aversion\x18\t \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\aversion\"\xac\x01\n" +
 	"\x06Routes\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +
@@ -1957,6 +1957,7 @@ func file_tessel_v1_subjects_proto_init() {
 	file_tessel_v1_listing_proto_init()
 	file_tessel_v1_parked_proto_init()
 	file_tessel_v1_request_proto_init()
+	file_tessel_v1_since_proto_init()
 	file_tessel_v1_tractor_proto_init()
 	file_tessel_v1_subjects_proto_msgTypes[8].OneofWrappers = []any{}
 	file_tessel_v1_subjects_proto_msgTypes[11].OneofWrappers = []any{}

@@ -1817,7 +1817,9 @@ type Standing struct {
 	// The tractors' runs that have handed the subject over, still owe it a report, and are known to be silent.
 	SilentDocked []*Run `protobuf:"bytes,240,rep,name=silent_docked,json=silentDocked,proto3" json:"silent_docked,omitempty"`
 	// On a restored site: the epochs up to this were the earlier site's.
-	EpochFloor    uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	EpochFloor uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// An operator's move is in the inbox, perhaps behind this page.
+	MoveWaits     bool `protobuf:"varint,9,opt,name=move_waits,json=moveWaits,proto3" json:"move_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1913,6 +1915,13 @@ func (x *Standing) GetEpochFloor() uint64 {
 		return x.EpochFloor
 	}
 	return 0
+}
+
+func (x *Standing) GetMoveWaits() bool {
+	if x != nil {
+		return x.MoveWaits
+	}
+	return false
 }
 
 type GetNeeds struct {
@@ -2698,7 +2707,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x18tessel/v1/subjects.proto\"\x9a\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x18tessel/v1/subjects.proto\"\x9a\n" +
 	"\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
@@ -2843,7 +2852,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vinbox_after\x18\x03 \x01(\x04R\n" +
 	"inboxAfter\x12$\n" +
 	"\rsilent_docked\x18\xf0\x01 \x01(\bR\fsilentDocked\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\x82\x03\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xab\x03\n" +
 	"\bStanding\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -2854,7 +2863,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\rholder_silent\x18\a \x01(\bR\fholderSilent\x129\n" +
 	"\rsilent_docked\x18\xf0\x01 \x03(\v2\x13.tessel.cluster.RunR\fsilentDocked\x12\x1f\n" +
 	"\vepoch_floor\x18\b \x01(\x04R\n" +
-	"epochFloor\"$\n" +
+	"epochFloor\x12'\n" +
+	"\n" +
+	"move_waits\x18\t \x01(\bB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\tmoveWaits\"$\n" +
 	"\bGetNeeds\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\".\n" +
 	"\x05Needs\x12%\n" +

@@ -923,6 +923,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.Inbox = m.Inbox.CloneVT()
 	r.HolderSilent = m.HolderSilent
 	r.EpochFloor = m.EpochFloor
+	r.MoveWaits = m.MoveWaits
 	if rhs := m.Settled; rhs != nil {
 		tmpContainer := make([]*tesselv1.Commitment, len(rhs))
 		for k, v := range rhs {
@@ -3734,6 +3735,16 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.MoveWaits {
+		i--
+		if m.MoveWaits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.EpochFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochFloor))
 		i--
@@ -5789,6 +5800,9 @@ func (m *Standing) SizeVT() (n int) {
 	}
 	if m.EpochFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochFloor))
+	}
+	if m.MoveWaits {
+		n += 2
 	}
 	if len(m.SilentDocked) > 0 {
 		for _, e := range m.SilentDocked {
@@ -10795,6 +10809,26 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveWaits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MoveWaits = bool(v != 0)
 		case 240:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SilentDocked", wireType)
@@ -17447,6 +17481,26 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveWaits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MoveWaits = bool(v != 0)
 		case 240:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SilentDocked", wireType)
