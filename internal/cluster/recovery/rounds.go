@@ -151,7 +151,9 @@ func (r *Rescuer) survey(ctx context.Context, group uint32, raft *multiraft.Grou
 	}
 	act, forcing := raft.Assess, len(ask.Force) > 0
 	if forcing {
-		act = raft.Force
+		act = func(ctx context.Context, without []multiraft.NodeID) (multiraft.Loss, error) {
+			return raft.Force(ctx, without, nil)
+		}
 	}
 	loss, err := act(ctx, without)
 	verdict := r.Verdict(group)

@@ -61,6 +61,8 @@ type Loss struct {
 	Witnessed uint64
 	// Voters are those that go on. With only one, entries are saved on one disk until another is promoted.
 	Voters []NodeID
+	// Whole says that the survivors prove that no saved entry is lost.
+	Whole bool
 }
 
 // survey asks all of a group's servers how far they are.
@@ -87,9 +89,15 @@ func (g *Group) Assess(ctx context.Context, without []NodeID) (Loss, error) {
 // lost. It takes two seconds to check that the group is stuck, that none of them
 // answers, and that every other server that may hold a copy does.
 // The group is left with no witnesses.
+// If last is not nil and gives an entry, the machine applies that after those that are kept, and never goes on without it.
 // After an error other than ErrBadForce, it may still take effect.
-func (g *Group) Force(ctx context.Context, without []NodeID) (Loss, error) {
-	return g.afterSurvey(ctx, without, g.leap)
+func (g *Group) Force(ctx context.Context, without []NodeID, last func(Loss) []byte) (Loss, error) {
+	return g.afterSurvey(ctx, without, func(s *survey, loss Loss) error {
+		if last == nil {
+			return g.leap(s, loss, nil)
+		}
+		return g.leap(s, loss, last(loss))
+	})
 }
 
 func (g *Group) afterSurvey(ctx context.Context, without []NodeID, then func(*survey, Loss) error) (loss Loss, err error) {
@@ -210,6 +218,7 @@ func (g *Group) judge(s *survey) (Loss, error) {
 	if end.index < g.view.index {
 		loss.Witnessed = max(loss.Witnessed, g.view.index)
 	}
+	loss.Whole = loss.Witnessed == 0 && g.metEverySave(s)
 	switch {
 	case len(s.without) > 0 || loss.Witnessed > 0 || g.mayLackEntries(s, loss.Voters, reached):
 		return loss, nil
@@ -274,7 +283,7 @@ func termAt(now time.Time) uint64 {
 
 // leap moves the machine past the end of the log, in one step so that a crash
 // leaves all of it or none. The log then follows, as it does after a copy.
-func (g *Group) leap(s *survey, loss Loss) error {
+func (g *Group) leap(s *survey, loss Loss, last []byte) error {
 	var kept []*raftpb.Entry
 	var mark Mark
 	next := members{index: max(loss.Kept, loss.Witnessed) + indexLeap, voters: loss.Voters}
@@ -292,7 +301,9 @@ func (g *Group) leap(s *survey, loss Loss) error {
 		g.workers.Add(1)
 		mark = Mark{next.index, max(highestTerm(g.log, s.answers, s.attested)+termLeap, termAt(time.Now())), next.appendTo(nil)}
 		kept, err = raftStorage{g}.Entries(g.applied.index+1, s.tail.after.index+1, math.MaxUint64)
-		kept = slices.Concat(kept, s.tail.asEntries())
+		if kept = slices.Concat(kept, s.tail.asEntries()); last != nil {
+			kept = append(kept, &raftpb.Entry{Term: new(mark.Term), Index: new(mark.Index), Data: last})
+		}
 		return err
 	})
 	if s.applying {

@@ -10,7 +10,7 @@ import (
 )
 
 func (cl *cluster) force(at NodeID, without ...NodeID) (Loss, error) {
-	return cl.node(at).group(0).Force(context.Background(), without)
+	return cl.node(at).group(0).Force(context.Background(), without, nil)
 }
 
 // giveUp strikes values from the acknowledged ones.
@@ -121,7 +121,7 @@ func TestForceIsRefusedUnlessItIsTheLastResort(t *testing.T) {
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan error)
 		go func() {
-			_, err := cl.node(b).group(0).Force(ctx, []NodeID{a, c})
+			_, err := cl.node(b).group(0).Force(ctx, []NodeID{a, c}, nil)
 			done <- err
 		}()
 		time.Sleep(tickInterval)

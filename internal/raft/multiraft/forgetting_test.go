@@ -48,7 +48,7 @@ func TestTheLossOfBothCopiesStopsTheGroupUntilItIsForced(t *testing.T) {
 		cl.start(a, b)
 		cl.requireStuck(a, v, w)
 		cl.giveUp(3)
-		loss, err := cl.node(c).group(0).Force(context.Background(), nil)
+		loss, err := cl.node(c).group(0).Force(context.Background(), nil, nil)
 		require.NoError(t, err)
 		require.Equal(t, saved, loss.Witnessed)
 		require.Less(t, loss.Kept, saved)

@@ -146,7 +146,7 @@ func (l *life) acceptLoss(lossy bool) {
 		h.mu.Unlock()
 	}
 	forced := slices.IndexFunc(l.running(), func(n *node) bool {
-		_, err := n.group(0).Force(context.Background(), nil)
+		_, err := n.group(0).Force(context.Background(), nil, nil)
 		return err == nil
 	})
 	require.GreaterOrEqual(l.t, forced, 0, "no replica could be forced")
