@@ -1,5 +1,5 @@
 /* One commitment through several releases: proof, fresh keys, repeats, rulings and a restore
- * (internal/shard/commitment_rules.go, internal/host/decide/evidence.go).
+ * (internal/core/commitment).
  * The other models show that one holder writes at a time, so here a step is atomic. */
 
 #ifndef RELEASES

@@ -88,7 +88,7 @@ inline takeover() {
 #define mayGoOn(e) ((held && holder == e.writer || BUG_NO_FENCE) && e.epoch == epoch)
 #define extends(e) (e.position == position + 1 && e.previous == lastRun || BUG_NO_POSITION)
 
-/* commitment_rules.go, and checkNoticeHeeded */
+/* Forbids and CheckHeeded, in internal/core/commitment */
 #define owns(e) (releasedTo == e.writer)
 #define lost(e) (orphaned || e.begins && held && releasedTo == holder)
 #define reported(e, outcome) (e.basis == REPORT && report == outcome)

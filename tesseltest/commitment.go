@@ -2,10 +2,11 @@ package tesseltest
 
 import (
 	"github.com/tessel-freight/tessel"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // Commitment lets a test play the outside system, or the operator, for one commitment.
@@ -83,7 +84,7 @@ func (c *Commitment) Fail(reason string) {
 // LoseReply ends the action under way with no word of how it went. One that is declared Deduplicated or Harmless then starts again.
 func (c *Commitment) LoseReply() {
 	c.site.t.Helper()
-	starts, repeats := c.Starts(), shard.MayRepeat(c.Saved())
+	starts, repeats := c.Starts(), commitment.MayRepeat(c.Saved())
 	c.end(kind.Result{Reason: "the reply was lost"})
 	if repeats {
 		c.site.await("the action to be repeated", func() bool { return c.Starts() > starts || c.State().Settled() })

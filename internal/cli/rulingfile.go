@@ -16,9 +16,9 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/subject"
-	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
@@ -136,8 +136,8 @@ func writeRulings(out io.Writer, plan []*ruling) error {
 	}
 	for _, r := range plan {
 		if c := r.commitment; r.progress == planned {
-			releasedAt := strconv.FormatUint(shard.RuledRelease(c), 10)
-			if r.releasedAt == 0 && shard.MayFollowADoubt(c) {
+			releasedAt := strconv.FormatUint(commitment.RuledRelease(c), 10)
+			if r.releasedAt == 0 && commitment.MayFollowADoubt(c) {
 				releasedAt = "" // The row is on the first doubt, and only the server can tell whether this is that one.
 			}
 			row := []string{c.Subject, c.Id, c.IdempotencyKey, releasedAt, strconv.FormatUint(c.Abandonments, 10), render.State(r.state), r.reason}

@@ -16,9 +16,9 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/paging"
 	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/atomicfile"
-	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // rulingsAtOnce is high because a ruling for a tractor that is offline takes a second to be called pending.
@@ -112,8 +112,8 @@ func (r *ruling) plan(c *tesselv1.Commitment) {
 	if r.wholeKey == c.IdempotencyKey {
 		r.key = r.wholeKey
 	}
-	outdated := cmp.Or(shard.CheckRuledKey(c, r.key), shard.CheckRuledRelease(c, r.state, r.releasedAt), shard.CheckRuledEcho(c, r.state, r.echoMS),
-		shard.CheckRuledHistory(c, r.state, r.abandonments))
+	outdated := cmp.Or(commitment.CheckRuledKey(c, r.key), commitment.CheckRuledRelease(c, r.state, r.releasedAt), commitment.CheckRuledEcho(c, r.state, r.echoMS),
+		commitment.CheckRuledHistory(c, r.state, r.abandonments))
 	switch first := cmp.Or(c.Settlement, c.PendingRuling); {
 	case outdated != nil:
 		r.fail(outdated)
@@ -136,7 +136,7 @@ func (r *remote) planByFilter(ctx context.Context, filter *tesselv1.ListCommitme
 			return nil, err
 		}
 		next := &ruling{rulingRow: row}
-		next.key, next.releasedAt, next.echoMS = c.IdempotencyKey, shard.RuledRelease(c), c.EchoMs
+		next.key, next.releasedAt, next.echoMS = c.IdempotencyKey, commitment.RuledRelease(c), c.EchoMs
 		next.plan(c)
 		plan = append(plan, next)
 	}

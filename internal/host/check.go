@@ -7,10 +7,9 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/host/decide"
-	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // repeatsBeforeCheck is how many repeats may end unknown before each is followed by a check.
@@ -32,7 +31,7 @@ func (a *incarnation) startChecks() {
 		since time.Duration
 	}
 	var due []dueCheck
-	for _, c := range a.view.Owed(decide.InDoubt) {
+	for _, c := range a.view.Owed(commitment.InDoubt.Has) {
 		action := a.kind.actions[c.Promise.Action]
 		// One that lost its key after a restore must not ask about, or close, the key of another.
 		if action == nil || c.AwaitingKey || a.checking[c.Id] {
@@ -79,7 +78,7 @@ func (a *incarnation) repeats(c *tesselv1.Commitment, action *action) bool {
 	checkDue := r.unasked && (action.checksAfter(c, c.Repeats) || r.refused && action.canCheck && c.EchoMs == 0)
 	// A server checks what only a tractor may repeat. A harmless one waits instead, since the tractor would take a closed key for a refusal.
 	awaitsRepeat := a.mayStart(c) || c.Promise.Repeat == tesselv1.Repeat_HARMLESS
-	return shard.MayRepeat(c) && action.repeat == c.Promise.Repeat && awaitsRepeat && !checkDue
+	return commitment.MayRepeat(c) && action.repeat == c.Promise.Repeat && awaitsRepeat && !checkDue
 }
 
 // checksAfter reports whether a check follows a commitment's nth repeat. One that was restored could not go on under a fresh key.
@@ -180,7 +179,7 @@ func (a *incarnation) checked(c *tesselv1.Commitment, asked bool, evidence *tess
 // withFinding sees to a late report that a call was refused, which a check may have caused by closing its chosen key.
 // It puts that check's finding in the report's place, and returns nil while the item must wait for one.
 func (a *incarnation) withFinding(item *tesselv1.InboxItem, c *tesselv1.Commitment) *tesselv1.InboxItem {
-	if item.GetReport().GetSettled().GetState() != tesselv1.CommitmentState_CANCELLED || !decide.InDoubt(c) || c.Promise.Key == "" || c.Reopened {
+	if item.GetReport().GetSettled().GetState() != tesselv1.CommitmentState_CANCELLED || !commitment.InDoubt.Has(c) || c.Promise.Key == "" || c.Reopened {
 		return item
 	}
 	for _, found := range a.findings {
@@ -207,7 +206,7 @@ func (a *incarnation) stepFinding() bool {
 		return false
 	}
 	a.findings = a.findings[1:]
-	if !decide.InDoubt(c) && !c.GetState().Settled() || c.IdempotencyKey != found.key {
+	if !commitment.InDoubt.Has(c) && !c.GetState().Settled() || c.IdempotencyKey != found.key {
 		return true
 	}
 	f := a.draftStep(found)

@@ -8,10 +8,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/host/decide"
-	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // This file follows a release from the step that writes it to the step or
@@ -21,7 +20,7 @@ import (
 // nothing queues up released, where a crash would put it in doubt.
 func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	action := a.kind.actions[c.Promise.Action]
-	mayHaveRun := decide.InDoubt(c) || c.EchoMs > 0
+	mayHaveRun := commitment.MayHaveRun(c)
 	if action == nil && a.mayStart(c) {
 		a.noteUnperformed(c, "this host has no target or performer for it")
 	}
@@ -118,10 +117,10 @@ func (a *incarnation) noteChanges(changes []*tesselv1.CommitmentChange) {
 	}
 }
 
-func (a *incarnation) withdrawFrom(commitment string) {
-	if i := slices.IndexFunc(a.attempts, func(at *attempt) bool { return at.commitment.Id == commitment }); i >= 0 {
+func (a *incarnation) withdrawFrom(id string) {
+	if i := slices.IndexFunc(a.attempts, func(at *attempt) bool { return at.commitment.Id == id }); i >= 0 {
 		for _, at := range slices.Clone(a.attempts[i:]) {
-			if at.commitment.Id == commitment {
+			if at.commitment.Id == id {
 				a.withdraw(at)
 			}
 		}
@@ -275,8 +274,7 @@ func (a *incarnation) current(at *attempt) bool {
 	if a.view == nil {
 		return false
 	}
-	c := a.view.Commitment(at.commitment.Id)
-	return decide.Released(c) && shard.SameRelease(c.Release, at.commitment.Release)
+	return commitment.Under(a.view.Commitment(at.commitment.Id), at.commitment.Release)
 }
 
 func (a *incarnation) stepOutcome() bool {
@@ -318,7 +316,7 @@ func (a *incarnation) post(at *attempt) {
 // A stale image shows false ones, so an orphan is only ever handed back by a
 // step, which the shard then rejects, and never by a report.
 func (a *incarnation) findOrphans() {
-	for _, c := range a.view.Owed(decide.Released) {
+	for _, c := range a.view.Owed(commitment.Released.Has) {
 		has := func(at *attempt) bool { return at.commitment.Id == c.Id && a.current(at) }
 		if c.Release.Epoch == a.epoch && !slices.ContainsFunc(a.attempts, has) && !slices.ContainsFunc(a.ended, has) {
 			a.orphans = append(a.orphans, c)
@@ -328,7 +326,7 @@ func (a *incarnation) findOrphans() {
 
 func (a *incarnation) handBackOrphans() {
 	for _, orphan := range a.orphans {
-		if c := a.view.Commitment(orphan.Id); decide.Released(c) && shard.SameRelease(c.Release, orphan.Release) {
+		if c := a.view.Commitment(orphan.Id); commitment.Under(c, orphan.Release) {
 			a.draft.HandBack(c.Id)
 		}
 	}

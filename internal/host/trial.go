@@ -11,10 +11,10 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -240,7 +240,7 @@ func (a *incarnation) mayEnd(c *tesselv1.Commitment) bool {
 }
 
 func (a *incarnation) mayTakeOutcome(at *attempt) bool {
-	return a.suspected == 0 || shard.Weigh(at.commitment, at.report).GetSettled() == nil || a.mayEnd(at.commitment)
+	return a.suspected == 0 || commitment.Weigh(at.commitment, at.report).GetSettled() == nil || a.mayEnd(at.commitment)
 }
 
 // mayDoChores is for those that cancel a commitment, and so run its handler.
@@ -248,7 +248,7 @@ func (a *incarnation) mayDoChores() bool {
 	if a.suspected == 0 {
 		return true
 	}
-	unwanted := a.view.Owed(decide.Unwanted)
+	unwanted := a.view.Owed(commitment.Unwanted)
 	return len(unwanted) == 0 || a.mayEnd(unwanted[0])
 }
 

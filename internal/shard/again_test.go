@@ -8,10 +8,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -93,15 +93,15 @@ func TestARulingOnOneDoubtDoesNotLandOnTheNext(t *testing.T) {
 	r := newRig(t)
 	doubted(r)
 	first := r.commitment("c")
-	require.Nil(t, shard.CheckRuledRelease(first, cancelled, 0))
+	require.Nil(t, commitment.CheckRuledRelease(first, cancelled, 0))
 	r.ok(st.Report(job, "c", first.Release, open))
 	r.ok(r.take(job, st.HandBack("c"), st.Release("c")))
 	r.ok(r.change(job, st.Doubt("c")))
 	second := r.commitment("c")
-	require.NotNil(t, shard.CheckRuledRelease(second, cancelled, 0), "a ruling that names no release is on the first doubt")
+	require.NotNil(t, commitment.CheckRuledRelease(second, cancelled, 0), "a ruling that names no release is on the first doubt")
 	on := func(seen *tesselv1.Commitment) *pb.Command {
 		ruling := st.Rule(job, "c", cancelled)
-		ruling.GetPost().Item.GetRuling().ReleasedAt = shard.RuledRelease(seen)
+		ruling.GetPost().Item.GetRuling().ReleasedAt = commitment.RuledRelease(seen)
 		return ruling
 	}
 	r.refused(refusal.WrongState, on(first))

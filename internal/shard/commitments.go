@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
@@ -50,17 +51,6 @@ func (v *view) releasesTo(run uint64, subject string) (rows []*pb.CommitmentRow)
 	return rows
 }
 
-// shown returns a commitment as the public sees it: in doubt from the moment
-// that its run ends, before any holder has written that down.
-func shown(row *pb.CommitmentRow) *tesselv1.Commitment {
-	if row.Orphaned == "" || row.Commitment.State != tesselv1.CommitmentState_OPEN {
-		return row.Commitment
-	}
-	c := shallowCopy(row.Commitment)
-	c.State, c.Doubt = tesselv1.CommitmentState_IN_DOUBT, row.Orphaned
-	return c
-}
-
 func (m *Machine) editCommitment(d *draft, id string) *edit[pb.CommitmentRow] {
 	return d.commitments.touch(id, func() *pb.CommitmentRow { return m.spareCommitment(d.head.subject, id) })
 }
@@ -87,29 +77,28 @@ func (m *Machine) editable(e *edit[pb.CommitmentRow]) *pb.CommitmentRow {
 	if e.after == e.before {
 		p := m.spare.rows.take()
 		p.row.Commitment, e.after = &p.commitment, &p.row
-		if row := e.before; row != nil {
-			p.row.Ordinal, p.row.Orphaned, p.row.RetryUnixMs = row.Ordinal, row.Orphaned, row.RetryUnixMs
-			p.row.PassedRelease = row.PassedRelease
-			p.row.OpenedUnixNs = row.OpenedUnixNs
-			copyCommitment(&p.commitment, row.Commitment)
+		if e.before != nil {
+			commitment.CopyRecord(e.after, e.before)
 		}
 	}
 	return e.after
 }
 
+// facts is what the rules of commitments need to know of the step.
+func (d *draft) facts() commitment.Step {
+	return commitment.Step{Entry: d.entry, Taken: d.taken, Granted: d.granted, Live: d.live, Rebooted: d.rebooted, ByTractor: d.byTractor, FirstRules: d.firstRules}
+}
+
 func (m *Machine) draftCommitments(d *draft) *tesselv1.Refusal {
-	opened := d.head.Opened
+	step, opened := d.facts(), d.head.Opened
 	for i, change := range d.entry.Commitments {
 		e := m.editCommitment(d, change.Id)
-		if reason := d.forbids(e.after, change); reason != "" {
+		if reason := step.Forbids(e.after, change); reason != "" {
 			return wrongState("change %d, to commitment %s, is not allowed: %s", i, change.Id, reason)
 		}
-		fold(m.editable(e).Commitment, m.spare.releases.take(), d.head.subject, change, d.entry)
+		commitment.Apply(m.editable(e), m.spare.releases.take(), d.head.subject, change, d.entry)
 		if m.format < 4 {
 			e.after.Commitment.HandedBack = false
-		}
-		if change.GetRelease() || e.after.Commitment.Release == nil {
-			e.after.Orphaned = ""
 		}
 		m.draftRetry(d, change, e.after)
 		if change.GetOpen() != nil {
@@ -118,31 +107,28 @@ func (m *Machine) draftCommitments(d *draft) *tesselv1.Refusal {
 		}
 		d.draftClaim(i, change, e.after.Commitment)
 	}
-	return m.checkNoticeHeeded(d)
-}
-
-// checkNoticeHeeded refuses a step that takes the only word that a release has
-// ended, and leaves it open: no run would ever finish it.
-func (m *Machine) checkNoticeHeeded(d *draft) *tesselv1.Refusal {
-	if notice := d.taken.GetRunEnded(); notice != nil {
-		for _, row := range m.releasesTo(notice.Run, d.head.subject) {
-			if row = d.current(row); row.Orphaned != "" && row.Commitment.State == tesselv1.CommitmentState_OPEN {
-				return wrongState("commitment %s must be put in doubt, since its run ended", row.Commitment.Id)
-			}
-		}
-	}
-	if retry := d.taken.GetHandlerRetry(); retry != nil && retry.Commitment != d.retried {
-		if RetryIsDue(d.current(m.indexedCommitment(d.head.subject, []byte(retry.Commitment))).Commitment, retry) {
-			return wrongState("the handler of commitment %s must run again", retry.Commitment)
-		}
-	}
-	if report := d.taken.GetReport(); report.GetUnstarted() {
-		c := d.current(m.indexedCommitment(d.head.subject, []byte(report.Commitment))).Commitment
-		if c.State == tesselv1.CommitmentState_OPEN && SameRelease(c.Release, report.Release) {
-			return wrongState("commitment %s must be handed back or cancelled, since its run gave it up", c.Id)
+	for _, row := range m.noticed(d) {
+		if refused := step.CheckHeeded(d.current(row)); refused != nil {
+			return refused
 		}
 	}
 	return nil
+}
+
+// noticed returns the commitments on which the item that a step takes may be the only word.
+func (v *view) noticed(d *draft) []*pb.CommitmentRow {
+	var id string
+	switch notice, retry, report := d.taken.GetRunEnded(), d.taken.GetHandlerRetry(), d.taken.GetReport(); {
+	case notice != nil:
+		return v.releasesTo(notice.Run, d.head.subject)
+	case retry != nil && retry.Commitment != d.retried:
+		id = retry.Commitment
+	case report.GetUnstarted():
+		id = report.Commitment
+	default:
+		return nil
+	}
+	return []*pb.CommitmentRow{v.indexedCommitment(d.head.subject, []byte(id))}
 }
 
 // current returns a stored commitment as the step leaves it.
@@ -153,7 +139,7 @@ func (d *draft) current(row *pb.CommitmentRow) *pb.CommitmentRow {
 	return row
 }
 
-func isUnsettled(row *pb.CommitmentRow) bool { return row != nil && !row.Commitment.State.Settled() }
+func isUnsettled(row *pb.CommitmentRow) bool { return commitment.Unsettled.Has(row.GetCommitment()) }
 
 func weighCommitment(row *pb.CommitmentRow) usage {
 	if !isUnsettled(row) {
@@ -265,4 +251,20 @@ func deadlineKey(row *pb.CommitmentRow) rowKey {
 	}
 	c := row.Commitment
 	return alarmKey(c.Promise.GetDeadline(), c.Subject, deadlineAlarm, c.Id)
+}
+
+// confirmRelease is the last word before an action starts that has been in doubt. A holder
+// may have left that doubt before it saw a ruling or a wish, and a tractor cannot be refused for it.
+func (v *view) confirmRelease(c *pb.Confirm) *tesselv1.Refusal {
+	if c.Commitment == "" {
+		return nil
+	}
+	h, owed := v.head(c.Subject), v.commitment(c.Subject, c.Commitment).GetCommitment()
+	switch {
+	case owed.GetState() != tesselv1.CommitmentState_OPEN || owed.Release.GetPosition() != c.ReleasedAt:
+		return wrongState("the commitment is no longer open under that release")
+	case owed.CancelRequested, v.waiting(h, aboutRuling(owed.Id)) != nil, v.waiting(h, aboutCancel(owed.Id)) != nil:
+		return wrongState("a ruling or a cancel comes first")
+	}
+	return nil
 }

@@ -9,10 +9,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
-	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -229,15 +229,15 @@ func TestAHandOverReleasesNothing(t *testing.T) {
 
 func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	at := &entry{Position: 7, Epoch: 2, Run: runA, EchoMs: 1, EchoUntilUnixMs: 2}
-	c := shard.Fold(nil, job, keyed("c", "k"), at)
+	c := commitment.Fold(nil, job, keyed("c", "k"), at)
 	require.Equal(t, "site/k/k", c.IdempotencyKey)
-	require.Equal(t, "site/c/d", shard.Fold(nil, job, plain("d"), at).IdempotencyKey)
+	require.Equal(t, "site/c/d", commitment.Fold(nil, job, plain("d"), at).IdempotencyKey)
 	unhandled := st.Settle("c", fulfilled, byRuling)
 	unhandled.HandlerFailure, unhandled.OverduePutOff, unhandled.NotBefore = "it panicked", true, timestamppb.Now()
 	for _, change := range (changes{freshKey(1), st.Doubt("c"), st.HandBack("c"), st.Release("c"), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
 		unhandled, st.Contradict("c", cancelled, byLookup), st.Overdue("c")}) {
 		input, before := c, c.String()
-		c = shard.Fold(input, job, change, at)
+		c = commitment.Fold(input, job, change, at)
 		require.Equal(t, before, input.String())
 		require.Equal(t, !c.State.Settled(), c.AwaitingKey)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -60,11 +61,11 @@ func (m *Machine) oustDocked(h *head, runs []*pb.Run, t *pb.Takeover) {
 }
 
 func (v *view) awaitsReport(h *head, row *pb.CommitmentRow) bool {
-	return shown(row).State == tesselv1.CommitmentState_OPEN && !v.reported(h, row.Commitment)
+	return commitment.Shown(row).State == tesselv1.CommitmentState_OPEN && !v.reported(h, row.Commitment)
 }
 
-func aboutCall(commitment string, release *tesselv1.Release) topic {
-	return aboutReport('c', commitment, release)
+func aboutCall(id string, release *tesselv1.Release) topic {
+	return aboutReport('c', id, release)
 }
 
 // endCall takes a report as word that a call is over, though it may be no news of the commitment.

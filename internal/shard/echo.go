@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -187,7 +188,7 @@ func EndedHarmless(c *tesselv1.Commitment, ruling *tesselv1.EchoEnding) *tesselv
 	if !harmlessEcho(c) || !echo.spent() && !echo.outlivedAt(ruling.UnixMs) || !covers(ruling, c.OpenedAt) {
 		return nil
 	}
-	c = shallowCopy(c)
+	c = commitment.Copy(c)
 	c.EchoMs, c.EchoUntilUnixMs = 0, 0
 	return c
 }
@@ -301,44 +302,6 @@ func EchoOf(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) Echo {
 		return Echo{}
 	}
 	return EchoIn(c)
-}
-
-// Concerns reports whether a report is on a commitment's present release, or says how an
-// action ended whose release was made after a backup, or that one of its repeated calls succeeded. c may be nil.
-func Concerns(report *tesselv1.Report, c *tesselv1.Commitment) bool {
-	settled := report.GetSettled()
-	return SameRelease(report.Release, c.GetRelease()) || report.Release != nil && settled.GetBasis() == tesselv1.Basis_REPORT &&
-		(c.GetEchoMs() > 0 || c.GetRepeats() > 0 && settled.State == tesselv1.CommitmentState_FULFILLED)
-}
-
-// provesUnstarted holds for one release only. After a backup there may have been another.
-func provesUnstarted(report *tesselv1.Report) bool {
-	return report.GetUnstarted() || report.GetSettled().GetBasis() == tesselv1.Basis_UNSTARTED
-}
-
-// KeyMayBeRivals reports whether a call under a commitment's chosen key may have been another's, made between a backup and its restore.
-// It may have lost the key there, or have been cancelled and freed it.
-func KeyMayBeRivals(c *tesselv1.Commitment) bool { return c.EchoMs > 0 && c.Promise.GetKey() != "" }
-
-// forbidsOfEcho says why a step may not make a change to an unsettled commitment that may have run before a restore.
-func (d *draft) forbidsOfEcho(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) string {
-	settled := change.GetSettle()
-	basis, cancels := settled.GetBasis(), settled.GetState() == tesselv1.CommitmentState_CANCELLED
-	asked := basis == tesselv1.Basis_LOOKUP || basis == tesselv1.Basis_KEY_CLOSED
-	// The first release took one release and one key to be a commitment's last. A tractor may still run it.
-	lenient := d.firstRules || d.byTractor
-	neverStarted := lenient && c.Release != nil && c.State == tesselv1.CommitmentState_IN_DOUBT
-	switch {
-	case change.GetRelease() && !MayRepeat(c), change.GetFreshKey() != nil, basis == tesselv1.Basis_UNSTARTED && !neverStarted,
-		cancels && basis == tesselv1.Basis_REPORT && !lenient && !refusalSettles(c):
-		return "it may have run between a backup and its restore"
-	case c.AwaitingKey && asked:
-		return "its key is not granted"
-	case cancels && asked && (c.Reopened || !lenient && c.Promise.GetKey() == ""):
-		return "it may have run under another key"
-	default:
-		return ""
-	}
 }
 
 // checkEcho refuses a step that follows from an echo, and does not say so.

@@ -5,20 +5,18 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
-// draftClaim asks for a chosen key when its commitment opens, and gives it up
-// if the commitment is cancelled without ever having started, or because its one call was refused.
+// draftClaim asks for a chosen key when its commitment opens, and gives it up when that frees it.
 func (d *draft) draftClaim(index int, change *tesselv1.CommitmentChange, c *tesselv1.Commitment) {
-	basis := change.GetSettle().GetBasis()
-	refused := basis == tesselv1.Basis_REPORT && c.State == tesselv1.CommitmentState_CANCELLED && c.Repeats == 0 && c.EchoMs == 0
 	switch key := c.Promise.GetKey(); {
 	case key == "":
 	case change.GetOpen() != nil:
 		d.send(toKey, key, index, &pb.Parcel{Content: &pb.Parcel_Claim{Claim: c.Id}})
-	case basis == tesselv1.Basis_UNSTARTED, refused && !d.firstRules:
+	case d.facts().FreesKey(c, change):
 		d.send(toKey, key, index, &pb.Parcel{Content: &pb.Parcel_Unclaim{Unclaim: c.Id}})
 	}
 }
@@ -75,7 +73,7 @@ func (v *view) holderWord(h *head, holder *pb.KeyHolder) *pb.Answer {
 	}
 	word, q := &pb.HolderWord{Of: holder}, queue{h.subject, toKey, holder.Key}
 	if row := v.commitment(h.subject, holder.Commitment); isUnsettled(row) {
-		if c := shown(row); holder.Own && c.CancelRequested && c.State == tesselv1.CommitmentState_OPEN && c.EchoMs == 0 {
+		if c := commitment.Shown(row); holder.Own && c.CancelRequested && c.State == tesselv1.CommitmentState_OPEN && c.EchoMs == 0 {
 			return Refused(refusal.New(refusal.Unavailable, "the key's holder, commitment %s of %s, is being cancelled", c.Id, h.subject))
 		}
 	} else if ends, found := v.get(q.key(queueTable)); found {

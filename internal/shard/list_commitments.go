@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
@@ -25,7 +26,7 @@ func (m *Machine) indexForLists(e *edit[pb.CommitmentRow]) {
 }
 
 func doubtKey(row *pb.CommitmentRow) rowKey {
-	if row == nil || shown(row).State != tesselv1.CommitmentState_IN_DOUBT {
+	if row == nil || commitment.Shown(row).State != tesselv1.CommitmentState_IN_DOUBT {
 		return nil
 	}
 	return doubtTable.of(row.Commitment.Subject).number(row.Ordinal)
@@ -113,7 +114,7 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 	v.scan(from, index.to, func(key, id []byte) bool {
 		subject, _ := cutText(key[index.subjectAt:])
 		row := v.indexedCommitment(subject, id)
-		if c, first := shown(row), !effort.used; effort.fits(c.SizeVT()) {
+		if c, first := commitment.Shown(row), !effort.used; effort.fits(c.SizeVT()) {
 			wanted := passes(c, q)
 			var unread *SealedError
 			if wanted && q.GetOpenedBefore() != nil {
@@ -149,7 +150,7 @@ func (v *view) openedAt(h *head, row *pb.CommitmentRow, effort *page) (at time.T
 	if row.OpenedUnixNs != 0 {
 		return time.Unix(0, row.OpenedUnixNs)
 	}
-	if OfRejectedStep(c) {
+	if commitment.OfRejectedStep(c) {
 		return v.rejectedOpening(h, c, effort)
 	}
 	v.links(h, c.OpenedAt-1, func(link Link) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -38,14 +39,14 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	switch item := p.Item.Item.(type) {
 	case *tesselv1.InboxItem_Report:
 		if m.endCall(h, item.Report); !m.firstRules {
-			item.Report = Weigh(row.Commitment, item.Report)
+			item.Report = commitment.Weigh(row.Commitment, item.Report)
 		}
-		news, refused = judgeReport(row.Commitment, item.Report)
+		news, refused = commitment.JudgeReport(row.Commitment, item.Report)
 	case *tesselv1.InboxItem_Ruling:
 		item.Ruling.Settlement.Basis = tesselv1.Basis_RULING
-		news, refused = m.judgeRuling(h, row, item.Ruling)
+		news, refused = commitment.JudgeRuling(m.withRuling(h, commitment.Shown(row)), item.Ruling, m.firstRules)
 	default:
-		news, refused = judgeWish(row.Commitment)
+		news, refused = commitment.JudgeWish(row.Commitment)
 	}
 	if news {
 		m.enqueueOnce(h, p.Item)
@@ -120,35 +121,4 @@ func checkReport(report *tesselv1.Report) *tesselv1.Refusal {
 		return invalid("the report has no outcome")
 	}
 	return nil
-}
-
-// judgeReport says whether a report tells the holder anything new.
-func judgeReport(c *tesselv1.Commitment, report *tesselv1.Report) (bool, *tesselv1.Refusal) {
-	if !Concerns(report, c) || c.EchoMs > 0 && provesUnstarted(report) {
-		return false, wrongState("commitment %s is not under the release that the report names", c.Id)
-	}
-	ending := report.GetSettled().GetState()
-	if report.GetUnstarted() {
-		ending = tesselv1.CommitmentState_CANCELLED
-	}
-	switch {
-	case !ending.Settled():
-		return c.State == tesselv1.CommitmentState_OPEN, nil
-	case c.State.Settled():
-		return c.Settlement.Basis == tesselv1.Basis_RULING && c.Contradiction == nil && ending != c.State, nil
-	default:
-		return true, nil
-	}
-}
-
-// judgeWish says whether a wish to cancel is new.
-func judgeWish(c *tesselv1.Commitment) (bool, *tesselv1.Refusal) {
-	switch {
-	case !c.State.Settled():
-		return !c.CancelRequested, nil
-	case c.State == tesselv1.CommitmentState_CANCELLED && (c.CancelRequested || c.Settlement.Basis == tesselv1.Basis_UNSTARTED):
-		return false, nil
-	default:
-		return false, wrongState("commitment %s is %s, which is final", c.Id, c.State)
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -108,7 +109,7 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 	d.Parked, d.ParkedCount = v.pageOfParked(h.subject, nil, share).Parked, uint32(h.ParkedItems)
 	d.Undelivered, d.UndeliveredCount = v.undelivered(h, share), uint32(h.OutboxItems)
 	owes, timers := share, share
-	v.unsettled(h, func(row *pb.CommitmentRow) bool { return gather(&owes, &d.Owes, v.explained(h, shown(row))) })
+	v.unsettled(h, func(row *pb.CommitmentRow) bool { return gather(&owes, &d.Owes, v.explained(h, commitment.Shown(row))) })
 	v.timers(h, func(set *tesselv1.SetTimer) bool { return gather(&timers, &d.Timers, set) })
 	return &pb.Answer{Answer: &pb.Answer_Description{Description: d}}
 }
@@ -179,7 +180,7 @@ func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answ
 	if row == nil {
 		return Refused(noCommitment(h.subject, q.Id))
 	}
-	c := v.explained(h, shown(row))
+	c := v.explained(h, commitment.Shown(row))
 	return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: c}, HandBacksUnnoted: c.State == tesselv1.CommitmentState_IN_DOUBT && v.upgraded()}
 }
 

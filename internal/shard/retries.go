@@ -131,13 +131,8 @@ func (m *Machine) fireRetries() {
 	m.findNextRetry()
 }
 
-func handlerRetry(commitment string, failures uint32) *tesselv1.InboxItem {
-	return &tesselv1.InboxItem{Item: &tesselv1.InboxItem_HandlerRetry{HandlerRetry: &tesselv1.HandlerRetry{Commitment: commitment, Failures: failures}}}
-}
-
-// RetryIsDue reports whether a commitment's handler has neither succeeded nor failed again since a retry was asked for. Either may be nil.
-func RetryIsDue(c *tesselv1.Commitment, retry *tesselv1.HandlerRetry) bool {
-	return c.GetHandlerFailures() > 0 && c.Id == retry.GetCommitment() && c.HandlerFailures == retry.Failures
+func handlerRetry(id string, failures uint32) *tesselv1.InboxItem {
+	return &tesselv1.InboxItem{Item: &tesselv1.InboxItem_HandlerRetry{HandlerRetry: &tesselv1.HandlerRetry{Commitment: id, Failures: failures}}}
 }
 
 // draftRetry keeps the time of the next try in the row only under the first rules, which went by the leader's wall clock.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -145,51 +146,25 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 	if row == nil {
 		// The site that was backed up may have saved such a step, and started the action.
 		if change.GetOpen() != nil && !m.predatesRestore(entry) {
-			m.cancelRejected(h, Fold(nil, h.subject, change, entry), entry)
+			m.cancelRejected(h, commitment.Rejected(h.subject, change, entry), entry)
 		}
 		return
 	}
-	release := row.Commitment.Release
-	if row.Commitment.EchoMs > 0 {
-		// The backup may lack the release.
-		release = &tesselv1.Release{Run: entry.Run, Epoch: entry.Epoch}
-	}
-	if release.GetRun() != entry.Run || release.Epoch != entry.Epoch {
-		return
-	}
-	report := &tesselv1.Report{Commitment: change.Id, Release: release}
-	switch settled := change.GetSettle(); {
-	case m.format >= 4 && change.GetRelease() && release.Position != 0 && entry.Position > release.Position:
-		// A later hand-back is of this release, which was never saved, and proves nothing about the saved one.
-		row.PassedRelease = release.Position
+	report, passed := commitment.Step{Entry: entry, FirstRules: m.firstRules}.Salvage(row, change)
+	if passed && m.format >= 4 {
+		row.PassedRelease = row.Commitment.Release.Position
 		m.write(commitmentKey(h.subject, change.Id), row)
-		return
-	case change.GetHandBack() && (m.firstRules || entry.Position > release.Position) && (row.PassedRelease == 0 || row.PassedRelease != release.Position):
-		report.Outcome = &tesselv1.Report_Unstarted{Unstarted: true}
-		if m.format >= 4 {
-			report.NotBefore = change.NotBefore
-		}
-	case settled.GetBasis() == tesselv1.Basis_REPORT:
-		report.Outcome = &tesselv1.Report_Settled{Settled: settled}
-	default:
-		return
 	}
-	m.report(h.subject, report)
+	if report != nil {
+		if m.format < 4 {
+			report.NotBefore = nil
+		}
+		m.report(h.subject, report)
+	}
 }
 
-const stepRejected = "it was opened in a provisional step, which was rejected"
-
-// OfRejectedStep reports whether a commitment is listed although no journal has the step that opened it.
-func OfRejectedStep(c *tesselv1.Commitment) bool {
-	s := c.GetSettlement()
-	return s.GetBasis() == tesselv1.Basis_UNSTARTED && s.By == "" && s.Reason == stepRejected
-}
-
-// cancelRejected lists a commitment that was opened in a rejected step. It never
-// started, since no release of it was ever saved.
+// cancelRejected lists a commitment that was opened in a rejected step.
 func (m *Machine) cancelRejected(h *head, c *tesselv1.Commitment, entry *tesselv1.Entry) {
-	c.State, c.AwaitingKey = tesselv1.CommitmentState_CANCELLED, false
-	c.Settlement = &tesselv1.Settlement{State: c.State, Basis: tesselv1.Basis_UNSTARTED, Reason: stepRejected}
 	opened := &edit[pb.CommitmentRow]{name: c.Id, after: &pb.CommitmentRow{Commitment: c, Ordinal: h.Opened + 1, OpenedUnixNs: m.openingTime(entry)}}
 	m.write(commitmentKey(h.subject, c.Id), opened.after)
 	m.indexCommitment(h, opened)

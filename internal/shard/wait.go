@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 )
 
 // explained adds to a commitment what is in no journal: a ruling that waits, and why it has not
 // started as far as the shard knows. Its host knows the rest.
 func (v *view) explained(h *head, c *tesselv1.Commitment) *tesselv1.Commitment {
 	c = v.withRuling(h, c)
-	if c.State != tesselv1.CommitmentState_OPEN || c.Release != nil {
+	if !commitment.Unreleased.Has(c) {
 		return c
 	}
 	holder := v.authority(h.SubjectRow).Holder.GetHost()
@@ -30,7 +31,19 @@ func (v *view) explained(h *head, c *tesselv1.Commitment) *tesselv1.Commitment {
 	default:
 		wait.Cause, wait.Reason = tesselv1.Wait_TURN, "it waits on "+holder.Name+" behind other calls, or for its next try"
 	}
-	told := shallowCopy(c)
+	told := commitment.Copy(c)
 	told.Wait, told.PendingRuling = wait, c.PendingRuling
 	return told
+}
+
+// withRuling adds to a commitment, as it is shown, the ruling on it that waits in the inbox.
+func (v *view) withRuling(h *head, c *tesselv1.Commitment) *tesselv1.Commitment {
+	if c.State.Settled() {
+		return c
+	}
+	if ruling := v.waiting(h, aboutRuling(c.Id)).GetRuling(); ruling != nil {
+		c = commitment.Copy(c)
+		c.PendingRuling = ruling.Settlement
+	}
+	return c
 }

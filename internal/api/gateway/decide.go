@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
-	rules "github.com/tessel-freight/tessel/internal/shard"
 )
 
 // GetCommitment reads one commitment.
@@ -63,13 +63,13 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 		},
 		item: func(seen *tesselv1.Commitment) *tesselv1.InboxItem {
 			// The shard checks the key and the release again, since they may change while the ruling is on its way.
-			ruling := &tesselv1.Ruling{Commitment: req.Id, IdempotencyKey: seen.IdempotencyKey, ReleasedAt: rules.RuledRelease(seen), Settlement: settlement}
+			ruling := &tesselv1.Ruling{Commitment: req.Id, IdempotencyKey: seen.IdempotencyKey, ReleasedAt: commitment.RuledRelease(seen), Settlement: settlement}
 			return &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}}
 		},
 		applied: func(c *tesselv1.Commitment) (bool, error) {
-			outdated := cmp.Or(rules.CheckRuledKey(c, req.IdempotencyKey), rules.CheckRuledRelease(c, req.State, req.ReleasedAt), rules.CheckRuledEcho(c, req.State, req.EchoMs),
-				rules.CheckRuledHistory(c, req.State, req.Abandonments))
-			if refused := cmp.Or(rules.CheckFirstRuling(c, settlement), outdated); refused != nil {
+			outdated := cmp.Or(commitment.CheckRuledKey(c, req.IdempotencyKey), commitment.CheckRuledRelease(c, req.State, req.ReleasedAt), commitment.CheckRuledEcho(c, req.State, req.EchoMs),
+				commitment.CheckRuledHistory(c, req.State, req.Abandonments))
+			if refused := cmp.Or(commitment.CheckFirstRuling(c, settlement), outdated); refused != nil {
 				return false, refused
 			}
 			if c.PendingRuling == nil && c.State != req.State && c.State != tesselv1.CommitmentState_IN_DOUBT {

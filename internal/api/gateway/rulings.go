@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	rules "github.com/tessel-freight/tessel/internal/shard"
 )
 
 // tracedPages bounds how much of a journal a ruling reads.
@@ -17,8 +17,8 @@ const tracedPages = 100
 func (s *service) checkFirstDoubt(ctx context.Context, c *tesselv1.Commitment, state tesselv1.CommitmentState) error {
 	ifHandedBack := c.CloneVT()
 	ifHandedBack.HandedBack = true
-	later := rules.CheckRuledRelease(ifHandedBack, state, 0)
-	if later == nil || !rules.MayFollowADoubt(c) {
+	later := commitment.CheckRuledRelease(ifHandedBack, state, 0)
+	if later == nil || !commitment.MayFollowADoubt(c) {
 		return nil
 	}
 	at, err := s.shardOf(c.Subject)
@@ -35,7 +35,7 @@ func (s *service) checkFirstDoubt(ctx context.Context, c *tesselv1.Commitment, s
 		for _, listed := range answer.GetJournal().GetEntries() {
 			for _, change := range listed.Entry.Commitments {
 				if change.Id == c.Id {
-					traced = rules.Fold(traced, c.Subject, change, listed.Entry)
+					traced = commitment.Fold(traced, c.Subject, change, listed.Entry)
 				}
 			}
 			if read.After = listed.Entry.Position; read.After < c.Release.Position {

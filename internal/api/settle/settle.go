@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
-	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
@@ -253,7 +253,7 @@ func (h *held) poll(ctx context.Context, last *tesselv1.Settlement) *tesselv1.Se
 
 // outcome is what the receipt says of a commitment that its shard has.
 func (h *held) outcome(c *tesselv1.Commitment) *tesselv1.Settlement {
-	if h.receipt.Status == tesselv1.Status_PROVISIONAL && shard.OfRejectedStep(c) {
+	if h.receipt.Status == tesselv1.Status_PROVISIONAL && commitment.OfRejectedStep(c) {
 		// Only a lookup can give the request's verdict, since it may have been saved through the site as well.
 		return &tesselv1.Settlement{Reason: c.Settlement.Reason}
 	}

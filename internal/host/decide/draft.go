@@ -8,23 +8,21 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const usualEntryBytes = 4 << 10
 
 // Host is what deciding needs from the host that runs the subject.
 type Host interface {
-	Self() *tesselv1.Host
+	commitment.Holder
 	// NewID returns the id for a run's new commitment. A handler that was given up may still call it.
 	NewID(run uint64) string
 	// MayRelease reports whether a waiting commitment's action can start at
 	// once. If it can, the step releases it.
 	MayRelease(c *tesselv1.Commitment) bool
-	// MayHaveClosedKey reports whether any host may have checked a commitment in doubt.
-	MayHaveClosedKey(c *tesselv1.Commitment) bool
 	// EarlierWait is the end of a wait that an action's target asked an earlier process for, and that no step has. It is nil if there is none.
 	EarlierWait(action string) *timestamppb.Timestamp
 	// RunEnding reports whether a notice that the run ended is yet to be taken.
@@ -114,10 +112,10 @@ func (d *Draft) Veto(why *tesselv1.Refusal) { d.veto = why }
 
 // Blame names a commitment, or none, whose overdue handler is the cause of the veto. A settlement
 // ends that one's tries. Any other that the veto skips is put off, and runs before its outcome handler.
-func (d *Draft) Blame(commitment string) { d.blamed = commitment }
+func (d *Draft) Blame(id string) { d.blamed = id }
 
 // Spare names a commitment, or none, whose overdue handler runs in spite of the veto.
-func (d *Draft) Spare(commitment string) { d.spared = commitment }
+func (d *Draft) Spare(id string) { d.spared = id }
 
 // Empty reports whether the draft has changed no commitment, and plans no change.
 func (d *Draft) Empty() bool { return len(d.step.Entry.Commitments)+len(d.cancels) == 0 }
@@ -160,7 +158,7 @@ func (d *Draft) change(change *tesselv1.CommitmentChange) *tesselv1.Commitment {
 func (d *Draft) changeFrom(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) *tesselv1.Commitment {
 	entry := &d.step.Entry
 	entry.Commitments = append(entry.Commitments, change)
-	c := shard.Fold(before, d.view.subject, change, entry)
+	c := commitment.Fold(before, d.view.subject, change, entry)
 	d.view.owed.put(c)
 	return c
 }

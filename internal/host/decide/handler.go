@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
@@ -65,7 +66,7 @@ func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentC
 	if why := refusal.Clip(refused.Error()); d.bytes+len(why) <= decisionBytes {
 		change.HandlerFailure, d.bytes = why, d.bytes+len(why)
 	}
-	d.view.owed.put(shard.Fold(before, d.view.subject, change, &d.step.Entry))
+	d.view.owed.put(commitment.Fold(before, d.view.subject, change, &d.step.Entry))
 }
 
 // InOverdue names the commitment whose overdue handler the draft last called, unless it has called another since.
@@ -169,8 +170,7 @@ func (d *Draft) add(out *kind.Output) {
 		d.view.putTimer(shard.SetBy(entry, timer))
 	}
 	for _, open := range out.Opens {
-		d.change(&tesselv1.CommitmentChange{Id: open.ID, Change: &tesselv1.CommitmentChange_Open{Open: open.Promise}})
-		d.releasable = append(d.releasable, open.ID)
+		d.take(commitment.Promise(open.ID, open.Promise))
 	}
 	d.cancels = append(d.cancels, out.Cancels...)
 }

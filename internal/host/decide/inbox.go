@@ -2,12 +2,12 @@ package decide
 
 import (
 	"cmp"
-	"fmt"
 	"strings"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -33,25 +33,22 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 	case *tesselv1.InboxItem_Timer:
 		d.timerFired(item.Timer, discard)
 	case *tesselv1.InboxItem_Overdue:
-		d.overdue(d.view.owed.get(item.Overdue))
+		d.take(commitment.OnDeadline(d.view.owed.get(item.Overdue)))
 	case *tesselv1.InboxItem_Report:
 		d.Report(needed, item.Report)
 	case *tesselv1.InboxItem_HandlerRetry:
-		if shard.RetryIsDue(needed, item.HandlerRetry) {
-			d.notify(needed, &tesselv1.CommitmentChange{Id: needed.Id, Change: &tesselv1.CommitmentChange_HandlerRetried{HandlerRetried: true}})
+		if change := commitment.OnRetry(needed, item.HandlerRetry); change != nil {
+			d.notify(needed, change)
 		}
 	case *tesselv1.InboxItem_Ruling:
-		// It may have left doubt since the ruling was accepted, but cannot have started again.
-		if c := d.view.owed.get(item.Ruling.Commitment); InDoubt(c) || c.GetDoubt() != "" {
-			d.settle(item.Ruling.Commitment, item.Ruling.Settlement)
-		}
+		d.take(commitment.OnRuling(d.view.owed.get(item.Ruling.Commitment), item.Ruling))
 	case *tesselv1.InboxItem_Cancel:
-		d.cancel(d.view.owed.get(item.Cancel.Commitment), item.Cancel.By, item.Cancel.Reason)
+		d.take(commitment.Cancel(d.view.owed.get(item.Cancel.Commitment), item.Cancel.By, item.Cancel.Reason))
 	case *tesselv1.InboxItem_EndEcho:
 		d.step.Entry.EndsEcho = item.EndEcho
 		d.view.endEcho(item.EndEcho)
 	case *tesselv1.InboxItem_Verdict:
-		d.verdict(item.Verdict)
+		d.take(commitment.OnVerdict(d.view.owed.get(item.Verdict.Commitment), item.Verdict, d.host))
 	case *tesselv1.InboxItem_RunEnded:
 		d.runEnded(item.RunEnded)
 	}
@@ -100,48 +97,19 @@ func (d *Draft) timerFired(fired *tesselv1.FiredTimer, discard *tesselv1.Refusal
 	}
 }
 
-func (d *Draft) overdue(c *tesselv1.Commitment) {
-	if c == nil || c.Overdue {
-		return
-	}
-	d.notify(c, &tesselv1.CommitmentChange{Id: c.Id, Change: &tesselv1.CommitmentChange_Overdue{Overdue: true}})
-}
-
-func (d *Draft) verdict(verdict *tesselv1.KeyVerdict) {
-	c := d.view.owed.get(verdict.Commitment)
-	switch {
-	case !c.GetAwaitingKey():
-	case verdict.Granted:
-		d.keyGranted(c.Id)
-	case c.EchoMs == 0:
-		d.settle(c.Id, unstarted(d.host.Self().Name, lostKey(c, verdict)))
-	case Waiting(c):
-		d.doubt(c.Id, lostKey(c, verdict)+", but this one may have won it between a backup and its restore")
-	}
-}
-
 // Grant records a grant that did not come through the inbox.
 func (d *Draft) Grant(id string) {
 	d.step.save.Granted = id
-	d.keyGranted(id)
-}
-
-func (d *Draft) keyGranted(id string) {
-	d.change(&tesselv1.CommitmentChange{Id: id, Change: &tesselv1.CommitmentChange_KeyGranted{KeyGranted: true}})
-	d.releasable = append(d.releasable, id)
-}
-
-func lostKey(c *tesselv1.Commitment, verdict *tesselv1.KeyVerdict) string {
-	return fmt.Sprintf("key %q is held by commitment %s of %s", c.Promise.Key, verdict.HolderCommitment, verdict.HolderSubject)
+	d.take(commitment.GrantKey(id))
 }
 
 func (d *Draft) runEnded(ended *tesselv1.RunEnded) {
 	reason := cmp.Or(ended.Reason, "its run ended")
 	reason = strings.ToValidUTF8(reason[:min(len(reason), doubtBytes)], "")
-	for _, c := range d.view.Owed(Released) {
+	for _, c := range d.view.Owed(commitment.Released.Has) {
 		if c.Release.Run == ended.Run {
 			d.notBefore = d.host.EarlierWait(c.Promise.Action)
-			d.doubt(c.Id, reason)
+			d.take(commitment.Doubt(c.Id, reason))
 			d.notBefore = nil
 		}
 	}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
@@ -181,7 +181,7 @@ func (m *model) change(s *modelSubject, change *Change, entry *tesselv1.Entry, t
 		c.run, c.release = writer, &tesselv1.Release{Run: writer, Epoch: entry.Epoch, Position: entry.Position}
 	case change.GetHandBack():
 		report := taken.GetReport()
-		proved := report.GetUnstarted() && report.Commitment == c.id && shard.SameRelease(report.Release, c.release)
+		proved := report.GetUnstarted() && report.Commitment == c.id && commitment.SameRelease(report.Release, c.release)
 		require.True(m.t, c.state == open && (c.run == writer || c.givenUp) || c.state == inDoubt && proved, "%+v was handed back", c)
 		c.state, c.run, c.release, c.givenUp = open, 0, nil, false
 	case change.GetDoubt() != "":

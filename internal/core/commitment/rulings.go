@@ -1,32 +1,34 @@
-package shard
+package commitment
 
 import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
-// withRuling adds to a commitment, as it is shown, the ruling on it that waits in the inbox.
-func (v *view) withRuling(h *head, c *tesselv1.Commitment) *tesselv1.Commitment {
-	if c.State.Settled() {
-		return c
-	}
-	if ruling := v.waiting(h, aboutRuling(c.Id)).GetRuling(); ruling != nil {
-		c = shallowCopy(c)
-		c.PendingRuling = ruling.Settlement
-	}
-	return c
+// ruled reports whether an operator has settled a commitment.
+func ruled(c *tesselv1.Commitment) bool { return c.Settlement.GetBasis() == tesselv1.Basis_RULING }
+
+// takesRuling holds for one that has left doubt too. The ruling was accepted while it was in doubt, and comes before any new release.
+func takesRuling(c *tesselv1.Commitment) bool { return InDoubt.Has(c) || c.GetDoubt() != "" }
+
+func sameRuling(a, b *tesselv1.Settlement) bool {
+	return a.State == b.State && a.By == b.By && a.Reason == b.Reason
+}
+
+// contradicts reports whether evidence of an ending is the first against a ruling.
+func contradicts(c *tesselv1.Commitment, ending tesselv1.CommitmentState) bool {
+	return ruled(c) && c.Contradiction == nil && ending != c.State
 }
 
 // CheckFirstRuling refuses a ruling on a commitment that has another, applied or pending. A repeat passes.
 func CheckFirstRuling(c *tesselv1.Commitment, ruling *tesselv1.Settlement) *tesselv1.Refusal {
 	first := c.PendingRuling
-	if c.Settlement.GetBasis() == tesselv1.Basis_RULING {
+	if ruled(c) {
 		first = c.Settlement
 	}
-	if first == nil || first.State == ruling.State && first.By == ruling.By && first.Reason == ruling.Reason {
+	if first == nil || sameRuling(first, ruling) {
 		return nil
 	}
 	return wrongState("%s has ruled commitment %s %s already: %s", first.By, c.Id, first.State, first.Reason)
@@ -37,7 +39,7 @@ func CheckFirstRuling(c *tesselv1.Commitment, ruling *tesselv1.Settlement) *tess
 func CheckRuledKey(c *tesselv1.Commitment, key string) *tesselv1.Refusal {
 	site, _, _ := strings.Cut(c.Subject, "/")
 	switch {
-	case c.PendingRuling != nil, c.Settlement.GetBasis() == tesselv1.Basis_RULING:
+	case c.PendingRuling != nil, ruled(c):
 		return nil
 	case key == "" && c.FreshKeys > 0:
 		return wrongState("commitment %s has gone on under the fresh key %q; find out what became of that one, and name it in the ruling", c.Id, c.IdempotencyKey)
@@ -56,11 +58,11 @@ func MayFollowADoubt(c *tesselv1.Commitment) bool { return c.Release.GetPosition
 // CheckRuledRelease refuses a ruling that was made before the action's latest release. No position stands for the key's first doubt.
 // A repeat cannot undo work that was found done. A commitment that has a ruling passes, as in CheckRuledKey.
 func CheckRuledRelease(c *tesselv1.Commitment, state tesselv1.CommitmentState, releasedAt uint64) *tesselv1.Refusal {
-	laterDoubt := c.State == tesselv1.CommitmentState_IN_DOUBT && (c.HandedBack || c.Repeats > 0) && c.Promise.GetRepeat() != tesselv1.Repeat_HARMLESS
+	laterDoubt := InDoubt.Has(c) && (c.HandedBack || c.Repeats > 0) && c.Promise.GetRepeat() != tesselv1.Repeat_HARMLESS
 	switch {
 	case releasedAt == 0 && !laterDoubt, c.Release.GetPosition() <= releasedAt, state == tesselv1.CommitmentState_FULFILLED && c.Repeats > 0:
 		return nil
-	case c.PendingRuling != nil, c.Settlement.GetBasis() == tesselv1.Basis_RULING:
+	case c.PendingRuling != nil, ruled(c):
 		return nil
 	}
 	return wrongState("commitment %s was released again at position %d; find out what became of that call, and name that position in the ruling", c.Id, c.Release.Position)
@@ -73,7 +75,7 @@ func CheckRuledEcho(c *tesselv1.Commitment, state tesselv1.CommitmentState, echo
 	switch {
 	case c.EchoMs == 0, c.EchoMs == echoMS, state == tesselv1.CommitmentState_FULFILLED:
 		return nil
-	case c.PendingRuling != nil, c.State != tesselv1.CommitmentState_IN_DOUBT:
+	case c.PendingRuling != nil, !InDoubt.Has(c):
 		return nil
 	}
 	return wrongState("commitment %s is in doubt after a restore; find out whether the earlier site carried it out, and name its echo_ms, %d, in the ruling", c.Id, c.EchoMs)
@@ -89,27 +91,4 @@ func CheckRuledHistory(c *tesselv1.Commitment, state tesselv1.CommitmentState, a
 		return nil
 	}
 	return wrongState("servers were abandoned after commitment %s was looked into; find out whether it was carried out since, and name its abandonments, %d, in the ruling", c.Id, c.Abandonments)
-}
-
-// judgeRuling says whether a ruling is new.
-func (m *Machine) judgeRuling(h *head, row *pb.CommitmentRow, posted *tesselv1.Ruling) (bool, *tesselv1.Refusal) {
-	c, ruling := m.withRuling(h, shown(row)), posted.Settlement
-	second := CheckFirstRuling(c, ruling)
-	switch {
-	case !m.firstRules && (second != nil || c.PendingRuling != nil):
-		return false, second
-	case c.Settlement.GetBasis() == tesselv1.Basis_RULING && c.State == ruling.State:
-		return false, nil
-	case c.State != tesselv1.CommitmentState_IN_DOUBT:
-		return false, wrongState("commitment %s is %s, and only one in doubt can be ruled on", c.Id, c.State)
-	case posted.IdempotencyKey != "" && posted.IdempotencyKey != c.IdempotencyKey:
-		return false, wrongState("commitment %s is in doubt under the key %q, and the ruling is on another", c.Id, c.IdempotencyKey)
-	case c.PendingRuling != nil && c.PendingRuling.State != ruling.State:
-		return false, second
-	case posted.ReleasedAt == 0: // An earlier release posted it.
-		return true, nil
-	default:
-		later := CheckRuledRelease(c, ruling.GetState(), posted.ReleasedAt)
-		return later == nil, later
-	}
 }

@@ -1,8 +1,7 @@
-package shard
+package commitment
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
@@ -11,11 +10,29 @@ import (
 // started. It gets a fresh key if nothing ran under its own, and that may be closed. Or it is repeated,
 // if its action allows that. spec/again.pml is the model of these rules.
 
+// MayHaveRun reports whether a release of a commitment would be a repeat.
+func MayHaveRun(c *tesselv1.Commitment) bool { return InDoubt.Has(c) || c.EchoMs > 0 }
+
 // MayRepeat reports whether a commitment may be released although its action may have run.
 func MayRepeat(c *tesselv1.Commitment) bool {
 	repeat := c.Promise.GetRepeat()
 	return !c.CancelRequested && (repeat == tesselv1.Repeat_HARMLESS || repeat == tesselv1.Repeat_DEDUPLICATED && c.EchoMs == 0)
 }
+
+// Under reports whether a commitment is open under a release.
+func Under(c *tesselv1.Commitment, release *tesselv1.Release) bool {
+	return Released.Has(c) && SameRelease(c.Release, release)
+}
+
+// SameRelease reports whether two releases are one.
+func SameRelease(a, b *tesselv1.Release) bool {
+	return a != nil && b != nil && a.Run == b.Run && a.Epoch == b.Epoch && a.Position == b.Position
+}
+
+func nextKey(c *tesselv1.Commitment) string { return subject.FreshKey(c.Subject, c.Id, c.FreshKeys+1) }
+
+// cancels takes nil too.
+func cancels(s *tesselv1.Settlement) bool { return s.GetState() == tesselv1.CommitmentState_CANCELLED }
 
 // refusalSettles reports whether a call that was refused proves that no other call had an effect that matters.
 // After a backup the earlier site may have repeated the call, or gone on under a fresh key.
@@ -45,39 +62,23 @@ func Weigh(c *tesselv1.Commitment, report *tesselv1.Report) *tesselv1.Report {
 	return &tesselv1.Report{Commitment: report.Commitment, Release: report.Release, NotBefore: report.NotBefore, Outcome: &tesselv1.Report_Unknown{Unknown: unknown}}
 }
 
-// NextKey is the change of key that is due to a commitment whose key the runtime made.
-func NextKey(c *tesselv1.Commitment, basis tesselv1.Basis, reason string) *tesselv1.FreshKey {
-	return &tesselv1.FreshKey{OldKey: c.IdempotencyKey, NewKey: subject.FreshKey(c.Subject, c.Id, c.FreshKeys+1), Basis: basis, Reason: reason}
+// Concerns reports whether a report is on a commitment's present release, or says how an
+// action ended whose release was made after a backup, or that one of its repeated calls succeeded. c may be nil.
+func Concerns(report *tesselv1.Report, c *tesselv1.Commitment) bool {
+	settled := report.GetSettled()
+	return SameRelease(report.Release, c.GetRelease()) || report.Release != nil && settled.GetBasis() == tesselv1.Basis_REPORT &&
+		(c.GetEchoMs() > 0 || c.GetRepeats() > 0 && settled.State == tesselv1.CommitmentState_FULFILLED)
 }
 
-func (d *draft) forbidsFreshKey(c *tesselv1.Commitment, fresh *tesselv1.FreshKey) string {
-	switch due := NextKey(c, 0, ""); {
-	case c.State != tesselv1.CommitmentState_IN_DOUBT:
-		return "it is not in doubt"
-	case c.Promise.GetKey() != "":
-		return "the application chose its key"
-	case fresh.GetOldKey() != due.OldKey || fresh.NewKey != due.NewKey:
-		return "those are not its present key and its next"
-	case fresh.Basis == tesselv1.Basis_LOOKUP:
-		return ""
-	}
-	report := d.reportOn(c)
-	noEffect := report.GetUnstarted() || report.GetSettled().GetState() == tesselv1.CommitmentState_CANCELLED
-	return unless(fresh.Basis == tesselv1.Basis_REPORT && noEffect && c.Repeats == 0, "nothing proves that its action never ran")
+// provesUnstarted holds for one release only. After a backup there may have been another.
+func provesUnstarted(report *tesselv1.Report) bool {
+	return report.GetUnstarted() || report.GetSettled().GetBasis() == tesselv1.Basis_UNSTARTED
 }
 
-// confirmRelease is the last word before an action starts that has been in doubt. A holder
-// may have left that doubt before it saw a ruling or a wish, and a tractor cannot be refused for it.
-func (v *view) confirmRelease(c *pb.Confirm) *tesselv1.Refusal {
-	if c.Commitment == "" {
-		return nil
-	}
-	h, owed := v.head(c.Subject), v.commitment(c.Subject, c.Commitment).GetCommitment()
-	switch {
-	case owed.GetState() != tesselv1.CommitmentState_OPEN || owed.Release.GetPosition() != c.ReleasedAt:
-		return wrongState("the commitment is no longer open under that release")
-	case owed.CancelRequested, v.waiting(h, aboutRuling(owed.Id)) != nil, v.waiting(h, aboutCancel(owed.Id)) != nil:
-		return wrongState("a ruling or a cancel comes first")
-	}
-	return nil
+// FreesKey reports whether a change, which has left c as it is, gives its chosen key up:
+// it is cancelled without ever having started, or because its one call was refused.
+func (s Step) FreesKey(c *tesselv1.Commitment, change *Change) bool {
+	basis := change.GetSettle().GetBasis()
+	refused := basis == tesselv1.Basis_REPORT && cancels(c.Settlement) && c.Repeats == 0 && c.EchoMs == 0
+	return basis == tesselv1.Basis_UNSTARTED || refused && !s.FirstRules
 }

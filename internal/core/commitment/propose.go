@@ -1,0 +1,199 @@
+package commitment
+
+import (
+	"fmt"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// These functions say which change a holder makes of what it learns. They return nil if
+// there is none to make, and take nil for a commitment that the holder does not have.
+
+// Holder is what those choices need of the host that runs a commitment's subject.
+type Holder interface {
+	Self() *tesselv1.Host
+	// MayHaveClosedKey reports whether any host may have checked a commitment in doubt.
+	MayHaveClosedKey(c *tesselv1.Commitment) bool
+}
+
+// Promise opens a commitment.
+func Promise(id string, promise *tesselv1.Promise) *Change {
+	return &Change{Id: id, Change: &tesselv1.CommitmentChange_Open{Open: promise}}
+}
+
+// GrantKey records that the site has granted a chosen key.
+func GrantKey(id string) *Change {
+	return &Change{Id: id, Change: &tesselv1.CommitmentChange_KeyGranted{KeyGranted: true}}
+}
+
+// Doubt puts a commitment in doubt.
+func Doubt(id, reason string) *Change {
+	return &Change{Id: id, Change: &tesselv1.CommitmentChange_Doubt{Doubt: reason}}
+}
+
+func settling(id string, s *tesselv1.Settlement) *Change {
+	return &Change{Id: id, Change: &tesselv1.CommitmentChange_Settle{Settle: s}}
+}
+
+func unstarted(by, reason string) *tesselv1.Settlement {
+	return &tesselv1.Settlement{State: tesselv1.CommitmentState_CANCELLED, Basis: tesselv1.Basis_UNSTARTED, By: by, Reason: reason}
+}
+
+func freshKey(c *tesselv1.Commitment, basis tesselv1.Basis, reason string) *Change {
+	keys := &tesselv1.FreshKey{OldKey: c.IdempotencyKey, NewKey: nextKey(c), Basis: basis, Reason: reason}
+	return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_FreshKey{FreshKey: keys}}
+}
+
+// Due reports whether a holder has a move to make by itself: the commitment is not released, or is in doubt and may be repeated.
+func Due(c *tesselv1.Commitment) bool { return Unreleased.Has(c) || InDoubt.Has(c) && MayRepeat(c) }
+
+// Unwanted reports whether that move is to cancel it.
+func Unwanted(c *tesselv1.Commitment) bool { return withdrawable(c) && c.CancelRequested }
+
+// withdrawable reports whether a commitment has surely never started.
+func withdrawable(c *tesselv1.Commitment) bool { return Unreleased.Has(c) && c.EchoMs == 0 }
+
+// Start releases a commitment if nothing in its record holds it back and its host admits it, which is asked last.
+// One that may have run before a restore, and is not harmless, goes in doubt instead.
+func Start(c *tesselv1.Commitment, admits func(*tesselv1.Commitment) bool) *Change {
+	switch {
+	case Waiting.Has(c) && c.EchoMs > 0 && !MayRepeat(c):
+		return Doubt(c.Id, "it may have run between a backup and its restore")
+	case !Due(c) || c.AwaitingKey || c.CancelRequested || !admits(c):
+		return nil
+	default:
+		return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_Release{Release: true}}
+	}
+}
+
+// HandBack takes back a release that its run has not started and never will. A repeat goes back in doubt. c must not be nil.
+func HandBack(c *tesselv1.Commitment) *Change {
+	if c.Repeats > 0 {
+		return Doubt(c.Id, "its last repeat was not sent, but an earlier call may have been carried out")
+	}
+	return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_HandBack{HandBack: true}}
+}
+
+// Cancel settles a commitment that has surely never started, and otherwise is RequestCancel.
+func Cancel(c *tesselv1.Commitment, by, reason string) *Change {
+	if withdrawable(c) {
+		return settling(c.Id, unstarted(by, reason))
+	}
+	return RequestCancel(c, by)
+}
+
+// RequestCancel marks a commitment, so that it is not released again and its run gives it up if it can.
+func RequestCancel(c *tesselv1.Commitment, by string) *Change {
+	if c == nil || c.CancelRequested {
+		return nil
+	}
+	return &Change{Id: c.Id, By: by, Change: &tesselv1.CommitmentChange_CancelRequested{CancelRequested: true}}
+}
+
+// OnDeadline marks a commitment as overdue, once.
+func OnDeadline(c *tesselv1.Commitment) *Change {
+	if c == nil || c.Overdue {
+		return nil
+	}
+	return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_Overdue{Overdue: true}}
+}
+
+// OnRetry records that a handler which had failed runs again.
+func OnRetry(c *tesselv1.Commitment, retry *tesselv1.HandlerRetry) *Change {
+	if !RetryIsDue(c, retry) {
+		return nil
+	}
+	return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_HandlerRetried{HandlerRetried: true}}
+}
+
+// RetryIsDue reports whether a commitment's handler has neither succeeded nor failed again since a retry was asked for. Either may be nil.
+func RetryIsDue(c *tesselv1.Commitment, retry *tesselv1.HandlerRetry) bool {
+	return c.GetHandlerFailures() > 0 && c.Id == retry.GetCommitment() && c.HandlerFailures == retry.Failures
+}
+
+// OnRuling applies an operator's ruling to an unsettled commitment.
+func OnRuling(c *tesselv1.Commitment, ruling *tesselv1.Ruling) *Change {
+	if !takesRuling(c) {
+		return nil
+	}
+	return settling(c.Id, ruling.Settlement)
+}
+
+// OnVerdict records the site's word on a chosen key.
+func OnVerdict(c *tesselv1.Commitment, verdict *tesselv1.KeyVerdict, h Holder) *Change {
+	switch {
+	case !c.GetAwaitingKey():
+		return nil
+	case verdict.Granted:
+		return GrantKey(c.Id)
+	}
+	lost := fmt.Sprintf("key %q is held by commitment %s of %s", c.Promise.Key, verdict.HolderCommitment, verdict.HolderSubject)
+	switch {
+	case c.EchoMs == 0:
+		return settling(c.Id, unstarted(h.Self().Name, lost))
+	case Claiming.Has(c):
+		return Doubt(c.Id, lost+", but this one may have won it between a backup and its restore")
+	default:
+		return nil
+	}
+}
+
+// OnReport records what a run did with its release. c may be settled.
+func OnReport(c *tesselv1.Commitment, report *tesselv1.Report, h Holder) *Change {
+	if !Concerns(report, c) {
+		return nil
+	}
+	switch outcome := Weigh(c, report).Outcome.(type) {
+	case *tesselv1.Report_Settled:
+		// What refused a call that was in doubt may have been a closed key.
+		if cancels(outcome.Settled) && needsFreshKey(c, h) {
+			return freshKey(c, tesselv1.Basis_REPORT, outcome.Settled.Reason)
+		}
+		return OnEvidence(c, outcome.Settled)
+	case *tesselv1.Report_Unknown:
+		if Released.Has(c) {
+			return Doubt(c.Id, outcome.Unknown)
+		}
+	case *tesselv1.Report_Unstarted:
+		// A report that came after its run ended is behind the notice, so it finds the commitment in doubt.
+		const reason = "its run ended without starting it"
+		switch {
+		case needsFreshKey(c, h):
+			return freshKey(c, tesselv1.Basis_REPORT, reason)
+		case Released.Has(c), InDoubt.Has(c) && c.EchoMs == 0:
+			return HandBack(c)
+		case c.EchoMs == 0:
+			return OnEvidence(c, unstarted(h.Self().Name, reason))
+		}
+	}
+	return nil
+}
+
+// needsFreshKey reports whether a commitment whose one call had no effect can go on, but not under its key.
+func needsFreshKey(c *tesselv1.Commitment, h Holder) bool {
+	return InDoubt.Has(c) && c.Promise.Key == "" && c.EchoMs == 0 && c.Repeats == 0 && !c.CancelRequested && h.MayHaveClosedKey(c)
+}
+
+// OnEvidence settles a commitment, or has it go on if its key is closed and the runtime can
+// make another. If an operator has ruled otherwise, it flags the commitment. c must not be nil.
+func OnEvidence(c *tesselv1.Commitment, evidence *tesselv1.Settlement) *Change {
+	lookedUp := evidence.Basis == tesselv1.Basis_LOOKUP
+	closed := lookedUp && cancels(evidence)
+	switch chosen := c.Promise.Key != ""; {
+	case closed && (c.Reopened || c.EchoMs > 0 && !chosen):
+		return nil // It may have run under another key.
+	case lookedUp && !closed && c.EchoMs > 0 && chosen:
+		// The key was used, which does not say by whom. After the backup this one may have lost it, or have been cancelled and freed it.
+		return nil
+	case contradicts(c, evidence.State):
+		return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_Contradict{Contradict: evidence}}
+	case Settled.Has(c):
+		return nil
+	case closed && chosen:
+		evidence = evidence.CloneVT()
+		evidence.Basis = tesselv1.Basis_KEY_CLOSED
+	case closed && !c.CancelRequested:
+		return freshKey(c, evidence.Basis, evidence.Reason)
+	}
+	return settling(c.Id, evidence)
+}

@@ -1,0 +1,62 @@
+package commitment
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// Record is a commitment as its journal has it, with what only its shard knows. A host has the commitment alone.
+type Record = pb.CommitmentRow
+
+// Shown returns a commitment as the public sees it: in doubt from the moment
+// that its run ends, before any holder has written that down.
+func Shown(r *Record) *tesselv1.Commitment {
+	if r.Orphaned == "" || !Open.Has(r.Commitment) {
+		return r.Commitment
+	}
+	c := Copy(r.Commitment)
+	c.State, c.Doubt = tesselv1.CommitmentState_IN_DOUBT, r.Orphaned
+	return c
+}
+
+// Copy returns a copy that shares what c points to, and lacks what is worked out for each read.
+func Copy(c *tesselv1.Commitment) *tesselv1.Commitment {
+	to := new(tesselv1.Commitment)
+	copyTo(to, c)
+	return to
+}
+
+// CopyRecord is Copy for a record, into memory that has room for a commitment.
+func CopyRecord(to, r *Record) {
+	to.Ordinal, to.Orphaned, to.RetryUnixMs = r.Ordinal, r.Orphaned, r.RetryUnixMs
+	to.PassedRelease, to.OpenedUnixNs = r.PassedRelease, r.OpenedUnixNs
+	copyTo(to.Commitment, r.Commitment)
+}
+
+func copyTo(to, c *tesselv1.Commitment) {
+	*to = tesselv1.Commitment{
+		Subject:         c.Subject,
+		Id:              c.Id,
+		State:           c.State,
+		Promise:         c.Promise,
+		IdempotencyKey:  c.IdempotencyKey,
+		OpenedAt:        c.OpenedAt,
+		AwaitingKey:     c.AwaitingKey,
+		Release:         c.Release,
+		Doubt:           c.Doubt,
+		CancelRequested: c.CancelRequested,
+		Overdue:         c.Overdue,
+		Settlement:      c.Settlement,
+		Contradiction:   c.Contradiction,
+		HandlerFailure:  c.HandlerFailure,
+		HandlerFailures: c.HandlerFailures,
+		OverduePutOff:   c.OverduePutOff,
+		FreshKeys:       c.FreshKeys,
+		Repeats:         c.Repeats,
+		HandedBack:      c.HandedBack,
+		EchoMs:          c.EchoMs,
+		EchoUntilUnixMs: c.EchoUntilUnixMs,
+		Reopened:        c.Reopened,
+		NotBefore:       c.NotBefore,
+	}
+}

@@ -1,0 +1,45 @@
+package commitment
+
+import "github.com/tessel-freight/tessel/api/tesselv1"
+
+// A tractor's step that the shard rejects changes no commitment, but may prove something about one.
+
+const stepRejected = "it was opened in a provisional step, which was rejected"
+
+// Rejected returns a commitment that a rejected entry opens. It never started, since no release of it was ever saved.
+func Rejected(owner string, opening *Change, entry *tesselv1.Entry) *tesselv1.Commitment {
+	c := Fold(nil, owner, opening, entry)
+	settle(c, unstarted("", stepRejected))
+	return c
+}
+
+// OfRejectedStep reports whether a commitment is listed although no journal has the step that opened it.
+func OfRejectedStep(c *tesselv1.Commitment) bool {
+	s := c.GetSettlement()
+	return s.GetBasis() == tesselv1.Basis_UNSTARTED && s.By == "" && s.Reason == stepRejected
+}
+
+// Salvage returns the report that a change in a rejected step amounts to, or nil. If the change is a release that goes
+// on from the saved one, it says that this is passed: a later hand-back is of the new one, and proves nothing about it.
+func (s Step) Salvage(r *Record, change *Change) (report *tesselv1.Report, passed bool) {
+	entry, release := s.Entry, r.Commitment.Release
+	if r.Commitment.EchoMs > 0 {
+		// The backup may lack the release.
+		release = &tesselv1.Release{Run: entry.Run, Epoch: entry.Epoch}
+	}
+	if release.GetRun() != entry.Run || release.Epoch != entry.Epoch {
+		return nil, false
+	}
+	report, later := &tesselv1.Report{Commitment: change.Id, Release: release}, entry.Position > release.Position
+	switch settled := change.GetSettle(); {
+	case change.GetRelease():
+		return nil, later && release.Position != 0
+	case change.GetHandBack() && (s.FirstRules || later) && (r.PassedRelease == 0 || r.PassedRelease != release.Position):
+		report.Outcome, report.NotBefore = &tesselv1.Report_Unstarted{Unstarted: true}, change.NotBefore
+	case settled.GetBasis() == tesselv1.Basis_REPORT:
+		report.Outcome = &tesselv1.Report_Settled{Settled: settled}
+	default:
+		return nil, false
+	}
+	return report, false
+}

@@ -1,0 +1,236 @@
+package commitment
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+)
+
+// Change is one transition, as an entry records it.
+type Change = tesselv1.CommitmentChange
+
+// A transition is one sort of change. Its guard says why a step may not make it, or returns "".
+// Its effect sees the commitment in the phase that it leaves. Either may be nil.
+type transition struct {
+	// to is 0 for one that only marks a commitment.
+	from, to Phase
+	// otherwise says why it is refused in an unsettled phase that from lacks.
+	otherwise string
+	guard     func(Step, *Record, *Change) string
+	effect    func(*tesselv1.Commitment, *Change)
+}
+
+// move names a row of the table.
+type move uint8
+
+const (
+	unknown move = iota
+	open
+	grantKey
+	release
+	handBack
+	doubt
+	takeFreshKey
+	withdraw
+	settleByReport
+	settleByLookup
+	closeKey
+	settleByRuling
+	requestCancel
+	missDeadline
+	contradict
+	retryHandler
+)
+
+// transitions is the whole of what a step can do to a commitment. Step.forbidsOfEcho narrows it for an echo.
+var transitions = [...]transition{
+	unknown: {otherwise: "the change is of an unknown kind"},
+
+	// One with a chosen key is Claiming until its grant.
+	open:     {from: Absent, to: Waiting},
+	grantKey: {from: Claiming | InDoubt, otherwise: notGranted, guard: Step.guardGrant, effect: stopClaiming},
+
+	release:  {from: Unreleased | InDoubt, to: Released, otherwise: releasedAlready, guard: Step.guardRelease, effect: countRepeat},
+	handBack: {from: Released | InDoubt, to: Waiting, otherwise: notReleased, guard: Step.guardHandBack, effect: noteHandBack},
+
+	doubt:        {from: Open, to: InDoubt, otherwise: notOpenAndReleased, guard: Step.guardDoubt, effect: noteDoubt},
+	takeFreshKey: {from: InDoubt, to: Waiting, otherwise: "it is not in doubt", guard: Step.guardFreshKey, effect: changeKey},
+
+	withdraw:       {from: Unsettled, to: Settled, guard: Step.guardWithdrawal},
+	settleByReport: {from: Unsettled, to: Settled, guard: Step.guardReport},
+	settleByLookup: {from: InDoubt, to: Settled, otherwise: "only a commitment in doubt is settled by a lookup"},
+	closeKey:       {from: InDoubt, to: Settled, otherwise: notClosable, guard: Step.guardClosing},
+	settleByRuling: {from: Unsettled, to: Settled, guard: Step.guardRuling},
+
+	requestCancel: {from: Unsettled, effect: markUnwanted},
+	missDeadline:  {from: Unsettled, guard: Step.guardOverdue, effect: markOverdue},
+	contradict:    {from: Settled, otherwise: noRulingAgainst, guard: Step.guardContradiction, effect: markContradicted},
+	retryHandler:  {from: Unsettled | Settled, guard: Step.guardRetry},
+}
+
+func moveOf(change *Change) move {
+	switch change := change.Change.(type) {
+	case *tesselv1.CommitmentChange_Open:
+		return open
+	case *tesselv1.CommitmentChange_KeyGranted:
+		return grantKey
+	case *tesselv1.CommitmentChange_Release:
+		return release
+	case *tesselv1.CommitmentChange_HandBack:
+		return handBack
+	case *tesselv1.CommitmentChange_Doubt:
+		return doubt
+	case *tesselv1.CommitmentChange_FreshKey:
+		return takeFreshKey
+	case *tesselv1.CommitmentChange_Settle:
+		return settlingBy(change.Settle.GetBasis())
+	case *tesselv1.CommitmentChange_CancelRequested:
+		return requestCancel
+	case *tesselv1.CommitmentChange_Overdue:
+		return missDeadline
+	case *tesselv1.CommitmentChange_Contradict:
+		return contradict
+	case *tesselv1.CommitmentChange_HandlerRetried:
+		return retryHandler
+	default:
+		return unknown
+	}
+}
+
+func settlingBy(basis tesselv1.Basis) move {
+	switch basis {
+	case tesselv1.Basis_UNSTARTED:
+		return withdraw
+	case tesselv1.Basis_LOOKUP:
+		return settleByLookup
+	case tesselv1.Basis_KEY_CLOSED:
+		return closeKey
+	case tesselv1.Basis_RULING:
+		return settleByRuling
+	default: // No run vouches for a basis that is unknown.
+		return settleByReport
+	}
+}
+
+// Forbids says why the step may not make a change, or returns "". r is nil if there is no such commitment.
+func (s Step) Forbids(r *Record, change *Change) string {
+	c, t := r.GetCommitment(), &transitions[moveOf(change)]
+	phase := PhaseOf(c)
+	if phase&Unsettled != 0 && c.EchoMs > 0 {
+		if why := s.forbidsOfEcho(c, change); why != "" {
+			return why
+		}
+	}
+	switch {
+	case t.from&phase != 0 && t.guard == nil:
+		return ""
+	case t.from&phase != 0:
+		return t.guard(s, r, change)
+	case phase == Absent:
+		return "it does not exist"
+	case t.from == Absent:
+		return "it exists already"
+	case phase == Settled:
+		return "it is settled, which is final"
+	default:
+		return t.otherwise
+	}
+}
+
+// Fold returns a commitment as it stands after a valid change, which entry holds.
+// c is nil for a change that opens it, and is never modified.
+func Fold(c *tesselv1.Commitment, owner string, change *Change, entry *tesselv1.Entry) *tesselv1.Commitment {
+	after := new(tesselv1.Commitment)
+	if c != nil {
+		copyTo(after, c)
+	}
+	fold(after, nil, owner, change, entry)
+	return after
+}
+
+// Apply is Fold for a record, in place. It leaves alone what the commitment points to, and uses room, unless that is nil, for a new release.
+func Apply(r *Record, room *tesselv1.Release, owner string, change *Change, entry *tesselv1.Entry) {
+	fold(r.Commitment, room, owner, change, entry)
+	if change.GetRelease() || r.Commitment.Release == nil {
+		r.Orphaned = ""
+	}
+}
+
+func fold(c *tesselv1.Commitment, room *tesselv1.Release, owner string, change *Change, entry *tesselv1.Entry) {
+	t := &transitions[moveOf(change)]
+	if t.from == Absent {
+		begin(c, owner, change, entry)
+	} else {
+		takeNotes(c, change)
+	}
+	if t.effect != nil {
+		t.effect(c, change)
+	}
+	switch t.to {
+	case Waiting:
+		c.State, c.Release = tesselv1.CommitmentState_OPEN, nil
+	case Released:
+		if room == nil {
+			room = new(tesselv1.Release)
+		}
+		room.Run, room.Epoch, room.Position = entry.Run, entry.Epoch, entry.Position
+		c.State, c.Release = tesselv1.CommitmentState_OPEN, room
+	case InDoubt:
+		c.State = tesselv1.CommitmentState_IN_DOUBT
+	case Settled:
+		settle(c, change.GetSettle())
+	default:
+	}
+}
+
+func begin(c *tesselv1.Commitment, owner string, change *Change, entry *tesselv1.Entry) {
+	promise := change.GetOpen()
+	*c = tesselv1.Commitment{
+		Subject:         owner,
+		Id:              change.Id,
+		Promise:         promise,
+		IdempotencyKey:  subject.IdempotencyKey(owner, change.Id, promise.Key),
+		OpenedAt:        entry.Position,
+		AwaitingKey:     promise.Key != "",
+		EchoMs:          entry.EchoMs,
+		EchoUntilUnixMs: entry.EchoUntilUnixMs,
+		Reopened:        entry.EchoMs > 0,
+	}
+}
+
+// takeNotes keeps what any change may bear beside its transition.
+func takeNotes(c *tesselv1.Commitment, change *Change) {
+	if change.HandlerFailure != "" {
+		c.HandlerFailure, c.HandlerFailures = change.HandlerFailure, c.HandlerFailures+1
+		c.OverduePutOff = change.OverduePutOff
+	} else if change.GetSettle() != nil || change.GetHandlerRetried() {
+		// A subject that has heard how it ended need not hear that it was late.
+		c.HandlerFailure, c.HandlerFailures, c.OverduePutOff = "", 0, false
+	}
+	if change.NotBefore != nil || change.GetRelease() || change.GetSettle() != nil {
+		c.NotBefore = change.NotBefore
+	}
+}
+
+func settle(c *tesselv1.Commitment, s *tesselv1.Settlement) {
+	c.State, c.Settlement, c.AwaitingKey = s.GetState(), s, false
+}
+
+func countRepeat(c *tesselv1.Commitment, _ *Change) {
+	if MayHaveRun(c) {
+		c.Repeats++
+	}
+}
+
+func changeKey(c *tesselv1.Commitment, change *Change) {
+	c.IdempotencyKey, c.FreshKeys = change.GetFreshKey().GetNewKey(), c.FreshKeys+1
+	c.Repeats, c.HandedBack = 0, false
+}
+
+func stopClaiming(c *tesselv1.Commitment, _ *Change)   { c.AwaitingKey = false }
+func noteHandBack(c *tesselv1.Commitment, _ *Change)   { c.HandedBack = c.HandedBack || InDoubt.Has(c) }
+func noteDoubt(c *tesselv1.Commitment, change *Change) { c.Doubt = change.GetDoubt() }
+func markUnwanted(c *tesselv1.Commitment, _ *Change)   { c.CancelRequested = true }
+func markOverdue(c *tesselv1.Commitment, _ *Change)    { c.Overdue = true }
+func markContradicted(c *tesselv1.Commitment, change *Change) {
+	c.Contradiction = change.GetContradict()
+}
