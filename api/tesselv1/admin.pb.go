@@ -22,6 +22,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// PendingWork says what an abandonment does to the timers, messages, queued requests and commitments that wait in a shard.
+type PendingWork int32
+
+const (
+	// It runs again, though lost steps may have done it. The site's upgrade to version 5 is not finished.
+	PendingWork_PENDING_WORK_REPEATS PendingWork = 0
+	// It is an echo, as after a restore, so its actions are in doubt.
+	PendingWork_PENDING_WORK_ECHOES PendingWork = 1
+	// It goes on, since the survivors prove that no saved step is lost.
+	PendingWork_PENDING_WORK_PROVED_NEW PendingWork = 2
+	// It goes on, on the operator's word.
+	PendingWork_PENDING_WORK_RULED_NEW PendingWork = 3
+)
+
+// Enum value maps for PendingWork.
+var (
+	PendingWork_name = map[int32]string{
+		0: "PENDING_WORK_REPEATS",
+		1: "PENDING_WORK_ECHOES",
+		2: "PENDING_WORK_PROVED_NEW",
+		3: "PENDING_WORK_RULED_NEW",
+	}
+	PendingWork_value = map[string]int32{
+		"PENDING_WORK_REPEATS":    0,
+		"PENDING_WORK_ECHOES":     1,
+		"PENDING_WORK_PROVED_NEW": 2,
+		"PENDING_WORK_RULED_NEW":  3,
+	}
+)
+
+func (x PendingWork) Enum() *PendingWork {
+	p := new(PendingWork)
+	*p = x
+	return p
+}
+
+func (x PendingWork) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PendingWork) Descriptor() protoreflect.EnumDescriptor {
+	return file_tessel_v1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (PendingWork) Type() protoreflect.EnumType {
+	return &file_tessel_v1_admin_proto_enumTypes[0]
+}
+
+func (x PendingWork) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PendingWork.Descriptor instead.
+func (PendingWork) EnumDescriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
 type ServerState int32
 
 const (
@@ -61,11 +118,11 @@ func (x ServerState) String() string {
 }
 
 func (ServerState) Descriptor() protoreflect.EnumDescriptor {
-	return file_tessel_v1_admin_proto_enumTypes[0].Descriptor()
+	return file_tessel_v1_admin_proto_enumTypes[1].Descriptor()
 }
 
 func (ServerState) Type() protoreflect.EnumType {
-	return &file_tessel_v1_admin_proto_enumTypes[0]
+	return &file_tessel_v1_admin_proto_enumTypes[1]
 }
 
 func (x ServerState) Number() protoreflect.EnumNumber {
@@ -74,7 +131,7 @@ func (x ServerState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ServerState.Descriptor instead.
 func (ServerState) EnumDescriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
 type GetSiteRequest struct {
@@ -196,8 +253,10 @@ type AbandonRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	// Servers that are stopped, and whose disks are gone for good.
-	Servers       []string `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
-	Yes           bool     `protobuf:"varint,3,opt,name=yes,proto3" json:"yes,omitempty"`
+	Servers []string `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
+	Yes     bool     `protobuf:"varint,3,opt,name=yes,proto3" json:"yes,omitempty"`
+	// The operator knows that the survivors have every saved step. Pending work then goes on as new work.
+	NothingLost   bool `protobuf:"varint,4,opt,name=nothing_lost,json=nothingLost,proto3" json:"nothing_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +308,13 @@ func (x *AbandonRequest) GetServers() []string {
 func (x *AbandonRequest) GetYes() bool {
 	if x != nil {
 		return x.Yes
+	}
+	return false
+}
+
+func (x *AbandonRequest) GetNothingLost() bool {
+	if x != nil {
+		return x.NothingLost
 	}
 	return false
 }
@@ -314,7 +380,8 @@ type ShardLoss struct {
 	// It has gone on.
 	Forced bool `protobuf:"varint,7,opt,name=forced,proto3" json:"forced,omitempty"`
 	// Why it cannot go on.
-	Obstacle      string `protobuf:"bytes,8,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Obstacle      string      `protobuf:"bytes,8,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	PendingWork   PendingWork `protobuf:"varint,9,opt,name=pending_work,json=pendingWork,proto3,enum=tessel.v1.PendingWork" json:"pending_work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +470,13 @@ func (x *ShardLoss) GetObstacle() string {
 		return x.Obstacle
 	}
 	return ""
+}
+
+func (x *ShardLoss) GetPendingWork() PendingWork {
+	if x != nil {
+		return x.PendingWork
+	}
+	return PendingWork_PENDING_WORK_REPEATS
 }
 
 type BackupRequest struct {
@@ -1618,7 +1692,7 @@ var File_tessel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\"E\n" +
+	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x15tessel/v1/since.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\"E\n" +
 	"\x0eGetSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1626,13 +1700,14 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\rServerRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\"P\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"y\n" +
 	"\x0eAbandonRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x10\n" +
-	"\x03yes\x18\x03 \x01(\bR\x03yes\";\n" +
+	"\x03yes\x18\x03 \x01(\bR\x03yes\x12'\n" +
+	"\fnothing_lost\x18\x04 \x01(\bB\x04\x88\xb5\x18\x05R\vnothingLost\";\n" +
 	"\vAbandonment\x12,\n" +
-	"\x06shards\x18\x01 \x03(\v2\x14.tessel.v1.ShardLossR\x06shards\"\xd3\x01\n" +
+	"\x06shards\x18\x01 \x03(\v2\x14.tessel.v1.ShardLossR\x06shards\"\x94\x02\n" +
 	"\tShardLoss\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\acontrol\x18\x02 \x01(\bR\acontrol\x12\x12\n" +
@@ -1641,7 +1716,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\twitnessed\x18\x05 \x01(\x04R\twitnessed\x12\x1c\n" +
 	"\tsurvivors\x18\x06 \x03(\tR\tsurvivors\x12\x16\n" +
 	"\x06forced\x18\a \x01(\bR\x06forced\x12\x1a\n" +
-	"\bobstacle\x18\b \x01(\tR\bobstacle\"\x92\x01\n" +
+	"\bobstacle\x18\b \x01(\tR\bobstacle\x12?\n" +
+	"\fpending_work\x18\t \x01(\x0e2\x16.tessel.v1.PendingWorkB\x04\x88\xb5\x18\x05R\vpendingWork\"\x92\x01\n" +
 	"\rBackupRequest\x12$\n" +
 	"\x0emib_per_second\x18\x01 \x01(\rR\fmibPerSecond\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x1d\n" +
@@ -1758,7 +1834,12 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x11continuous_backup\x18\a \x01(\bR\x10continuousBackup\x127\n" +
 	"\tbacked_up\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\bbackedUp\x12%\n" +
 	"\x0ebackup_failure\x18\t \x01(\tR\rbackupFailure\x12!\n" +
-	"\vunconfirmed\x18\x9a\x03 \x01(\bR\vunconfirmed*_\n" +
+	"\vunconfirmed\x18\x9a\x03 \x01(\bR\vunconfirmed*\x7f\n" +
+	"\vPendingWork\x12\x18\n" +
+	"\x14PENDING_WORK_REPEATS\x10\x00\x12\x17\n" +
+	"\x13PENDING_WORK_ECHOES\x10\x01\x12\x1b\n" +
+	"\x17PENDING_WORK_PROVED_NEW\x10\x02\x12\x1a\n" +
+	"\x16PENDING_WORK_RULED_NEW\x10\x03\x1a\x04\x88\xb5\x18\x05*_\n" +
 	"\vServerState\x12\x1c\n" +
 	"\x18SERVER_STATE_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1789,76 +1870,78 @@ func file_tessel_v1_admin_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_admin_proto_rawDescData
 }
 
-var file_tessel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tessel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tessel_v1_admin_proto_goTypes = []any{
-	(ServerState)(0),               // 0: tessel.v1.ServerState
-	(*GetSiteRequest)(nil),         // 1: tessel.v1.GetSiteRequest
-	(*ServerRequest)(nil),          // 2: tessel.v1.ServerRequest
-	(*AbandonRequest)(nil),         // 3: tessel.v1.AbandonRequest
-	(*Abandonment)(nil),            // 4: tessel.v1.Abandonment
-	(*ShardLoss)(nil),              // 5: tessel.v1.ShardLoss
-	(*BackupRequest)(nil),          // 6: tessel.v1.BackupRequest
-	(*BackupPiece)(nil),            // 7: tessel.v1.BackupPiece
-	(*MoveSubjectRequest)(nil),     // 8: tessel.v1.MoveSubjectRequest
-	(*TakeOverSubjectRequest)(nil), // 9: tessel.v1.TakeOverSubjectRequest
-	(*BeginDecisionRequest)(nil),   // 10: tessel.v1.BeginDecisionRequest
-	(*DecisionToken)(nil),          // 11: tessel.v1.DecisionToken
-	(*SiteStatus)(nil),             // 12: tessel.v1.SiteStatus
-	(*HostStatus)(nil),             // 13: tessel.v1.HostStatus
-	(*Repair)(nil),                 // 14: tessel.v1.Repair
-	(*Breaker)(nil),                // 15: tessel.v1.Breaker
-	(*ShardStatus)(nil),            // 16: tessel.v1.ShardStatus
-	(*ArchiveStatus)(nil),          // 17: tessel.v1.ArchiveStatus
-	(*timestamppb.Timestamp)(nil),  // 18: google.protobuf.Timestamp
-	(*TractorStatus)(nil),          // 19: tessel.v1.TractorStatus
-	(*Stalled)(nil),                // 20: tessel.v1.Stalled
-	(*CodeInUse)(nil),              // 21: tessel.v1.CodeInUse
-	(HostClass)(0),                 // 22: tessel.v1.HostClass
-	(*Description)(nil),            // 23: tessel.v1.Description
+	(PendingWork)(0),               // 0: tessel.v1.PendingWork
+	(ServerState)(0),               // 1: tessel.v1.ServerState
+	(*GetSiteRequest)(nil),         // 2: tessel.v1.GetSiteRequest
+	(*ServerRequest)(nil),          // 3: tessel.v1.ServerRequest
+	(*AbandonRequest)(nil),         // 4: tessel.v1.AbandonRequest
+	(*Abandonment)(nil),            // 5: tessel.v1.Abandonment
+	(*ShardLoss)(nil),              // 6: tessel.v1.ShardLoss
+	(*BackupRequest)(nil),          // 7: tessel.v1.BackupRequest
+	(*BackupPiece)(nil),            // 8: tessel.v1.BackupPiece
+	(*MoveSubjectRequest)(nil),     // 9: tessel.v1.MoveSubjectRequest
+	(*TakeOverSubjectRequest)(nil), // 10: tessel.v1.TakeOverSubjectRequest
+	(*BeginDecisionRequest)(nil),   // 11: tessel.v1.BeginDecisionRequest
+	(*DecisionToken)(nil),          // 12: tessel.v1.DecisionToken
+	(*SiteStatus)(nil),             // 13: tessel.v1.SiteStatus
+	(*HostStatus)(nil),             // 14: tessel.v1.HostStatus
+	(*Repair)(nil),                 // 15: tessel.v1.Repair
+	(*Breaker)(nil),                // 16: tessel.v1.Breaker
+	(*ShardStatus)(nil),            // 17: tessel.v1.ShardStatus
+	(*ArchiveStatus)(nil),          // 18: tessel.v1.ArchiveStatus
+	(*timestamppb.Timestamp)(nil),  // 19: google.protobuf.Timestamp
+	(*TractorStatus)(nil),          // 20: tessel.v1.TractorStatus
+	(*Stalled)(nil),                // 21: tessel.v1.Stalled
+	(*CodeInUse)(nil),              // 22: tessel.v1.CodeInUse
+	(HostClass)(0),                 // 23: tessel.v1.HostClass
+	(*Description)(nil),            // 24: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
-	5,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
-	18, // 1: tessel.v1.BackupPiece.taken:type_name -> google.protobuf.Timestamp
-	13, // 2: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
-	16, // 3: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
-	16, // 4: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
-	19, // 5: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
-	20, // 6: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
-	21, // 7: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
-	17, // 8: tessel.v1.SiteStatus.archive:type_name -> tessel.v1.ArchiveStatus
-	22, // 9: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
-	0,  // 10: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	18, // 11: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
-	18, // 12: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
-	15, // 13: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
-	14, // 14: tessel.v1.HostStatus.repair:type_name -> tessel.v1.Repair
-	20, // 15: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
-	18, // 16: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
-	18, // 17: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
-	1,  // 18: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	2,  // 19: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 20: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	2,  // 21: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	3,  // 22: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	6,  // 23: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
-	8,  // 24: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	9,  // 25: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	10, // 26: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
-	12, // 27: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	12, // 28: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	12, // 29: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	12, // 30: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	4,  // 31: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	7,  // 32: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	23, // 33: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	23, // 34: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	11, // 35: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
-	27, // [27:36] is the sub-list for method output_type
-	18, // [18:27] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
+	0,  // 1: tessel.v1.ShardLoss.pending_work:type_name -> tessel.v1.PendingWork
+	19, // 2: tessel.v1.BackupPiece.taken:type_name -> google.protobuf.Timestamp
+	14, // 3: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
+	17, // 4: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
+	17, // 5: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
+	20, // 6: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
+	21, // 7: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
+	22, // 8: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
+	18, // 9: tessel.v1.SiteStatus.archive:type_name -> tessel.v1.ArchiveStatus
+	23, // 10: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	1,  // 11: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
+	19, // 12: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
+	19, // 13: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
+	16, // 14: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
+	15, // 15: tessel.v1.HostStatus.repair:type_name -> tessel.v1.Repair
+	21, // 16: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
+	19, // 17: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
+	19, // 18: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
+	2,  // 19: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	3,  // 20: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	3,  // 21: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	3,  // 22: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	4,  // 23: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
+	7,  // 24: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	9,  // 25: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	10, // 26: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	11, // 27: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
+	13, // 28: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	13, // 29: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	13, // 30: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	13, // 31: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	5,  // 32: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	8,  // 33: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	24, // 34: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	24, // 35: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	12, // 36: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
+	28, // [28:37] is the sub-list for method output_type
+	19, // [19:28] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_admin_proto_init() }
@@ -1869,6 +1952,7 @@ func file_tessel_v1_admin_proto_init() {
 	file_tessel_v1_code_proto_init()
 	file_tessel_v1_journal_proto_init()
 	file_tessel_v1_parked_proto_init()
+	file_tessel_v1_since_proto_init()
 	file_tessel_v1_subjects_proto_init()
 	file_tessel_v1_tractor_proto_init()
 	type x struct{}
@@ -1876,7 +1960,7 @@ func file_tessel_v1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_admin_proto_rawDesc), len(file_tessel_v1_admin_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -66,6 +66,7 @@ func (m *AbandonRequest) CloneVT() *AbandonRequest {
 	r := new(AbandonRequest)
 	r.Site = m.Site
 	r.Yes = m.Yes
+	r.NothingLost = m.NothingLost
 	if rhs := m.Servers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -117,6 +118,7 @@ func (m *ShardLoss) CloneVT() *ShardLoss {
 	r.Witnessed = m.Witnessed
 	r.Forced = m.Forced
 	r.Obstacle = m.Obstacle
+	r.PendingWork = m.PendingWork
 	if rhs := m.Survivors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -615,6 +617,16 @@ func (m *AbandonRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NothingLost {
+		i--
+		if m.NothingLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Yes {
 		i--
 		if m.Yes {
@@ -718,6 +730,11 @@ func (m *ShardLoss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PendingWork != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingWork))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Obstacle) > 0 {
 		i -= len(m.Obstacle)
@@ -1943,6 +1960,9 @@ func (m *AbandonRequest) SizeVT() (n int) {
 	if m.Yes {
 		n += 2
 	}
+	if m.NothingLost {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1997,6 +2017,9 @@ func (m *ShardLoss) SizeVT() (n int) {
 	l = len(m.Obstacle)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PendingWork != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingWork))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2815,6 +2838,26 @@ func (m *AbandonRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Yes = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NothingLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NothingLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3144,6 +3187,25 @@ func (m *ShardLoss) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Obstacle = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingWork", wireType)
+			}
+			m.PendingWork = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingWork |= PendingWork(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6569,6 +6631,26 @@ func (m *AbandonRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Yes = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NothingLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NothingLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6910,6 +6992,25 @@ func (m *ShardLoss) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Obstacle = stringValue
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingWork", wireType)
+			}
+			m.PendingWork = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingWork |= PendingWork(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -118,7 +118,11 @@ type Batch struct {
 	// The old entries that these commands lacked when they were first applied.
 	Excerpts []*Excerpt `protobuf:"bytes,161,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
 	// How often the shard has been forced to go on, as in multiraft.Forcings.
-	Forcings      uint64 `protobuf:"varint,430,opt,name=forcings,proto3" json:"forcings,omitempty"`
+	Forcings uint64 `protobuf:"varint,430,opt,name=forcings,proto3" json:"forcings,omitempty"`
+	// Never in a log: it is applied as the shard is forced to go on, if saved steps may be lost. It is the time of that.
+	AbandonedUnixMs int64 `protobuf:"varint,431,opt,name=abandoned_unix_ms,json=abandonedUnixMs,proto3" json:"abandoned_unix_ms,omitempty"`
+	// It only marks some more of the work that was pending then. It has no reading of the shard's clock.
+	Marks         bool `protobuf:"varint,432,opt,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +260,20 @@ func (x *Batch) GetForcings() uint64 {
 		return x.Forcings
 	}
 	return 0
+}
+
+func (x *Batch) GetAbandonedUnixMs() int64 {
+	if x != nil {
+		return x.AbandonedUnixMs
+	}
+	return 0
+}
+
+func (x *Batch) GetMarks() bool {
+	if x != nil {
+		return x.Marks
+	}
+	return false
 }
 
 // Restoration cuts a shard off from the site whose backup it comes from.
@@ -753,9 +771,11 @@ type Step struct {
 	LeaseMs uint32 `protobuf:"varint,5,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// The commitment that the key's shard has told the writer is granted its key. The entry may
 	// record that without taking a verdict from the inbox, and the claim then leaves its queue.
-	Granted       string `protobuf:"bytes,6,opt,name=granted,proto3" json:"granted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Granted string `protobuf:"bytes,6,opt,name=granted,proto3" json:"granted,omitempty"`
+	// When the step's request was first sent, or 0 if that is not known. It may be a retry of one that an abandonment gave up.
+	FirstSentUnixMs int64 `protobuf:"varint,7,opt,name=first_sent_unix_ms,json=firstSentUnixMs,proto3" json:"first_sent_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -828,6 +848,13 @@ func (x *Step) GetGranted() string {
 		return x.Granted
 	}
 	return ""
+}
+
+func (x *Step) GetFirstSentUnixMs() int64 {
+	if x != nil {
+		return x.FirstSentUnixMs
+	}
+	return 0
 }
 
 // Upload is a stretch of a tractor's spool.
@@ -1009,9 +1036,11 @@ type Post struct {
 	// For a leader's own move.
 	Seen *Whereabouts `protobuf:"bytes,240,opt,name=seen,proto3" json:"seen,omitempty"`
 	// For a ruling that ends an echo: only count.
-	DryRun        bool `protobuf:"varint,410,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DryRun bool `protobuf:"varint,410,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// For a request: as in Step.
+	FirstSentUnixMs int64 `protobuf:"varint,411,opt,name=first_sent_unix_ms,json=firstSentUnixMs,proto3" json:"first_sent_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Post) Reset() {
@@ -1084,6 +1113,13 @@ func (x *Post) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *Post) GetFirstSentUnixMs() int64 {
+	if x != nil {
+		return x.FirstSentUnixMs
+	}
+	return 0
 }
 
 // Whereabouts is where a subject stood when a leader decided to move it. The move does nothing if that has changed.
@@ -2120,7 +2156,9 @@ type Parcel struct {
 	// Set if it is sent again after a forced recovery of its receiver's shard: the time of its entry. The lost steps may have handled it since.
 	LostSinceUnixMs int64 `protobuf:"varint,430,opt,name=lost_since_unix_ms,json=lostSinceUnixMs,proto3" json:"lost_since_unix_ms,omitempty"`
 	// Only in a cut: a tractor's chain went on unbroken, so the entries from here may be the lost ones, uploaded again.
-	Resumed       bool `protobuf:"varint,431,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	Resumed bool `protobuf:"varint,431,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// When the sender's shard saved the message. Only a shard that has been forced is told, since its lost steps may have taken it.
+	WrittenUnixMs int64 `protobuf:"varint,432,opt,name=written_unix_ms,json=writtenUnixMs,proto3" json:"written_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2250,6 +2288,13 @@ func (x *Parcel) GetResumed() bool {
 		return x.Resumed
 	}
 	return false
+}
+
+func (x *Parcel) GetWrittenUnixMs() int64 {
+	if x != nil {
+		return x.WrittenUnixMs
+	}
+	return 0
 }
 
 type isParcel_Content interface {
@@ -2991,7 +3036,7 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xaf\x04\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xff\x04\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -3010,7 +3055,9 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x12,\n" +
 	"\x04seal\x18\xa0\x01 \x01(\v2\x17.tessel.cluster.SegmentR\x04seal\x124\n" +
 	"\bexcerpts\x18\xa1\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\bexcerpts\x12\x1b\n" +
-	"\bforcings\x18\xae\x03 \x01(\x04R\bforcingsB\x0e\n" +
+	"\bforcings\x18\xae\x03 \x01(\x04R\bforcings\x121\n" +
+	"\x11abandoned_unix_ms\x18\xaf\x03 \x01(\x03B\x04\x88\xb5\x18\x05R\x0fabandonedUnixMs\x12\x1b\n" +
+	"\x05marks\x18\xb0\x03 \x01(\bB\x04\x88\xb5\x18\x05R\x05marksB\x0e\n" +
 	"\f_most_alarms\"\xa8\x02\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
@@ -3044,14 +3091,15 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\barchived\x18\xaa\x01 \x01(\x04H\x00R\barchived\x124\n" +
 	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asending\x12(\n" +
 	"\x0earchive_marked\x18\xf0\x01 \x01(\x06H\x00R\rarchiveMarkedB\t\n" +
-	"\acommand\"\xc6\x01\n" +
+	"\acommand\"\xf9\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
 	"\x05entry\x18\x03 \x01(\fR\x05entry\x124\n" +
 	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x19\n" +
 	"\blease_ms\x18\x05 \x01(\rR\aleaseMs\x12\x18\n" +
-	"\agranted\x18\x06 \x01(\tR\agranted\"\xce\x02\n" +
+	"\agranted\x18\x06 \x01(\tR\agranted\x121\n" +
+	"\x12first_sent_unix_ms\x18\a \x01(\x03B\x04\x88\xb5\x18\x05R\x0ffirstSentUnixMs\"\xce\x02\n" +
 	"\x06Upload\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x18\n" +
@@ -3064,14 +3112,15 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\atractor\x18\a \x01(\tR\atractor\"Y\n" +
 	"\fSaveSnapshot\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12/\n" +
-	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"\xe2\x01\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"\x96\x02\n" +
 	"\x04Post\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12(\n" +
 	"\x04item\x18\x02 \x01(\v2\x14.tessel.v1.InboxItemR\x04item\x124\n" +
 	"\bvalidity\x18\x03 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x04R\x05token\x120\n" +
 	"\x04seen\x18\xf0\x01 \x01(\v2\x1b.tessel.cluster.WhereaboutsR\x04seen\x12\x18\n" +
-	"\adry_run\x18\x9a\x03 \x01(\bR\x06dryRun\"]\n" +
+	"\adry_run\x18\x9a\x03 \x01(\bR\x06dryRun\x122\n" +
+	"\x12first_sent_unix_ms\x18\x9b\x03 \x01(\x03B\x04\x88\xb5\x18\x05R\x0ffirstSentUnixMs\"]\n" +
 	"\vWhereabouts\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x1b\n" +
 	"\tpinned_to\x18\x02 \x01(\tR\bpinnedTo\x12\x19\n" +
@@ -3161,7 +3210,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"oldest_era\x18\x03 \x01(\x04R\toldestEra\x12#\n" +
 	"\rafter_upgrade\x18\x04 \x01(\bR\fafterUpgrade\x12\x17\n" +
-	"\x06single\x18\xae\x03 \x01(\bR\x06single\"\x87\x03\n" +
+	"\x06single\x18\xae\x03 \x01(\bR\x06single\"\xb6\x03\n" +
 	"\x06Parcel\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12.\n" +
@@ -3174,7 +3223,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\rfirst_sent_in\x18\xaa\x01 \x01(\x04R\vfirstSentIn\x12\x15\n" +
 	"\x05leaps\x18\xdc\x01 \x01(\x04R\x05leaps\x12,\n" +
 	"\x12lost_since_unix_ms\x18\xae\x03 \x01(\x03R\x0flostSinceUnixMs\x12\x19\n" +
-	"\aresumed\x18\xaf\x03 \x01(\bR\aresumedB\t\n" +
+	"\aresumed\x18\xaf\x03 \x01(\bR\aresumed\x12-\n" +
+	"\x0fwritten_unix_ms\x18\xb0\x03 \x01(\x03B\x04\x88\xb5\x18\x05R\rwrittenUnixMsB\t\n" +
 	"\acontent\"\x88\x02\n" +
 	"\tDelivered\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +

@@ -39,6 +39,8 @@ func (m *Batch) CloneVT() *Batch {
 	r.Term = m.Term
 	r.Seal = m.Seal.CloneVT()
 	r.Forcings = m.Forcings
+	r.AbandonedUnixMs = m.AbandonedUnixMs
+	r.Marks = m.Marks
 	if rhs := m.MostAlarms; rhs != nil {
 		tmpVal := *rhs
 		r.MostAlarms = &tmpVal
@@ -312,6 +314,7 @@ func (m *Step) CloneVT() *Step {
 	r.Validity = m.Validity.CloneVT()
 	r.LeaseMs = m.LeaseMs
 	r.Granted = m.Granted
+	r.FirstSentUnixMs = m.FirstSentUnixMs
 	if rhs := m.PreviousHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -426,6 +429,7 @@ func (m *Post) CloneVT() *Post {
 	r.Token = m.Token
 	r.Seen = m.Seen.CloneVT()
 	r.DryRun = m.DryRun
+	r.FirstSentUnixMs = m.FirstSentUnixMs
 	if rhs := m.Item; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.InboxItem }); ok {
 			r.Item = vtpb.CloneVT()
@@ -780,6 +784,7 @@ func (m *Parcel) CloneVT() *Parcel {
 	r.Leaps = m.Leaps
 	r.LostSinceUnixMs = m.LostSinceUnixMs
 	r.Resumed = m.Resumed
+	r.WrittenUnixMs = m.WrittenUnixMs
 	if m.Content != nil {
 		r.Content = m.Content.(interface{ CloneVT() isParcel_Content }).CloneVT()
 	}
@@ -1097,6 +1102,25 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Marks {
+		i--
+		if m.Marks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.AbandonedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedUnixMs))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Forcings != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forcings))
@@ -1833,6 +1857,11 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstSentUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstSentUnixMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Granted) > 0 {
 		i -= len(m.Granted)
 		copy(dAtA[i:], m.Granted)
@@ -2125,6 +2154,13 @@ func (m *Post) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstSentUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstSentUnixMs))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.DryRun {
 		i--
@@ -3189,6 +3225,13 @@ func (m *Parcel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.WrittenUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenUnixMs))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Resumed {
 		i--
 		if m.Resumed {
@@ -4137,6 +4180,12 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Forcings != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Forcings))
 	}
+	if m.AbandonedUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AbandonedUnixMs))
+	}
+	if m.Marks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4471,6 +4520,9 @@ func (m *Step) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FirstSentUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstSentUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4598,6 +4650,9 @@ func (m *Post) SizeVT() (n int) {
 	}
 	if m.DryRun {
 		n += 3
+	}
+	if m.FirstSentUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstSentUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5015,6 +5070,9 @@ func (m *Parcel) SizeVT() (n int) {
 	}
 	if m.Resumed {
 		n += 3
+	}
+	if m.WrittenUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5759,6 +5817,45 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 431:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedUnixMs", wireType)
+			}
+			m.AbandonedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 432:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Marks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Marks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7018,6 +7115,25 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Granted = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSentUnixMs", wireType)
+			}
+			m.FirstSentUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstSentUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7734,6 +7850,25 @@ func (m *Post) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSentUnixMs", wireType)
+			}
+			m.FirstSentUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstSentUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10327,6 +10462,25 @@ func (m *Parcel) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Resumed = bool(v != 0)
+		case 432:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenUnixMs", wireType)
+			}
+			m.WrittenUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12607,6 +12761,45 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 431:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedUnixMs", wireType)
+			}
+			m.AbandonedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 432:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Marks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Marks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13872,6 +14065,25 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Granted = stringValue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSentUnixMs", wireType)
+			}
+			m.FirstSentUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstSentUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14600,6 +14812,25 @@ func (m *Post) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 411:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSentUnixMs", wireType)
+			}
+			m.FirstSentUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstSentUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17277,6 +17508,25 @@ func (m *Parcel) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Resumed = bool(v != 0)
+		case 432:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenUnixMs", wireType)
+			}
+			m.WrittenUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

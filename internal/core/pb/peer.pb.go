@@ -787,8 +787,10 @@ type Rescue struct {
 	// Names the command. A server takes part in one at a time.
 	Turn uint64 `protobuf:"fixed64,6,opt,name=turn,proto3" json:"turn,omitempty"`
 	// With either, nothing is assessed.
-	TakesTurn     bool `protobuf:"varint,7,opt,name=takes_turn,json=takesTurn,proto3" json:"takes_turn,omitempty"`
-	EndsTurn      bool `protobuf:"varint,8,opt,name=ends_turn,json=endsTurn,proto3" json:"ends_turn,omitempty"`
+	TakesTurn bool `protobuf:"varint,7,opt,name=takes_turn,json=takesTurn,proto3" json:"takes_turn,omitempty"`
+	EndsTurn  bool `protobuf:"varint,8,opt,name=ends_turn,json=endsTurn,proto3" json:"ends_turn,omitempty"`
+	// As in tessel.v1.AbandonRequest.
+	NothingLost   bool `protobuf:"varint,9,opt,name=nothing_lost,json=nothingLost,proto3" json:"nothing_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +877,13 @@ func (x *Rescue) GetTakesTurn() bool {
 func (x *Rescue) GetEndsTurn() bool {
 	if x != nil {
 		return x.EndsTurn
+	}
+	return false
+}
+
+func (x *Rescue) GetNothingLost() bool {
+	if x != nil {
+		return x.NothingLost
 	}
 	return false
 }
@@ -1280,7 +1289,7 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\areceipt\x18\x02 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x14\n" +
 	"\x05place\x18\x03 \x01(\tR\x05place\x12\x1b\n" +
 	"\tuptime_ms\x18\x04 \x01(\x04R\buptimeMs\x12\x14\n" +
-	"\x05stale\x18\x05 \x01(\bR\x05stale\"\xfb\x01\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\"\xa4\x02\n" +
 	"\x06Rescue\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\x04R\awithout\x12\x14\n" +
@@ -1290,7 +1299,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x04turn\x18\x06 \x01(\x06R\x04turn\x12\x1d\n" +
 	"\n" +
 	"takes_turn\x18\a \x01(\bR\ttakesTurn\x12\x1b\n" +
-	"\tends_turn\x18\b \x01(\bR\bendsTurn\"'\n" +
+	"\tends_turn\x18\b \x01(\bR\bendsTurn\x12'\n" +
+	"\fnothing_lost\x18\t \x01(\bB\x04\x88\xb5\x18\x05R\vnothingLost\"'\n" +
 	"\fAbandonments\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"\x8f\x01\n" +
 	"\fRescueReport\x12\x14\n" +

@@ -310,6 +310,7 @@ func (m *Rescue) CloneVT() *Rescue {
 	r.Turn = m.Turn
 	r.TakesTurn = m.TakesTurn
 	r.EndsTurn = m.EndsTurn
+	r.NothingLost = m.NothingLost
 	if rhs := m.Without; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1373,6 +1374,16 @@ func (m *Rescue) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NothingLost {
+		i--
+		if m.NothingLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.EndsTurn {
 		i--
 		if m.EndsTurn {
@@ -2173,6 +2184,9 @@ func (m *Rescue) SizeVT() (n int) {
 		n += 2
 	}
 	if m.EndsTurn {
+		n += 2
+	}
+	if m.NothingLost {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5042,6 +5056,26 @@ func (m *Rescue) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EndsTurn = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NothingLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NothingLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8799,6 +8833,26 @@ func (m *Rescue) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EndsTurn = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NothingLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NothingLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1326,7 +1326,9 @@ type Authority struct {
 	// The host that it was last pinned to, even if that pin has ended.
 	LastPin string `protobuf:"bytes,4,opt,name=last_pin,json=lastPin,proto3" json:"last_pin,omitempty"`
 	// With that: no epoch after this one had begun when the pin was set, on this site or one that it was restored from.
-	PinEpoch      uint64 `protobuf:"varint,330,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
+	PinEpoch uint64 `protobuf:"varint,330,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
+	// The holder is a tractor whose chain is from before an abandonment. It is to upload its steps, and then take the subject up again.
+	Stale         bool `protobuf:"varint,331,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1394,6 +1396,13 @@ func (x *Authority) GetPinEpoch() uint64 {
 		return x.PinEpoch
 	}
 	return 0
+}
+
+func (x *Authority) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 // Run is one unbroken spell of a host's authority in a shard.
@@ -2105,9 +2114,11 @@ type Base struct {
 	// The digest of each request that is queued or parked, by the KeyOfID of its id.
 	Reserved map[uint64]uint64 `protobuf:"bytes,5,rep,name=reserved,proto3" json:"reserved,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// How many forced recoveries the shard has had.
-	Forcings      uint64 `protobuf:"varint,6,opt,name=forcings,proto3" json:"forcings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Forcings uint64 `protobuf:"varint,6,opt,name=forcings,proto3" json:"forcings,omitempty"`
+	// When it last lost steps in one, as in AbandonedRow.
+	AbandonedUnixMs int64 `protobuf:"varint,7,opt,name=abandoned_unix_ms,json=abandonedUnixMs,proto3" json:"abandoned_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Base) Reset() {
@@ -2178,6 +2189,13 @@ func (x *Base) GetReserved() map[uint64]uint64 {
 func (x *Base) GetForcings() uint64 {
 	if x != nil {
 		return x.Forcings
+	}
+	return 0
+}
+
+func (x *Base) GetAbandonedUnixMs() int64 {
+	if x != nil {
+		return x.AbandonedUnixMs
 	}
 	return 0
 }
@@ -2815,13 +2833,14 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x05forms\x18M \x03(\v2\x0f.tessel.v1.FormR\x05forms\x12\x14\n" +
 	"\x05after\x18d \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
-	"must_enrol\x18e \x01(\bR\tmustEnrol\"\xa4\x01\n" +
+	"must_enrol\x18e \x01(\bR\tmustEnrol\"\xc5\x01\n" +
 	"\tAuthority\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.tessel.cluster.RunR\x06holder\x12\x1b\n" +
 	"\tpinned_to\x18\x03 \x01(\tR\bpinnedTo\x12\x19\n" +
 	"\blast_pin\x18\x04 \x01(\tR\alastPin\x12\x1c\n" +
-	"\tpin_epoch\x18\xca\x02 \x01(\x04R\bpinEpoch\"Y\n" +
+	"\tpin_epoch\x18\xca\x02 \x01(\x04R\bpinEpoch\x12\x1f\n" +
+	"\x05stale\x18\xcb\x02 \x01(\bB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x05stale\"Y\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\x04host\x18\x02 \x01(\v2\x0f.tessel.v1.HostR\x04host\x12\x1d\n" +
@@ -2876,7 +2895,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vepoch_floor\x18\x03 \x01(\x04R\n" +
 	"epochFloor\x12\x1a\n" +
 	"\bforcings\x18\x04 \x01(\x04R\bforcings\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\xd1\x02\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\x87\x03\n" +
 	"\x04Base\x12+\n" +
 	"\x05image\x18\x01 \x01(\v2\x15.tessel.cluster.ImageR\x05image\x126\n" +
 	"\brequests\x18\x02 \x03(\v2\x1a.tessel.cluster.RememberedR\brequests\x12*\n" +
@@ -2884,7 +2903,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vepoch_floor\x18\x04 \x01(\x04R\n" +
 	"epochFloor\x12>\n" +
 	"\breserved\x18\x05 \x03(\v2\".tessel.cluster.Base.ReservedEntryR\breserved\x12\x1a\n" +
-	"\bforcings\x18\x06 \x01(\x04R\bforcings\x1a;\n" +
+	"\bforcings\x18\x06 \x01(\x04R\bforcings\x124\n" +
+	"\x11abandoned_unix_ms\x18\a \x01(\x03B\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x0fabandonedUnixMs\x1a;\n" +
 	"\rReservedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xbc\x01\n" +

@@ -753,6 +753,7 @@ func (m *Authority) CloneVT() *Authority {
 	r.PinnedTo = m.PinnedTo
 	r.LastPin = m.LastPin
 	r.PinEpoch = m.PinEpoch
+	r.Stale = m.Stale
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1034,6 +1035,7 @@ func (m *Base) CloneVT() *Base {
 	r.Rest = m.Rest.CloneVT()
 	r.EpochFloor = m.EpochFloor
 	r.Forcings = m.Forcings
+	r.AbandonedUnixMs = m.AbandonedUnixMs
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Remembered, len(rhs))
 		for k, v := range rhs {
@@ -3266,6 +3268,18 @@ func (m *Authority) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stale {
+		i--
+		if m.Stale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.PinEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinEpoch))
 		i--
@@ -4015,6 +4029,11 @@ func (m *Base) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AbandonedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedUnixMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Forcings != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forcings))
@@ -5598,6 +5617,9 @@ func (m *Authority) SizeVT() (n int) {
 	if m.PinEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PinEpoch))
 	}
+	if m.Stale {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5909,6 +5931,9 @@ func (m *Base) SizeVT() (n int) {
 	}
 	if m.Forcings != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Forcings))
+	}
+	if m.AbandonedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbandonedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9683,6 +9708,26 @@ func (m *Authority) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 331:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11470,6 +11515,25 @@ func (m *Base) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Forcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedUnixMs", wireType)
+			}
+			m.AbandonedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16331,6 +16395,26 @@ func (m *Authority) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 331:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18150,6 +18234,25 @@ func (m *Base) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Forcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedUnixMs", wireType)
+			}
+			m.AbandonedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -79,7 +79,11 @@ type SubjectRow struct {
 	// The latest date of an echo that has come to it, which an older tractor's steps do not keep.
 	LatestEchoUnixMs int64 `protobuf:"varint,413,opt,name=latest_echo_unix_ms,json=latestEchoUnixMs,proto3" json:"latest_echo_unix_ms,omitempty"`
 	// Its shard's forcings at its last entry.
-	Forcings      uint64 `protobuf:"varint,430,opt,name=forcings,proto3" json:"forcings,omitempty"`
+	Forcings uint64 `protobuf:"varint,430,opt,name=forcings,proto3" json:"forcings,omitempty"`
+	// The forcings in its shard's AbandonedRow, when it last began an epoch from what the shard had.
+	MarkedAt uint64 `protobuf:"varint,431,opt,name=marked_at,json=markedAt,proto3" json:"marked_at,omitempty"`
+	// The epochs up to this one knew nothing of that abandonment.
+	StaleThrough  uint64 `protobuf:"varint,432,opt,name=stale_through,json=staleThrough,proto3" json:"stale_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +356,92 @@ func (x *SubjectRow) GetForcings() uint64 {
 	return 0
 }
 
+func (x *SubjectRow) GetMarkedAt() uint64 {
+	if x != nil {
+		return x.MarkedAt
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetStaleThrough() uint64 {
+	if x != nil {
+		return x.StaleThrough
+	}
+	return 0
+}
+
+// AbandonedRow describes the latest forced recovery in which a shard may have lost saved steps.
+type AbandonedRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard's forcings by then. It is set when the marking begins.
+	Forcings uint64 `protobuf:"varint,1,opt,name=forcings,proto3" json:"forcings,omitempty"`
+	// The lost steps were taken between these times.
+	SinceUnixMs int64 `protobuf:"varint,2,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	UnixMs      int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// While the work that was pending is being marked as echoes: the key to go on from.
+	MarkFrom      []byte `protobuf:"bytes,4,opt,name=mark_from,json=markFrom,proto3" json:"mark_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonedRow) Reset() {
+	*x = AbandonedRow{}
+	mi := &file_tessel_cluster_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonedRow) ProtoMessage() {}
+
+func (x *AbandonedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonedRow.ProtoReflect.Descriptor instead.
+func (*AbandonedRow) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AbandonedRow) GetForcings() uint64 {
+	if x != nil {
+		return x.Forcings
+	}
+	return 0
+}
+
+func (x *AbandonedRow) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *AbandonedRow) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *AbandonedRow) GetMarkFrom() []byte {
+	if x != nil {
+		return x.MarkFrom
+	}
+	return nil
+}
+
 // Ouster records the takeovers of one epoch.
 type Ouster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -369,7 +459,7 @@ type Ouster struct {
 
 func (x *Ouster) Reset() {
 	*x = Ouster{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[1]
+	mi := &file_tessel_cluster_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +471,7 @@ func (x *Ouster) String() string {
 func (*Ouster) ProtoMessage() {}
 
 func (x *Ouster) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[1]
+	mi := &file_tessel_cluster_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +484,7 @@ func (x *Ouster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ouster.ProtoReflect.Descriptor instead.
 func (*Ouster) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{1}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Ouster) GetRun() uint64 {
@@ -441,7 +531,7 @@ type DecisionRow struct {
 
 func (x *DecisionRow) Reset() {
 	*x = DecisionRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[2]
+	mi := &file_tessel_cluster_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +543,7 @@ func (x *DecisionRow) String() string {
 func (*DecisionRow) ProtoMessage() {}
 
 func (x *DecisionRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[2]
+	mi := &file_tessel_cluster_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +556,7 @@ func (x *DecisionRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionRow.ProtoReflect.Descriptor instead.
 func (*DecisionRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DecisionRow) GetTokens() *Tokens {
@@ -521,7 +611,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[3]
+	mi := &file_tessel_cluster_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +623,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[3]
+	mi := &file_tessel_cluster_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +636,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{3}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Barrier) GetRun() uint64 {
@@ -605,7 +695,7 @@ type RunRow struct {
 
 func (x *RunRow) Reset() {
 	*x = RunRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[4]
+	mi := &file_tessel_cluster_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +707,7 @@ func (x *RunRow) String() string {
 func (*RunRow) ProtoMessage() {}
 
 func (x *RunRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[4]
+	mi := &file_tessel_cluster_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +720,7 @@ func (x *RunRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRow.ProtoReflect.Descriptor instead.
 func (*RunRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RunRow) GetHost() *tesselv1.Host {
@@ -709,7 +799,7 @@ type CommitmentRow struct {
 
 func (x *CommitmentRow) Reset() {
 	*x = CommitmentRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[5]
+	mi := &file_tessel_cluster_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +811,7 @@ func (x *CommitmentRow) String() string {
 func (*CommitmentRow) ProtoMessage() {}
 
 func (x *CommitmentRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[5]
+	mi := &file_tessel_cluster_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +824,7 @@ func (x *CommitmentRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitmentRow.ProtoReflect.Descriptor instead.
 func (*CommitmentRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitmentRow) GetCommitment() *tesselv1.Commitment {
@@ -796,7 +886,7 @@ type RequestRow struct {
 
 func (x *RequestRow) Reset() {
 	*x = RequestRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[6]
+	mi := &file_tessel_cluster_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +898,7 @@ func (x *RequestRow) String() string {
 func (*RequestRow) ProtoMessage() {}
 
 func (x *RequestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[6]
+	mi := &file_tessel_cluster_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +911,7 @@ func (x *RequestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRow.ProtoReflect.Descriptor instead.
 func (*RequestRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RequestRow) GetSubject() string {
@@ -869,7 +959,7 @@ type FormsRow struct {
 
 func (x *FormsRow) Reset() {
 	*x = FormsRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[7]
+	mi := &file_tessel_cluster_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +971,7 @@ func (x *FormsRow) String() string {
 func (*FormsRow) ProtoMessage() {}
 
 func (x *FormsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[7]
+	mi := &file_tessel_cluster_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +984,7 @@ func (x *FormsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormsRow.ProtoReflect.Descriptor instead.
 func (*FormsRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FormsRow) GetForms() []*tesselv1.Form {
@@ -926,7 +1016,7 @@ type SiteRow struct {
 
 func (x *SiteRow) Reset() {
 	*x = SiteRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[8]
+	mi := &file_tessel_cluster_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1028,7 @@ func (x *SiteRow) String() string {
 func (*SiteRow) ProtoMessage() {}
 
 func (x *SiteRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[8]
+	mi := &file_tessel_cluster_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1041,7 @@ func (x *SiteRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRow.ProtoReflect.Descriptor instead.
 func (*SiteRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SiteRow) GetEra() uint64 {
@@ -1031,7 +1121,7 @@ type UnkeptRow struct {
 
 func (x *UnkeptRow) Reset() {
 	*x = UnkeptRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[9]
+	mi := &file_tessel_cluster_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1133,7 @@ func (x *UnkeptRow) String() string {
 func (*UnkeptRow) ProtoMessage() {}
 
 func (x *UnkeptRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[9]
+	mi := &file_tessel_cluster_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1146,7 @@ func (x *UnkeptRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnkeptRow.ProtoReflect.Descriptor instead.
 func (*UnkeptRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UnkeptRow) GetEra() uint64 {
@@ -1084,7 +1174,8 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\"\xd0\t\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xa0\n" +
+	"\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
 	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x15\n" +
@@ -1128,8 +1219,15 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\recho_ended_in\x18\x9b\x03 \x01(\x04R\vechoEndedIn\x12#\n" +
 	"\rolder_echo_at\x18\x9c\x03 \x01(\x04R\volderEchoAt\x12.\n" +
 	"\x13latest_echo_unix_ms\x18\x9d\x03 \x01(\x03R\x10latestEchoUnixMs\x12\x1b\n" +
-	"\bforcings\x18\xae\x03 \x01(\x04R\bforcingsB\x11\n" +
-	"\x0f_exact_snapshot\"j\n" +
+	"\bforcings\x18\xae\x03 \x01(\x04R\bforcings\x12\"\n" +
+	"\tmarked_at\x18\xaf\x03 \x01(\x04B\x04\x88\xb5\x18\x05R\bmarkedAt\x12*\n" +
+	"\rstale_through\x18\xb0\x03 \x01(\x04B\x04\x88\xb5\x18\x05R\fstaleThroughB\x11\n" +
+	"\x0f_exact_snapshot\"\x8a\x01\n" +
+	"\fAbandonedRow\x12\x1a\n" +
+	"\bforcings\x18\x01 \x01(\x04R\bforcings\x12\"\n" +
+	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x1b\n" +
+	"\tmark_from\x18\x04 \x01(\fR\bmarkFrom:\x04\x88\xb5\x18\x05\"j\n" +
 	"\x06Ouster\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1c\n" +
@@ -1206,34 +1304,35 @@ func file_tessel_cluster_state_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_state_proto_rawDescData
 }
 
-var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tessel_cluster_state_proto_goTypes = []any{
 	(*SubjectRow)(nil),          // 0: tessel.cluster.SubjectRow
-	(*Ouster)(nil),              // 1: tessel.cluster.Ouster
-	(*DecisionRow)(nil),         // 2: tessel.cluster.DecisionRow
-	(*Barrier)(nil),             // 3: tessel.cluster.Barrier
-	(*RunRow)(nil),              // 4: tessel.cluster.RunRow
-	(*CommitmentRow)(nil),       // 5: tessel.cluster.CommitmentRow
-	(*RequestRow)(nil),          // 6: tessel.cluster.RequestRow
-	(*FormsRow)(nil),            // 7: tessel.cluster.FormsRow
-	(*SiteRow)(nil),             // 8: tessel.cluster.SiteRow
-	(*UnkeptRow)(nil),           // 9: tessel.cluster.UnkeptRow
-	(*EraStart)(nil),            // 10: tessel.cluster.EraStart
-	(*Tokens)(nil),              // 11: tessel.cluster.Tokens
-	(*tesselv1.Host)(nil),       // 12: tessel.v1.Host
-	(*tesselv1.Commitment)(nil), // 13: tessel.v1.Commitment
-	(*tesselv1.Form)(nil),       // 14: tessel.v1.Form
-	(*Unkept)(nil),              // 15: tessel.cluster.Unkept
+	(*AbandonedRow)(nil),        // 1: tessel.cluster.AbandonedRow
+	(*Ouster)(nil),              // 2: tessel.cluster.Ouster
+	(*DecisionRow)(nil),         // 3: tessel.cluster.DecisionRow
+	(*Barrier)(nil),             // 4: tessel.cluster.Barrier
+	(*RunRow)(nil),              // 5: tessel.cluster.RunRow
+	(*CommitmentRow)(nil),       // 6: tessel.cluster.CommitmentRow
+	(*RequestRow)(nil),          // 7: tessel.cluster.RequestRow
+	(*FormsRow)(nil),            // 8: tessel.cluster.FormsRow
+	(*SiteRow)(nil),             // 9: tessel.cluster.SiteRow
+	(*UnkeptRow)(nil),           // 10: tessel.cluster.UnkeptRow
+	(*EraStart)(nil),            // 11: tessel.cluster.EraStart
+	(*Tokens)(nil),              // 12: tessel.cluster.Tokens
+	(*tesselv1.Host)(nil),       // 13: tessel.v1.Host
+	(*tesselv1.Commitment)(nil), // 14: tessel.v1.Commitment
+	(*tesselv1.Form)(nil),       // 15: tessel.v1.Form
+	(*Unkept)(nil),              // 16: tessel.cluster.Unkept
 }
 var file_tessel_cluster_state_proto_depIdxs = []int32{
-	10, // 0: tessel.cluster.SubjectRow.eras:type_name -> tessel.cluster.EraStart
-	1,  // 1: tessel.cluster.SubjectRow.ouster:type_name -> tessel.cluster.Ouster
-	3,  // 2: tessel.cluster.SubjectRow.barriers:type_name -> tessel.cluster.Barrier
-	11, // 3: tessel.cluster.DecisionRow.tokens:type_name -> tessel.cluster.Tokens
-	12, // 4: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
-	13, // 5: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
-	14, // 6: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
-	15, // 7: tessel.cluster.UnkeptRow.stretches:type_name -> tessel.cluster.Unkept
+	11, // 0: tessel.cluster.SubjectRow.eras:type_name -> tessel.cluster.EraStart
+	2,  // 1: tessel.cluster.SubjectRow.ouster:type_name -> tessel.cluster.Ouster
+	4,  // 2: tessel.cluster.SubjectRow.barriers:type_name -> tessel.cluster.Barrier
+	12, // 3: tessel.cluster.DecisionRow.tokens:type_name -> tessel.cluster.Tokens
+	13, // 4: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
+	14, // 5: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
+	15, // 6: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
+	16, // 7: tessel.cluster.UnkeptRow.stretches:type_name -> tessel.cluster.Unkept
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1255,7 +1354,7 @@ func file_tessel_cluster_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_state_proto_rawDesc), len(file_tessel_cluster_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
