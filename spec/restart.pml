@@ -12,6 +12,9 @@
 #ifndef TAILS
 #define TAILS 1	/* a leader may send witnesses its entries, and not only positions */
 #endif
+#ifndef RELAYS
+#define RELAYS 0	/* a replica may take the later log of another that does not lead; stranded.pml says when it must */
+#endif
 #ifndef ELECTIONS
 #define ELECTIONS 2
 #endif
@@ -202,6 +205,11 @@ end:	do
 		it.flushed = it.length; me.has[p] = me.length;
 		for (i : 3 .. 4) { me.trusts[i] = WITNESSES; me.has[i] = max(me.has[i], me.early[i]); me.early[i] = 0 };
 		skip }
+	:: d_step { RELAYS && me.role != LEADER && me.role != WAITING && it.role != LEADER && it.role != WAITING &&
+		(tip(me) > tip(it) || BUG_RELAY_EARLIER && tip(me) < tip(it) && me.length) ->
+		observe(term[r]); stepDown(it);
+		it.flushed = (it.log[1] != me.log[1] -> 0 : (it.flushed > 1 -> 1 : it.flushed));
+		it.log[1] = me.log[1]; it.log[2] = me.log[2]; it.length = me.length }
 
 	:: d_step { me.role == WAITING && !(me.heard & flag(p)) ->
 		me.heard = me.heard | flag(p); me.highest = max(me.highest, term[p]); me.ends[p] = answer }

@@ -36,6 +36,8 @@ type election struct {
 	// early is the last pre-vote that came while this replica still had a leader, at earlyAt.
 	early   *raftpb.Message
 	earlyAt time.Duration
+	// relayedAt is when this replica last sent the end of its log to the others.
+	relayedAt time.Duration
 }
 
 func (g *Group) mayCampaign() bool {

@@ -269,6 +269,9 @@ func (g *Group) poll(tick bool) {
 	if tick && g.leads() {
 		g.shareHold()
 	}
+	if tick && g.node != nil {
+		g.pollRelay()
+	}
 	if tick && g.survey != nil {
 		g.pollSurvey()
 	}

@@ -68,7 +68,9 @@ func (d *decoder) raftMessage() *raftpb.Message {
 	for n := d.count(); n > 0 && d.err == nil; n-- {
 		e := &wholeEntry{index: d.number(), term: d.number(), kind: raftpb.EntryType(d.number())}
 		e.Index, e.Term, e.Type, e.Data = &e.index, &e.term, &e.kind, d.optionalBytes()
-		w.Entries = append(w.Entries, &e.Entry)
+		if w.Entries = append(w.Entries, &e.Entry); e.index != w.index+uint64(len(w.Entries)) {
+			d.fail(errMalformed)
+		}
 	}
 	return &w.Message
 }
@@ -89,11 +91,6 @@ func parseRaft(from, to NodeID, body []byte) (*raftpb.Message, error) {
 	}
 	if NodeID(m.GetFrom()) != from || NodeID(m.GetTo()) != to || from == to || m.GetTerm() == 0 {
 		return nil, fmt.Errorf("%w: a message from %d to %d in term %d", errMalformed, m.GetFrom(), m.GetTo(), m.GetTerm())
-	}
-	for i, e := range m.GetEntries() {
-		if e.GetIndex() != m.GetIndex()+1+uint64(i) {
-			return nil, fmt.Errorf("%w: entries out of order", errMalformed)
-		}
 	}
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,

@@ -39,6 +39,7 @@ func (g *Group) receiveFromReplica(m message) {
 		g.answerSurvey(m.from, m.report.nonce)
 	case kindTail:
 		g.takeTail(m.report.tail)
+		g.takeRelay(m.from, m.report.relay)
 	case kindHold:
 		g.takeHold(m.report.end.index)
 	case kindAnswer:
@@ -57,6 +58,10 @@ func (g *Group) receiveFromReplica(m message) {
 func (g *Group) admit(m *raftpb.Message) bool {
 	switch m.GetType() {
 	case raftpb.MsgApp:
+		if m.GetTerm() >= g.log.term && g.outlived(m) {
+			g.raiseTerm(m.GetTerm() + 1) // Its heartbeats would keep any other from being elected.
+			return false
+		}
 		g.hearLeader(m)
 		return len(m.GetEntries()) == 0 || !g.backlogged() && g.hasRoomFor(m)
 	case raftpb.MsgHeartbeat:

@@ -172,7 +172,7 @@ func (g *Group) onAnswer(from NodeID, answer *report) {
 
 // learnView takes note of a committed membership. A waiting replica then asks
 // again: it may pass over a removed voter only if those who answer knew of the
-// removal, since from then on they refuse to elect it (outlived).
+// removal, since from then on they neither elect it nor take its entries (outlived).
 func (g *Group) learnView(m members) {
 	if m.index > g.view.index {
 		g.view = m
@@ -298,7 +298,7 @@ func (g *Group) isShort(end point) bool {
 	return g.restart.recovering && (end.before(g.floor()) || end.index < g.view.index)
 }
 
-// outlived reports whether a candidate was removed and does not know it yet.
+// outlived reports whether a candidate or a leader was removed and does not know it yet.
 // A vote request's Commit, which Raft leaves unused, holds the index of its membership.
 func (g *Group) outlived(request *raftpb.Message) bool {
 	return request.GetCommit() < g.view.index && !g.view.has(NodeID(request.GetFrom()))

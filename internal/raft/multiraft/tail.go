@@ -139,21 +139,31 @@ func (g *Group) useTails() {
 	}
 }
 
-// takeTail appends what continues the log. It is as if the last append of the tail's leader had
-// come late, except that nobody is told. A leader's own entries would replace it, so then it is left.
+// takeTail appends what continues the log.
 func (g *Group) takeTail(t tail) {
-	if g.node == nil {
+	if !g.leaderless() {
 		return
+	}
+	if t = t.past(g.log.end()); len(t.entries) > 0 {
+		g.logger.Info("taking the end of the log from a witness", "entries", len(t.entries))
+		g.appendLate(t.after, t.asEntries(), g.log.term, 0)
+	}
+}
+
+// leaderless reports whether this replica takes part, and has no leader whose entries would replace those from elsewhere.
+func (g *Group) leaderless() bool {
+	if g.node == nil {
+		return false
 	}
 	g.handleReady()
-	if t = t.past(g.log.end()); len(t.entries) == 0 || g.leadership.Leader != 0 {
-		return
-	}
-	m := &raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: new(raft.None), To: new(uint64(g.self)), Term: new(g.log.term),
-		LogTerm: new(t.after.term), Index: new(t.after.index), Entries: t.asEntries(),
-	}
-	g.logger.Info("taking the end of the log from a witness", "entries", len(t.entries))
-	g.step(m)
+	return g.leadership.Leader == 0
+}
+
+// appendLate is as if an append of the entries' leader had come late, except that nobody is told.
+func (g *Group) appendLate(after point, entries []*raftpb.Entry, term, commit uint64) {
+	g.step(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(raft.None), To: new(uint64(g.self)), Term: new(term),
+		LogTerm: new(after.term), Index: new(after.index), Entries: entries, Commit: new(commit),
+	})
 	g.handleReady()
 }

@@ -27,7 +27,7 @@ const (
 	kindChecked = 11
 	// kindBeat belongs to no group. Its body is the number of the round that its sender has begun.
 	kindBeat = 12
-	// kindTail is a witness's tail, which a restarted replica passes on to another.
+	// kindTail is a witness's tail, which a restarted replica passes on to another, or a relay.
 	kindTail = 13
 	// kindHold is a leader's word that a copy will need the log after its end.
 	kindHold = 14
@@ -68,8 +68,10 @@ type report struct {
 	proposed []members
 	// tail, in a note, is the leader's newest entries. In a witness's answer it leads up to end.
 	tail tail
-	// vouched, in the answer to a survey, says that no emptied log holds the replica back. It is sent only if set.
+	// vouched, in the answer to a survey, says that no emptied log holds the replica back. It is sent only if it or relay is set.
 	vouched bool
+	// relay is the end of a stranded replica's log; see relay.go. It comes last, where version 4 has stopped reading.
+	relay *raftpb.Message
 }
 
 func (r *report) appendTo(body []byte) []byte {
@@ -79,8 +81,11 @@ func (r *report) appendTo(body []byte) []byte {
 	for _, m := range r.proposed {
 		body = m.appendTo(body)
 	}
-	if body = r.tail.appendTo(body); r.vouched {
-		body = appendNumbers(body, 1)
+	if body = r.tail.appendTo(body); r.vouched || r.relay != nil {
+		body = appendNumbers(body, bit(r.vouched))
+	}
+	if r.relay != nil {
+		body = appendRaft(body, r.relay)
 	}
 	return body
 }
@@ -104,6 +109,9 @@ func parseReport(body []byte) (*report, error) {
 	}
 	r.tail = d.tail()
 	r.vouched = len(d.rest) > 0 && d.number() != 0
+	if len(d.rest) > 0 {
+		r.relay = d.raftMessage()
+	}
 	return r, d.err
 }
 

@@ -144,11 +144,13 @@ func TestLearnerSetsTheFloorOfASealOnlyIfItIsPastItsPromotion(t *testing.T) {
 			}
 			time.Sleep(tickInterval)
 			cl.crash(a, b, c)
-			cl.heal()
+			cl.only(func(_ NodeID, m message) bool { return m.kind != kindTail })
 			cl.start(b, c)
 			time.Sleep(5 * time.Second)
 			require.Equal(t, past, slices.Contains(cl.status(b).WaitingFor, a))
 			require.Equal(t, past, cl.leader(0) == nil)
+			cl.heal() // The learner's relay is as good as a's return.
+			cl.converge()
 			cl.start(a)
 			cl.converge()
 		})
