@@ -162,7 +162,7 @@ func (t *Tractor) start(site string) (err error) {
 	})
 	t.host = host.New(host.Config{
 		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: watchedShard{localShard{t.ledger, t.uplink}, t.deaths, waits}, Clock: cfg.Env.Clock, Log: cfg.Log,
-		Format: func() uint32 { return version.Previous },
+		Format: t.ledger.Format,
 	})
 	t.code.watch(t.host)
 	t.parts.AddStop(func() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -53,6 +54,9 @@ type ledger struct {
 	inboxBehind bool
 	// heardFloor is the site's latest word on which history it has.
 	heardFloor uint64
+	// heardFormat is its latest word on its format, as in pb.Standing. format is that of the next step, for the host.
+	heardFormat uint32
+	format      atomic.Uint32
 	// heardTime is the site's latest word on its time in this process, which came at the uptime heardAt. It may be nil.
 	heardTime *time.Time
 	heardAt   time.Duration
@@ -85,6 +89,8 @@ type durable struct {
 	ousted    bool
 	// forcings is as in the last base.
 	forcings uint64
+	// siteFormat is as in pb.Base.
+	siteFormat uint32
 	// lostEpoch is as in pb.Loss.
 	lostEpoch uint64
 	// Everything before the offset synced has its verdict, and the entries up to saved are saved.
@@ -153,6 +159,8 @@ func (l *ledger) replay(record *pb.SpoolRecord) error {
 		l.synced, l.saved = r.Progress.Offset, r.Progress.Saved
 	case *pb.SpoolRecord_Restored:
 		l.restored = true
+	case *pb.SpoolRecord_SiteFormat:
+		l.applyFormat(r.SiteFormat)
 	case *pb.SpoolRecord_Spared:
 		l.applySpared(r.Spared)
 	case *pb.SpoolRecord_Contested:
@@ -198,6 +206,7 @@ func (l *ledger) applyBase(base *pb.Base) {
 	l.epochFloor, l.restored, l.unlearnt, l.forgotten = base.EpochFloor, false, base.Rest, 0
 	l.reserved, l.forcings = base.Reserved, base.Forcings
 	clear(l.queued)
+	l.applyFormat(base.SiteFormat)
 	// Oldest first, since the first result of a request that ran twice stands.
 	for _, remembered := range slices.Backward(base.Requests) {
 		l.requests.add(remembered, now)
@@ -206,7 +215,7 @@ func (l *ledger) applyBase(base *pb.Base) {
 	if image == nil {
 		return
 	}
-	l.mirror, l.snapshot, l.tail = shard.NewMirror(l.Subject, image), image.Snapshot, nil
+	l.mirror, l.snapshot, l.tail = shard.NewMirror(l.Subject, image, l.Format()), image.Snapshot, nil
 	for _, entry := range image.Tail {
 		l.tail = append(l.tail, entry.Raw)
 	}
@@ -243,6 +252,7 @@ func (l *ledger) adopt(base *pb.Base) error {
 	defer l.unlock()
 	// No start may find the base without this. It would take the verdicts on the last chain for the new one's.
 	l.noteProgress()
+	base.SiteFormat = l.heardFormat
 	l.applyBase(base)
 	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Base{Base: base}}, nil)
 	l.learnDue.Ring()

@@ -84,8 +84,9 @@ func (m *Machine) onOlderTractor(h *head) bool {
 }
 
 // undated holds for the echo of an older tractor, and of any host's step that follows from a commitment of one.
+// A mirror has no clock to date it by, and keeps it as the holder has it.
 func (m *Machine) undated(entry *tesselv1.Entry) bool {
-	return m.format >= 4 && entry.GetEchoMs() > 0 && entry.EchoUntilUnixMs == 0
+	return m.format >= 4 && !m.mirrors && entry.GetEchoMs() > 0 && entry.EchoUntilUnixMs == 0
 }
 
 // echoDate is the date of a step's echo for its timers and messages, which would run out without one.

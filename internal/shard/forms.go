@@ -26,11 +26,15 @@ func (m *Machine) noteForms(subject string, entry *tesselv1.Entry) {
 	}
 }
 
-func (v *view) needs(h *head, _ *pb.GetNeeds) *pb.Answer {
+func (v *view) needs(h *head, q *pb.GetNeeds) *pb.Answer {
 	forms := v.forms(h.subject)
 	v.unsettled(h, func(row *pb.CommitmentRow) bool {
 		forms.Add(true, row.Commitment.Promise.GetAction(), row.Commitment.Promise.GetVersion())
 		return true
 	})
-	return &pb.Answer{Answer: &pb.Answer_Needs{Needs: &pb.Needs{Forms: forms}}}
+	needs := &pb.Needs{Forms: forms}
+	if q.OfPreviousVersion {
+		needs.Newer = string(v.newerThanPrevious(h))
+	}
+	return &pb.Answer{Answer: &pb.Answer_Needs{Needs: needs}}
 }

@@ -62,9 +62,11 @@ type Machine struct {
 	// term and forcings are that batch's.
 	term, forcings uint64
 	// format is that of the batch that is being applied, and firstRules says that it must get the first release's verdicts.
-	format         uint32
-	firstRules     bool
-	rules          uint32
+	format     uint32
+	firstRules bool
+	rules      uint32
+	// mirrors says that this is a Mirror's machine.
+	mirrors        bool
 	scratch, value []byte
 	// spare is nil between calls of Apply.
 	spare    *spares

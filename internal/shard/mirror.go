@@ -17,12 +17,13 @@ type Mirror struct {
 	h *head
 }
 
-// NewMirror starts from an image, whose snapshot, tail and inbox it ignores.
-func NewMirror(subject string, image *pb.Image) *Mirror {
+// NewMirror starts from an image, whose snapshot, tail and inbox it ignores. It judges by the rules of a format.
+func NewMirror(subject string, image *pb.Image, format uint32) *Mirror {
 	tables := new(mirrorTables)
 	m, err := Open(tables)
 	must(err)
 	m.tables, m.out, m.spare = tables, tables, new(spares)
+	m.format, m.mirrors = format, true
 	h := m.head(subject)
 	h.Epoch, h.PinnedTo = max(image.Authority.GetEpoch(), image.EpochFloor), image.Authority.GetPinnedTo()
 	if holder := image.Authority.GetHolder(); holder != nil {
@@ -53,6 +54,9 @@ func (r *Mirror) add(commitments []*tesselv1.Commitment, timers []*tesselv1.SetT
 	r.m.commitCommitments(d)
 	r.m.commitTimers(d)
 }
+
+// Raise has later steps judged by a newer format.
+func (r *Mirror) Raise(format uint32) { r.m.format = format }
 
 // Head returns the position and hash of the last step.
 func (r *Mirror) Head() (uint64, chain.Hash) { return r.h.position, r.h.hash }

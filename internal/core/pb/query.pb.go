@@ -1828,7 +1828,9 @@ type Standing struct {
 	// On a restored site: the epochs up to this were the earlier site's.
 	EpochFloor uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// An operator's move is in the inbox, perhaps behind this page.
-	MoveWaits     bool `protobuf:"varint,9,opt,name=move_waits,json=moveWaits,proto3" json:"move_waits,omitempty"`
+	MoveWaits bool `protobuf:"varint,9,opt,name=move_waits,json=moveWaits,proto3" json:"move_waits,omitempty"`
+	// As SiteMap.active_format. Set by the shard's leader.
+	SiteFormat    uint32 `protobuf:"varint,500,opt,name=site_format,json=siteFormat,proto3" json:"site_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1933,11 +1935,20 @@ func (x *Standing) GetMoveWaits() bool {
 	return false
 }
 
+func (x *Standing) GetSiteFormat() uint32 {
+	if x != nil {
+		return x.SiteFormat
+	}
+	return 0
+}
+
 type GetNeeds struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Asks for Needs.newer.
+	OfPreviousVersion bool `protobuf:"varint,2,opt,name=of_previous_version,json=ofPreviousVersion,proto3" json:"of_previous_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetNeeds) Reset() {
@@ -1977,10 +1988,19 @@ func (x *GetNeeds) GetSubject() string {
 	return ""
 }
 
+func (x *GetNeeds) GetOfPreviousVersion() bool {
+	if x != nil {
+		return x.OfPreviousVersion
+	}
+	return false
+}
+
 // Needs is what a host must read to run a subject: its journal's events, and the actions of its unsettled commitments.
 type Needs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Forms         []*tesselv1.Form       `protobuf:"bytes,1,rep,name=forms,proto3" json:"forms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Forms []*tesselv1.Form       `protobuf:"bytes,1,rep,name=forms,proto3" json:"forms,omitempty"`
+	// A field that the last release lacks, in one of the subject's unsettled commitments, timers or inbox items.
+	Newer         string `protobuf:"bytes,2,opt,name=newer,proto3" json:"newer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2020,6 +2040,13 @@ func (x *Needs) GetForms() []*tesselv1.Form {
 		return x.Forms
 	}
 	return nil
+}
+
+func (x *Needs) GetNewer() string {
+	if x != nil {
+		return x.Newer
+	}
+	return ""
 }
 
 // GetBase asks for what a tractor needs to take its subject up.
@@ -2117,8 +2144,10 @@ type Base struct {
 	Forcings uint64 `protobuf:"varint,6,opt,name=forcings,proto3" json:"forcings,omitempty"`
 	// When it last lost steps in one, as in AbandonedRow.
 	AbandonedUnixMs int64 `protobuf:"varint,7,opt,name=abandoned_unix_ms,json=abandonedUnixMs,proto3" json:"abandoned_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only in a spool or checkpoint: the format of the steps that follow. 0 means 4.
+	SiteFormat    uint32 `protobuf:"varint,500,opt,name=site_format,json=siteFormat,proto3" json:"site_format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Base) Reset() {
@@ -2196,6 +2225,13 @@ func (x *Base) GetForcings() uint64 {
 func (x *Base) GetAbandonedUnixMs() int64 {
 	if x != nil {
 		return x.AbandonedUnixMs
+	}
+	return 0
+}
+
+func (x *Base) GetSiteFormat() uint32 {
+	if x != nil {
+		return x.SiteFormat
 	}
 	return 0
 }
@@ -2871,7 +2907,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vinbox_after\x18\x03 \x01(\x04R\n" +
 	"inboxAfter\x12$\n" +
 	"\rsilent_docked\x18\xf0\x01 \x01(\bR\fsilentDocked\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\xab\x03\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xd7\x03\n" +
 	"\bStanding\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -2884,18 +2920,22 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vepoch_floor\x18\b \x01(\x04R\n" +
 	"epochFloor\x12'\n" +
 	"\n" +
-	"move_waits\x18\t \x01(\bB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\tmoveWaits\"$\n" +
+	"move_waits\x18\t \x01(\bB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\tmoveWaits\x12*\n" +
+	"\vsite_format\x18\xf4\x03 \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\n" +
+	"siteFormat\"Z\n" +
 	"\bGetNeeds\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\tR\asubject\".\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x124\n" +
+	"\x13of_previous_version\x18\x02 \x01(\bB\x04\x88\xb5\x18\x05R\x11ofPreviousVersion\"J\n" +
 	"\x05Needs\x12%\n" +
-	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\"\xa1\x01\n" +
+	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\x12\x1a\n" +
+	"\x05newer\x18\x02 \x01(\tB\x04\x88\xb5\x18\x05R\x05newer\"\xa1\x01\n" +
 	"\aGetBase\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12%\n" +
 	"\x0erequests_after\x18\x02 \x01(\x04R\rrequestsAfter\x12\x1f\n" +
 	"\vepoch_floor\x18\x03 \x01(\x04R\n" +
 	"epochFloor\x12\x1a\n" +
 	"\bforcings\x18\x04 \x01(\x04R\bforcings\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\x87\x03\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xaf\x03\n" +
 	"\x04Base\x12+\n" +
 	"\x05image\x18\x01 \x01(\v2\x15.tessel.cluster.ImageR\x05image\x126\n" +
 	"\brequests\x18\x02 \x03(\v2\x1a.tessel.cluster.RememberedR\brequests\x12*\n" +
@@ -2904,7 +2944,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"epochFloor\x12>\n" +
 	"\breserved\x18\x05 \x03(\v2\".tessel.cluster.Base.ReservedEntryR\breserved\x12\x1a\n" +
 	"\bforcings\x18\x06 \x01(\x04R\bforcings\x124\n" +
-	"\x11abandoned_unix_ms\x18\a \x01(\x03B\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x0fabandonedUnixMs\x1a;\n" +
+	"\x11abandoned_unix_ms\x18\a \x01(\x03B\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x0fabandonedUnixMs\x12&\n" +
+	"\vsite_format\x18\xf4\x03 \x01(\rB\x04\x88\xb5\x18\x05R\n" +
+	"siteFormat\x1a;\n" +
 	"\rReservedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xbc\x01\n" +

@@ -925,6 +925,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.HolderSilent = m.HolderSilent
 	r.EpochFloor = m.EpochFloor
 	r.MoveWaits = m.MoveWaits
+	r.SiteFormat = m.SiteFormat
 	if rhs := m.Settled; rhs != nil {
 		tmpContainer := make([]*tesselv1.Commitment, len(rhs))
 		for k, v := range rhs {
@@ -967,6 +968,7 @@ func (m *GetNeeds) CloneVT() *GetNeeds {
 	}
 	r := new(GetNeeds)
 	r.Subject = m.Subject
+	r.OfPreviousVersion = m.OfPreviousVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -983,6 +985,7 @@ func (m *Needs) CloneVT() *Needs {
 		return (*Needs)(nil)
 	}
 	r := new(Needs)
+	r.Newer = m.Newer
 	if rhs := m.Forms; rhs != nil {
 		tmpContainer := make([]*tesselv1.Form, len(rhs))
 		for k, v := range rhs {
@@ -1036,6 +1039,7 @@ func (m *Base) CloneVT() *Base {
 	r.EpochFloor = m.EpochFloor
 	r.Forcings = m.Forcings
 	r.AbandonedUnixMs = m.AbandonedUnixMs
+	r.SiteFormat = m.SiteFormat
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Remembered, len(rhs))
 		for k, v := range rhs {
@@ -3735,6 +3739,13 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SiteFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteFormat))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.SilentDocked) > 0 {
 		for iNdEx := len(m.SilentDocked) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SilentDocked[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3873,6 +3884,16 @@ func (m *GetNeeds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OfPreviousVersion {
+		i--
+		if m.OfPreviousVersion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Subject) > 0 {
 		i -= len(m.Subject)
 		copy(dAtA[i:], m.Subject)
@@ -3912,6 +3933,13 @@ func (m *Needs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Newer) > 0 {
+		i -= len(m.Newer)
+		copy(dAtA[i:], m.Newer)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Newer)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.Forms) > 0 {
 		for iNdEx := len(m.Forms) - 1; iNdEx >= 0; iNdEx-- {
@@ -4029,6 +4057,13 @@ func (m *Base) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SiteFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteFormat))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.AbandonedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedUnixMs))
@@ -5832,6 +5867,9 @@ func (m *Standing) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SiteFormat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SiteFormat))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5845,6 +5883,9 @@ func (m *GetNeeds) SizeVT() (n int) {
 	l = len(m.Subject)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OfPreviousVersion {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5867,6 +5908,10 @@ func (m *Needs) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.Newer)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5934,6 +5979,9 @@ func (m *Base) SizeVT() (n int) {
 	}
 	if m.AbandonedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbandonedUnixMs))
+	}
+	if m.SiteFormat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SiteFormat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10908,6 +10956,25 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteFormat", wireType)
+			}
+			m.SiteFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiteFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10991,6 +11058,26 @@ func (m *GetNeeds) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Subject = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfPreviousVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfPreviousVersion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11083,6 +11170,38 @@ func (m *Needs) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Newer", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Newer = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -11534,6 +11653,25 @@ func (m *Base) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AbandonedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteFormat", wireType)
+			}
+			m.SiteFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiteFormat |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17619,6 +17757,25 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteFormat", wireType)
+			}
+			m.SiteFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiteFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17706,6 +17863,26 @@ func (m *GetNeeds) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Subject = stringValue
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfPreviousVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfPreviousVersion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17798,6 +17975,42 @@ func (m *Needs) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Newer", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Newer = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -18253,6 +18466,25 @@ func (m *Base) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AbandonedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteFormat", wireType)
+			}
+			m.SiteFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiteFormat |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

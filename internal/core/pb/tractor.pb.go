@@ -769,6 +769,7 @@ type SpoolRecord struct {
 	//	*SpoolRecord_Restored
 	//	*SpoolRecord_Spared
 	//	*SpoolRecord_Contested
+	//	*SpoolRecord_SiteFormat
 	Record        isSpoolRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -901,6 +902,15 @@ func (x *SpoolRecord) GetContested() *Remembered {
 	return nil
 }
 
+func (x *SpoolRecord) GetSiteFormat() uint32 {
+	if x != nil {
+		if x, ok := x.Record.(*SpoolRecord_SiteFormat); ok {
+			return x.SiteFormat
+		}
+	}
+	return 0
+}
+
 type isSpoolRecord_Record interface {
 	isSpoolRecord_Record()
 }
@@ -949,6 +959,11 @@ type SpoolRecord_Contested struct {
 	Contested *Remembered `protobuf:"bytes,201,opt,name=contested,proto3,oneof"`
 }
 
+type SpoolRecord_SiteFormat struct {
+	// The site has finished an upgrade, and the steps that follow have this format.
+	SiteFormat uint32 `protobuf:"varint,500,opt,name=site_format,json=siteFormat,proto3,oneof"`
+}
+
 func (*SpoolRecord_Step) isSpoolRecord_Record() {}
 
 func (*SpoolRecord_Snapshot) isSpoolRecord_Record() {}
@@ -968,6 +983,8 @@ func (*SpoolRecord_Restored) isSpoolRecord_Record() {}
 func (*SpoolRecord_Spared) isSpoolRecord_Record() {}
 
 func (*SpoolRecord_Contested) isSpoolRecord_Record() {}
+
+func (*SpoolRecord_SiteFormat) isSpoolRecord_Record() {}
 
 type SpooledStep struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1613,7 +1630,7 @@ var File_tessel_cluster_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\x8d\x02\n" +
+	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\x8d\x02\n" +
 	"\x02Up\x12/\n" +
 	"\x04link\x18\x01 \x01(\v2\x1b.tessel.cluster.TractorLinkR\x04link\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x04R\x03tag\x12\x12\n" +
@@ -1682,7 +1699,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x05links\x18\x01 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x05links\x123\n" +
 	"\x06silent\x18\x02 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x06silent\"@\n" +
 	"\aSpooled\x125\n" +
-	"\arecords\x18\x01 \x03(\v2\x1b.tessel.cluster.SpoolRecordR\arecords\"\xfb\x03\n" +
+	"\arecords\x18\x01 \x03(\v2\x1b.tessel.cluster.SpoolRecordR\arecords\"\xa5\x04\n" +
 	"\vSpoolRecord\x121\n" +
 	"\x04step\x18\x01 \x01(\v2\x1b.tessel.cluster.SpooledStepH\x00R\x04step\x121\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotH\x00R\bsnapshot\x12+\n" +
@@ -1693,7 +1710,9 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\bprogress\x18\a \x01(\v2\x18.tessel.cluster.ProgressH\x00R\bprogress\x12\x1c\n" +
 	"\brestored\x18\b \x01(\bH\x00R\brestored\x125\n" +
 	"\x06spared\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.RememberedH\x00R\x06spared\x12;\n" +
-	"\tcontested\x18\xc9\x01 \x01(\v2\x1a.tessel.cluster.RememberedH\x00R\tcontestedB\b\n" +
+	"\tcontested\x18\xc9\x01 \x01(\v2\x1a.tessel.cluster.RememberedH\x00R\tcontested\x12(\n" +
+	"\vsite_format\x18\xf4\x03 \x01(\rB\x04\x88\xb5\x18\x05H\x00R\n" +
+	"siteFormatB\b\n" +
 	"\x06record\"d\n" +
 	"\vSpooledStep\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
@@ -1867,6 +1886,7 @@ func file_tessel_cluster_tractor_proto_init() {
 		(*SpoolRecord_Restored)(nil),
 		(*SpoolRecord_Spared)(nil),
 		(*SpoolRecord_Contested)(nil),
+		(*SpoolRecord_SiteFormat)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

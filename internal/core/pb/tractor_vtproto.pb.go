@@ -393,6 +393,15 @@ func (m *SpoolRecord_Contested) CloneVT() isSpoolRecord_Record {
 	return r
 }
 
+func (m *SpoolRecord_SiteFormat) CloneVT() isSpoolRecord_Record {
+	if m == nil {
+		return (*SpoolRecord_SiteFormat)(nil)
+	}
+	r := new(SpoolRecord_SiteFormat)
+	r.SiteFormat = m.SiteFormat
+	return r
+}
+
 func (m *SpooledStep) CloneVT() *SpooledStep {
 	if m == nil {
 		return (*SpooledStep)(nil)
@@ -1701,6 +1710,20 @@ func (m *SpoolRecord_Contested) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *SpoolRecord_SiteFormat) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SpoolRecord_SiteFormat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteFormat))
+	i--
+	dAtA[i] = 0x1f
+	i--
+	dAtA[i] = 0xa0
+	return len(dAtA) - i, nil
+}
 func (m *SpooledStep) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2805,6 +2828,15 @@ func (m *SpoolRecord_Contested) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *SpoolRecord_SiteFormat) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.SiteFormat))
 	return n
 }
 func (m *SpooledStep) SizeVT() (n int) {
@@ -5281,6 +5313,26 @@ func (m *SpoolRecord) UnmarshalVT(dAtA []byte) error {
 				m.Record = &SpoolRecord_Contested{Contested: v}
 			}
 			iNdEx = postIndex
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteFormat", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Record = &SpoolRecord_SiteFormat{SiteFormat: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9109,6 +9161,26 @@ func (m *SpoolRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Record = &SpoolRecord_Contested{Contested: v}
 			}
 			iNdEx = postIndex
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteFormat", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Record = &SpoolRecord_SiteFormat{SiteFormat: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -26,7 +26,7 @@ func cannotRead(code *tesselv1.Code, id string, needs kind.Forms) string {
 // mayHave reports whether a tractor can read its subject. If the tractor thinks otherwise it is
 // told to look again, since status repeats its word.
 func (r *Replica) mayHave(link *pb.TractorLink) bool {
-	if version.TooOld(link.Version) {
+	if version.TooOld(link.Version) || r.needsNewer(link.Subject, link.Version) != "" {
 		return false
 	}
 	code, needs := r.Fleet.CodeOf(link.Name), r.needs(link.Subject)
@@ -43,7 +43,7 @@ func (r *Replica) mayHave(link *pb.TractorLink) bool {
 // offer calls a tractor to the subject that waits for it. If it cannot read that after all, any host may have it.
 func (r *Replica) offer(link *pb.TractorLink, now *pb.Authority) {
 	r.Fleet.Wake(link.Subject)
-	if link.CannotRead != "" && r.hasReader(link.Subject) {
+	if (link.CannotRead != "" || r.needsNewer(link.Subject, link.Version) != "") && r.hasReader(link.Subject) {
 		unpin := &pb.Takeover{Subject: link.Subject, Epoch: now.Epoch, IfAwaiting: link.Name, Reason: link.Name + " cannot read it"}
 		r.propose(&pb.Command{Command: &pb.Command_Takeover{Takeover: unpin}})
 	}
@@ -65,11 +65,16 @@ func (r *Replica) hasReader(id string) bool {
 
 // addCannotRead brings up to date what a docked tractor last said. By itself it looks only as often as it would renew a lease.
 func (r *Replica) addCannotRead(d *tesselv1.Description) {
-	if tractor := d.Tractor; tractor != nil && !d.Holder.IsTractor() {
+	tractor := d.Tractor
+	if tractor == nil {
+		return
+	}
+	if !d.Holder.IsTractor() {
 		why := cannotRead(r.Fleet.CodeOf(tractor.Name), d.Subject, r.needs(d.Subject))
 		if why != tractor.CannotRead {
 			r.Fleet.Wake(d.Subject)
 		}
 		tractor.CannotRead = cmp.Or(why, tractor.CannotRead)
 	}
+	tractor.CannotRead = cmp.Or(tractor.CannotRead, r.needsNewer(d.Subject, tractor.Version))
 }

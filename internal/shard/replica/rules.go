@@ -2,9 +2,12 @@ package replica
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // rulesToWrite is the format of a leader's batches. Every process that can link to it knows its oldest version,
@@ -28,4 +31,34 @@ func (r *Replica) raiseRules(ctx context.Context, t *tenure) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// needsNewer says why a tractor of some version would misread a subject's pending work, or returns "".
+func (r *Replica) needsNewer(id string, tractor uint32) string {
+	if tractor != version.Previous || r.state.Rules() < version.Current {
+		return ""
+	}
+	needs := r.state.Query(&pb.Query{Query: &pb.Query_Needs{Needs: &pb.GetNeeds{Subject: id, OfPreviousVersion: true}}}).GetNeeds()
+	if needs.GetNewer() == "" {
+		return ""
+	}
+	return fmt.Sprintf("it runs version %d of Tessel, and the subject has work that needs version %d (%s)", tractor, version.Current, needs.Newer)
+}
+
+// fitToTractor tells a tractor its site's format, and keeps from one of the last release what it would misread.
+func (r *Replica) fitToTractor(q *pb.Query, answer *pb.Answer) *pb.Answer {
+	if s := answer.GetStanding(); s != nil {
+		if format := r.Roster.Format(); format > version.Previous {
+			s.SiteFormat = format
+		}
+		if s.Authority.GetHolder().GetHost().GetVersion() == version.Previous {
+			shard.WithholdNewer(s.Inbox)
+		}
+	}
+	if answer.GetBase() != nil {
+		if why := r.needsNewer(q.GetBase().Subject, q.GetBase().Version); why != "" {
+			return shard.Refused(refusal.New(refusal.WrongState, "%s", why))
+		}
+	}
+	return answer
 }

@@ -149,7 +149,7 @@ func (r *Replica) withHearsay(t *tenure, q *pb.Query, answer *pb.Answer) *pb.Ans
 	if s := answer.GetStanding(); s != nil {
 		s.SilentDocked = slices.DeleteFunc(s.SilentDocked, func(run *pb.Run) bool { return !r.Fleet.Silent(run.Host) })
 	}
-	return answer
+	return r.fitToTractor(q, answer)
 }
 
 // awaitOutcome waits for a queued request to be answered, and then says how it stands.
