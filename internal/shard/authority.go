@@ -15,7 +15,7 @@ import (
 // Authority says who may write a subject's journal.
 func Authority(tables Reader, subject string) (authority *pb.Authority, err error) {
 	err = guard(func() {
-		v := &view{tables: tables}
+		v := viewOf(tables)
 		authority = v.authority(v.subjectRow(subject))
 	})
 	return authority, err
@@ -151,7 +151,7 @@ func (m *Machine) vacate(h *head, pinTo string) {
 	if h.pin(strings.Clone(pinTo)); h.AwaitsHost {
 		h.PinEpoch = max(h.Epoch, m.restored.GetEpochFloor())
 	}
-	m.retryNow(h.subject)
+	m.retries.hastenAllOf(h.subject)
 	if h.pending() || pinTo != "" {
 		m.stir(h.subject)
 	}

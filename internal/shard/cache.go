@@ -4,7 +4,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
-// cache keeps what plain steps need of some rows, without pointers. Writes go
+// cache keeps what steps need of some rows. Writes go
 // through to the tables, so what it holds never changes an answer. A nil cache holds nothing.
 type cache[V any] struct {
 	rows hashmap.Map[stamped[V]]
@@ -42,16 +42,20 @@ const evictionSample = 6
 func (c *cache[V]) trim(bytes int) {
 	c.now++
 	for c.rows.Len() > bytes/c.rows.BytesPerKey() {
-		var stalest hashmap.Print
-		age, seen := uint32(0), 0
-		for key, kept := range c.rows.From(hashmap.Random()) {
-			if c.now-kept.set >= age {
-				stalest, age = key, c.now-kept.set
-			}
-			if seen++; seen == evictionSample {
-				break
-			}
-		}
-		c.rows.Delete(stalest)
+		c.rows.Delete(c.stalest())
 	}
+}
+
+// stalest picks a row to drop. There must be one.
+func (c *cache[V]) stalest() (stalest hashmap.Print) {
+	age, seen := uint32(0), 0
+	for key, kept := range c.rows.From(hashmap.Random()) {
+		if c.now-kept.set >= age {
+			stalest, age = key, c.now-kept.set
+		}
+		if seen++; seen == evictionSample {
+			break
+		}
+	}
+	return stalest
 }

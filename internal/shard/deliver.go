@@ -38,7 +38,7 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 	taken := front.Parcels
 	if q.kind == toKey {
 		receipt.Destination = &pb.Delivered_Key{Key: strings.Clone(q.to)}
-		verdicts, count, contested := m.decideClaims(q, front)
+		verdicts, count, contested := m.keys.decideClaims(q, front)
 		if count == 0 {
 			result := refuse(refusal.New(refusal.Unavailable, "the key's holder, commitment %s of %s, has yet to confirm that it keeps it", contested.Commitment, contested.Subject))
 			result.Contested = contested

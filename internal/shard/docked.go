@@ -13,7 +13,7 @@ import (
 
 // dockedRuns lists the tractors' runs, other than the holder, whose reports a subject waits for.
 func (v *view) dockedRuns(h *head) (runs []*pb.Run) {
-	v.unsettled(h, func(row *pb.CommitmentRow) bool {
+	v.commitments.unsettled(h, func(row *commitment.Record) bool {
 		id := row.Commitment.Release.GetRun()
 		if id == 0 || id == h.Run || slices.ContainsFunc(runs, func(run *pb.Run) bool { return run.Id == id }) {
 			return true
@@ -47,7 +47,7 @@ func (m *Machine) dockedToOust(h *head, t *pb.Takeover) (covered []*pb.Run, _ *t
 func (m *Machine) oustDocked(h *head, runs []*pb.Run, t *pb.Takeover) {
 	for _, run := range runs {
 		var calls [][]byte
-		for _, row := range m.releasesTo(run.Id, h.subject) {
+		for _, row := range m.commitments.releasedTo(run.Id, h.subject) {
 			if c := row.Commitment; m.awaitsReport(h, row) {
 				calls = append(calls, aboutCall(c.Id, c.Release))
 			}
@@ -60,7 +60,7 @@ func (m *Machine) oustDocked(h *head, runs []*pb.Run, t *pb.Takeover) {
 	}
 }
 
-func (v *view) awaitsReport(h *head, row *pb.CommitmentRow) bool {
+func (v *view) awaitsReport(h *head, row *commitment.Record) bool {
 	return commitment.Shown(row).State == tesselv1.CommitmentState_OPEN && !v.reported(h, row.Commitment)
 }
 
@@ -93,7 +93,7 @@ func (m *Machine) lastHeld(h *head, run uint64) (epoch uint64) {
 	if h.Run == run || m.format < 4 {
 		return h.Epoch
 	}
-	for _, row := range m.releasesTo(run, h.subject) {
+	for _, row := range m.commitments.releasedTo(run, h.subject) {
 		epoch = max(epoch, row.Commitment.Release.Epoch)
 	}
 	return epoch

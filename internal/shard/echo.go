@@ -159,7 +159,7 @@ func (m *Machine) noteStepsEcho(d *draft) {
 // rulingDate is no earlier than the date that any of a subject's commitments has, or had before an older tractor dropped it.
 func (m *Machine) rulingDate(h *head) int64 {
 	date := max(h.LatestEchoUnixMs, m.restored.GetUntilUnixMs())
-	m.unsettled(h, func(row *pb.CommitmentRow) bool {
+	m.commitments.unsettled(h, func(row *commitment.Record) bool {
 		date = max(date, row.Commitment.EchoUntilUnixMs)
 		return true
 	})
@@ -216,7 +216,7 @@ func (m *Machine) countEchoes(h *head, ruling *tesselv1.EchoEnding) (ending, sta
 		return true
 	}
 	m.timers(h, func(set *tesselv1.SetTimer) bool { return count(set.EchoMs > 0, Ended(set, ruling) != nil) })
-	m.unsettled(h, func(row *pb.CommitmentRow) bool {
+	m.commitments.unsettled(h, func(row *commitment.Record) bool {
 		return count(harmlessEcho(row.Commitment), EndedHarmless(row.Commitment, ruling) != nil)
 	})
 	if h.InboxItems > 0 {
@@ -283,17 +283,11 @@ func (m *Machine) commitEchoEnding(d *draft) {
 			m.write(rowKey(key), ended)
 		}
 	}
-	var rows []*pb.CommitmentRow
-	m.unsettled(d.head, func(row *pb.CommitmentRow) bool {
-		if ended := EndedHarmless(row.Commitment, d.entry.EndsEcho); ended != nil {
-			row = row.CloneVT()
-			row.Commitment, rows = ended, append(rows, row)
-		}
-		return true
+	m.commitments.amendUnsettled(d.head, func(row *commitment.Record) bool {
+		ended := EndedHarmless(row.Commitment, d.entry.EndsEcho)
+		row.Commitment = cmp.Or(ended, row.Commitment)
+		return ended != nil
 	})
-	for _, row := range rows {
-		m.write(commitmentKey(d.head.subject, row.Commitment.Id), row)
-	}
 }
 
 // EchoOf is the echo of a step that tells a subject of a commitment as a change leaves it. An operator who rules that

@@ -33,6 +33,6 @@ func (m *Machine) shelveTries(h *head) {
 		row := m.parkedRow(h, kept)
 		row.InboxSequence, row.Item.Discard = 0, cmp.Or(item.Discard, row.Item.Discard)
 		m.writeParked(h, sender, row)
-		m.setRetry(retry{parkedAlarm, h.subject, string(sender)}, noRetry, h.Run)
+		m.retries.set(retry{parkedAlarm, h.subject, string(sender)}, noRetry, h.Run)
 	}
 }

@@ -17,7 +17,7 @@ import (
 func KnownForcings(tables Reader) (forcings map[string][]uint64, err error) {
 	forcings = map[string][]uint64{}
 	err = guard(func() {
-		(&view{tables: tables}).scanUnder(siteTable.key(), func(site, row []byte) bool {
+		viewOf(tables).scanUnder(siteTable.key(), func(site, row []byte) bool {
 			forcings[string(site)] = decode[pb.SiteRow](row).Forcings
 			return true
 		})

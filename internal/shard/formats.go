@@ -7,7 +7,7 @@ type rule uint32
 
 // follows reports whether the batch that is being applied is judged by a rule. That a command has a newer
 // field is no proof, since an earlier release's leader logs the nested fields that it does not know.
-func (m *Machine) follows(r rule) bool { return m.format >= uint32(r) }
+func (a *applying) follows(r rule) bool { return a.format >= uint32(r) }
 
 // Commitments and their keys.
 const ()

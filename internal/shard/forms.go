@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -28,7 +29,7 @@ func (m *Machine) noteForms(subject string, entry *tesselv1.Entry) {
 
 func (v *view) needs(h *head, q *pb.GetNeeds) *pb.Answer {
 	forms := v.forms(h.subject)
-	v.unsettled(h, func(row *pb.CommitmentRow) bool {
+	v.commitments.unsettled(h, func(row *commitment.Record) bool {
 		forms.Add(true, row.Commitment.Promise.GetAction(), row.Commitment.Promise.GetVersion())
 		return true
 	})

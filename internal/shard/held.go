@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -18,15 +19,16 @@ func (v *view) listHeld(q *pb.ListHeld) *pb.Answer {
 			held.Pinned = append(held.Pinned, subject)
 		}
 	}
-	v.scanUnder(releaseTable.key().number(q.GetRun()), func(rest, _ []byte) bool {
-		// One in doubt may stay unsettled for days, and loses nothing if its run stops.
-		c := v.indexedCommitment(cutText(rest)).Commitment
-		reported := run.GetYielded() && v.reported(&head{subject: c.Subject, SubjectRow: v.subjectRow(c.Subject)}, c)
-		if c.State == tesselv1.CommitmentState_OPEN && !reported {
-			held.Releases++
+	for _, subject := range v.commitments.owing(q.GetRun()) {
+		for _, row := range v.commitments.releasedTo(q.GetRun(), subject) {
+			// One in doubt may stay unsettled for days, and loses nothing if its run stops.
+			c := row.Commitment
+			reported := run.GetYielded() && v.reported(&head{subject: subject, SubjectRow: v.subjectRow(subject)}, c)
+			if commitment.Open.Has(c) && !reported {
+				held.Releases++
+			}
 		}
-		return true
-	})
+	}
 	return &pb.Answer{Answer: &pb.Answer_Held{Held: held}}
 }
 
@@ -37,7 +39,7 @@ func Pending(tables Reader, after string, limit int) (subjects []string, err err
 		return nil, nil
 	}
 	err = guard(func() {
-		v := &view{tables: tables}
+		v := viewOf(tables)
 		subjects, _ = v.subjectsUnder(pendingTable.key(), after, page{items: limit, bytes: unbounded})
 	})
 	return subjects, err
@@ -55,7 +57,7 @@ type PendingSubject struct {
 // Sweep is Pending with each subject's holder. It sets HasInbox only if asked, since that costs a read for each.
 func Sweep(tables Reader, after string, limit int, inboxes bool) (found []PendingSubject, err error) {
 	err = guard(func() {
-		v, prefix := &view{tables: tables}, pendingTable.key()
+		v, prefix := viewOf(tables), pendingTable.key()
 		holders := map[uint64]*tesselv1.Host{}
 		v.scan(slices.Clone(prefix).last(after).next(), prefix.end(), func(key, run []byte) bool {
 			id := decodeNumber(run)

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
@@ -38,30 +37,6 @@ func (m *Machine) commitGrant(d *draft) {
 	}
 }
 
-// A key's shard learns late that a holder has given the key up, so its own row is no ground for a denial. It names the
-// holder, and the claim comes again with the word of the holder's shard. If that has no unclaim in its outbox, and the
-// row is still the same, then none had been saved. Only a holder's own unclaim ever frees a key, whoever brings it.
-
-// decideClaims says how many parcels it has decided, and whose word the next one needs.
-func (m *Machine) decideClaims(q queue, front *pb.Parcels) (verdicts []*tesselv1.KeyVerdict, count int, contested *pb.KeyHolder) {
-	holder := front.Holder.GetOf()
-	if front.Holder.GetGaveUp() {
-		m.unclaim(q.to, holder.Subject, holder.Commitment)
-	}
-	for i, parcel := range front.Parcels {
-		if parcel.GetClaim() == "" {
-			m.unclaim(q.to, q.from, parcel.GetUnclaim())
-			continue
-		}
-		verdict, unasked := m.claim(q.to, q.from, strings.Clone(parcel.GetClaim()), holder)
-		if unasked != nil {
-			return verdicts, i, unasked
-		}
-		verdicts = append(verdicts, verdict)
-	}
-	return verdicts, len(front.Parcels), nil
-}
-
 func checkHolder(holder *pb.KeyHolder) *tesselv1.Refusal {
 	return cmp.Or(checkID("the key", holder.GetKey()), checkSubject(holder.GetSubject()), checkCommitmentID(holder.GetCommitment()))
 }
@@ -72,7 +47,7 @@ func (v *view) holderWord(h *head, holder *pb.KeyHolder) *pb.Answer {
 		return Refused(refused)
 	}
 	word, q := &pb.HolderWord{Of: holder}, queue{h.subject, toKey, holder.Key}
-	if row := v.commitment(h.subject, holder.Commitment); isUnsettled(row) {
+	if row := v.commitments.find(h.subject, holder.Commitment); isUnsettled(row) {
 		if c := commitment.Shown(row); holder.Own && c.CancelRequested && c.State == tesselv1.CommitmentState_OPEN && c.EchoMs == 0 {
 			return Refused(refusal.New(refusal.Unavailable, "the key's holder, commitment %s of %s, is being cancelled", c.Id, h.subject))
 		}
@@ -96,39 +71,4 @@ func DeliverHere(front *pb.Parcels, apply func(*pb.Command) *pb.Result, ask func
 		return nil
 	}
 	return apply(&pb.Command{Command: &pb.Command_Deliver{Deliver: front}}).GetDelivered()
-}
-
-func ownerKey(key string) rowKey { return ownerTable.key().last(key) }
-
-// deniedKey holds a claim that lost or was given up, so that a late repeat of
-// it cannot take the key once that is free.
-func deniedKey(key, subject, id string) rowKey { return deniedTable.of(key).text(subject).last(id) }
-
-// claim gives a verdict, or names the holder if that is not the one that was asked.
-func (m *Machine) claim(key, subject, id string, asked *pb.KeyHolder) (*tesselv1.KeyVerdict, *pb.KeyHolder) {
-	if denied := read[tesselv1.KeyVerdict](m.view, deniedKey(key, subject, id)); denied != nil {
-		return denied, nil
-	}
-	switch owner := read[tesselv1.KeyVerdict](m.view, ownerKey(key)); {
-	case owner == nil:
-		m.write(ownerKey(key), &tesselv1.KeyVerdict{HolderSubject: subject, HolderCommitment: id})
-	case owner.HolderSubject == subject && owner.HolderCommitment == id:
-	case m.format >= 4 && (owner.HolderSubject != asked.GetSubject() || owner.HolderCommitment != asked.GetCommitment()):
-		return nil, &pb.KeyHolder{Key: strings.Clone(key), Subject: owner.HolderSubject, Commitment: owner.HolderCommitment, Own: owner.HolderSubject == subject}
-	default:
-		owner.Commitment = id
-		m.write(deniedKey(key, subject, id), owner)
-		return owner, nil
-	}
-	return &tesselv1.KeyVerdict{Commitment: id, Granted: true}, nil
-}
-
-func (m *Machine) unclaim(key, subject, id string) {
-	if _, denied := m.get(deniedKey(key, subject, id)); denied {
-		return
-	}
-	m.write(deniedKey(key, subject, id), &tesselv1.KeyVerdict{Commitment: id})
-	if owner := read[tesselv1.KeyVerdict](m.view, ownerKey(key)); owner.GetHolderSubject() == subject && owner.HolderCommitment == id {
-		m.remove(ownerKey(key))
-	}
 }

@@ -44,12 +44,3 @@ func Prefixes(group string) (prefixes []string) {
 
 // LookedUp reports whether the rows of a lasting table are ever asked for by key. The others are only scanned.
 func LookedUp(letter byte) bool { return table(letter) != keyedTable && table(letter) != openedTable }
-
-// UnsettledTable is the first byte of the rows that [UnsettledKey] takes.
-const UnsettledTable = byte(unsettledTable)
-
-// UnsettledKey returns the key of the commitment that a row lists as unsettled. That is the one lasting row which will soon be read again.
-func UnsettledKey(key, value []byte) []byte {
-	subject, _ := cutText(key[1:])
-	return commitmentKey(subject, string(value))
-}

@@ -138,3 +138,6 @@ func decodeNumber(b []byte) uint64 {
 	n, _ := cutNumber(b)
 	return n
 }
+
+// keyRoom returns memory to make a key in, which stays on its caller's stack if it can.
+func keyRoom() rowKey { return make(rowKey, 0, 128) }

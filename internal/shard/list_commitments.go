@@ -1,93 +1,16 @@
 package shard
 
 import (
-	"bytes"
 	"encoding/base64"
 	"slices"
 	"strings"
 	"time"
-
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
-
-// indexForLists keeps the indexes that only listings read.
-func (m *Machine) indexForLists(e *edit[pb.CommitmentRow]) {
-	id := []byte(e.name)
-	if c := e.after.Commitment; c.IdempotencyKey != e.before.GetCommitment().GetIdempotencyKey() {
-		m.put(keyedTable.of(c.IdempotencyKey).text(c.Subject).number(e.after.Ordinal), id)
-	}
-	m.reindex(doubtKey(e.before), doubtKey(e.after), id)
-	m.reindex(byDeadlineKey(e.before), byDeadlineKey(e.after), id)
-}
-
-func doubtKey(row *pb.CommitmentRow) rowKey {
-	if row == nil || commitment.Shown(row).State != tesselv1.CommitmentState_IN_DOUBT {
-		return nil
-	}
-	return doubtTable.of(row.Commitment.Subject).number(row.Ordinal)
-}
-
-func byDeadlineKey(row *pb.CommitmentRow) rowKey {
-	if !isUnsettled(row) || row.Commitment.Promise.GetDeadline() == nil {
-		return nil
-	}
-	return deadlinesAt(row.Commitment.Promise.Deadline).text(row.Commitment.Subject).number(row.Ordinal)
-}
-
-func deadlinesAt(at *timestamppb.Timestamp) rowKey {
-	return deadlineTable.key().number(uint64(unixMSOf(at)) ^ signBit)
-}
-
-// commitmentIndex is part of an index whose keys end with a subject and an ordinal, and whose values are ids.
-type commitmentIndex struct {
-	prefix, to rowKey
-	// subjectAt is where the subject starts in a key.
-	subjectAt int
-}
-
-// narrowestIndex covers all that a listing can match.
-func narrowestIndex(q *tesselv1.ListCommitmentsRequest) commitmentIndex {
-	only := func(is func(tesselv1.CommitmentState) bool) bool {
-		return len(q.GetStates()) > 0 && !slices.ContainsFunc(q.States, func(s tesselv1.CommitmentState) bool { return !is(s) })
-	}
-	start := openedTable.key()
-	switch {
-	case q.GetKey() != "":
-		start = keyedTable.of(q.Key)
-	case only(func(s tesselv1.CommitmentState) bool { return s == tesselv1.CommitmentState_IN_DOUBT }):
-		start = doubtTable.key()
-	case q.GetDueBefore() != nil && q.Subject == "":
-		return commitmentIndex{deadlineTable.key(), deadlinesAt(q.DueBefore).end(), 1 + numberBytes}
-	case q.GetDueBefore() != nil, only(func(s tesselv1.CommitmentState) bool { return !s.Settled() }):
-		start = unsettledTable.key()
-	}
-	prefix := start
-	if q.GetSubject() != "" {
-		prefix = start.text(q.Subject)
-	}
-	return commitmentIndex{prefix, prefix.end(), len(start)}
-}
-
-// resume returns the key that a page token stands for, or nil if it is not of this index.
-func (x commitmentIndex) resume(token string) rowKey {
-	if token == "" {
-		return x.prefix
-	}
-	from, err := base64.RawURLEncoding.AppendDecode(rowKey{x.prefix[0]}, []byte(token))
-	if err != nil || len(from) < x.subjectAt || !bytes.HasPrefix(from, x.prefix) {
-		return nil
-	}
-	if _, ordinal := cutText(from[x.subjectAt:]); len(ordinal) != numberBytes {
-		return nil
-	}
-	// A bound that is a time of day may have gone back since the last page.
-	return rowKey(min(string(from), string(x.to)))
-}
 
 // listCommitments takes a key in full, and knows of overdue only as due_before.
 func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
@@ -111,9 +34,8 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 		}
 		return h
 	}
-	v.scan(from, index.to, func(key, id []byte) bool {
-		subject, _ := cutText(key[index.subjectAt:])
-		row := v.indexedCommitment(subject, id)
+	v.commitments.list(index, from, func(key []byte, row *commitment.Record) bool {
+		subject := row.Commitment.Subject
 		if c, first := commitment.Shown(row), !effort.used; effort.fits(c.SizeVT()) {
 			wanted := passes(c, q)
 			var unread *SealedError
@@ -136,16 +58,8 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 	return &pb.Answer{Answer: &pb.Answer_Commitments{Commitments: list}}
 }
 
-// openingTime is for the row of a commitment that an entry opens.
-func (m *Machine) openingTime(entry *tesselv1.Entry) int64 {
-	if m.format < 4 {
-		return 0
-	}
-	return entry.Time.AsTime().UnixNano()
-}
-
 // openedAt returns the time of the entry that opened a commitment. For an older row it reads that entry, and counts it against a listing's effort.
-func (v *view) openedAt(h *head, row *pb.CommitmentRow, effort *page) (at time.Time) {
+func (v *view) openedAt(h *head, row *commitment.Record, effort *page) (at time.Time) {
 	c := row.Commitment
 	if row.OpenedUnixNs != 0 {
 		return time.Unix(0, row.OpenedUnixNs)

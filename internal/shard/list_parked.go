@@ -70,7 +70,7 @@ func (v *view) showParked() func(string, []byte, []byte) *tesselv1.Parked {
 }
 
 func (v *view) showFailedHandler(subject string, id, _ []byte) *tesselv1.Parked {
-	c := v.indexedCommitment(subject, id).Commitment
+	c := v.commitments.named(subject, string(id)).Commitment
 	return &tesselv1.Parked{
 		Item: handlerRetry(c.Id, c.HandlerFailures), Command: c.Promise.GetAction(), Failures: c.HandlerFailures,
 		Failure: refusal.New(refusal.HandlerFailed, "%s", c.HandlerFailure), RetryInMs: v.retryIn(retry{retryAlarm, subject, c.Id}),

@@ -46,28 +46,35 @@ type Applied struct {
 	Lacking bool
 }
 
+// applying is what all parts of a machine know of the batch that is being applied.
+type applying struct {
+	// wallUnixMS is the leader's clock.
+	wallUnixMS     int64
+	term, forcings uint64
+	format         uint32
+	// firstRules says that it must get the first release's verdicts.
+	firstRules bool
+	// applied gathers what this call of Apply has done.
+	applied Applied
+}
+
 // Machine applies one shard's log. It is not safe for concurrent use.
 type Machine struct {
 	*view
-	out     Tables
-	trail   trail
-	applied Applied
+	rowWriter
+	applying
+	trail trail
+
+	commitments commitmentStore
+	keys        keyRegistry
+	alarms      alarmIndex
+	retries     retryIndex
+
 	// runs has the live ones, and those in yielded.
 	runs, yielded []*pb.Run
-	due           dueBound
-	// nextRetry is a reading of the clock before which no retry is due.
-	nextRetry uint64
-	// wallUnixMS is the leader's clock at the batch that is being applied.
-	wallUnixMS int64
-	// term and forcings are that batch's.
-	term, forcings uint64
-	// format is that of the batch that is being applied, and firstRules says that it must get the first release's verdicts.
-	format     uint32
-	firstRules bool
-	rules      uint32
+	rules         uint32
 	// mirrors says that this is a Mirror's machine.
-	mirrors        bool
-	scratch, value []byte
+	mirrors bool
 	// spare is nil between calls of Apply.
 	spare    *spares
 	archived uint64
@@ -79,20 +86,29 @@ type Machine struct {
 func Open(tables Reader) (*Machine, error) {
 	m := new(Machine)
 	err := guard(func() {
-		m.view = newView(tables)
-		m.heads, m.lanes = &heads{cached: new(cache[tip])}, new(cache[lane])
+		m.assemble(newView(tables))
 		m.loadRules()
 		m.loadTrail()
 		m.loadArchived()
 		m.loadRuns()
 		m.loadSegments()
 		m.restored = m.restoration()
-		m.due = dueBound{unixMS: earliest, loose: true}
-		m.tightenDue()
-		m.findNextRetry()
+		m.alarms.tighten()
+		m.retries.findNext()
 		m.tables = nil
 	})
 	return m, err
+}
+
+// assemble gives a view its caches, and each part what it needs of the others.
+func (m *Machine) assemble(v *view) {
+	v.heads, v.lanes, v.commitments.open = &heads{cached: new(cache[tip])}, new(cache[lane]), new(openCommitments)
+	m.view = v
+	rows := rowStore{&v.rowReader, &m.rowWriter}
+	m.alarms = alarmIndex{rows, dueBound{unixMS: earliest, loose: true}}
+	m.retries = retryIndex{rowStore: rows, clock: &v.clock}
+	m.keys = keyRegistry{rows, &m.applying}
+	m.commitments = commitmentStore{v.commitments, &m.rowWriter, &m.applying, &m.alarms, &m.retries}
 }
 
 // Apply applies batches to the tables, which must hold what the last call left,
@@ -120,7 +136,7 @@ func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (App
 		if m.trail.sum != sum {
 			m.put(trailTable.key(), encodeNumber(m.trail.sum))
 		}
-		m.tightenDue()
+		m.alarms.tighten()
 	})
 	if err != nil {
 		return Applied{}, err
@@ -137,6 +153,7 @@ func (m *Machine) HeadBytes() int {
 }
 
 func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
+	m.commitments.open.beginBatch(min(cacheBytes/8, mostOpenBytes))
 	earlierRules := m.rules
 	m.trail.counts = LeavesTrail(batch.GetFormat())
 	m.adoptRules(batch.GetFormat())
@@ -167,13 +184,13 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	}
 	// A comparison bears no term, so what it put in an inbox would miss the leap of sequences.
 	if most := mostAlarms(batch); most > 0 && (batch.GetCompare() == nil || !m.follows(comparisonsFireNothing)) {
-		m.fireDue(m.wallUnixMS-int64(batch.WallDoubtMs), most)
+		m.alarms.fireDue(m.wallUnixMS-int64(batch.WallDoubtMs), most, m.fire)
 		m.fireRetries()
 	}
 	m.heads.endCommand()
 	laneBytes := min(cacheBytes/4, mostLaneBytes)
 	m.lanes.trim(laneBytes)
-	m.heads.cached.trim(cacheBytes - laneBytes)
+	m.heads.cached.trim(cacheBytes - laneBytes - m.commitments.open.bytes)
 	return results
 }
 
@@ -236,40 +253,4 @@ func invalid(format string, args ...any) *tesselv1.Refusal {
 
 func wrongState(format string, args ...any) *tesselv1.Refusal {
 	return refusal.New(refusal.WrongState, format, args...)
-}
-
-func (m *Machine) put(key rowKey, value []byte) { m.out.Put(m.lend(key), m.lendValue(value)) }
-func (m *Machine) remove(key rowKey)            { m.out.Delete(m.lend(key)) }
-
-// insert is put for a key that has no row.
-func (m *Machine) insert(key rowKey, value []byte) { m.out.Insert(m.lend(key), m.lendValue(value)) }
-
-// lendValue is lend for a short value.
-func (m *Machine) lendValue(value []byte) []byte {
-	m.value = append(m.value[:0], value...)
-	return m.value
-}
-
-type encodable interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-}
-
-// scratchBytes is the size up to which a row is encoded without allocating.
-const scratchBytes = 4 << 10
-
-func (m *Machine) write(key rowKey, row encodable) { m.out.Put(m.lend(key), m.encode(row)) }
-
-// encode returns bytes that are good until it is next called.
-func (m *Machine) encode(row encodable) []byte {
-	if m.scratch == nil {
-		m.scratch = make([]byte, scratchBytes)
-	}
-	size, buffer := row.SizeVT(), m.scratch
-	if size > scratchBytes {
-		buffer = make([]byte, size)
-	}
-	_, err := row.MarshalToSizedBufferVT(buffer[:size])
-	must(err)
-	return buffer[:size]
 }

@@ -205,7 +205,7 @@ func (m *Machine) ruleNew(h *head, id uint64) *tesselv1.Refusal {
 		}
 		row.Failure = nil
 		m.writeParked(h, sender, row)
-		m.setRetry(retry{parkedAlarm, h.subject, string(sender)}, m.clock, 0)
+		m.retries.set(retry{parkedAlarm, h.subject, string(sender)}, m.clock, 0)
 	}
 	return nil
 }

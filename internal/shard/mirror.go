@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -40,18 +41,19 @@ func NewMirror(subject string, image *pb.Image, format uint32) *Mirror {
 }
 
 func (r *Mirror) add(commitments []*tesselv1.Commitment, timers []*tesselv1.SetTimer) {
-	d := &draft{head: r.h}
+	d := r.m.spare.newDraft()
+	d.head = r.h
 	ordinal := r.h.Opened
 	for _, c := range commitments {
-		if e := r.m.editCommitment(d, c.Id); e.after == nil {
+		if e := r.m.commitments.edit(d, c.Id); e.after == nil {
 			ordinal++
-			e.after = &pb.CommitmentRow{Commitment: c, Ordinal: ordinal}
+			e.after = &commitment.Record{Commitment: c, Ordinal: ordinal}
 		}
 	}
 	for _, set := range timers {
 		r.m.editTimer(d, set.Timer.Name).after = set
 	}
-	r.m.commitCommitments(d)
+	r.m.commitments.commit(d)
 	r.m.commitTimers(d)
 }
 
@@ -99,7 +101,7 @@ func (r *Mirror) Step(step *pb.Step, entry *tesselv1.Entry) *pb.Result {
 func (r *Mirror) Stock(stock *pb.Stock) (taken int) {
 	r.add(stock.GetSettled(), nil)
 	for _, item := range stock.GetItems() {
-		if id := item.Needs(); id != "" && r.m.commitment(r.h.subject, id) == nil {
+		if id := item.Needs(); id != "" && r.m.commitments.find(r.h.subject, id) == nil {
 			break
 		}
 		r.h.LastSequence = item.Sequence - 1
@@ -130,7 +132,7 @@ func (r *Mirror) Unstock() []*tesselv1.InboxItem {
 func (r *Mirror) Export() (*pb.Image, *pb.Stock) {
 	h, hash := r.h, r.h.hash
 	image := &pb.Image{Authority: r.m.authority(h.SubjectRow), Position: h.position, Hash: hash[:]}
-	r.m.unsettled(h, func(row *pb.CommitmentRow) bool {
+	r.m.commitments.unsettled(h, func(row *commitment.Record) bool {
 		image.Commitments = append(image.Commitments, row.Commitment)
 		return true
 	})
@@ -154,5 +156,5 @@ func (r *Mirror) Inbox(after uint64) *pb.Inbox {
 
 // Commitment returns nil for a commitment that the mirror lacks.
 func (r *Mirror) Commitment(id string) *tesselv1.Commitment {
-	return r.m.commitment(r.h.subject, id).GetCommitment()
+	return r.m.commitments.find(r.h.subject, id).GetCommitment()
 }

@@ -184,7 +184,7 @@ func Outgoing(tables Reader, after *pb.Parcels, limit int) (fronts []*pb.Parcels
 		from = queueOf(after).key(queueTable).next()
 	}
 	err = guard(func() {
-		v, size := &view{tables: tables}, 0
+		v, size := viewOf(tables), 0
 		v.scan(from, queueTable.key().end(), func(key, ends []byte) bool {
 			if len(fronts) >= limit || size >= outgoingBytes {
 				return false
@@ -242,7 +242,7 @@ func (m *Machine) delivered(d *pb.Delivered) *tesselv1.Refusal {
 		m.noteUnkept(q, taken, site)
 	}
 	for _, verdict := range verdicts {
-		if isUnsettled(m.commitment(q.from, verdict.Commitment)) {
+		if isUnsettled(m.commitments.find(q.from, verdict.Commitment)) {
 			m.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Verdict{Verdict: verdict}})
 		}
 	}

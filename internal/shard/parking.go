@@ -86,7 +86,7 @@ func (m *Machine) park(h *head, item *tesselv1.InboxItem, entry *tesselv1.Entry)
 	if discarded {
 		m.offer(h, sender, row.Id, catchUp)
 	} else {
-		m.setRetry(retry{parkedAlarm, h.subject, string(sender)}, m.nextTry(row, hungBefore), entry.Run)
+		m.retries.set(retry{parkedAlarm, h.subject, string(sender)}, m.nextTry(row, hungBefore), entry.Run)
 	}
 }
 
@@ -99,9 +99,9 @@ func (m *Machine) nextTry(row *tesselv1.Parked, hungBefore bool) uint64 {
 	case refusal.Is(row.Failure, refusal.HandlerHung):
 		at = m.clock + uint64(hungRetry.Milliseconds())
 	case row.Failure.Retryable():
-		at = m.retryAfter(row.Failures, lastLimitRetry)
+		at = m.retries.after(row.Failures, lastLimitRetry)
 	default:
-		at = m.retryAfter(row.Failures, lastRetry)
+		at = m.retries.after(row.Failures, lastRetry)
 	}
 	request := row.Item.GetRequest()
 	if expiry := request.GetQueuedMs() + uint64(request.GetSeconds())*1000 + 1; request != nil && expiry > m.clock {
@@ -217,7 +217,7 @@ func (m *Machine) unparkTimer(h *head, name string) {
 	sender := timerSender(name)
 	if row := m.firstParked(h, sender); row != nil {
 		m.removeParked(h, sender, row)
-		m.clearRetry(retry{parkedAlarm, h.subject, string(sender)})
+		m.retries.clear(retry{parkedAlarm, h.subject, string(sender)})
 	}
 }
 

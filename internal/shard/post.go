@@ -31,7 +31,7 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	if refused = cmp.Or(checkSubject(p.Subject), refused, checkCommitmentID(id), checkSize("the item", p.Item.SizeVT(), limits.EntryBytes)); refused != nil {
 		return refuse(refused)
 	}
-	h, row := m.head(p.Subject), m.commitment(p.Subject, id)
+	h, row := m.head(p.Subject), m.commitments.find(p.Subject, id)
 	if row == nil {
 		return refuse(noCommitment(p.Subject, id))
 	}

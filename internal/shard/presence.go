@@ -41,7 +41,7 @@ func checkPresence(when *tesselv1.TractorPresence) *tesselv1.Refusal {
 // DueByPresence returns a command for each timer that is due and whose tractor is as it wants, up to a limit.
 func DueByPresence(tables Reader, wallUnixMS int64, holds func(*tesselv1.TractorPresence) bool) (due []*pb.Command, err error) {
 	err = guard(func() {
-		v := &view{tables: tables}
+		v := viewOf(tables)
 		for when := v.nextPresence(presenceTable.key()); when != nil && len(due) < alarmsPerBatch; when = v.nextPresence(presencePrefix(when).end()) {
 			if !holds(when) {
 				continue

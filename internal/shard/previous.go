@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/schema"
 	"github.com/tessel-freight/tessel/internal/core/version"
@@ -25,7 +26,7 @@ func (v *view) newerThanPrevious(h *head) (newer protoreflect.FullName) {
 		newer = cmp.Or(newer, found)
 		return newer == ""
 	}
-	v.unsettled(h, func(row *pb.CommitmentRow) bool { return none(newerCommitment.Newer(pb.Encode(row.Commitment))) })
+	v.commitments.unsettled(h, func(row *commitment.Record) bool { return none(newerCommitment.Newer(pb.Encode(row.Commitment))) })
 	v.timers(h, func(set *tesselv1.SetTimer) bool { return none(newerTimer.Newer(pb.Encode(set))) })
 	v.scanUnder(inboxTable.of(h.subject), func(_, item []byte) bool { return none(newerItem.Newer(item)) })
 	return newer

@@ -109,7 +109,9 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 	d.Parked, d.ParkedCount = v.pageOfParked(h.subject, nil, share).Parked, uint32(h.ParkedItems)
 	d.Undelivered, d.UndeliveredCount = v.undelivered(h, share), uint32(h.OutboxItems)
 	owes, timers := share, share
-	v.unsettled(h, func(row *pb.CommitmentRow) bool { return gather(&owes, &d.Owes, v.explained(h, commitment.Shown(row))) })
+	v.commitments.unsettled(h, func(row *commitment.Record) bool {
+		return gather(&owes, &d.Owes, v.explained(h, commitment.Shown(row)))
+	})
 	v.timers(h, func(set *tesselv1.SetTimer) bool { return gather(&timers, &d.Timers, set) })
 	return &pb.Answer{Answer: &pb.Answer_Description{Description: d}}
 }
@@ -176,7 +178,7 @@ func (v *view) getOutcome(h *head, q *tesselv1.GetOutcomeRequest) *pb.Answer {
 }
 
 func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answer {
-	row := v.commitment(h.subject, q.Id)
+	row := v.commitments.find(h.subject, q.Id)
 	if row == nil {
 		return Refused(noCommitment(h.subject, q.Id))
 	}
@@ -209,7 +211,7 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 	}
 	// An image must fit in one message, and no host decides anything by a reason.
 	reasons := page{items: unbounded, bytes: limits.PageBytes}
-	v.unsettled(h, func(row *pb.CommitmentRow) bool {
+	v.commitments.unsettled(h, func(row *commitment.Record) bool {
 		c := row.Commitment
 		if !reasons.fits(len(c.Doubt) + len(c.HandlerFailure)) {
 			c.Doubt, c.HandlerFailure = brief(c.Doubt), brief(c.HandlerFailure)

@@ -244,7 +244,7 @@ func (m *Machine) markAnswered(h *head, id *tesselv1.RequestID, position uint64)
 		row.Item.AnsweredAt = position
 		m.writeParked(h, requestSender(id.Name), row)
 		if m.format >= 4 { // Its next try ends it, and until then it is listed as failing.
-			m.hasten(retry{parkedAlarm, h.subject, string(requestSender(id.Name))}.key(), func(uint64) bool { return true })
+			m.retries.hasten(retry{parkedAlarm, h.subject, string(requestSender(id.Name))}.key(), func(uint64) bool { return true })
 		}
 	}
 }

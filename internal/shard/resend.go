@@ -33,7 +33,7 @@ func (v *view) site(name string) *pb.SiteRow { return read[pb.SiteRow](v, siteKe
 func OtherSites(tables Reader) (eras map[string]uint64, err error) {
 	eras = map[string]uint64{}
 	err = guard(func() {
-		(&view{tables: tables}).scanUnder(siteTable.key(), func(site, row []byte) bool {
+		viewOf(tables).scanUnder(siteTable.key(), func(site, row []byte) bool {
 			if era := decode[pb.SiteRow](row).Era; era != 0 {
 				eras[string(site)] = era
 			}

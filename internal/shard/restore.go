@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -119,17 +120,6 @@ func (m *Machine) restore(r *pb.Restoration, backupRules uint32) {
 	}
 }
 
-// subjectsIn lists the subjects that the keys under a prefix go on with.
-func (v *view) subjectsIn(prefix rowKey) (subjects []string) {
-	v.scanUnder(prefix, func(rest, _ []byte) bool {
-		if subject, _ := cutText(rest); len(subjects) == 0 || subjects[len(subjects)-1] != subject {
-			subjects = append(subjects, subject)
-		}
-		return true
-	})
-	return subjects
-}
-
 // rowsUnder reads some rows, in the order of their keys, so that they can be written again.
 func rowsUnder[T any, P decodable[T]](v *view, prefix rowKey) iter.Seq2[string, P] {
 	var keys []string
@@ -158,15 +148,10 @@ func (m *Machine) echoPending(h *head, again reecho) {
 			m.write(rowKey(key), item)
 		}
 	}
-	var rows []*pb.CommitmentRow
-	m.unsettled(h, func(row *pb.CommitmentRow) bool {
-		rows = append(rows, row)
+	m.commitments.amendUnsettled(h, func(row *commitment.Record) bool {
+		row.Commitment.EchoMs, row.Commitment.EchoUntilUnixMs = again.of(row.Commitment)
 		return true
 	})
-	for _, row := range rows {
-		row.Commitment.EchoMs, row.Commitment.EchoUntilUnixMs = again.of(row.Commitment)
-		m.write(commitmentKey(h.subject, row.Commitment.Id), row)
-	}
 }
 
 // echoOutbox takes messages for other sites to have set out. Those know whether they have had them, or else that they have been restored too.
@@ -211,7 +196,7 @@ func (m *Machine) stopAwaiting(subject string, run uint64) {
 func AwaitedTractors(tables Reader) (runs map[string]*pb.Run, err error) {
 	runs = map[string]*pb.Run{}
 	err = guard(func() {
-		v := &view{tables: tables}
+		v := viewOf(tables)
 		for _, a := range v.restoration().GetAwaited() {
 			if run := v.run(a.Run); run.GetHost() != nil && !run.Stopped {
 				runs[a.Subject] = &pb.Run{Id: a.Run, Host: run.Host}

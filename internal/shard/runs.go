@@ -99,19 +99,13 @@ func (m *Machine) closeRun(id uint64, run *pb.RunRow) bool {
 	delete(m.live, id)
 	m.remove(liveRunTable.key().number(id))
 	m.listRuns()
-	m.retryFailuresOf(id)
+	m.retries.hastenFailuresOf(id)
 	m.applied.RunEnded = true
 	return true
 }
 
 func (m *Machine) orphanAll(id uint64, run *pb.RunRow, reason string) {
-	var owing []string
-	m.scanUnder(releaseTable.key().number(id), func(rest, _ []byte) bool {
-		subject, _ := cutText(rest)
-		owing = append(owing, subject)
-		return true
-	})
-	for _, subject := range slices.Compact(owing) {
+	for _, subject := range m.commitments.owing(id) {
 		h := m.head(subject)
 		m.orphanReleases(h, id, run, reason, run.Stopped)
 		m.save(h)
@@ -123,15 +117,14 @@ func (m *Machine) orphanAll(id uint64, run *pb.RunRow, reason string) {
 func (m *Machine) orphanReleases(h *head, id uint64, run *pb.RunRow, reason string, stopped bool) {
 	reason = cmp.Or(reason, "the run that had the release ended")
 	found := false
-	for _, row := range m.releasesTo(id, h.subject) {
+	for _, row := range m.commitments.releasedTo(id, h.subject) {
 		// A report that came in time has given the release back already, and a
 		// holder that is out of reach may have acted on it.
 		if row.Orphaned != "" || m.waiting(h, aboutUnstarted(row.Commitment)) != nil || run.Yielded && m.reported(h, row.Commitment) {
 			continue
 		}
-		found, row.Orphaned = true, reason
-		m.write(commitmentKey(h.subject, row.Commitment.Id), row)
-		m.reindex(nil, doubtKey(row), []byte(row.Commitment.Id))
+		found = true
+		m.commitments.orphan(row, reason)
 	}
 	if !found {
 		return

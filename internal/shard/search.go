@@ -19,7 +19,7 @@ func unreadKey(site, subject string) rowKey { return unreadTable.of(site).last(s
 
 // Upgraded reports whether a shard had subjects before format 4. No other has anything to search for.
 func Upgraded(tables Reader) (upgraded bool, err error) {
-	err = guard(func() { upgraded = (&view{tables: tables}).upgraded() })
+	err = guard(func() { upgraded = viewOf(tables).upgraded() })
 	return upgraded, err
 }
 
@@ -63,7 +63,7 @@ type JournalHead struct {
 func Unsearched(tables Reader, site, after string) (page SearchPage, err error) {
 	const pageSubjects = 256
 	err = guard(func() {
-		v := &view{tables: tables}
+		v := viewOf(tables)
 		row := v.site(site)
 		page.Era, page.Due = row.GetEra(), v.searchIsDue(row)
 		index := unreadTable.of(site)

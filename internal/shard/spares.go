@@ -3,7 +3,6 @@ package shard
 import (
 	"sync"
 
-	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -15,8 +14,7 @@ type spares struct {
 	entry entryDecoder
 	draft draft
 
-	rows     stock[commitmentParts]
-	releases stock[tesselv1.Release]
+	room recordRoom
 
 	request pb.RequestRow
 }
@@ -26,15 +24,8 @@ var sparePool = sync.Pool{New: func() any { return new(spares) }}
 
 // newDraft returns a draft that is good until the next, as are the rows in it.
 func (s *spares) newDraft() *draft {
-	s.rows.used, s.releases.used, s.draft = 0, 0, draft{}
+	s.room.records.used, s.room.releases.used, s.draft = 0, 0, draft{room: &s.room}
 	return &s.draft
-}
-
-// commitmentParts is a commitment's row with what it always points to.
-type commitmentParts struct {
-	row        pb.CommitmentRow
-	commitment tesselv1.Commitment
-	promise    tesselv1.Promise
 }
 
 // stock hands out a few values again and again, and allocates any more.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -32,7 +33,8 @@ type draft struct {
 	granted     string
 	taken       *tesselv1.InboxItem
 	request     memory
-	commitments edits[pb.CommitmentRow]
+	commitments edits[commitment.Record]
+	room        *recordRoom
 	timers      edits[tesselv1.SetTimer]
 	parcels     []outgoing
 }
@@ -123,7 +125,7 @@ func (m *Machine) check(d *draft) *pb.Result {
 	if onlyRecords(d.entry) {
 		return nil
 	}
-	if refused := m.draftCommitments(d); refused != nil {
+	if refused := m.commitments.draft(d); refused != nil {
 		return refuse(refused)
 	}
 	m.draftTimers(d)
@@ -157,7 +159,7 @@ func (m *Machine) commit(d *draft, link Link) {
 	if d.taken != nil {
 		m.commitTake(d)
 	}
-	m.commitCommitments(d)
+	m.commitments.commit(d)
 	m.noteStepsEcho(d)
 	m.commitEchoEnding(d)
 	m.commitTimers(d)

@@ -52,7 +52,7 @@ func (v *view) addSettled(h *head, s *pb.Standing) {
 		if item.Needs() == "" {
 			continue
 		}
-		c := v.indexedCommitment(h.subject, []byte(item.Needs())).Commitment
+		c := v.commitments.named(h.subject, item.Needs()).Commitment
 		if c.State.Settled() && !gather(&room, &s.Settled, c) {
 			s.Inbox.Items, s.Inbox.More = s.Inbox.Items[:i], true
 			return

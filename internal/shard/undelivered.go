@@ -49,7 +49,7 @@ func (q queue) exported() Queue {
 // Queues lists all the queues that are not empty, and reads none of their parcels.
 func Queues(tables Reader) (queues []Queue, err error) {
 	err = guard(func() {
-		v := &view{tables: tables}
+		v := viewOf(tables)
 		v.scan(queueTable.key(), queueTable.key().end(), func(key, _ []byte) bool {
 			queues = append(queues, queueAt(key).exported())
 			return true
@@ -61,7 +61,7 @@ func Queues(tables Reader) (queues []Queue, err error) {
 // Front returns the first parcels of a queue, or nil if it is empty.
 func Front(tables Reader, of Queue) (front *pb.Parcels, err error) {
 	err = guard(func() {
-		v, q := &view{tables: tables}, queue{of.From, toSubject, of.To}
+		v, q := viewOf(tables), queue{of.From, toSubject, of.To}
 		if of.Key != "" {
 			q = queue{of.From, toKey, of.Key}
 		}

@@ -89,7 +89,7 @@ func Gaps(tables Reader, after Queue) (gaps []Gap, last Queue, err error) {
 		from = queue{after.From, toSubject, after.To}.key(unkeptTable).next()
 	}
 	err = guard(func() {
-		v, rows := &view{tables: tables}, map[queue]*pb.UnkeptRow{}
+		v, rows := viewOf(tables), map[queue]*pb.UnkeptRow{}
 		if !v.mayHaveGaps() {
 			return
 		}

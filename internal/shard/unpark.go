@@ -30,7 +30,7 @@ func (m *Machine) unpark(u *pb.Unpark) *pb.Result {
 			return refuse(refused)
 		}
 	}
-	m.retryNow(h.subject)
+	m.retries.hastenAllOf(h.subject)
 	m.grantTrial(h)
 	return nil
 }
@@ -70,7 +70,7 @@ func (m *Machine) discard(h *head, id uint64, why *tesselv1.Refusal) *pb.Result 
 		result = &pb.Result{QueuedAs: row.Item.Sequence} // A retry on board may come before the discard, or have done.
 	}
 	if next := m.firstParked(h, sender); next == nil || next.Id > row.Id {
-		m.clearRetry(retry{parkedAlarm, h.subject, string(sender)})
+		m.retries.clear(retry{parkedAlarm, h.subject, string(sender)})
 		m.offer(h, sender, row.Id, catchUp)
 	}
 	m.save(h)

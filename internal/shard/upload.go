@@ -142,18 +142,18 @@ func onlyBegins(e *tesselv1.Entry) bool {
 
 // salvage keeps what a rejected step proves about a commitment.
 func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.CommitmentChange) {
-	row := m.commitment(h.subject, change.Id)
+	row := m.commitments.find(h.subject, change.Id)
 	if row == nil {
 		// The site that was backed up may have saved such a step, and started the action.
 		if change.GetOpen() != nil && !m.predatesRestore(entry) {
-			m.cancelRejected(h, commitment.Rejected(h.subject, change, entry), entry)
+			m.commitments.addRejected(h, change, entry)
 		}
 		return
 	}
 	report, passed := commitment.Step{Entry: entry, FirstRules: m.firstRules}.Salvage(row, change)
 	if passed && m.format >= 4 {
 		row.PassedRelease = row.Commitment.Release.Position
-		m.write(commitmentKey(h.subject, change.Id), row)
+		m.commitments.amend(row)
 	}
 	if report != nil {
 		if m.format < 4 {
@@ -161,14 +161,6 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 		}
 		m.report(h.subject, report)
 	}
-}
-
-// cancelRejected lists a commitment that was opened in a rejected step.
-func (m *Machine) cancelRejected(h *head, c *tesselv1.Commitment, entry *tesselv1.Entry) {
-	opened := &edit[pb.CommitmentRow]{name: c.Id, after: &pb.CommitmentRow{Commitment: c, Ordinal: h.Opened + 1, OpenedUnixNs: m.openingTime(entry)}}
-	m.write(commitmentKey(h.subject, c.Id), opened.after)
-	m.indexCommitment(h, opened)
-	m.raiseUnsettledFloor(h)
 }
 
 func (v *view) listRejected(h *head, q *tesselv1.ListRejectedRequest) *pb.Answer {

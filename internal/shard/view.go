@@ -41,44 +41,29 @@ func guard(work func()) (err error) {
 
 // view reads a shard's state. Queries use a bare one; a Machine's has caches.
 type view struct {
-	tables  Reader
-	clock   uint64
-	live    map[uint64]*pb.RunRow
-	heads   *heads
-	lanes   *cache[lane]
-	key     []byte
-	history history
-	memo    *Memo
+	rowReader
+	commitments commitmentReader
+	clock       uint64
+	live        map[uint64]*pb.RunRow
+	heads       *heads
+	lanes       *cache[lane]
+	history     history
+	memo        *Memo
+}
+
+// viewOf is where every query, sweep, count and digest gets its view, which has no clock yet.
+func viewOf(tables Reader) *view {
+	v := &view{rowReader: rowReader{tables: tables}}
+	v.commitments.rows = &v.rowReader
+	return v
 }
 
 func newView(tables Reader) *view {
-	v := &view{tables: tables}
+	v := viewOf(tables)
 	if clock, found := v.get(clockTable.key()); found {
 		v.clock = decodeNumber(clock)
 	}
 	return v
-}
-
-// lend returns a copy of a key that is good until the next. Whatever is passed
-// to the tables has to be on the heap, and this way the caller's key need not be.
-func (v *view) lend(key rowKey) []byte {
-	v.key = append(v.key[:0], key...)
-	return v.key
-}
-
-func (v *view) get(key rowKey) ([]byte, bool) {
-	value, found, err := v.tables.Get(v.lend(key))
-	must(err)
-	return value, found
-}
-
-func (v *view) scan(from, to rowKey, visit func(key, value []byte) bool) {
-	must(v.tables.Scan(from, to, visit))
-}
-
-// scanUnder visits the rows that start with prefix, giving the rest of each key.
-func (v *view) scanUnder(prefix rowKey, visit func(rest, value []byte) bool) {
-	v.scan(prefix, prefix.end(), func(key, value []byte) bool { return visit(key[len(prefix):], value) })
 }
 
 type decodable[T any] interface {
@@ -94,11 +79,5 @@ func decode[T any, P decodable[T]](value []byte) P {
 	return row
 }
 
-// read returns a row, or nil if there is none.
-func read[T any, P decodable[T]](v *view, key rowKey) P {
-	value, found := v.get(key)
-	if !found {
-		return nil
-	}
-	return decode[T, P](value)
-}
+// read is readRow in a view.
+func read[T any, P decodable[T]](v *view, key rowKey) P { return readRow[T, P](&v.rowReader, key) }

@@ -106,6 +106,6 @@ func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *entryDecoder)
 		m.lanes.rows.Expect(hashmap.OfString(id.Name))
 	}
 	if changes := s.entry.Commitments; len(changes) > 0 {
-		m.out.Expect(m.lend(keyRoom().commitment(step.Subject, changes[0].Id)))
+		m.commitments.expect(step.Subject, changes[0].Id)
 	}
 }

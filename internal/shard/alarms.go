@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// An alarm is a timer, a deadline or a failed handler's next try that has not fired.
+const (
+	timerAlarm    = 't'
+	deadlineAlarm = 'd'
+	retryAlarm    = 'r'
+)
+
+// alarmsPerBatch keeps a backlog of alarms from holding up the log.
+const alarmsPerBatch = 512
+
+func mostAlarms(batch *pb.Batch) int {
+	if batch == nil || batch.MostAlarms == nil {
+		return alarmsPerBatch
+	}
+	return int(min(*batch.MostAlarms, alarmsPerBatch))
+}
+
+const (
+	earliest = math.MinInt64
+	never    = math.MaxInt64
+)
+
+// dueBound is a time before which no alarm is due.
+type dueBound struct {
+	unixMS int64
+	// loose says that the alarm at that time may be gone.
+	loose bool
+}
+
+// alarmIndex orders the alarms by their times.
+type alarmIndex struct {
+	rowStore
+	due dueBound
+}
+
+// NextDue returns the time of the first timer or deadline that has not fired.
+func (m *Machine) NextDue() (unixMS int64, ok bool) {
+	if m.alarms.due.unixMS == never {
+		return 0, false
+	}
+	return m.alarms.due.unixMS, true
+}
+
+// signBit, flipped, makes times before 1970 sort first.
+const signBit = 1 << 63
+
+func dueKey(unixMS int64) rowKey { return dueTable.key().number(uint64(unixMS) ^ signBit) }
+func dueTime(key []byte) int64   { return int64(decodeNumber(key[1:]) ^ signBit) }
+
+// unixMSOf rounds up, so that nothing fires early.
+func unixMSOf(at *timestamppb.Timestamp) int64 {
+	return at.Seconds*1000 + (int64(at.Nanos)+999_999)/1_000_000
+}
+
+// alarmKey returns nil if there is no time.
+func alarmKey(at *timestamppb.Timestamp, subject string, alarm byte, name string) rowKey {
+	if at == nil {
+		return nil
+	}
+	return dueKey(unixMSOf(at)).text(subject).tag(alarm).last(name)
+}
+
+// move replaces one alarm by another. Either may be nil.
+func (x *alarmIndex) move(before, after rowKey, setAt uint64) {
+	if string(before) == string(after) {
+		return
+	}
+	x.reindex(before, after, encodeNumber(setAt))
+	if before != nil && dueTime(before) == x.due.unixMS {
+		x.due.loose = true
+	}
+	if after != nil {
+		x.due.unixMS = min(x.due.unixMS, dueTime(after))
+	}
+}
+
+func (x *alarmIndex) tighten() {
+	if !x.due.loose {
+		return
+	}
+	from := dueKey(x.due.unixMS)
+	x.due = dueBound{unixMS: never}
+	x.scan(from, dueTable.key().end(), func(key, _ []byte) bool {
+		x.due.unixMS = dueTime(key)
+		return false
+	})
+}
+
+// fireDue removes some alarms that are due, and has each fired.
+func (x *alarmIndex) fireDue(wallUnixMS int64, most int, fire func(key rowKey, setAt uint64)) {
+	if x.due.unixMS > wallUnixMS {
+		return
+	}
+	var keys []rowKey
+	var setAt []uint64
+	x.scan(dueKey(x.due.unixMS), dueKey(wallUnixMS).end(), func(key, value []byte) bool {
+		keys, setAt = append(keys, slices.Clone(key)), append(setAt, decodeNumber(value))
+		return len(keys) < most
+	})
+	for i, key := range keys {
+		x.remove(key)
+		fire(key, setAt[i])
+		x.due = dueBound{unixMS: dueTime(key), loose: true}
+	}
+}
+
+func (m *Machine) fire(key rowKey, setAt uint64) {
+	subject, rest := cutText(key[1+numberBytes:])
+	alarm, name := rest[0], string(rest[1:])
+	h := m.head(subject)
+	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Overdue{Overdue: name}}
+	switch alarm {
+	case timerAlarm:
+		item = m.firedTimer(h, name, setAt)
+	case retryAlarm:
+		item = handlerRetry(name, uint32(setAt))
+	}
+	m.enqueue(h, item)
+	m.save(h)
+}

@@ -1,0 +1,136 @@
+package shard_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
+	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+)
+
+// logger keeps the batches that a world sends.
+type logger struct {
+	*rig
+	log *transcript
+}
+
+func (l logger) Do(batch *pb.Batch, repeat bool) *pb.Result {
+	l.log.Batches = append(l.log.Batches, pb.Encode(batch))
+	return l.rig.Do(batch, repeat)
+}
+
+func same[M proto.Message](a, b M) bool { return proto.Equal(a, b) }
+
+func askCommitment(subject, id string) *pb.Query {
+	return &pb.Query{Query: &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: subject, Id: id}}}
+}
+
+// unsettledIn asks for each commitment that the rows list as unsettled.
+func unsettledIn(tables *memory) (queries []*pb.Query) {
+	for _, key := range tables.between([]byte{shard.UnsettledTable}, []byte{shard.UnsettledTable + 1}) {
+		subject, _, _ := strings.Cut(key[1:], "\x00")
+		queries = append(queries, askCommitment(subject, string(tables.rows[key])))
+	}
+	return queries
+}
+
+// ask has the machine answer as a leader does, and says whether it had the commitment in memory.
+func (r *rig) ask(q *pb.Query) (answer *pb.Answer, held bool) {
+	held = true
+	answer = r.machine.QuickQuery(func(key []byte) ([]byte, bool, error) {
+		held = held && key[0] != 'c'
+		return r.tables.Get(key)
+	}, q)
+	return answer, held && answer.GetCommitment() != nil
+}
+
+// replayThrice applies a log with room for no commitment, for all and for a random few. It counts the answers that each gave from memory.
+func replayThrice(t *testing.T, log transcript, random *rand.Rand) (held [3]int) {
+	none, all, some := newRig(t), newRig(t), newRig(t)
+	none.cacheBytes = 0
+	var before []*pb.Query
+	for i, encoded := range log.Batches {
+		some.cacheBytes = random.IntN(48 << 10)
+		var want []*pb.Result
+		var asked []*pb.Query
+		for n, r := range []*rig{none, all, some} {
+			if random.IntN(100) == 0 {
+				r.reopen()
+			}
+			batch := new(pb.Batch)
+			require.NoError(t, batch.UnmarshalVT(encoded))
+			got := r.apply(batch)
+			if r == none {
+				// Those of the batch before may have been settled by this one.
+				now := unsettledIn(r.tables)
+				random.Shuffle(len(now), func(i, j int) { now[i], now[j] = now[j], now[i] })
+				now = now[:min(len(now), 6)]
+				want, asked, before = got, slices.Concat(before, now), now
+			}
+			require.True(t, slices.EqualFunc(want, got, same), "batch %d: %v, not %v", i, got, want)
+			require.True(t, none.tables.digest == r.tables.digest, "batch %d: the rows differ", i)
+			require.True(t, none.machine.Trail() == r.machine.Trail(), "batch %d: the trails differ", i)
+			for _, q := range asked {
+				if answer, fromMemory := r.ask(q); fromMemory {
+					held[n]++
+					require.True(t, same(none.Query(q), answer), "batch %d: %v is not in the rows", i, answer)
+					answer.GetCommitment().Promise.Action = "an answer is its asker's to change"
+				}
+			}
+		}
+	}
+	return held
+}
+
+func TestWhichCommitmentsAreInMemoryChangesNothing(t *testing.T) {
+	t.Parallel()
+	// The recorded logs have the restores, uploads and rulings. The longest are left to the long tests.
+	logs := slices.DeleteFunc(releasedTranscripts(t, "fourth"), func(log transcript) bool { return len(slices.Concat(log.Batches...)) > propertySeeds<<10 })
+	for seed := range min(uint64(propertySeeds)/4, 100) {
+		log := transcript{Name: fmt.Sprint("world ", seed)}
+		st.NewWorld(t, logger{newRig(t), &log}, seed).Run(400)
+		logs = append(logs, log)
+	}
+	var held [3]int
+	for seed, log := range logs {
+		t.Run(log.Name, func(t *testing.T) {
+			for n, count := range replayThrice(t, log, rand.New(rand.NewPCG(uint64(seed), 2))) {
+				held[n] += count
+			}
+		})
+	}
+	require.True(t, held[0] == 0 && held[1] > held[2] && held[2] > 0, "%v", held)
+}
+
+func TestTheCommitmentsInMemoryAreBounded(t *testing.T) {
+	r := newRig(t)
+	inMemory := func() (count int) {
+		for _, q := range unsettledIn(r.tables) {
+			if _, held := r.ask(q); held {
+				count++
+			}
+		}
+		return count
+	}
+	r.ok(r.begin(job, runA, plain("c"), st.Open("large", &tesselv1.Promise{Action: "act", Data: make([]byte, 5<<10)})))
+	require.Equal(t, 1, inMemory())
+	for n := range 10 {
+		var opens changes
+		for i := range 500 {
+			opens = append(opens, plain(fmt.Sprint("c", i)))
+		}
+		r.ok(r.begin(fmt.Sprint("site/job/many", n), runA, opens...))
+	}
+	require.InDelta(t, 3000, inMemory(), 1000)
+	r.cacheBytes = 0
+	r.tick()
+	require.Zero(t, inMemory())
+}

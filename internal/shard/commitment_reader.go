@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+)
+
+// commitmentReader makes every read of commitments and their indexes. The records that it returns are its caller's own.
+type commitmentReader struct {
+	rows *rowReader
+	// open is nil for a reader of a snapshot, which so shares nothing with the applier.
+	open *openCommitments
+}
+
+// find returns nil if there is no such commitment.
+func (r commitmentReader) find(subject, id string) *commitment.Record {
+	key := keyRoom().commitment(subject, id)
+	if held := r.open.get(key); held != nil {
+		return decode[commitment.Record](held.encoded)
+	}
+	return readRow[commitment.Record](r.rows, key)
+}
+
+// named returns a commitment that an index or an inbox item names.
+func (r commitmentReader) named(subject, id string) *commitment.Record {
+	row := r.find(subject, id)
+	if row.GetCommitment() == nil {
+		damaged("%q lacks commitment %q", subject, id)
+	}
+	return row
+}
+
+// unsettled visits a subject's open and in-doubt commitments, in order of opening.
+func (r commitmentReader) unsettled(h *head, visit func(*commitment.Record) bool) {
+	left := h.UnsettledItems
+	if left == 0 {
+		return
+	}
+	r.rows.scan(unsettledTable.of(h.subject).number(h.UnsettledFloor+1), unsettledTable.of(h.subject).end(), func(_, id []byte) bool {
+		left--
+		return visit(r.named(h.subject, string(id))) && left > 0
+	})
+}
+
+// releasedTo returns a subject's unsettled commitments that are released to a run.
+func (r commitmentReader) releasedTo(run uint64, subject string) (rows []*commitment.Record) {
+	r.rows.scanUnder(releaseTable.key().number(run).text(subject), func(id, _ []byte) bool {
+		rows = append(rows, r.named(subject, string(id)))
+		return true
+	})
+	return rows
+}
+
+// owing lists the subjects for which releasedTo has any, in order.
+func (r commitmentReader) owing(run uint64) []string {
+	return r.rows.subjectsIn(releaseTable.key().number(run))
+}
+
+// list visits part of an index from a key on. visit does not keep the key.
+func (r commitmentReader) list(index commitmentIndex, from rowKey, visit func(key []byte, row *commitment.Record) bool) {
+	r.rows.scan(from, index.to, func(key, id []byte) bool {
+		subject, _ := cutText(key[index.subjectAt:])
+		return visit(key, r.named(subject, string(id)))
+	})
+}
+
+func (r commitmentReader) count(now *timestamppb.Timestamp) Owed {
+	count := func(from, to rowKey) (rows int64) {
+		r.rows.scan(from, to, func(_, _ []byte) bool {
+			rows++
+			return rows < maxCounted
+		})
+		return rows
+	}
+	inDoubt := count(doubtTable.key(), doubtTable.key().end())
+	return Owed{
+		Open: count(unsettledTable.key(), unsettledTable.key().end()) - inDoubt, InDoubt: inDoubt,
+		Overdue: count(deadlineTable.key(), deadlinesAt(now)),
+	}
+}
