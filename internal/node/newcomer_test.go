@@ -1,8 +1,12 @@
 package node_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
@@ -44,4 +48,31 @@ func TestAServerThatNeverMetADeadReplicaOrADeadWitnessHoldsUpNoRepair(t *testing
 		addServer(s, "s7")
 		removeAll(t, s, replicas[1], witnesses[0])
 	})
+}
+
+// The power goes as soon as a status that has the fifth server is clean.
+func TestASiteThatHasGrownToFiveIsWellOnlyOnceItCanRestartWithoutAServer(t *testing.T) {
+	for dead := range 5 {
+		t.Run(fmt.Sprint("without s", dead+1), func(t *testing.T) {
+			inSite(t, 4, func(t *testing.T, s *nodetest.Site) {
+				s.Start("s5")
+				admin := s.Client().Admin()
+				for end := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+					status, err := admin.GetSite(t.Context(), new(tesselv1.GetSiteRequest))
+					if err == nil && len(status.Problems) == 0 && nodetest.Host(status, "s5").GetState() == tesselv1.ServerState_ACTIVE {
+						break
+					}
+					require.True(t, time.Now().Before(end), status)
+				}
+				all := s.Servers()
+				s.Kill(all...)
+				s.Start(slices.Delete(all, dead, dead+1)...)
+				time.Sleep(5 * time.Second)
+				status := s.Await("a status", func(*tesselv1.SiteStatus) bool { return true })
+				for _, group := range append(status.Shards, status.Control) {
+					require.NotEmpty(t, group.Leader, status.Problems)
+				}
+			})
+		})
+	}
 }

@@ -37,6 +37,23 @@ func (g members) saveWith(able func(id uint64) bool) bool {
 	return 2*count(g.voters) > len(g.voters) && (len(g.witnesses) == 0 || count(g.all()) >= placement.Copies)
 }
 
+// unprotected reports whether a restart of a group that has a leader would wait for more servers than its site's size promises.
+// One witness is enough, but a new server that has never been one holds nothing, and then its answer does not count.
+func unprotected(m *pb.SiteMap, view *membership.View, group uint32) bool {
+	var heard, well int
+	for _, server := range m.Servers {
+		if member, ok := view.Heard[server.Name]; ok && server.State != tesselv1.ServerState_REMOVED {
+			if heard++; server.State == tesselv1.ServerState_ACTIVE && !member.Draining {
+				well++
+			}
+		}
+	}
+	const whole = placement.Copies + placement.WitnessCount
+	report := view.Report(group)
+	voters, witnesses := len(report.GetVoters()), len(report.GetWitnesses())
+	return report.GetMayRevert() || voters > 0 && (heard >= whole && witnesses == 0 || well >= whole && voters+witnesses < whole)
+}
+
 // dependable is false of a server that is drained, since it may have been called safe to stop, and of
 // one that is stopping, or whose disk is stalled or about to be set aside. One that is only slow still saves.
 func dependable(m *pb.SiteMap, view *membership.View, id uint64) bool {

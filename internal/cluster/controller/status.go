@@ -58,6 +58,9 @@ func Status(m *pb.SiteMap, view *membership.View, missing []string, tractors []*
 	for i := range m.GetGroups() {
 		group := groupStatus(m, view, uint32(i))
 		trouble := groupTrouble(group)
+		if trouble == "" && unprotected(m, view, uint32(i)) {
+			trouble = "its witnesses or its latest members are not saved yet, so a restart may wait for every server"
+		}
 		if full := LacksRoom(m, view, uint32(i)); full != "" {
 			if trouble = "nothing can be saved, since " + full; group.Leader == "" {
 				trouble += "; " + groupTrouble(group)
@@ -151,14 +154,15 @@ func hostStatuses(m *pb.SiteMap, view *membership.View) []*tesselv1.HostStatus {
 	return slices.SortedFunc(maps.Values(hosts), func(a, b *tesselv1.HostStatus) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-// MayBeHandingOver reports whether a group lacks a leader or a copy though all its
-// servers are well. That is how it looks while one leader hands it to another.
+// MayBeHandingOver reports whether a group lacks a leader, a copy or a witness though all its
+// servers are well. That is how it looks while one leader hands it to another, or a replica has just moved.
 func MayBeHandingOver(m *pb.SiteMap, view *membership.View) bool {
 	unwell := func(name string) bool {
 		return !view.Heard[name].GetRecovered() || view.Heard[name].GetStatus().GetTrouble() != ""
 	}
 	for i, group := range m.GetGroups() {
-		if view.Report(uint32(i)).GetCopies() < placement.Copies && !slices.ContainsFunc(m.Names(group.Want), unwell) {
+		lacking := view.Report(uint32(i)).GetCopies() < placement.Copies || unprotected(m, view, uint32(i))
+		if lacking && !slices.ContainsFunc(m.Names(group.Want), unwell) {
 			return true
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
-// witnessCount is how many witnesses a group has, so that it can spare one along with a replica.
-const witnessCount = 2
+// WitnessCount is how many witnesses a group has, so that it can spare one along with a replica.
+const WitnessCount = 2
 
 // Witnesses returns, in order, the witnesses that a group should have. The
 // group's leader asks, and the group's own log records the answer, so they are
@@ -35,7 +35,7 @@ func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uin
 			servers = append(servers, uint64(i+1))
 		}
 	}
-	if len(servers) < Copies+witnessCount || len(voters) < Copies {
+	if len(servers) < Copies+WitnessCount || len(voters) < Copies {
 		return nil
 	}
 	var even []uint64
@@ -68,11 +68,11 @@ func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uin
 		chosen = choose(servers)
 	}
 	gone := func(id uint64) bool { return !slices.Contains(staying, id) || slices.Contains(wanted, id) }
-	if len(current) == witnessCount && !slices.ContainsFunc(current, gone) && slices.ContainsFunc(chosen, silent) {
+	if len(current) == WitnessCount && !slices.ContainsFunc(current, gone) && slices.ContainsFunc(chosen, silent) {
 		return current
 	}
 	lasts := func(id uint64) bool { return !slices.Contains(wanted, id) }
-	if len(current) == 0 || len(chosen) == witnessCount || slices.ContainsFunc(chosen, lasts) {
+	if len(current) == 0 || len(chosen) == WitnessCount || slices.ContainsFunc(chosen, lasts) {
 		return chosen
 	}
 	spare := slices.DeleteFunc(servers, func(id uint64) bool {
@@ -133,7 +133,7 @@ func spreadWitnesses(m *pb.SiteMap, servers []uint64) map[[Copies]uint64][]uint6
 // chooseWitnesses takes the candidates that are preferred, and among equals those that come next after the voters.
 func chooseWitnesses(m *pb.SiteMap, voters, candidates []uint64, prefer func(id, rackMates uint64) preference) (chosen []uint64) {
 	count, last := uint64(len(m.Servers)), slices.Max(voters)
-	for range witnessCount {
+	for range WitnessCount {
 		taken := slices.Concat(voters, chosen)
 		var best uint64
 		var bestOrder preference

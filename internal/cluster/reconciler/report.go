@@ -146,6 +146,7 @@ func (s steering) report(self multiraft.NodeID, load uint32) *pb.GroupReport {
 		return report
 	}
 	report.Load, report.Voters, report.Witnesses = load, convert[uint64](s.status.Voters), convert[uint64](s.status.Witnesses)
+	report.MayRevert = s.status.MayRevert
 	if s.reached() {
 		report.Reached = s.place.Since
 	}

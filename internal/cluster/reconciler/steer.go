@@ -72,12 +72,16 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 			} else if change := s.nextChange(group); change != nil {
 				changing[i].Store(true)
 				k.tasks.Go(func(ctx context.Context) {
-					defer changing[i].Store(false)
 					ctx, cancel := context.WithTimeout(ctx, changeTime)
 					defer cancel()
-					if err := change(ctx); err != nil {
+					err := change(ctx)
+					if changing[i].Store(false); err != nil {
 						k.Log.Debug("changing a shard's members", "shard", i, "error", err)
+						return
 					}
+					// The next change may give the group back a witness, and the status waits for that.
+					k.steerIsDue.Ring()
+					k.reportIsDue.Ring()
 				})
 			} else if since, well := wellSince[m.Server(place.Leader).Name]; well && now-lastTransfer >= transferEvery &&
 				s.couldLead(multiraft.NodeID(place.Leader)) && !s.lacksHistory(multiraft.NodeID(place.Leader)) && now-since >= returnAfter+turnOf(uint32(i), m, view) {

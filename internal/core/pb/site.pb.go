@@ -696,6 +696,8 @@ type GroupReport struct {
 	Witnesses []uint64 `protobuf:"varint,12,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// From the leader: the voters that `copies` does not count.
 	Behind []uint64 `protobuf:"varint,13,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	// From the leader: a restart could still go back to earlier members, with which it would wait for more.
+	MayRevert bool `protobuf:"varint,14,opt,name=may_revert,json=mayRevert,proto3" json:"may_revert,omitempty"`
 	// How often the replica's history has been forced to go on. One with fewer was given up.
 	Forcings      uint64 `protobuf:"varint,340,opt,name=forcings,proto3" json:"forcings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -788,6 +790,13 @@ func (x *GroupReport) GetBehind() []uint64 {
 	return nil
 }
 
+func (x *GroupReport) GetMayRevert() bool {
+	if x != nil {
+		return x.MayRevert
+	}
+	return false
+}
+
 func (x *GroupReport) GetForcings() uint64 {
 	if x != nil {
 		return x.Forcings
@@ -851,7 +860,7 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x0eSetServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\"\x80\x02\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"\xa5\x02\n" +
 	"\vGroupReport\x12\x18\n" +
 	"\areached\x18\x01 \x01(\x04R\areached\x12\x16\n" +
 	"\x06copies\x18\x02 \x01(\rR\x06copies\x12\x12\n" +
@@ -863,7 +872,9 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"lostCopies\x12\x16\n" +
 	"\x06voters\x18\v \x03(\x04R\x06voters\x12\x1c\n" +
 	"\twitnesses\x18\f \x03(\x04R\twitnesses\x12\x16\n" +
-	"\x06behind\x18\r \x03(\x04R\x06behind\x12\x1b\n" +
+	"\x06behind\x18\r \x03(\x04R\x06behind\x12#\n" +
+	"\n" +
+	"may_revert\x18\x0e \x01(\bB\x04\x88\xb5\x18\x05R\tmayRevert\x12\x1b\n" +
 	"\bforcings\x18\xd4\x02 \x01(\x04R\bforcingsB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (

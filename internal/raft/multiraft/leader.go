@@ -29,6 +29,8 @@ type leading struct {
 	// membersKnownAt is where the log ended when the membership was applied, or else when the term began.
 	// Each later entry is stored with a commit index that covers the membership.
 	membersKnownAt uint64
+	// strengthenedAt is the same, but only for a membership that lets a restart wait for less.
+	strengthenedAt uint64
 
 	transferTo    NodeID
 	transferUntil time.Duration

@@ -26,6 +26,11 @@ func (m members) has(id NodeID) bool { return m.isVoter(id) || slices.Contains(m
 
 func (m members) quorum() int { return len(m.voters)/2 + 1 }
 
+// weakerThan reports whether a restart waits for more under this membership: for every server, or for an operator.
+func (m members) weakerThan(next members) bool {
+	return len(m.witnesses) == 0 && len(next.witnesses) > 0 || len(m.voters) < minVoters
+}
+
 func (m members) all() []NodeID { return slices.Concat(m.voters, m.learners) }
 
 func (m members) without(id NodeID) members {

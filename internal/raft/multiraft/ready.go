@@ -190,7 +190,7 @@ func (g *Group) noteLeadership() {
 	if g.leads() {
 		g.logger.Debug("leading", "term", g.leadership.Term)
 		g.leading.flushes = g.firstFlushes()
-		g.leading.membersKnownAt = g.log.lastIndex()
+		g.leading.membersKnownAt, g.leading.strengthenedAt = g.log.lastIndex(), g.log.lastIndex()
 		g.notified.Store(true)
 	}
 	g.dropStaleCopy()
@@ -233,6 +233,9 @@ func (g *Group) switchMembers(next members) {
 }
 
 func (g *Group) setMembers(m members) {
+	if g.members.weakerThan(m) {
+		g.leading.strengthenedAt = g.log.lastIndex()
+	}
 	g.members, g.leading.membersKnownAt = m, g.log.lastIndex()
 	g.learnView(m)
 	g.publish()

@@ -34,6 +34,7 @@ func (g *Group) publish() {
 		Commit: g.log.commit, Applied: g.applied.index, MembersSaved: g.leads() && g.log.commit > g.leading.membersKnownAt,
 		Followers: g.followers(), Recovering: g.restart.recovering || g.refilledAt != 0, WaitingFor: g.waitingFor(), LostCopies: g.lostCopies(),
 	}
+	s.MayRevert = g.leads() && g.log.commit <= g.leading.strengthenedAt
 	g.published.status.Store(s)
 	g.published.stale = false
 }
