@@ -972,8 +972,10 @@ type SiteStatus struct {
 	Archive *ArchiveStatus `protobuf:"bytes,170,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The version of the site map that gave the servers' states. A server that was away may answer from an older one than another did.
 	MapVersion uint64 `protobuf:"varint,171,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	// In the answer to a drain, undrain or removal: the first version that has this decision.
-	DecidedIn     uint64 `protobuf:"varint,172,opt,name=decided_in,json=decidedIn,proto3" json:"decided_in,omitempty"`
+	// In the answer to a drain, undrain, removal or finish: the first version that has this decision.
+	DecidedIn uint64 `protobuf:"varint,172,opt,name=decided_in,json=decidedIn,proto3" json:"decided_in,omitempty"`
+	// Absent if the server that answers has no site map, or runs version 4.
+	Upgrade       *Upgrade `protobuf:"bytes,500,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1097,6 +1099,13 @@ func (x *SiteStatus) GetDecidedIn() uint64 {
 		return x.DecidedIn
 	}
 	return 0
+}
+
+func (x *SiteStatus) GetUpgrade() *Upgrade {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
 }
 
 type HostStatus struct {
@@ -1692,7 +1701,7 @@ var File_tessel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x15tessel/v1/since.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\"E\n" +
+	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x15tessel/v1/since.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\x1a\x17tessel/v1/upgrade.proto\"E\n" +
 	"\x0eGetSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1753,7 +1762,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\x04R\bprevious\"J\n" +
 	"\rDecisionToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12#\n" +
-	"\rprevious_used\x18\x02 \x01(\bR\fpreviousUsed\"\x8d\x04\n" +
+	"\rprevious_used\x18\x02 \x01(\bR\fpreviousUsed\"\xc2\x04\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
@@ -1772,7 +1781,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\vmap_version\x18\xab\x01 \x01(\x04R\n" +
 	"mapVersion\x12\x1e\n" +
 	"\n" +
-	"decided_in\x18\xac\x01 \x01(\x04R\tdecidedIn\"\xd0\x05\n" +
+	"decided_in\x18\xac\x01 \x01(\x04R\tdecidedIn\x123\n" +
+	"\aupgrade\x18\xf4\x03 \x01(\v2\x12.tessel.v1.UpgradeB\x04\x88\xb5\x18\x05R\aupgrade\"\xd0\x05\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1846,7 +1856,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x01\x12\f\n" +
 	"\bDRAINING\x10\x02\x12\v\n" +
 	"\aLEAVING\x10\x03\x12\v\n" +
-	"\aREMOVED\x10\x042\xea\x04\n" +
+	"\aREMOVED\x10\x042\xb3\x05\n" +
 	"\x05Admin\x12;\n" +
 	"\aGetSite\x12\x19.tessel.v1.GetSiteRequest\x1a\x15.tessel.v1.SiteStatus\x12>\n" +
 	"\vDrainServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12@\n" +
@@ -1856,7 +1866,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06Backup\x12\x18.tessel.v1.BackupRequest\x1a\x16.tessel.v1.BackupPiece0\x01\x12D\n" +
 	"\vMoveSubject\x12\x1d.tessel.v1.MoveSubjectRequest\x1a\x16.tessel.v1.Description\x12L\n" +
 	"\x0fTakeOverSubject\x12!.tessel.v1.TakeOverSubjectRequest\x1a\x16.tessel.v1.Description\x12J\n" +
-	"\rBeginDecision\x12\x1f.tessel.v1.BeginDecisionRequest\x1a\x18.tessel.v1.DecisionTokenB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\rBeginDecision\x12\x1f.tessel.v1.BeginDecisionRequest\x1a\x18.tessel.v1.DecisionToken\x12G\n" +
+	"\rFinishUpgrade\x12\x1f.tessel.v1.FinishUpgradeRequest\x1a\x15.tessel.v1.SiteStatusB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_admin_proto_rawDescOnce sync.Once
@@ -1896,8 +1907,10 @@ var file_tessel_v1_admin_proto_goTypes = []any{
 	(*TractorStatus)(nil),          // 20: tessel.v1.TractorStatus
 	(*Stalled)(nil),                // 21: tessel.v1.Stalled
 	(*CodeInUse)(nil),              // 22: tessel.v1.CodeInUse
-	(HostClass)(0),                 // 23: tessel.v1.HostClass
-	(*Description)(nil),            // 24: tessel.v1.Description
+	(*Upgrade)(nil),                // 23: tessel.v1.Upgrade
+	(HostClass)(0),                 // 24: tessel.v1.HostClass
+	(*FinishUpgradeRequest)(nil),   // 25: tessel.v1.FinishUpgradeRequest
+	(*Description)(nil),            // 26: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
 	6,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
@@ -1910,38 +1923,41 @@ var file_tessel_v1_admin_proto_depIdxs = []int32{
 	21, // 7: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
 	22, // 8: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
 	18, // 9: tessel.v1.SiteStatus.archive:type_name -> tessel.v1.ArchiveStatus
-	23, // 10: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
-	1,  // 11: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	19, // 12: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
-	19, // 13: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
-	16, // 14: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
-	15, // 15: tessel.v1.HostStatus.repair:type_name -> tessel.v1.Repair
-	21, // 16: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
-	19, // 17: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
-	19, // 18: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
-	2,  // 19: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	3,  // 20: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	3,  // 21: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	3,  // 22: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	4,  // 23: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	7,  // 24: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
-	9,  // 25: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	10, // 26: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	11, // 27: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
-	13, // 28: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	13, // 29: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	13, // 30: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	13, // 31: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	5,  // 32: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	8,  // 33: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	24, // 34: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	24, // 35: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	12, // 36: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
-	28, // [28:37] is the sub-list for method output_type
-	19, // [19:28] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	23, // 10: tessel.v1.SiteStatus.upgrade:type_name -> tessel.v1.Upgrade
+	24, // 11: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	1,  // 12: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
+	19, // 13: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
+	19, // 14: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
+	16, // 15: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
+	15, // 16: tessel.v1.HostStatus.repair:type_name -> tessel.v1.Repair
+	21, // 17: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
+	19, // 18: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
+	19, // 19: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
+	2,  // 20: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	3,  // 21: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	3,  // 22: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	3,  // 23: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	4,  // 24: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
+	7,  // 25: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	9,  // 26: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	10, // 27: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	11, // 28: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
+	25, // 29: tessel.v1.Admin.FinishUpgrade:input_type -> tessel.v1.FinishUpgradeRequest
+	13, // 30: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	13, // 31: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	13, // 32: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	13, // 33: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	5,  // 34: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	8,  // 35: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	26, // 36: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	26, // 37: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	12, // 38: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
+	13, // 39: tessel.v1.Admin.FinishUpgrade:output_type -> tessel.v1.SiteStatus
+	30, // [30:40] is the sub-list for method output_type
+	20, // [20:30] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_admin_proto_init() }
@@ -1955,6 +1971,7 @@ func file_tessel_v1_admin_proto_init() {
 	file_tessel_v1_since_proto_init()
 	file_tessel_v1_subjects_proto_init()
 	file_tessel_v1_tractor_proto_init()
+	file_tessel_v1_upgrade_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

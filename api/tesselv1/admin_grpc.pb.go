@@ -28,6 +28,7 @@ const (
 	Admin_MoveSubject_FullMethodName     = "/tessel.v1.Admin/MoveSubject"
 	Admin_TakeOverSubject_FullMethodName = "/tessel.v1.Admin/TakeOverSubject"
 	Admin_BeginDecision_FullMethodName   = "/tessel.v1.Admin/BeginDecision"
+	Admin_FinishUpgrade_FullMethodName   = "/tessel.v1.Admin/FinishUpgrade"
 )
 
 // AdminClient is the client API for Admin service.
@@ -57,6 +58,9 @@ type AdminClient interface {
 	// BeginDecision gives the token for one attempt at a drain, undrain, removal, move or takeover.
 	// No attempt with an earlier token can take effect after it. The Go client calls it by itself.
 	BeginDecision(ctx context.Context, in *BeginDecisionRequest, opts ...grpc.CallOption) (*DecisionToken, error)
+	// FinishUpgrade has a site take up the format of its servers' version, after which none can go back.
+	// It returns once that is decided; SiteStatus.upgrade shows what blocks it, and the progress.
+	FinishUpgrade(ctx context.Context, in *FinishUpgradeRequest, opts ...grpc.CallOption) (*SiteStatus, error)
 }
 
 type adminClient struct {
@@ -166,6 +170,16 @@ func (c *adminClient) BeginDecision(ctx context.Context, in *BeginDecisionReques
 	return out, nil
 }
 
+func (c *adminClient) FinishUpgrade(ctx context.Context, in *FinishUpgradeRequest, opts ...grpc.CallOption) (*SiteStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SiteStatus)
+	err := c.cc.Invoke(ctx, Admin_FinishUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -193,6 +207,9 @@ type AdminServer interface {
 	// BeginDecision gives the token for one attempt at a drain, undrain, removal, move or takeover.
 	// No attempt with an earlier token can take effect after it. The Go client calls it by itself.
 	BeginDecision(context.Context, *BeginDecisionRequest) (*DecisionToken, error)
+	// FinishUpgrade has a site take up the format of its servers' version, after which none can go back.
+	// It returns once that is decided; SiteStatus.upgrade shows what blocks it, and the progress.
+	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*SiteStatus, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -229,6 +246,9 @@ func (UnimplementedAdminServer) TakeOverSubject(context.Context, *TakeOverSubjec
 }
 func (UnimplementedAdminServer) BeginDecision(context.Context, *BeginDecisionRequest) (*DecisionToken, error) {
 	return nil, status.Error(codes.Unimplemented, "method BeginDecision not implemented")
+}
+func (UnimplementedAdminServer) FinishUpgrade(context.Context, *FinishUpgradeRequest) (*SiteStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishUpgrade not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -406,6 +426,24 @@ func _Admin_BeginDecision_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FinishUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinishUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinishUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinishUpgrade(ctx, req.(*FinishUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -444,6 +482,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BeginDecision",
 			Handler:    _Admin_BeginDecision_Handler,
+		},
+		{
+			MethodName: "FinishUpgrade",
+			Handler:    _Admin_FinishUpgrade_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

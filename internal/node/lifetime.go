@@ -60,6 +60,7 @@ type lifetime struct {
 	visits     visits
 	rescuer    *recovery.Rescuer
 	room       room
+	readiness  readiness
 
 	failed syncx.Failure
 	// closed ends when the lifetime has.

@@ -52,6 +52,7 @@ func (n *lifetime) startServer() error {
 	n.run(n.groups)
 	n.keepArchive()
 	n.spawn(slowness.Run)
+	n.spawn(n.followReadiness)
 	n.parts.AddStop(files.SetPatient())
 	return n.serveAPI(api, tractors)
 }
@@ -89,7 +90,7 @@ func (n *lifetime) serveAPI(api net.Listener, tractors *relay.Relay) (err error)
 	n.gateway, err = gateway.Start(gateway.Config{
 		Site: cfg.Site, Shards: cfg.Shards, Backend: n.backend(), Operator: n.backend(), Visit: n.visitSite,
 		Addresses: []string{cfg.APIListen, cfg.APIAdvertise, cfg.PeerAdvertise, cfg.addresses()[cfg.Name]}, Hosts: cfg.APIHosts, Connections: cfg.shares.Callers,
-		Monitor: &gateway.Monitor{Requests: requests, Metrics: n.metrics(requests), Profile: metrics.Profile, Ready: n.ready},
+		Monitor: &gateway.Monitor{Requests: requests, Metrics: n.metrics(requests), Profile: metrics.Profile, Ready: n.ready, Stoppable: n.stoppable},
 		Uplink:  tractors.Serve, Backup: n.groups.backups.Take, Listener: api, Keys: cfg.keys, Env: n.onSiteTime(), Log: cfg.Log,
 	})
 	if err != nil {

@@ -25,6 +25,8 @@ const anyone pki.Role = "anyone"
 var access = map[string]pki.Role{
 	"GET /healthz":                       anyone,
 	"GET /readyz":                        anyone,
+	"GET /safe-to-stop":                  anyone,
+	"HEAD /safe-to-stop":                 anyone,
 	"HEAD /healthz":                      anyone,
 	"HEAD /readyz":                       anyone,
 	healthv1.Health_Check_FullMethodName: anyone,
@@ -65,6 +67,7 @@ var access = map[string]pki.Role{
 	tesselv1.Admin_RemoveServer_FullMethodName:         pki.Operate,
 	tesselv1.Admin_AbandonServers_FullMethodName:       pki.Operate,
 	tesselv1.Admin_Backup_FullMethodName:               pki.Operate,
+	tesselv1.Admin_FinishUpgrade_FullMethodName:        pki.Operate,
 	tesselv1.Admin_BeginDecision_FullMethodName:        pki.Operate,
 	tesselv1.Admin_MoveSubject_FullMethodName:          pki.Operate,
 	tesselv1.Admin_TakeOverSubject_FullMethodName:      pki.Operate,

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// livenessService is to gRPC's health check what /healthz is to HTTP. The other names are as /readyz.
+	// livenessService is to gRPC's health check what /healthz is to HTTP, and stoppingService what /safe-to-stop is. The other names are as /readyz.
 	livenessService = "liveness"
+	stoppingService = "safe-to-stop"
 	watchEvery      = time.Second
 )
 
@@ -35,8 +36,15 @@ func (h health) ready() error {
 	return h.monitor.Ready()
 }
 
+func (h health) stoppable() error {
+	if h.monitor == nil || h.monitor.Stoppable == nil {
+		return nil
+	}
+	return h.monitor.Stoppable()
+}
+
 func (h health) route(mux *runtime.ServeMux) (err error) {
-	for path, check := range map[string]func() error{"/healthz": func() error { return nil }, "/readyz": h.ready} {
+	for path, check := range map[string]func() error{"/healthz": func() error { return nil }, "/readyz": h.ready, "/safe-to-stop": h.stoppable} {
 		serve := func(w http.ResponseWriter, _ *http.Request, _ map[string]string) {
 			if err := check(); err != nil {
 				writeError(w, err)
@@ -53,6 +61,10 @@ func (h health) route(mux *runtime.ServeMux) (err error) {
 func (h health) statusOf(service string) healthv1.HealthCheckResponse_ServingStatus {
 	switch service {
 	case livenessService:
+	case stoppingService:
+		if h.stoppable() != nil {
+			return healthv1.HealthCheckResponse_NOT_SERVING
+		}
 	case "", tesselv1.Subjects_ServiceDesc.ServiceName, tesselv1.Admin_ServiceDesc.ServiceName:
 		if h.ready() != nil {
 			return healthv1.HealthCheckResponse_NOT_SERVING

@@ -24,6 +24,8 @@ type Monitor struct {
 	Profile func(ctx context.Context, name string, span time.Duration, debug int) ([]byte, error)
 	// Ready says why callers should go to another server, if they should.
 	Ready func() error
+	// Stoppable says why the site needs this server just now, if it does. It may be nil.
+	Stoppable func() error
 }
 
 func (m *Monitor) begin() time.Time {

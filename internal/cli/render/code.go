@@ -17,10 +17,8 @@ func Code(status *tesselv1.SiteStatus) string {
 	var lines []string
 	for _, use := range status.Code {
 		lines = append(lines, program(use.Code))
-		for i, hosts := range [][]string{use.Servers, use.Workers, use.Tractors} {
-			if len(hosts) > 0 {
-				lines = append(lines, fmt.Sprintf("  %s (%d): %s", [...]string{"servers", "workers", "tractors"}[i], len(hosts), someOf(hosts)))
-			}
+		for _, line := range hostsByClass([3][]string{use.Servers, use.Workers, use.Tractors}) {
+			lines = append(lines, "  "+line)
 		}
 		for _, code := range use.Code.GetKinds() {
 			lines = append(lines, "  kind "+Text(code.Name))
@@ -37,6 +35,15 @@ func Code(status *tesselv1.SiteStatus) string {
 		}
 	}
 	return strings.Join(lines, "\n")
+}
+
+func hostsByClass(classes [3][]string) (lines []string) {
+	for i, hosts := range classes {
+		if len(hosts) > 0 {
+			lines = append(lines, fmt.Sprintf("%s (%d): %s", [...]string{"servers", "workers", "tractors"}[i], len(hosts), someOf(hosts)))
+		}
+	}
+	return lines
 }
 
 func program(code *tesselv1.Code) string {

@@ -30,7 +30,7 @@ type command struct {
 // Submit takes an encoded command, or reports false. done gets nil if the outcome is unknown.
 func (r *Replica) Submit(encoded []byte, done func(*pb.Result)) bool {
 	c := new(pb.Command)
-	if c.UnmarshalVT(encoded) != nil || c.GetServerState() == nil && c.GetBeginDecision() == nil {
+	if c.UnmarshalVT(encoded) != nil || c.GetServerState() == nil && c.GetBeginDecision() == nil && !c.GetFinishUpgrade() {
 		return false
 	}
 	select {
@@ -79,7 +79,9 @@ func (r *Replica) run(ctx context.Context) {
 				continue
 			}
 			survey.HistoryWait = r.HistoryWait
-			if next := placement.Plan(current, survey); next != nil {
+			if next := followUpgrade(current, r.Roster.View()); next != nil {
+				r.propose(ctx, next)
+			} else if next := placement.Plan(current, survey); next != nil {
 				r.propose(ctx, next)
 			}
 		}
@@ -139,6 +141,10 @@ func (r *Replica) answer(ctx context.Context, sightings *sightings, tokens token
 	now := r.Clock.Uptime()
 	if begin := c.GetBeginDecision(); begin != nil {
 		c.done(tokens.beginDecision(ctx, current, begin, now))
+		return true
+	}
+	if c.GetFinishUpgrade() {
+		c.done(r.finishUpgrade(ctx, current))
 		return true
 	}
 	survey := sightings.survey(current, r.Roster.View(), now)

@@ -78,6 +78,10 @@ func Status(m *pb.SiteMap, view *membership.View, missing []string, tractors []*
 		status.Problems = append(status.Problems, placement.ShardList(troubled[trouble])+": "+trouble)
 	}
 	status.Warnings = slices.Concat(slownessWarnings(status.Hosts), stalledWarnings(status.Stalled), holdBackNeeded(m, view, status.Hosts))
+	if m != nil {
+		status.Upgrade = upgradeStatus(m, view, missing)
+		status.Warnings = append(status.Warnings, upgradeWarnings(status.Upgrade, view)...)
+	}
 	return status
 }
 

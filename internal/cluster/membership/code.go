@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,6 +12,22 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
+
+// disarmBefore keeps subjects from a worker or guest that lacks a version. A guest still brings its own site's messages and requests.
+func (m *Member) disarmBefore(version uint32) {
+	if m.GetCode().GetVersion() < version && len(m.Kinds) > 0 && m.Class != tesselv1.HostClass_SERVER {
+		m.Presence, m.Outdated = m.CloneVT(), true
+		m.Kinds, m.Actions, m.Code = nil, nil, &tesselv1.Code{Version: m.GetCode().GetVersion()}
+	}
+}
+
+// Role is "server", "worker" or "guest".
+func (m Member) Role() string {
+	if m.Guest {
+		return "guest"
+	}
+	return strings.ToLower(m.Class.String())
+}
 
 // Mixed reports whether the hosts of a kind differ in what they read. Only then do a subject's needs decide where it runs.
 func (v *View) Mixed(kindName string) bool { return v.mixedKinds != nil && v.mixedKinds()[kindName] }

@@ -148,6 +148,7 @@ func (r *Roster) listen(old *View, own *pb.Presence) (heard map[string]Member, s
 				continue
 			}
 		}
+		member.disarmBefore(own.LogFormat)
 		if own.SiteId != 0 && member.SiteId != 0 && (member.SiteId != own.SiteId || own.Lineage.Forks(member.Lineage) || own.Abandonments.Forks(member.Abandonments)) {
 			strangers = append(strangers, member)
 		} else {

@@ -30,7 +30,9 @@ type Member struct {
 	// Since is the uptime at which this link was first heard.
 	Since time.Duration
 	*pb.Presence
-	encoded []byte
+	// Outdated says that its version is older than the site's format. It then counts as having no kinds.
+	Outdated bool
+	encoded  []byte
 }
 
 // Runs reports whether the member has the code for a kind.

@@ -340,7 +340,7 @@ func (k *Keeper) publish(m *pb.SiteMap) error {
 	k.storeDue.Ring()
 	k.cfg.Roster.Announce(func(p *pb.Presence) {
 		p.SiteId, p.MapVersion, p.Era, p.Lineage = m.SiteId, m.Version, m.Era, m.LineageNow()
-		p.ActiveFormat = m.ActiveFormat
+		p.ActiveFormat, p.LogFormat = m.ActiveFormat, m.LogFormat
 	})
 	k.changes.Fire()
 	return nil

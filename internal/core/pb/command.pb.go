@@ -450,6 +450,7 @@ type Command struct {
 	//	*Command_Archived
 	//	*Command_Sending
 	//	*Command_ArchiveMarked
+	//	*Command_FinishUpgrade
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -645,6 +646,15 @@ func (x *Command) GetArchiveMarked() uint64 {
 	return 0
 }
 
+func (x *Command) GetFinishUpgrade() bool {
+	if x != nil {
+		if x, ok := x.Command.(*Command_FinishUpgrade); ok {
+			return x.FinishUpgrade
+		}
+	}
+	return false
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -723,6 +733,11 @@ type Command_ArchiveMarked struct {
 	ArchiveMarked uint64 `protobuf:"fixed64,240,opt,name=archive_marked,json=archiveMarked,proto3,oneof"`
 }
 
+type Command_FinishUpgrade struct {
+	// For the control group.
+	FinishUpgrade bool `protobuf:"varint,250,opt,name=finish_upgrade,json=finishUpgrade,proto3,oneof"`
+}
+
 func (*Command_Step) isCommand_Command() {}
 
 func (*Command_Snapshot) isCommand_Command() {}
@@ -756,6 +771,8 @@ func (*Command_Archived) isCommand_Command() {}
 func (*Command_Sending) isCommand_Command() {}
 
 func (*Command_ArchiveMarked) isCommand_Command() {}
+
+func (*Command_FinishUpgrade) isCommand_Command() {}
 
 // Step appends to a journal.
 type Step struct {
@@ -3071,7 +3088,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\x91\a\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xc1\a\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -3090,7 +3107,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimer\x12\x1d\n" +
 	"\barchived\x18\xaa\x01 \x01(\x04H\x00R\barchived\x124\n" +
 	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asending\x12(\n" +
-	"\x0earchive_marked\x18\xf0\x01 \x01(\x06H\x00R\rarchiveMarkedB\t\n" +
+	"\x0earchive_marked\x18\xf0\x01 \x01(\x06H\x00R\rarchiveMarked\x12.\n" +
+	"\x0efinish_upgrade\x18\xfa\x01 \x01(\bB\x04\x88\xb5\x18\x05H\x00R\rfinishUpgradeB\t\n" +
 	"\acommand\"\xf9\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
@@ -3452,6 +3470,7 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Archived)(nil),
 		(*Command_Sending)(nil),
 		(*Command_ArchiveMarked)(nil),
+		(*Command_FinishUpgrade)(nil),
 	}
 	file_tessel_cluster_command_proto_msgTypes[15].OneofWrappers = []any{
 		(*Parcels_To)(nil),

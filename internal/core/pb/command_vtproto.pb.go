@@ -305,6 +305,15 @@ func (m *Command_ArchiveMarked) CloneVT() isCommand_Command {
 	return r
 }
 
+func (m *Command_FinishUpgrade) CloneVT() isCommand_Command {
+	if m == nil {
+		return (*Command_FinishUpgrade)(nil)
+	}
+	r := new(Command_FinishUpgrade)
+	r.FinishUpgrade = m.FinishUpgrade
+	return r
+}
+
 func (m *Step) CloneVT() *Step {
 	if m == nil {
 		return (*Step)(nil)
@@ -1825,6 +1834,25 @@ func (m *Command_ArchiveMarked) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	dAtA[i] = 0xf
 	i--
 	dAtA[i] = 0x81
+	return len(dAtA) - i, nil
+}
+func (m *Command_FinishUpgrade) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_FinishUpgrade) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.FinishUpgrade {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0xf
+	i--
+	dAtA[i] = 0xd0
 	return len(dAtA) - i, nil
 }
 func (m *Step) MarshalVT() (dAtA []byte, err error) {
@@ -4491,6 +4519,15 @@ func (m *Command_ArchiveMarked) SizeVT() (n int) {
 	n += 10
 	return n
 }
+func (m *Command_FinishUpgrade) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *Step) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6877,6 +6914,27 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Command = &Command_ArchiveMarked{ArchiveMarked: v}
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishUpgrade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Command = &Command_FinishUpgrade{FinishUpgrade: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13825,6 +13883,27 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Command = &Command_ArchiveMarked{ArchiveMarked: v}
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishUpgrade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Command = &Command_FinishUpgrade{FinishUpgrade: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,6 +51,9 @@ type Presence struct {
 	MapVersion uint64 `protobuf:"varint,11,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// As in that map.
 	ActiveFormat uint32 `protobuf:"varint,500,opt,name=active_format,json=activeFormat,proto3" json:"active_format,omitempty"`
+	LogFormat    uint32 `protobuf:"varint,501,opt,name=log_format,json=logFormat,proto3" json:"log_format,omitempty"`
+	// For each shard that it leads, until the site's upgrade is finished.
+	Upgrades map[uint32]*ShardUpgrade `protobuf:"bytes,502,rep,name=upgrades,proto3" json:"upgrades,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// For each group that it leads, or in which it waits.
 	Groups map[uint32]*GroupReport `protobuf:"bytes,12,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// How its drain stands, and its counters.
@@ -239,6 +242,20 @@ func (x *Presence) GetActiveFormat() uint32 {
 		return x.ActiveFormat
 	}
 	return 0
+}
+
+func (x *Presence) GetLogFormat() uint32 {
+	if x != nil {
+		return x.LogFormat
+	}
+	return 0
+}
+
+func (x *Presence) GetUpgrades() map[uint32]*ShardUpgrade {
+	if x != nil {
+		return x.Upgrades
+	}
+	return nil
 }
 
 func (x *Presence) GetGroups() map[uint32]*GroupReport {
@@ -437,6 +454,60 @@ func (x *Presence) GetArchive() *tesselv1.ArchiveStatus {
 	return nil
 }
 
+type ShardUpgrade struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest that the shard has applied.
+	Format uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	// One that holds a subject, and is too old to be served.
+	OldTractor    string `protobuf:"bytes,2,opt,name=old_tractor,json=oldTractor,proto3" json:"old_tractor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardUpgrade) Reset() {
+	*x = ShardUpgrade{}
+	mi := &file_tessel_cluster_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardUpgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardUpgrade) ProtoMessage() {}
+
+func (x *ShardUpgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardUpgrade.ProtoReflect.Descriptor instead.
+func (*ShardUpgrade) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ShardUpgrade) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *ShardUpgrade) GetOldTractor() string {
+	if x != nil {
+		return x.OldTractor
+	}
+	return ""
+}
+
 // Ask goes to a shard's leader.
 type Ask struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -450,7 +521,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[1]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +533,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[1]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +546,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{1}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Ask) GetTicket() *Ticket {
@@ -513,7 +584,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[2]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +596,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[2]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +609,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ticket) GetShard() uint32 {
@@ -574,7 +645,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[3]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +657,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[3]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +670,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{3}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reply) GetTicket() *Ticket {
@@ -638,7 +709,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[4]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +721,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[4]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +734,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Forward) GetTicket() *Ticket {
@@ -710,7 +781,7 @@ type Return struct {
 
 func (x *Return) Reset() {
 	*x = Return{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +793,7 @@ func (x *Return) String() string {
 func (*Return) ProtoMessage() {}
 
 func (x *Return) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +806,7 @@ func (x *Return) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Return.ProtoReflect.Descriptor instead.
 func (*Return) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Return) GetTicket() *Ticket {
@@ -797,7 +868,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +880,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +893,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Rescue) GetNonce() uint64 {
@@ -898,7 +969,7 @@ type Abandonments struct {
 
 func (x *Abandonments) Reset() {
 	*x = Abandonments{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +981,7 @@ func (x *Abandonments) String() string {
 func (*Abandonments) ProtoMessage() {}
 
 func (x *Abandonments) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +994,7 @@ func (x *Abandonments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonments.ProtoReflect.Descriptor instead.
 func (*Abandonments) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Abandonments) GetUnixMs() []int64 {
@@ -947,7 +1018,7 @@ type RescueReport struct {
 
 func (x *RescueReport) Reset() {
 	*x = RescueReport{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1030,7 @@ func (x *RescueReport) String() string {
 func (*RescueReport) ProtoMessage() {}
 
 func (x *RescueReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1043,7 @@ func (x *RescueReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueReport.ProtoReflect.Descriptor instead.
 func (*RescueReport) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RescueReport) GetNonce() uint64 {
@@ -1024,7 +1095,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1107,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1120,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Inquiry) GetNonce() uint64 {
@@ -1131,7 +1202,7 @@ type Lifetimes struct {
 
 func (x *Lifetimes) Reset() {
 	*x = Lifetimes{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1214,7 @@ func (x *Lifetimes) String() string {
 func (*Lifetimes) ProtoMessage() {}
 
 func (x *Lifetimes) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1227,7 @@ func (x *Lifetimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifetimes.ProtoReflect.Descriptor instead.
 func (*Lifetimes) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lifetimes) GetOwn() []uint64 {
@@ -1198,7 +1269,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xdc\x0e\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xb0\x10\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1217,7 +1288,10 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	" \x01(\x06R\x06siteId\x12\x1f\n" +
 	"\vmap_version\x18\v \x01(\x04R\n" +
 	"mapVersion\x12.\n" +
-	"\ractive_format\x18\xf4\x03 \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\factiveFormat\x12<\n" +
+	"\ractive_format\x18\xf4\x03 \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\factiveFormat\x12(\n" +
+	"\n" +
+	"log_format\x18\xf5\x03 \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\tlogFormat\x12M\n" +
+	"\bupgrades\x18\xf6\x03 \x03(\v2&.tessel.cluster.Presence.UpgradesEntryB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\bupgrades\x12<\n" +
 	"\x06groups\x18\f \x03(\v2$.tessel.cluster.Presence.GroupsEntryR\x06groups\x12-\n" +
 	"\x06status\x18\r \x01(\v2\x15.tessel.v1.HostStatusR\x06status\x12\x14\n" +
 	"\x05guest\x18\x0e \x01(\bR\x05guest\x12&\n" +
@@ -1256,7 +1330,10 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
 	"LeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aV\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aY\n" +
+	"\rUpgradesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.tessel.cluster.ShardUpgradeR\x05value:\x028\x01\x1aV\n" +
 	"\vGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.tessel.cluster.GroupReportR\x05value:\x028\x01\x1a;\n" +
@@ -1266,7 +1343,11 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
 	"BootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"~\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"M\n" +
+	"\fShardUpgrade\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1f\n" +
+	"\vold_tractor\x18\x02 \x01(\tR\n" +
+	"oldTractor:\x04\x88\xb5\x18\x05\"~\n" +
 	"\x03Ask\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12\x1a\n" +
 	"\bcommands\x18\x02 \x03(\fR\bcommands\x12+\n" +
@@ -1346,72 +1427,76 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),               // 0: tessel.cluster.Presence
-	(*Ask)(nil),                    // 1: tessel.cluster.Ask
-	(*Ticket)(nil),                 // 2: tessel.cluster.Ticket
-	(*Reply)(nil),                  // 3: tessel.cluster.Reply
-	(*Forward)(nil),                // 4: tessel.cluster.Forward
-	(*Return)(nil),                 // 5: tessel.cluster.Return
-	(*Rescue)(nil),                 // 6: tessel.cluster.Rescue
-	(*Abandonments)(nil),           // 7: tessel.cluster.Abandonments
-	(*RescueReport)(nil),           // 8: tessel.cluster.RescueReport
-	(*Inquiry)(nil),                // 9: tessel.cluster.Inquiry
-	(*Lifetimes)(nil),              // 10: tessel.cluster.Lifetimes
-	nil,                            // 11: tessel.cluster.Presence.LeadsEntry
-	nil,                            // 12: tessel.cluster.Presence.GroupsEntry
-	nil,                            // 13: tessel.cluster.Presence.FindingsEntry
-	nil,                            // 14: tessel.cluster.Presence.BootsEntry
-	nil,                            // 15: tessel.cluster.Lifetimes.LatestEntry
-	nil,                            // 16: tessel.cluster.Lifetimes.RivalsEntry
-	(tesselv1.HostClass)(0),        // 17: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),    // 18: tessel.v1.HostStatus
-	(*Lineage)(nil),                // 19: tessel.cluster.Lineage
-	(*tesselv1.Code)(nil),          // 20: tessel.v1.Code
-	(*HistoryReport)(nil),          // 21: tessel.cluster.HistoryReport
-	(*tesselv1.Unreadable)(nil),    // 22: tessel.v1.Unreadable
-	(*tesselv1.ArchiveStatus)(nil), // 23: tessel.v1.ArchiveStatus
-	(*Query)(nil),                  // 24: tessel.cluster.Query
-	(*Result)(nil),                 // 25: tessel.cluster.Result
-	(*Answer)(nil),                 // 26: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil),   // 27: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),       // 28: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),     // 29: tessel.v1.ShardLoss
-	(*GroupReport)(nil),            // 30: tessel.cluster.GroupReport
+	(*ShardUpgrade)(nil),           // 1: tessel.cluster.ShardUpgrade
+	(*Ask)(nil),                    // 2: tessel.cluster.Ask
+	(*Ticket)(nil),                 // 3: tessel.cluster.Ticket
+	(*Reply)(nil),                  // 4: tessel.cluster.Reply
+	(*Forward)(nil),                // 5: tessel.cluster.Forward
+	(*Return)(nil),                 // 6: tessel.cluster.Return
+	(*Rescue)(nil),                 // 7: tessel.cluster.Rescue
+	(*Abandonments)(nil),           // 8: tessel.cluster.Abandonments
+	(*RescueReport)(nil),           // 9: tessel.cluster.RescueReport
+	(*Inquiry)(nil),                // 10: tessel.cluster.Inquiry
+	(*Lifetimes)(nil),              // 11: tessel.cluster.Lifetimes
+	nil,                            // 12: tessel.cluster.Presence.LeadsEntry
+	nil,                            // 13: tessel.cluster.Presence.UpgradesEntry
+	nil,                            // 14: tessel.cluster.Presence.GroupsEntry
+	nil,                            // 15: tessel.cluster.Presence.FindingsEntry
+	nil,                            // 16: tessel.cluster.Presence.BootsEntry
+	nil,                            // 17: tessel.cluster.Lifetimes.LatestEntry
+	nil,                            // 18: tessel.cluster.Lifetimes.RivalsEntry
+	(tesselv1.HostClass)(0),        // 19: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),    // 20: tessel.v1.HostStatus
+	(*Lineage)(nil),                // 21: tessel.cluster.Lineage
+	(*tesselv1.Code)(nil),          // 22: tessel.v1.Code
+	(*HistoryReport)(nil),          // 23: tessel.cluster.HistoryReport
+	(*tesselv1.Unreadable)(nil),    // 24: tessel.v1.Unreadable
+	(*tesselv1.ArchiveStatus)(nil), // 25: tessel.v1.ArchiveStatus
+	(*Query)(nil),                  // 26: tessel.cluster.Query
+	(*Result)(nil),                 // 27: tessel.cluster.Result
+	(*Answer)(nil),                 // 28: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil),   // 29: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),       // 30: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),     // 31: tessel.v1.ShardLoss
+	(*GroupReport)(nil),            // 32: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	17, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
-	11, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
-	12, // 2: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
-	18, // 3: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
-	13, // 4: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
-	14, // 5: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
-	19, // 6: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
-	7,  // 7: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
-	20, // 8: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
-	21, // 9: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
-	22, // 10: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
-	23, // 11: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
-	2,  // 12: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	24, // 13: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	2,  // 14: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	25, // 15: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
-	26, // 16: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	2,  // 17: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	27, // 18: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	2,  // 19: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	28, // 20: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	7,  // 21: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
-	29, // 22: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	15, // 23: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
-	16, // 24: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
-	30, // 25: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	12, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
+	13, // 2: tessel.cluster.Presence.upgrades:type_name -> tessel.cluster.Presence.UpgradesEntry
+	14, // 3: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
+	20, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	15, // 5: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
+	16, // 6: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
+	21, // 7: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
+	8,  // 8: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
+	22, // 9: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
+	23, // 10: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
+	24, // 11: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
+	25, // 12: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
+	3,  // 13: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	26, // 14: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	3,  // 15: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	27, // 16: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
+	28, // 17: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	3,  // 18: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	29, // 19: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	3,  // 20: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	30, // 21: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	8,  // 22: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
+	31, // 23: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	17, // 24: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
+	18, // 25: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
+	1,  // 26: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
+	32, // 27: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -1429,7 +1514,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,8 @@
 package refusal
 
 import (
+	"strings"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/version"
 )
@@ -8,4 +10,9 @@ import (
 // AwaitsFinish refuses a feature of this version on a site that still keeps to the last.
 func AwaitsFinish(feature string) *tesselv1.Refusal {
 	return New(WrongState, "%s needs version %d, and waits until the site's upgrade is finished with `tessel upgrade finish`", feature, version.Current)
+}
+
+// FinishBlocked refuses to finish an upgrade.
+func FinishBlocked(blockers ...string) *tesselv1.Refusal {
+	return New(WrongState, "the upgrade cannot be finished yet: %s", strings.Join(blockers, "; "))
 }

@@ -68,7 +68,7 @@ func (r *Replica) proposeFences(t *tenure, view *membership.View) bool {
 	pending := &fences{done: make(chan struct{})}
 	now, stillUnheard := r.Clock.Uptime(), map[uint64]time.Duration{}
 	for _, run := range r.state.Runs() {
-		if run.Host.IsTractor() || view.Hears(run.Host) && !view.Heard[r.Roster.Name()].Doubts(run.Host.Name) {
+		if run.Host.IsTractor() || view.Hears(run.Host) && !view.Heard[r.Roster.Name()].Doubts(run.Host.Name) && !view.Heard[run.Host.Name].Outdated {
 			continue
 		}
 		since, known := t.unheardSince[run.Id]
@@ -102,6 +102,9 @@ func (r *Replica) judge(view *membership.View, run *pb.Run, unheard time.Duratio
 	name := run.Host.GetName()
 	if successor, heard := view.Heard[name]; heard && !view.Hears(run.Host) {
 		return &pb.Fence{Run: run.Id, Reason: name + " restarted", Stopped: slices.Contains(successor.StoppedBoots, run.Host.Boot)}
+	}
+	if view.Heard[name].Outdated {
+		return &pb.Fence{Run: run.Id, Reason: name + " runs an earlier version than its site"}
 	}
 	if unheard >= loneFenceAfter || (r.Roster.Silent(name) || view.Hears(run.Host)) && r.seconded(view, name) {
 		return &pb.Fence{Run: run.Id, Reason: name + " fell silent", KeepsPins: view.Hears(run.Host)}

@@ -3,12 +3,18 @@ package replica
 import (
 	"context"
 	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
+
+const upgradeRecheck = 200 * time.Millisecond
 
 // rulesToWrite is the format of a leader's batches. Every process that can link to it knows its oldest version,
 // and what was applied was agreed before. It goes further only on the site's word.
@@ -21,16 +27,48 @@ func (r *Replica) reviewRules(t *tenure) {
 	t.format.Store(rulesToWrite(version.Peers, max(t.format.Load(), r.state.Rules()), r.Map(), r.Roster.Format()))
 }
 
-// raiseRules follows the finish of an upgrade. Each new map changes the roster's view.
+// raiseRules is a leader's part in the finish of an upgrade.
 func (r *Replica) raiseRules(ctx context.Context, t *tenure) {
-	for t.format.Load() < version.Current && ctx.Err() == nil {
-		_, changed := r.Roster.Watch()
-		r.reviewRules(t)
-		select {
-		case <-changed:
-		case <-ctx.Done():
+	defer r.reportUpgrade(nil)
+	for {
+		finished := r.Map().Active() >= version.Current
+		if r.reviewRules(t); finished {
+			return
+		}
+		if t.format.Load() == version.Current && r.state.Rules() < version.Current {
+			r.saveQueued(ctx, t) // An idle shard must have a batch too.
+		}
+		r.reportUpgrade(&pb.ShardUpgrade{Format: r.state.Rules(), OldTractor: r.oldTractor()})
+		if !syncx.Sleep(ctx, upgradeRecheck) {
+			return
 		}
 	}
+}
+
+func (r *Replica) reportUpgrade(report *pb.ShardUpgrade) {
+	if proto.Equal(report, r.Roster.View().Heard[r.Roster.Name()].GetUpgrades()[r.shard]) {
+		return
+	}
+	r.Roster.Announce(func(p *pb.Presence) {
+		if p.Upgrades == nil {
+			p.Upgrades = map[uint32]*pb.ShardUpgrade{}
+		}
+		if p.Upgrades[r.shard] = report; report == nil {
+			delete(p.Upgrades, r.shard)
+		}
+	})
+}
+
+// oldTractor names one that holds a subject and is too old to be served, if there is one.
+func (r *Replica) oldTractor() string {
+	for _, run := range r.state.Runs() {
+		if run.Host.IsTractor() && version.TooOld(version.Of(run.Host.Version)) {
+			if held := r.state.Query(&pb.Query{Query: &pb.Query_Held{Held: &pb.ListHeld{Run: run.Id}}}).GetHeld(); held == nil || len(held.Subjects) > 0 {
+				return run.Host.Name
+			}
+		}
+	}
+	return ""
 }
 
 // needsNewer says why a tractor of some version would misread a subject's pending work, or returns "".

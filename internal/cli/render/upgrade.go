@@ -1,0 +1,50 @@
+package render
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// Upgrade shows who runs which version of Tessel, and what the finish waits for and brings.
+func Upgrade(status *tesselv1.SiteStatus) string {
+	var s sheet
+	u := status.Upgrade
+	s.add("site", Text(status.Site))
+	s.add("upgrade", upgradeState(u))
+	byVersion := map[uint32][3][]string{}
+	for _, use := range status.Code {
+		hosts := byVersion[use.Code.GetVersion()]
+		byVersion[use.Code.GetVersion()] = [3][]string{append(hosts[0], use.Servers...), append(hosts[1], use.Workers...), append(hosts[2], use.Tractors...)}
+	}
+	for _, version := range slices.Sorted(maps.Keys(byVersion)) {
+		title := fmt.Sprint("version ", version)
+		if version == 0 {
+			title = "not heard"
+		}
+		s.add(title, hostsByClass(byVersion[version])...)
+	}
+	s.add("blocked by", list(u.Blockers, 0, Text)...)
+	s.add("waiting", list(u.Waiting, 0, Text)...)
+	return s.text()
+}
+
+// UpgradeProgress shows how a finish stands.
+func UpgradeProgress(u *tesselv1.Upgrade) string {
+	return strings.Join(append([]string{upgradeState(u)}, list(u.Blockers, 0, Text)...), "; ")
+}
+
+func upgradeState(u *tesselv1.Upgrade) string {
+	switch {
+	case u.Format >= u.Version:
+		return fmt.Sprintf("finished: the site uses format %d", u.Format)
+	case u.Finishing:
+		return fmt.Sprintf("finishing: the site is taking up format %d, and no server can go back", u.Version)
+	case len(u.Blockers) > 0:
+		return fmt.Sprintf("not finished: the site uses format %d, and any server can go back", u.Format)
+	}
+	return fmt.Sprintf("ready to finish: the site uses format %d, and any server can go back until tessel upgrade finish", u.Format)
+}

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/cluster/controller"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+)
+
+func upgradeCommand() *cobra.Command {
+	return group("upgrade", "See how a site's upgrade stands, and finish it", upgradeStatusCommand(), upgradeFinishCommand())
+}
+
+func upgradeStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status", Short: "Say who runs which version, what blocks the finish, and which fixes wait for it", Args: cobra.NoArgs}
+	var site string
+	siteFlag(cmd, &site, "the site")
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		status, err := r.site(ctx, site)
+		if err != nil {
+			return err
+		}
+		return emit(r, &tesselv1.SiteStatus{Site: status.Site, Code: status.Code, Upgrade: upgradeOf(status)}, render.Upgrade)
+	})
+}
+
+func upgradeFinishCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "finish", Short: "Have a site take up this version's format, after which no server can go back", Args: cobra.NoArgs}
+	var site string
+	siteFlag(cmd, &site, "the site")
+	detach := cmd.Flags().Bool("no-wait", false, "return once it is decided; it goes on in any case")
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		status, err := r.site(ctx, site)
+		if err != nil {
+			return err
+		}
+		if u := upgradeOf(status); !u.Finishing && len(u.Blockers) > 0 { // A server of the last version lacks the call.
+			return refusal.FinishBlocked(u.Blockers...)
+		}
+		status, err = paging.Call(ctx, r.Timeout, r.client.Admin().FinishUpgrade, &tesselv1.FinishUpgradeRequest{Site: site})
+		follow := &tesselv1.GetSiteRequest{Site: status.GetSite(), MapVersion: status.GetDecidedIn()}
+		for shown := ""; err == nil; status, err = r.progress(ctx, follow) {
+			u := upgradeOf(status)
+			if status.MapVersion < follow.MapVersion {
+				u = &tesselv1.Upgrade{Format: u.Format, Version: u.Version, Finishing: true}
+			}
+			if line := render.UpgradeProgress(u); line != shown {
+				shown, err = line, emit(r, u, render.UpgradeProgress)
+			}
+			if err != nil || *detach || u.Format >= u.Version {
+				return err
+			}
+			if !syncx.Sleep(ctx, progressEvery) {
+				return ctx.Err()
+			}
+		}
+		return err
+	})
+}
+
+func upgradeOf(status *tesselv1.SiteStatus) *tesselv1.Upgrade {
+	if status.Upgrade != nil {
+		return status.Upgrade
+	}
+	return controller.UpgradeByCode(status.Code)
+}

@@ -1,0 +1,31 @@
+package nodetest
+
+import (
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/node"
+)
+
+// Unfinished has the site founded as the last release would have. It comes after any other Adjust is set.
+func (s *Site) Unfinished() *Site {
+	adjust := s.Adjust
+	s.Adjust = func(cfg *node.Config) {
+		if cfg.FoundsAt = version.Previous; adjust != nil {
+			adjust(cfg)
+		}
+	}
+	return s
+}
+
+// Finish finishes the site's upgrade as soon as nothing blocks that, and waits for its end.
+func (s *Site) Finish() {
+	s.T.Helper()
+	s.Await("nothing to block the finish", func(status *tesselv1.SiteStatus) bool {
+		return status.Upgrade != nil && len(status.Upgrade.Blockers) == 0
+	})
+	_, err := s.Client().Admin().FinishUpgrade(s.T.Context(), new(tesselv1.FinishUpgradeRequest))
+	require.NoError(s.T, err)
+	s.Await("the end of the finish", func(status *tesselv1.SiteStatus) bool { return status.Upgrade.GetFormat() == version.Current })
+}
