@@ -26,7 +26,7 @@ func (backend) AnswerTime() time.Duration { return limits.Crossing(apiwire.Reply
 
 func (b backend) Send(requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
 	for i, req := range requests {
-		b.route(&trip{req: req, first: reply.To(replyTo, i)})
+		b.route(b.newTrip(req, reply.To(replyTo, i)))
 	}
 }
 

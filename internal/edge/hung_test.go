@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -93,4 +94,38 @@ func TestASendBehindAHungHandlerEndsWithItsTractor(t *testing.T) {
 		require.Len(t, tracked, 1)
 		require.True(t, refusal.Is((<-tracked).Refusal, refusal.Unknown))
 	})
+}
+
+func TestADockWaitsLittleForHungHandlers(t *testing.T) {
+	queue := func(tr *tractor, prefix string, count int) {
+		for i := range count {
+			req := tr.request(fmt.Sprint(prefix, i))
+			req.QueueSeconds = 3600
+			tr.client.SendAsync(req, time.Now().Add(time.Minute), func(*tesselv1.Receipt) {})
+		}
+		time.Sleep(2 * time.Second)
+	}
+	for name, c := range map[string]struct {
+		hang  func(*tractor)
+		items int
+	}{
+		"of a request on board": {func(tr *tractor) { tr.Track(tr.request("slow"), func(*tesselv1.Receipt) {}) }, 1},
+		"of an item":            {func(tr *tractor) { queue(tr, "slow", 1) }, 1},
+		"of three items":        {func(tr *tractor) { queue(tr, "slow", 3) }, 3},
+		"with pages behind it":  {func(tr *tractor) { queue(tr, "slow", 1); queue(tr, "quick", 300) }, 301},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.park("t1").startSleepy().awaitHolding()
+				c.hang(tr)
+				began := time.Now()
+				tr.dock()
+				y.await("it has docked", func() bool { return !tr.describe().Holder.IsTractor() })
+				took := time.Since(began)
+				time.Sleep(time.Minute)
+				require.Less(t, took, time.Duration(1+2*min(c.items, 3))*time.Second)
+				require.Len(t, tr.events(), c.items)
+			})
+		})
+	}
 }

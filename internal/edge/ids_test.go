@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -270,5 +271,35 @@ func TestARetryWithAQuotedKeyDoesNotRunAgainOffline(t *testing.T) {
 		tr.awaitHolding()
 		require.Equal(t, http.StatusOK, post(`"old"`))
 		require.Equal(t, []string{"retried", "retried"}, tr.events())
+	})
+}
+
+func TestTrackNamesARequestAsSendDoes(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		req, answers := tr.request("once"), make(chan *tesselv1.Receipt, 2)
+		req.RequestId = ""
+		track := func(req *tesselv1.SendRequest) *tesselv1.Receipt {
+			tr.Track(req, func(receipt *tesselv1.Receipt) { answers <- receipt })
+			return <-answers
+		}
+		first := track(req)
+		require.Equal(t, tesselv1.Status_PROVISIONAL, first.Status)
+		require.NotEmpty(t, first.RequestId)
+		require.Empty(t, req.RequestId)
+		require.Equal(t, first.Position, tr.mustSend(client.Again(req, first)).Position)
+
+		tr.heal()
+		verdict := <-answers
+		require.Equal(t, tesselv1.Status_SAVED, verdict.Status)
+		require.Equal(t, []any{first.RequestId, first.Sequence}, []any{verdict.RequestId, verdict.Sequence})
+		for range 3 {
+			require.Equal(t, tesselv1.Status_SAVED, track(req).Status)
+		}
+		found, err := y.client.API().GetOutcome(y.ctx, &tesselv1.GetOutcomeRequest{Subject: tr.subject, RequestId: first.RequestId, Sequence: first.Sequence})
+		require.NoError(t, err)
+		require.Equal(t, first.Position, found.Position, "a later request has taken its lane")
+		require.Len(t, tr.events(), 4)
 	})
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
-	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
@@ -55,7 +54,7 @@ var errUnsyncedID = refusal.New(refusal.Unavailable, "this tractor may have run 
 func (t *Tractor) inquire(ctx context.Context, r *trip) {
 	ctx, cancel := context.WithTimeout(ctx, forwardTime)
 	defer cancel()
-	l, req, began := t.ledger, r.req, t.cfg.Env.Clock.Uptime()
+	l, req := t.ledger, r.req
 	l.mu.Lock()
 	r.cleared = &clearance{l.claimedAt, l.saved}
 	l.mu.Unlock()
@@ -70,8 +69,6 @@ func (t *Tractor) inquire(ctx context.Context, r *trip) {
 		r.refuse(refusal.New(code, "a request with this id may have run, and only the site can tell: %s", refusal.From(err).Reason))
 	case known.GetSuperseded() || known.GetReceipt().GetPosition() > 0:
 		r.first(repeat(known, req.RequestId, chain.Digest(req.Subject, req.Command, req.Data)))
-	case t.cfg.Env.Clock.Uptime()-began > limits.CommandAge:
-		r.refuse(refusal.New(refusal.Unavailable, "the request waited for over %v for the site's word on its id", limits.CommandAge))
 	default:
 		t.route(r)
 	}

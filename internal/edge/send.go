@@ -34,24 +34,19 @@ var errShuttingDown = refusal.New(refusal.Unavailable, "this tractor is shutting
 // Send runs a request and returns its first answer. If that is a refusal, it is also the error.
 // A request without an id is given one, which an answer that is not final names. req is copied, and may be reused at once.
 func (t *Tractor) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv1.Receipt, error) {
-	req = req.CloneVT() // What it opens points into its bytes until that is settled.
+	r, tell := t.newOwnTrip(req)
+	req = r.req
 	answers := make(chan *tesselv1.Receipt, 1)
-	first := func(receipt *tesselv1.Receipt) { answers <- receipt }
-	tell, fresh := func(receipt *tesselv1.Receipt) *tesselv1.Receipt { return receipt }, req != nil && req.RequestId == "" && req.Sequence == 0
-	if fresh {
-		id := t.lanes.TakeIn(t.currentRoutes().Era, subject.HashOf(req.Subject))
-		req.RequestId, req.Sequence = id.Name, id.Sequence
-		tell = func(receipt *tesselv1.Receipt) *tesselv1.Receipt { return t.lanes.Tell(id, receipt) }
-	}
+	r.first = func(receipt *tesselv1.Receipt) { answers <- receipt }
 	if req.GetAwaitSettlementMs() > 0 {
 		var refused *tesselv1.Refusal
 		deadline, _ := ctx.Deadline()
 		req.AwaitSettlementMs = settle.Within(req, deadline)
-		if first, refused = t.awaiting.Hold(backend{t}, 1, req, first); refused != nil {
+		if r.first, refused = t.awaiting.Hold(backend{t}, 1, req, r.first); refused != nil {
 			return withError(refusal.Receipt(refused))
 		}
 	}
-	t.check(&trip{req: req, first: first, fresh: fresh})
+	t.check(r)
 	select {
 	case receipt := <-answers:
 		return withError(tell(receipt))
@@ -69,13 +64,19 @@ func withError(receipt *tesselv1.Receipt) (*tesselv1.Receipt, error) {
 
 // Track runs a request without blocking. done gets its first answer and, if that
 // has a ProvisionalRun, later the verdict, unless the tractor is closed first. done must not block. req is copied.
-// Unlike Send, it makes no id for a request that runs on board. Give one to any that you may look up or send again.
+// As with Send, a request without an id is given one. An answer that is not final names it, and so does the verdict.
 func (t *Tractor) Track(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
 	if req.GetAwaitSettlementMs() > 0 {
 		done(refusal.Receipt(refusal.New(refusal.Invalid, "Track does not wait for settlements; Send does")))
 		return
 	}
-	t.check(&trip{req: req.CloneVT(), first: done, verdict: done})
+	r, tell := t.newOwnTrip(req)
+	r.first, r.verdict = func(receipt *tesselv1.Receipt) { done(tell(receipt)) }, done
+	if r.fresh {
+		name, sequence := r.req.RequestId, r.req.Sequence
+		r.verdict = func(receipt *tesselv1.Receipt) { done(lane.Stamp(receipt, name, sequence)) }
+	}
+	t.check(r)
 }
 
 // Await returns what became of a provisional receipt, even one from before a
@@ -130,10 +131,36 @@ type trip struct {
 	req            *tesselv1.SendRequest
 	first, verdict func(*tesselv1.Receipt)
 	reroutes       int
+	// came is the uptime at which the tractor got it.
+	came time.Duration
 	// fresh says that the tractor has just made the id, so that it cannot have run.
 	fresh bool
 	// cleared is set once the site has been asked about the id.
 	cleared *clearance
+}
+
+func (t *Tractor) newTrip(req *tesselv1.SendRequest, first func(*tesselv1.Receipt)) *trip {
+	return &trip{req: req, first: first, came: t.cfg.Env.Clock.Uptime()}
+}
+
+// newOwnTrip is for a caller in this process, whose request it copies and may give an id. The first answer must go through tell, once.
+func (t *Tractor) newOwnTrip(req *tesselv1.SendRequest) (r *trip, tell func(*tesselv1.Receipt) *tesselv1.Receipt) {
+	r = t.newTrip(req.CloneVT(), nil) // What it opens points into its bytes until that is settled.
+	if r.fresh = req != nil && req.RequestId == "" && req.Sequence == 0; !r.fresh {
+		return r, func(receipt *tesselv1.Receipt) *tesselv1.Receipt { return receipt }
+	}
+	return r, t.giveID(r.req)
+}
+
+func (t *Tractor) giveID(req *tesselv1.SendRequest) (tell func(*tesselv1.Receipt) *tesselv1.Receipt) {
+	id := t.lanes.TakeIn(t.currentRoutes().Era, subject.HashOf(req.Subject))
+	req.RequestId, req.Sequence = id.Name, id.Sequence
+	return func(receipt *tesselv1.Receipt) *tesselv1.Receipt { return t.lanes.Tell(id, receipt) }
+}
+
+// outlived comes before a request goes to the host or to the site.
+func (t *Tractor) outlived(r *trip) *tesselv1.Refusal {
+	return refusal.Outlived(r.req, t.cfg.Env.Clock.Uptime()-r.came)
 }
 
 func (r *trip) refuse(why *tesselv1.Refusal) { r.first(refusal.Receipt(why)) }
@@ -171,11 +198,13 @@ func (t *Tractor) route(r *trip) {
 	}
 	doubted := ours && !r.fresh && req.RequestId != "" && known == nil && !l.covers(r.cleared) && l.doubts(req.RequestId, req.Sequence)
 	forgotten := lane.Forgotten(l.era(), req.RequestId, req.FirstSentUnixMs)
-	conflict := l.conflict(req)
+	conflict, outlived := l.conflict(req), t.outlived(r)
 	switch {
 	case l.onDisk(known):
 		receipt := repeat(known, req.RequestId, chain.Digest(req.Subject, req.Command, req.Data))
 		l.answer(&caller{receipt: receipt, first: r.first, verdict: r.verdict})
+	case outlived != nil:
+		defer r.refuse(outlived)
 	case !ours || !l.holds():
 		defer t.aside(r, t.forward)
 	case conflict != nil:
@@ -245,15 +274,16 @@ func (t *Tractor) forward(ctx context.Context, r *trip) {
 	ctx, cancel := context.WithTimeout(ctx, forwardTime+limits.RoundTrip(len(r.req.Data)))
 	defer cancel()
 	if r.req.RequestId != "" {
-		r.first(t.sendToSite(ctx, r.req))
+		r.first(t.sendToSite(ctx, r))
 		return
 	}
-	id, req := t.lanes.TakeIn(t.currentRoutes().Era, subject.HashOf(r.req.Subject)), r.req.CloneVT()
-	req.RequestId, req.Sequence = id.Name, id.Sequence
-	r.first(t.lanes.Tell(id, t.sendToSite(ctx, req)))
+	r.req = r.req.CloneVT()
+	tell := t.giveID(r.req)
+	r.first(tell(t.sendToSite(ctx, r)))
 }
 
-func (t *Tractor) sendToSite(ctx context.Context, req *tesselv1.SendRequest) *tesselv1.Receipt {
+func (t *Tractor) sendToSite(ctx context.Context, r *trip) *tesselv1.Receipt {
+	req := r.req
 	offline := func() *tesselv1.Receipt {
 		return refusal.Receipt(refusal.New(refusal.Offline, "%v, and does not hold %s", uplink.Offline().Reason, req.Subject))
 	}
@@ -263,7 +293,11 @@ func (t *Tractor) sendToSite(ctx context.Context, req *tesselv1.SendRequest) *te
 	}
 	var receipt *tesselv1.Receipt
 	err := t.uplink.Try(ctx, func(session *uplink.Session) (err error) {
-		receipt, err = withError(session.Send(ctx, req))
+		if refused := t.outlived(r); refused != nil { // It may have waited for this link.
+			receipt = refusal.Receipt(refused)
+		} else {
+			receipt, err = withError(session.Send(ctx, req))
+		}
 		return err
 	})
 	t.routes.hear(receipt.GetEra())

@@ -17,6 +17,8 @@ type stockroom struct {
 	doubted, doubtedAt uint64
 	// No step after parkedAt has parked an item. Such a step takes its sender's later items out of the shard's inbox.
 	parkedAt uint64
+	// moveWaits says that the shard's inbox had a move at the last look. That is stocked only once all before it is taken.
+	moveWaits bool
 }
 
 // stock takes a page of the inbox at a time, which bounds the tractor's copy.
@@ -30,6 +32,7 @@ func (l *ledger) stock(standing *pb.Standing, readAt time.Duration, then glance)
 	l.setQuiet(standing.QuietMs)
 	l.changed.Fire()
 	items := standing.Inbox.GetItems()
+	l.moveWaits = standing.MoveWaits
 	if l.inboxBehind = len(items) > 0; !l.inboxBehind || !l.mirror.InboxEmpty() || l.spoolFull() {
 		return false
 	}
@@ -84,6 +87,7 @@ func (l *ledger) applyStock(stock *pb.Stock) {
 
 // unstock is for the start of an epoch. Nothing on board can tell how long the tractor was off, so only the shard knows what has expired.
 func (l *ledger) unstock() {
+	l.moveWaits = false
 	for _, item := range l.mirror.Unstock() {
 		l.stocked = min(l.stocked, item.Sequence-1)
 		if id := item.GetRequest().GetId(); id != nil {
@@ -98,4 +102,11 @@ func (l *ledger) inboxTime() int64 {
 		return 0
 	}
 	return l.readAt + (l.Env.Clock.Uptime() - l.readAtUptime).Milliseconds()
+}
+
+// MoveWaits implements host.Provisional.
+func (s localShard) MoveWaits() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.moveWaits && s.online && !s.spoolFull()
 }

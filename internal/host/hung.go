@@ -119,6 +119,9 @@ func (h *Host) logHung(members []*member) {
 	}
 }
 
+// errCutShort is no hang, since the handler may be sound. It has no time for a retry, so that it stands in for the handler as any failure does.
+var errCutShort = &tesselv1.Refusal{Code: string(refusal.Moving), Reason: "the handler was cut short, since a move or a stop waited for it"}
+
 // giveUp takes a subject's turn from a member that is still in the call where it was seen.
 func (t *table) giveUp(m *member, after time.Duration) {
 	ended := m.calls.End(m.seenCall)
@@ -131,7 +134,11 @@ func (t *table) giveUp(m *member, after time.Duration) {
 	go func() {
 		defer t.host.goroutines.Done()
 		t.leaveBehind(a.id, a.inputSuspect(&a.kit.input), ran, m.returned)
-		t.finishTurn(a, refusal.New(refusal.HandlerHung, "the handler did not return within %v", after), after < giveUpAfter)
+		if after < giveUpAfter {
+			t.finishTurn(a, errCutShort, true)
+		} else {
+			t.finishTurn(a, refusal.New(refusal.HandlerHung, "the handler did not return within %v", after), false)
+		}
 	}()
 }
 
@@ -204,7 +211,8 @@ func (t *table) seekMove(m *member, id string, turn, after uint64) {
 	for more := true; more; {
 		answer, _ := t.query(&pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: &pb.ReadInbox{Subject: id, After: after}}})
 		items := answer.GetInbox().GetItems()
-		if slices.ContainsFunc(items, func(item *tesselv1.InboxItem) bool { return item.GetMove() != nil }) {
+		isMove := func(item *tesselv1.InboxItem) bool { return item.GetMove() != nil }
+		if p := t.host.provisional; slices.ContainsFunc(items, isMove) || p != nil && p.MoveWaits() {
 			t.hurry(id)
 			break
 		}

@@ -113,3 +113,26 @@ func TestAHandOverDoesNotWaitForABacklogOfSlowHandlers(t *testing.T) {
 		require.Less(t, time.Since(began), time.Second)
 	})
 }
+
+func TestATryThatAMoveCutShortDoesNotCountAsAHang(t *testing.T) {
+	for name, hang := range map[string]func() script{
+		"of a timer":    func() script { return script{Timers: []*tesselv1.Timer{timer("hangs", 0, hangs)}} },
+		"of an outcome": func() script { return script{Opens: []*tesselv1.Promise{{Action: "lift", Data: hangs.data()}}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				a := s.start("a")
+				a.save(box, hang())
+				pass(2 * time.Second)
+				s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: 1, HandOver: new(tesselv1.HandOver)}}})
+				pass(2 * time.Second)
+				a.save(box, script{})
+				pass(time.Hour)
+				parked := s.describe(box).Parked
+				pass(hangs.Sleep)
+				require.Len(t, parked, 1)
+				require.EqualValues(t, 3, parked[0].Failures, "the one that was cut short, a hang, and one more try")
+			})
+		})
+	}
+}

@@ -252,7 +252,7 @@ func TestAMoveToAnyServerWaitsLittleBehindAHungTimer(t *testing.T) {
 		s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Move{Move: &tesselv1.MoveWish{Epoch: 1, HandOver: new(tesselv1.HandOver)}}})
 		pass(2 * time.Second)
 		d := s.describe(box)
-		pass(stuckFor)
+		pass(2 * stuckFor) // For its later tries to end too.
 		require.True(t, d.Holder == nil || d.Epoch > 1, "the move waits for the handler")
 	})
 }

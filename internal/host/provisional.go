@@ -18,6 +18,8 @@ type Provisional interface {
 	// MayRelease reports whether a release would be saved soon. One that waited
 	// offline would fall in doubt at a reboot, without ever having started.
 	MayRelease() bool
+	// MoveWaits reports whether a move will come to the inbox once the items that are there now are taken.
+	MoveWaits() bool
 	// AwaitStart returns true once the shard has saved a release and the run's
 	// lease holds. It returns false only when ctx ends.
 	AwaitStart(ctx context.Context, release *tesselv1.Release) bool

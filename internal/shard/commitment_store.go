@@ -142,6 +142,10 @@ func (s *commitmentStore) raiseUnsettledFloor(h *head) {
 	h.UnsettledFloor = floor
 }
 
+func handlerHung(r *commitment.Record) bool {
+	return strings.HasPrefix(r.GetCommitment().GetHandlerFailure(), string(refusal.HandlerHung))
+}
+
 func (s *commitmentStore) moveRetry(d *draft, e *edit[commitment.Record]) {
 	failures := e.after.Commitment.HandlerFailures
 	// A retry that succeeds may cancel, and the outcome handler then fail, which leaves the count as it was.
@@ -154,7 +158,7 @@ func (s *commitmentStore) moveRetry(d *draft, e *edit[commitment.Record]) {
 		s.alarms.move(nil, retryKey(e.after), uint64(failures))
 	case failures == 0:
 		s.retries.clear(r)
-	case e.name == d.retried && strings.HasPrefix(e.after.Commitment.HandlerFailure, string(refusal.HandlerHung)):
+	case e.name == d.retried && handlerHung(e.after) && (handlerHung(e.before) || !s.follows(onlyASecondHangEndsTries)):
 		// As in nextTry. The first failure may have been that of another handler in the same step.
 		s.retries.set(r, noRetry, d.entry.GetRun())
 	default:

@@ -13,7 +13,10 @@ func (a *applying) follows(r rule) bool { return a.format >= uint32(r) }
 const ()
 
 // Requests, inboxes and parked work.
-const ()
+const (
+	// A commitment's handler that hangs in a retry has one more try, if it had failed in another way before.
+	onlyASecondHangEndsTries rule = 5
+)
 
 // Messages and timers.
 const ()

@@ -35,6 +35,7 @@ func (v *view) standing(h *head, q *pb.GetStanding) *pb.Answer {
 	if s.Authority.Holder.GetHost().IsTractor() {
 		s.Inbox = v.inbox(h, q.InboxAfter, pageOf(0))
 		v.addSettled(h, s)
+		s.MoveWaits = q.Version >= 5 && v.waiting(h, aboutMove()) != nil
 	}
 	if q.Tractor != "" {
 		s.Runs = v.runsOf(h, q.Tractor)

@@ -6,6 +6,7 @@ var Waiting = []string{
 	// Commitments and their actions.
 
 	// Requests, messages and hosts.
+	"An outcome or overdue handler that hangs gets its one more try, even if a move had cut it short before.",
 
 	// Tractors.
 

@@ -8,7 +8,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/limits"
-	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // readings holds the latest reading of each peer's clock. A forwarded request
@@ -34,10 +33,3 @@ func (r *readings) forgetSilent(view *membership.View) {
 func longestHop(req *tesselv1.SendRequest) time.Duration {
 	return limits.RequestAge(req.QueueSeconds, len(req.Data))
 }
-
-// outlived reports whether a request has been in this process for too long to be sent on.
-func outlived(req *tesselv1.SendRequest, arrived, now time.Duration) bool {
-	return now-arrived > longestHop(req)
-}
-
-var errOutlived = refusal.New(refusal.Unavailable, "the request was held up for over %v, or for longer than it had to live", limits.CommandAge)

@@ -136,10 +136,10 @@ func (d *desk) visitOf(h hop, req *tesselv1.SendRequest, began time.Duration) vi
 func (d *desk) redirected(h hop, host string) {
 	var next leg
 	d.mu.Lock()
-	switch j := d.open.Find(h.tag); {
+	switch j, now := d.open.Find(h.tag), d.Clock.Uptime(); {
 	case j == nil || j.hop != h:
-	case outlived(j.req, j.arrived, d.Clock.Uptime()):
-		d.park(j, errOutlived)
+	case refusal.Outlived(j.req, now-j.arrived) != nil:
+		d.park(j, refusal.Outlived(j.req, now-j.arrived))
 	case host == "":
 		j.justHeard = true
 		next = d.aim(j, d.Roster.View().Link(j.at.Name), j.placed)
@@ -202,7 +202,7 @@ func (d *desk) review() {
 	d.reviewOffers(now, leader)
 	for j := range d.open.All {
 		j.began = cmp.Or(j.began, now)
-		if outlived(j.req, j.arrived, now) {
+		if refusal.Outlived(j.req, now-j.arrived) != nil {
 			j.began = j.arrived
 		}
 		parked, age := j.at.Name == "", now-j.began

@@ -239,11 +239,9 @@ func (d *Dispatcher) lookUp(v visit) {
 var errSlowLookups = refusal.New(refusal.Overloaded, "too many requests wait for their subjects' hosts to be looked up")
 
 func (d *Dispatcher) goTo(at spot, refused *tesselv1.Refusal, v visit) {
-	switch {
+	switch refused = cmp.Or(refused, refusal.Outlived(v.req, d.Clock.Uptime()-v.began)); {
 	case refused != nil:
 		v.done(refusal.Receipt(refused))
-	case outlived(v.req, v.began, d.Clock.Uptime()):
-		v.done(refusal.Receipt(errOutlived))
 	case at.tractor:
 		d.sendToTractor(v.req, at, v.done)
 	case at.host == d.Roster.Name():

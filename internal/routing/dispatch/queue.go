@@ -50,8 +50,8 @@ func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrive
 	if err != nil {
 		return refusal.Receipt(refusal.From(err)), 0
 	}
-	if outlived(req, arrived, d.Clock.Uptime()) {
-		return refusal.Receipt(errOutlived), 0
+	if refused := refusal.Outlived(req, d.Clock.Uptime()-arrived); refused != nil {
+		return refusal.Receipt(refused), 0
 	}
 	seconds := cmp.Or(req.QueueSeconds, uint32(unaskedQueueTime/time.Second))
 	post := &pb.Post{Subject: req.Subject, Validity: clock.Validity.Within(longestHop(req)), Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Request{Request: &tesselv1.QueuedRequest{
