@@ -67,7 +67,7 @@ func (c *Client) nextBatch(l *link, w *batcher) {
 	c.mu.Lock()
 	defer c.unlock()
 	now := time.Now()
-	if c.notePause(now); l.unproven() {
+	if c.notePause(now); l.unproven() || l.lost {
 		return
 	}
 	c.takeQueued(l, w, now)
@@ -95,7 +95,7 @@ func (c *Client) takeQueued(l *link, w *batcher, now time.Time) {
 	}
 	for to, surplus := range l.windows.surplus {
 		for surplus.Len() > 0 && l.windows.hasRoom(to) && fits() {
-			if k := c.nextInTime(l, surplus, now); !k.over {
+			if k := c.nextInTime(l, surplus, now); k.queuedOn(l) {
 				take(k)
 			}
 		}
@@ -107,21 +107,21 @@ func (c *Client) takeQueued(l *link, w *batcher, now time.Time) {
 	}
 	for most := min(l.queue.Len(), apiwire.BatchItems); most > 0 && fits(); most-- {
 		prefetch.Ahead(l.queue.Items(), 1)
-		if k := c.nextInTime(l, &l.queue, now); !k.over && !l.windows.setAside(k) {
+		if k := c.nextInTime(l, &l.queue, now); k.queuedOn(l) && !l.windows.setAside(k) {
 			take(k)
 		}
 	}
 }
 
-// nextInTime takes the oldest call off a queue, which may be over. If the oldest has no time left
-// the next has little, so it takes the newest instead, and leaves the rest to the sweep.
+// nextInTime takes the oldest call off a queue, which may have left the link. If the oldest has no time left
+// the next has little, so it takes the newest instead, and leaves the rest to their reviews.
 func (c *Client) nextInTime(l *link, queue *fifo.Queue[*call], now time.Time) *call {
 	hasTime := func(k *call) bool { return k.deadline.Sub(now) > l.timeNeeded(c.ticks-k.queuedAt) }
-	if oldest := queue.First(); oldest.over || hasTime(oldest) {
+	if oldest := queue.First(); !oldest.queuedOn(l) || hasTime(oldest) {
 		return queue.Pop()
 	}
 	k := queue.PopNewest()
-	if !hasTime(k) {
+	if k.queuedOn(l) && !hasTime(k) {
 		c.giveUp(k)
 	}
 	return k

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/api/lane"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/fifo"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -36,7 +37,7 @@ type Client struct {
 	lanes   lane.Pool
 	revoked revocations
 	unsure  unsureIDs
-	// rescheduled tells the watcher that the next retry is sooner than it thought.
+	// rescheduled tells the watcher that it has work sooner than it thought.
 	rescheduled syncx.Bell
 
 	// arrivals holds the calls that are not yet dispatched, the newest first.
@@ -63,7 +64,17 @@ type Client struct {
 
 	// Each unanswered call is on one link, in retries, or parked for want of a link.
 	retries retryQueue
-	parked  []*call
+	parked  fifo.Queue[*call]
+	// endedParked is at least the number of parked calls that have ended.
+	endedParked int
+	// agenda has them all, but for those that are due.
+	agenda agenda
+	// due holds the calls whose bookings have come, and misplaced those that may be on the wrong link.
+	due, misplaced worklist
+	// rerouted says that the links have changed since misplaced was filled.
+	rerouted bool
+	// reviews counts the times that a waiting call was looked at.
+	reviews int
 	// ended holds the calls whose callers hear once mu is released.
 	ended []*call
 }
@@ -78,6 +89,7 @@ func New(addresses []string, options ...Option) (*Client, error) {
 		eras:        map[string]uint64{},
 		changed:     make(chan struct{}),
 		awakeAt:     time.Now(),
+		agenda:      newAgenda(time.Now()),
 	}
 	for _, option := range options {
 		option(&c.settings)
@@ -125,13 +137,12 @@ func (c *Client) Close() error {
 			c.evacuate(s.link)
 		}
 	}
-	for _, waiting := range c.parked {
-		c.dispatch(waiting)
+	for c.catchUp(time.Now()) { //nolint:revive // The condition does the work.
 	}
 	for _, waiting := range c.retries {
 		c.dispatch(waiting.call)
 	}
-	c.parked, c.retries = nil, nil
+	c.retries = nil
 	c.unlock()
 	c.stop()
 	c.running.Wait()

@@ -57,10 +57,14 @@ type link struct {
 	answeredAt     int
 	// answerTicks is how long its last answer took.
 	answerTicks int
-	// sweepAt is the tick at which its calls are next looked through.
-	sweepAt int
-	// unsweptUntil is a time by which that will have happened, or zero if it happens at every tick.
-	unsweptUntil time.Time
+	// passed is newestAnswered as of the last tick.
+	passed uint64
+	// left is at least the number of calls that its queues list, though they are no longer here.
+	left int
+	// strays says that it may have calls whose shards its server does not lead.
+	strays bool
+	// lost says that its calls must leave.
+	lost bool
 	// withdrawn holds the calls whose attempts here were given up, until the server answers those.
 	withdrawn map[uint64]*call
 }
@@ -68,6 +72,13 @@ type link struct {
 func (l *link) usable() bool { return l != nil && l.lively != nil && l.lively.Err() == nil }
 
 func (l *link) revive() { l.lively, l.silence = context.WithCancel(l.ctx) }
+
+// evacuate has every call leave a link for good.
+func (c *Client) evacuate(l *link) {
+	l.lost = true
+	c.listCalls(l)
+	c.rescheduled.Ring()
+}
 
 // keepLinked connects to a server again and again, until ctx ends.
 func (c *Client) keepLinked(ctx context.Context, s *server) {

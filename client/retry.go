@@ -53,33 +53,26 @@ func (c *Client) retryLater(k *call, pause time.Duration) {
 	if at.After(k.deadline) {
 		at = k.deadline
 	}
-	c.schedule(retry{call: k, at: at})
-}
-
-func (c *Client) schedule(r retry) {
-	if len(c.retries) == 0 || r.at.Before(c.retries[0].at) {
+	if len(c.retries) == 0 || at.Before(c.retries[0].at) {
 		c.rescheduled.Ring()
 	}
-	heap.Push(&c.retries, r)
+	heap.Push(&c.retries, retry{k, at})
 }
 
-// retryDue starts the retries that are due, and sets next for the first of the rest.
+// retryDue starts a bounded share of the retries that are due, and sets next for the first of the rest.
 func (c *Client) retryDue(now time.Time, next *time.Timer) {
-	for len(c.retries) > 0 {
-		if left := c.retries[0].at.Sub(now); left > 0 {
+	for started := 0; len(c.retries) > 0; started++ {
+		if left := c.retries[0].at.Sub(now); left > 0 || started == perHold {
 			next.Reset(left)
 			return
 		}
-		if r := heap.Pop(&c.retries).(retry); r.ends {
-			c.giveUp(r.call)
-		} else {
-			c.resume(r.call, now)
-		}
+		c.resume(heap.Pop(&c.retries).(retry).call, now)
 	}
 }
 
 // resume dispatches a call that has waited, if it still has time.
 func (c *Client) resume(k *call, now time.Time) {
+	c.reviews++
 	if now.Before(lastStart(k.deadline, k.attempts > 0 && !k.mayHaveRun)) {
 		c.dispatch(k)
 	} else {
@@ -90,8 +83,6 @@ func (c *Client) resume(k *call, now time.Time) {
 type retry struct {
 	call *call
 	at   time.Time
-	// ends means that the call is then out of time, wherever it is.
-	ends bool
 }
 
 // retryQueue is a heap with the earliest retry first.

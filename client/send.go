@@ -45,8 +45,9 @@ type call struct {
 	// last is the latest answer, and in the end the caller's.
 	last *tesselv1.Receipt
 	over bool
-	// timed means that it will be ended at its deadline without a sweep.
-	timed bool
+	// parked says that it waits for any link.
+	parked bool
+	booked booking
 	// avoid is a server that the next attempt should not use if there is another.
 	avoid *server
 
@@ -179,16 +180,26 @@ func (c *Client) dispatch(k *call) {
 		if denied := c.denial(); denied != nil {
 			c.end(k, refusal.Receipt(denied))
 		} else {
-			c.parked = append(c.parked, k)
+			k.parked = true
+			c.parked.Push(k)
+			c.agenda.book(k, k.deadline)
 		}
 		return
 	}
 	k.queuedAt, k.waitsFrom, k.leader = c.ticks, c.ticks, c.leaderOf(to)
-	c.timeIfUnswept(k)
+	if k.link == k.leader {
+		c.book(k, c.awakeAt, resendTicks)
+	} else {
+		k.link.strays = true
+		c.book(k, c.awakeAt, 1) // The leader may suspect that server already.
+	}
 	if k.link.queue.Push(k); k.link.queue.Len() == 1 {
 		k.link.ready.Ring()
 	}
 }
+
+// queuedOn reports whether the call waits for a link's writer. A queue may still list one that does not.
+func (k *call) queuedOn(l *link) bool { return k.link == l && k.tag == 0 }
 
 func (k *call) destination() destination {
 	to := k.to
@@ -248,6 +259,9 @@ func (c *Client) withdraw(k *call, why string) {
 		if k.last == nil && k.link.usable() && k.link.answeredAt > k.queuedAt {
 			k.last = queuedTooLong()
 		}
+		if k.link != nil {
+			k.link.left++
+		}
 		k.link = nil
 		return
 	}
@@ -303,6 +317,9 @@ func (c *Client) end(k *call, receipt *tesselv1.Receipt) {
 		}
 	}
 	k.last, k.over = receipt, true
+	if c.agenda.cancel(k); k.parked {
+		c.endedParked++
+	}
 	c.inFlight.Add(-1)
 	c.bytesInFlight.Add(-int64(len(k.body)))
 	c.ended = append(c.ended, k)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
@@ -64,11 +63,14 @@ func (c *Client) takeRoutes(l *link, routes *tesselv1.Routes) error {
 		return errors.New("the address leads to another server than the one that advertises it")
 	}
 	if len(c.leaders[routes.Site]) != len(routes.Leaders) || c.leaders[routes.Site] == nil {
+		for shard := range c.leaders[routes.Site] {
+			replaceLeader(&c.leaders[routes.Site][shard], nil)
+		}
 		c.leaders[routes.Site] = make([]*link, len(routes.Leaders))
 	}
 	for shard := range routes.Leaders {
 		if claims(routes, shard) && !claims(l.routes, shard) { // The newest claim wins.
-			c.leaders[routes.Site][shard] = l
+			replaceLeader(&c.leaders[routes.Site][shard], l)
 		}
 	}
 	if l.routes == nil {
@@ -81,7 +83,6 @@ func (c *Client) takeRoutes(l *link, routes *tesselv1.Routes) error {
 		c.learn()
 	}
 	c.linksChanged()
-	c.leaveSuspects(l)
 	return nil
 }
 
@@ -131,13 +132,21 @@ func (c *Client) linksChanged() {
 	for site, leaders := range c.leaders {
 		for shard, leader := range leaders {
 			if !leader.leads(shard) {
-				leaders[shard] = c.findLink(0, func(l *link) bool { return l.routes.Site == site && l.leads(shard) })
+				replaceLeader(&leaders[shard], c.findLink(0, func(l *link) bool { return l.routes.Site == site && l.leads(shard) }))
 			}
 		}
 	}
 	close(c.changed)
 	c.changed = make(chan struct{})
-	c.unpark(time.Now())
+	c.rerouted = true
+	c.rescheduled.Ring()
+}
+
+func replaceLeader(leader **link, next *link) {
+	if *leader != nil {
+		(*leader).strays = true
+	}
+	*leader = next
 }
 
 // destination is what the choice of a link depends on.
@@ -180,8 +189,10 @@ func (c *Client) pick(to destination) *link {
 	if l := c.findLink(from, atSite); l != nil {
 		return l
 	}
-	return c.findLink(from, func(*link) bool { return true })
+	return c.findLink(from, anyLink)
 }
+
+func anyLink(*link) bool { return true }
 
 // findLink goes once round the usable links.
 func (c *Client) findLink(from int, fits func(*link) bool) *link {

@@ -1,6 +1,7 @@
 package fifo_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,6 +47,11 @@ func TestAWindowActsLikeAMap(t *testing.T) {
 				next++
 			}
 			require.Equal(t, len(model), window.Len())
+		}
+		first, last := rapid.Uint64Max(next+1).Draw(t, "first"), rapid.Uint64Max(next+1).Draw(t, "last")
+		between := window.Between(first, last)
+		for tag, item := range model {
+			require.Equal(t, first <= tag && tag <= last, slices.Contains(between, item))
 		}
 		for item := range window.All {
 			require.Same(t, model[*item], item)

@@ -35,6 +35,19 @@ func (w *Window[T]) From(tag uint64) []*T {
 	return w.queue.Items()[min(tag-w.first, uint64(w.queue.Len())):]
 }
 
+// Between lists what is at the tags from first to last, nils included. It is good until the window changes.
+func (w *Window[T]) Between(first, last uint64) []*T {
+	first = max(first, w.first)
+	if last < first {
+		return nil
+	}
+	from := w.From(first)
+	return from[:min(last-first+1, uint64(len(from)))]
+}
+
+// Items lists what is at every tag, nils included. It is good until the window changes.
+func (w *Window[T]) Items() []*T { return w.queue.Items() }
+
 // Remove takes out an item, which must be there.
 func (w *Window[T]) Remove(tag uint64) {
 	w.From(tag)[0] = nil
@@ -45,7 +58,7 @@ func (w *Window[T]) Remove(tag uint64) {
 
 // All yields the items, the oldest first. They may be removed meanwhile, but none added.
 func (w *Window[T]) All(yield func(*T) bool) {
-	for _, item := range w.queue.Items() {
+	for _, item := range w.Items() {
 		if item != nil && !yield(item) {
 			return
 		}
