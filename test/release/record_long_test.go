@@ -45,7 +45,7 @@ func TestRecord(t *testing.T) {
 	s.hosts["s1"].Stop()
 	s.start(old.depot, "s1")
 	s.await("s1 has caught up", s.serversAreWhole)
-	kept.AtBackup = s.hashes()
+	kept.AtBackup = s.hashes(recordedSubjects...)
 	s.tessel(old.tessel, "backup", "take", path.Join("testdata", *recordName+".backup"))
 
 	s.tractors["t1"].SetWiFi(false)
@@ -123,16 +123,6 @@ func (s *realSite) leaveSomethingOfEveryKind(old release, kept *recording) {
 		s.order("full", depot.Order{Note: fmt.Sprint(i), To: nowhere, Copies: batch - 1})
 	}
 	s.requireOutboxFull()
-}
-
-func (s *realSite) hashes() map[string][]string {
-	hashes := map[string][]string{}
-	for _, name := range recordedSubjects {
-		for _, linked := range s.journal(name) {
-			hashes[name] = append(hashes[name], shortHash(linked))
-		}
-	}
-	return hashes
 }
 
 func (s *realSite) pack(file string, hosts ...string) {

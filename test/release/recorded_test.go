@@ -96,6 +96,23 @@ func (s *memorySite) requireWhole(kept *recording) {
 	}
 }
 
+func (s *memorySite) requireJournalsBegin(hashes map[string][]string) {
+	for name, want := range hashes {
+		got := s.hashes(name)[name]
+		require.Equal(s.t, want, got[:min(len(got), len(want))], name)
+	}
+}
+
+func (y *yard) hashes(names ...string) map[string][]string {
+	hashes := map[string][]string{}
+	for _, name := range names {
+		for _, linked := range y.journal(name) {
+			hashes[name] = append(hashes[name], shortHash(linked))
+		}
+	}
+	return hashes
+}
+
 // forEachRelease names the recordings in testdata.
 func forEachRelease(t *testing.T, test func(t *testing.T, s *memorySite, release string)) {
 	for _, release := range []string{"first", "second", "third", "fourth"} {
@@ -206,13 +223,7 @@ func TestAReleasesBackupRestoresWhole(t *testing.T) {
 		require.NoError(t, s.TryRestore("s1", file))
 		s.startServers()
 		s.await("the servers are whole", s.serversAreWhole)
-		for name, want := range kept.AtBackup {
-			var got []string
-			for _, linked := range s.journal(name) {
-				got = append(got, shortHash(linked))
-			}
-			require.Equal(t, want, got[:min(len(got), len(want))], name)
-		}
+		s.requireJournalsBegin(kept.AtBackup)
 		before := s.crane.snapshot()
 		s.awaitNotes(noting, "lifted a bug in an outcome")
 		time.Sleep(farOff)
