@@ -5,10 +5,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"os"
 	"path"
 	"strings"
@@ -17,6 +20,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -46,7 +50,8 @@ func Open(ctx context.Context, address string) (archive.Store, error) {
 		metadata = imds.ClientEnabled
 	}
 	cfg, err := config.LoadDefaultConfig(ctx, config.WithRegion(a.Region), config.WithEC2IMDSClientEnableState(metadata),
-		config.WithDefaultsMode(aws.DefaultsModeLegacy), config.WithLogger(logging.Nop{}))
+		config.WithDefaultsMode(aws.DefaultsModeLegacy), config.WithLogger(logging.Nop{}),
+		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(speakHTTP1)))
 	if err != nil {
 		return nil, fmt.Errorf("reading the AWS settings: %w", err)
 	}
@@ -66,6 +71,14 @@ func Open(ctx context.Context, address string) (archive.Store, error) {
 	return &bucket{Address: a, client: client}, nil
 }
 
+// speakHTTP1 makes a call that is given up close its connection. In HTTP/2 that only resets
+// a stream, so every later call would go down the same dead connection.
+func speakHTTP1(t *http.Transport) {
+	t.Protocols = new(http.Protocols)
+	t.Protocols.SetHTTP1(true)
+	t.TLSClientConfig.NextProtos = nil // The SDK has offered HTTP/2 there already.
+}
+
 type bucket struct {
 	archive.Address
 	client *s3.Client
@@ -81,14 +94,21 @@ const contentType = "application/x-tessel"
 
 // Put takes one request, which S3 allows up to 5 GiB.
 func (b *bucket) Put(ctx context.Context, name string, content *io.SectionReader) error {
-	size := content.Size()
+	// A bucket with Object Lock takes nothing without a checksum, and every store knows this one.
+	size, sum := content.Size(), md5.New()
+	if _, err := io.Copy(sum, io.NewSectionReader(content, 0, size)); err != nil {
+		return err
+	}
+	checksum := base64.StdEncoding.EncodeToString(sum.Sum(nil))
 	return b.writes.pass(ctx, size, func(ctx context.Context, watch *archive.Watch) error {
 		section := io.NewSectionReader(content, 0, size)
 		body := struct {
 			io.Reader
 			io.Seeker
 		}{watch.Reader(section), section}
-		_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.Bucket, Key: b.key(name), Body: body, ContentLength: &size, ContentType: new(contentType)})
+		_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: &b.Bucket, Key: b.key(name), Body: body, ContentLength: &size, ContentType: new(contentType), ContentMD5: &checksum,
+		})
 		return err
 	})
 }
