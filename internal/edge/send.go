@@ -42,7 +42,7 @@ func (t *Tractor) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 		var refused *tesselv1.Refusal
 		deadline, _ := ctx.Deadline()
 		req.AwaitSettlementMs = settle.Within(req, deadline)
-		if r.first, refused = t.awaiting.Hold(backend{t}, 1, req, r.first); refused != nil {
+		if r.first, refused = t.awaiting.Hold(context.Background(), backend{t}, 1, req, r.first); refused != nil {
 			return withError(refusal.Receipt(refused))
 		}
 	}

@@ -35,9 +35,6 @@ import (
 // action, and so how long a successor holds its own actions back.
 const lease = 100 * time.Millisecond
 
-// lastCalls is how long a server that leaves waits for the calls that it has taken.
-const lastCalls = 300 * time.Millisecond
-
 // lifetime is a node's parts, from one start to the next crash or restart.
 type lifetime struct {
 	cfg  Config
@@ -103,8 +100,6 @@ func (n *lifetime) Leave(ctx context.Context) error {
 	if n.gateway != nil {
 		// The log has all that a checkpoint would, which can take seconds on a busy disk.
 		n.groups.state.SkipLastFlush()
-		ctx, cancel := context.WithTimeout(ctx, lastCalls)
-		defer cancel()
 		n.gateway.Finish(ctx)
 	}
 	return errors.Join(errs...)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -96,7 +97,11 @@ func (s *service) admit(req *tesselv1.SendRequest, outlived *tesselv1.Refusal, s
 // hold finds room for an admitted request to await its settlements, or else counts it out again.
 func (s *service) hold(to *Site, req *tesselv1.SendRequest, size int64, from *caller, tag uint64) (_ *hold, refused *tesselv1.Refusal) {
 	h := new(hold)
-	h.take, refused = s.settlements.Hold(to.Backend, to.Shards, req, func(receipt *tesselv1.Receipt) { from.answerOne(tag, s.tellID(from, h.id, receipt)) })
+	cut := context.Background()
+	if from.alone {
+		cut = s.finishing
+	}
+	h.take, refused = s.settlements.Hold(cut, to.Backend, to.Shards, req, func(receipt *tesselv1.Receipt) { from.answerOne(tag, s.tellID(from, h.id, receipt)) })
 	if refused != nil {
 		s.load.remove(size)
 		from.inFlight.remove(size)

@@ -105,12 +105,12 @@ type Config struct {
 
 // Gateway is a running API server.
 type Gateway struct {
-	stop     context.CancelFunc
-	splitter *splitter
-	grpc     *grpc.Server
-	http     *http.Server
-	calls    gate
-	running  sync.WaitGroup
+	stop, finish context.CancelFunc
+	splitter     *splitter
+	grpc         *grpc.Server
+	http         *http.Server
+	calls        gate
+	running      sync.WaitGroup
 	// awaiting reads the settlements that callers wait for.
 	awaiting *syncx.Group
 }
@@ -140,6 +140,7 @@ func Start(config Config) (*Gateway, error) {
 	var ctx context.Context
 	ctx, g.stop = context.WithCancel(context.Background())
 	subjects.closing = ctx
+	subjects.finishing, g.finish = context.WithCancel(ctx)
 	g.grpc = newGRPCServer(subjects, &g.calls)
 	g.http = newHTTPServer(ctx, routes, origins{config.Addresses, config.Hosts, config.Keys}, &g.calls, subjects.freezes, log)
 	g.running.Go(func() { subjects.freezes.watch(ctx) })
@@ -150,9 +151,15 @@ func Start(config Config) (*Gateway, error) {
 	return g, nil
 }
 
-// Finish takes no more calls, and gives those under way until ctx ends. Streams
-// end only with Close, after which their clients go on at another server.
+// lastCalls is how long a gateway that finishes waits for the calls that it has taken.
+const lastCalls = 300 * time.Millisecond
+
+// Finish takes no more calls, and gives those under way a moment. One that waits for settlements gets
+// its receipt now. Streams end only with Close, after which their clients go on at another server.
 func (g *Gateway) Finish(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lastCalls)
+	defer cancel()
+	g.finish()
 	_ = g.splitter.listener.Close()
 	g.running.Go(g.grpc.GracefulStop)
 	_ = g.http.Shutdown(ctx)

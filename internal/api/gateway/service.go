@@ -35,7 +35,8 @@ type service struct {
 	keys    *pki.Keys
 	onBoard string
 	running *sync.WaitGroup
-	closing context.Context
+	// finishing ends when the gateway takes no more calls, and closing when it drops those that it has.
+	finishing, closing context.Context
 
 	settlements *settle.Waits
 }

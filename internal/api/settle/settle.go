@@ -62,12 +62,13 @@ func NewWaits(tasks *syncx.Group) *Waits {
 
 // Hold takes a request that has AwaitSettlementMs, before it is sent. It returns the function that
 // must be given the request's receipt, and that passes it on to done. Neither may block.
-func (w *Waits) Hold(site Site, shards int, req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (func(*tesselv1.Receipt), *tesselv1.Refusal) {
+// The wait runs out early if cut ends.
+func (w *Waits) Hold(cut context.Context, site Site, shards int, req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (func(*tesselv1.Receipt), *tesselv1.Refusal) {
 	if w.open.Add(1) > limits.AwaitingRequests {
 		w.open.Add(-1)
 		return nil, refusal.New(refusal.Overloaded, "%d requests wait here for their settlements already", limits.AwaitingRequests)
 	}
-	h := &held{waits: w, site: site, shards: shards, subject: req.Subject, until: time.Now().Add(Bound(req)), done: done}
+	h := &held{waits: w, site: site, shards: shards, subject: req.Subject, until: time.Now().Add(Bound(req)), cut: cut, done: done}
 	return h.answered, nil
 }
 
@@ -102,11 +103,46 @@ type held struct {
 	shards  int
 	subject string
 	until   time.Time
+	cut     context.Context
 	done    func(*tesselv1.Receipt)
 
 	receipt tesselv1.Receipt
 	// plain is its size without settlements, bytes is theirs, and charged is its share of Waits.bytes.
 	plain, bytes, charged int
+}
+
+// left is how much longer it may wait.
+func (h *held) left() time.Duration {
+	if h.cut.Err() != nil {
+		return 0
+	}
+	return max(time.Until(h.until), 0)
+}
+
+// alarm calls a function when a wait runs out. One that cannot be cut needs only a timer, which is cheaper.
+type alarm struct {
+	timer   *time.Timer
+	release func() bool
+}
+
+func (h *held) setAlarm(ring func()) alarm {
+	if h.cut.Done() == nil {
+		return alarm{timer: time.AfterFunc(h.left(), ring)}
+	}
+	ctx, cancel := context.WithTimeout(h.cut, h.left())
+	stop := context.AfterFunc(ctx, ring)
+	return alarm{release: func() bool {
+		defer cancel()
+		return stop()
+	}}
+}
+
+// stop reports whether it came before the ring.
+func (a alarm) stop() bool {
+	if a.timer != nil {
+		return a.timer.Stop()
+	}
+	return a.release()
 }
 
 func (h *held) answered(r *tesselv1.Receipt) {
@@ -161,10 +197,10 @@ func (h *held) listen() bool {
 	}
 	id := h.awaited()
 	// Whoever stops the timer goes on with the wait.
-	timer := time.AfterFunc(time.Until(h.until), h.read)
+	timer := h.setAlarm(h.read)
 	told := notifier.OnSettled(h.subject, id, func(s *tesselv1.Settlement) {
 		switch {
-		case !timer.Stop():
+		case !timer.stop():
 		case s == nil:
 			h.read()
 		default:
@@ -172,7 +208,7 @@ func (h *held) listen() bool {
 			h.next()
 		}
 	})
-	return told || !timer.Stop()
+	return told || !timer.stop()
 }
 
 // read asks the shard.
@@ -185,16 +221,16 @@ func (h *held) read() {
 // watch reports whether the shard's watch will tell.
 func (h *held) watch() bool {
 	site, watched := h.site.(Watched)
-	if !watched || !time.Now().Before(h.until) {
+	if !watched || h.left() == 0 {
 		return false
 	}
 	watches, one := &h.waits.watches, &waiter{ask: tesselv1.GetCommitmentRequest{Subject: h.subject, Id: h.awaited()}}
 	from, giveUp := source{site, subject.Shard(h.subject, h.shards)}, func() { h.pollRest(watches.leave(one)) }
 	// Whoever stops the timer goes on with the wait.
-	timer := time.AfterFunc(time.Until(h.until), giveUp)
+	timer := h.setAlarm(giveUp)
 	one.tell = func(c *tesselv1.Commitment) {
 		switch {
-		case !timer.Stop():
+		case !timer.stop():
 		case c == nil:
 			giveUp()
 		default:
@@ -203,18 +239,19 @@ func (h *held) watch() bool {
 			h.next()
 		}
 	}
-	return watches.join(from, one) || !timer.Stop()
+	return watches.join(from, one) || !timer.stop()
 }
 
 // pollRest reads all that is left. last is how the awaited commitment stood before, if it was found.
 func (h *held) pollRest(last *tesselv1.Settlement) {
-	patience := max(time.Until(h.until), 0) + grace
+	patience := h.left() + grace
 	if last != nil {
 		h.noteSaved()
 	}
 	poll := func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
+		defer context.AfterFunc(h.cut, func() { time.AfterFunc(grace, cancel) })()
 		for ; len(h.receipt.Settlements) < len(h.receipt.Commitments); last = nil {
 			h.add(h.poll(ctx, cmp.Or(last, Standing(nil))))
 		}
@@ -234,14 +271,14 @@ func (h *held) poll(ctx context.Context, last *tesselv1.Settlement) *tesselv1.Se
 	ask := &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: h.subject, Id: h.awaited()}}
 	for ctx.Err() == nil {
 		// A settlement is final, so a leader that has it need not ask a quorum.
-		left := max(time.Until(h.until), 0)
+		left := h.left()
 		q := &pb.Query{Query: ask, Relaxed: true, WaitMs: Milliseconds(min(left, longPoll))}
 		answer, _ := h.site.Query(ctx, subject.Shard(h.subject, h.shards), q)
 		c := answer.GetCommitment()
 		if c != nil {
 			last = h.outcome(c)
 		}
-		if c.GetState().Settled() || !time.Now().Before(h.until) {
+		if c.GetState().Settled() || h.left() == 0 {
 			break
 		}
 		if c == nil {

@@ -43,7 +43,7 @@ func TestLargeReceiptsThatWaitTakeBoundedMemory(t *testing.T) {
 				waits := settle.NewWaits(tasks)
 				hold := func(receipt *tesselv1.Receipt, answers chan *tesselv1.Receipt) {
 					request := &tesselv1.SendRequest{Subject: "a/log/1", AwaitSettlementMs: 10_000}
-					answered, refused := waits.Hold(site, 1, request, func(r *tesselv1.Receipt) { answers <- r })
+					answered, refused := waits.Hold(context.Background(), site, 1, request, func(r *tesselv1.Receipt) { answers <- r })
 					require.Nil(t, refused)
 					answered(receipt)
 					synctest.Wait()

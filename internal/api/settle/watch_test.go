@@ -76,7 +76,7 @@ func TestAsManyRequestsAsMayWaitAreReadOnceUntilTheyAreSettled(t *testing.T) {
 		waits, answers := settle.NewWaits(tasks), make(chan *tesselv1.Receipt, all)
 		hold := func(id string) *tesselv1.Refusal {
 			request := &tesselv1.SendRequest{Subject: "a/log/1", AwaitSettlementMs: 10_000}
-			answered, refused := waits.Hold(site, 1, request, func(r *tesselv1.Receipt) { answers <- r })
+			answered, refused := waits.Hold(context.Background(), site, 1, request, func(r *tesselv1.Receipt) { answers <- r })
 			if refused == nil {
 				answered(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Commitments: []string{id}})
 			}
