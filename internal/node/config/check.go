@@ -178,6 +178,9 @@ func (t Target) check(name string) error {
 
 // checkURL leaves the URL out of its error, since it may hold a password.
 func checkURL(target, key, text string) error {
+	if _, fragment, _ := strings.Cut(text, "#"); strings.Contains(fragment, "@") {
+		return fmt.Errorf("the %s of target %q has a # before an @; in a password, write # as %%23", key, target)
+	}
 	u, err := url.Parse(text)
 	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return fmt.Errorf("the %s of target %q must be an http:// or https:// URL with a host", key, target)

@@ -139,3 +139,13 @@ func TestRedactedHidesPasswordsInACopy(t *testing.T) {
 	require.Equal(t, Target{URL: "http://me:xxxxx@localhost/move"}, s.Redacted().Targets["crane"])
 	require.Contains(t, s.Targets["crane"].URL, "secret")
 }
+
+func TestAPasswordWithAURLsOwnCharactersIsNeverShown(t *testing.T) {
+	for _, password := range []string{"#secret", "80#secret", "80/secret", "80?secret", "se@cret", "secret%23"} {
+		s := Server{Targets: map[string]Target{"crane": {URL: "http://me:" + password + "@localhost/move"}}}
+		require.Equal(t, "http://me:xxxxx@localhost/move", s.Redacted().Targets["crane"].URL)
+	}
+	err := checkURL("crane", "url", "http://me:80#secret@localhost/move")
+	require.ErrorContains(t, err, "write # as %23")
+	require.NotContains(t, err.Error(), "secret")
+}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -127,7 +126,12 @@ func (s Server) Redacted() Server {
 	return s
 }
 
+// redact does not parse, since a password with a / or a ? in it passes for a port and a path.
 func redact(text string) string {
-	u, _ := url.Parse(text)
-	return u.Redacted()
+	scheme, rest, _ := strings.Cut(text, "://")
+	colon, at := strings.Index(rest, ":"), strings.LastIndex(rest, "@")
+	if colon < 0 || at < colon {
+		return text
+	}
+	return scheme + "://" + rest[:colon] + ":xxxxx" + rest[at:]
 }
