@@ -21,10 +21,10 @@ func (l *link) checkVersion(first *tesselv1.ReceiptBatch) error {
 	}
 	// Version 4 does not say what it is. It is the first with this call, and refuses it at once for want of a subject.
 	_, err := tesselv1.NewSubjectsClient(l.conn).EndEcho(l.ctx, &tesselv1.EndEchoRequest{DryRun: true})
-	switch refused, answered := apiwire.FromStatus(err); {
+	switch refused, _ := apiwire.FromStatus(err); {
 	case strings.Contains(refused.Reason, "is not in this server's table of calls"):
 		return errTooOld
-	case answered && !refused.Retryable():
+	case !refused.Retryable():
 		return nil
 	}
 	return err
