@@ -137,7 +137,7 @@ func (c *Client) Close() error {
 			c.evacuate(s.link)
 		}
 	}
-	for c.catchUp(time.Now()) { //nolint:revive // The condition does the work.
+	for c.catchUp(time.Now()) {
 	}
 	for _, waiting := range c.retries {
 		c.dispatch(waiting.call)

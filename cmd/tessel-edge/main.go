@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/tessel-freight/tessel/edge"
 )
@@ -25,6 +26,7 @@ func main() {
 		os.Exit(2)
 	}
 	if err := run(*path); err != nil {
+		time.AfterFunc(time.Second, func() { os.Exit(1) }) // The log's reader may be stalled.
 		fmt.Fprintln(os.Stderr, "tessel-edge:", err)
 		os.Exit(1)
 	}

@@ -70,7 +70,9 @@ func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(append([]string{}, args...)) // Given nil, cobra reads os.Args.
 	root.SetIn(in)
-	out, errOut = interruptibly(ctx, out), interruptibly(ctx, errOut)
+	reading, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	out, errOut = interruptibly(ctx, out), interruptibly(reading, errOut)
 	root.SetOut(out)
 	root.SetErr(errOut)
 
@@ -82,12 +84,18 @@ func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer
 		return exitOK
 	}
 	code := exitCode(ctx, err)
+	if cmd.Annotations[runsUnattended] != "" {
+		stopReading()
+	}
 	fmt.Fprintln(errOut, "tessel:", explain(err))
 	if code == exitUsage {
 		fmt.Fprintf(errOut, "Run '%s --help' for usage.\n", cmd.CommandPath())
 	}
 	return code
 }
+
+// runsUnattended annotates a command that must exit when it fails, even if its log is not being read.
+const runsUnattended = "runs-unattended"
 
 // clearsSetting annotates a flag whose empty value undoes a setting of the file or the environment.
 const clearsSetting = "clears-setting"

@@ -14,6 +14,7 @@ import (
 
 func serveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "serve", Short: "Run one server", Args: cobra.NoArgs, Example: "  tessel serve --config tessel.yaml --name s1"}
+	cmd.Annotations = map[string]string{runsUnattended: "yes"}
 	source := settingsFlags(cmd, config.ServerSettings())
 	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error {
 		settings, err := config.LoadServer(source())
@@ -50,7 +51,8 @@ func foundCommand() *cobra.Command {
 func edgeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "edge", Short: "Run one tractor, which works on without a network", Args: cobra.NoArgs,
-		Example: "  tessel edge --name t17 --subject yard/log/t17 --uplinks 127.0.0.1:7411,127.0.0.1:7412 --data-dir t17",
+		Example:     "  tessel edge --name t17 --subject yard/log/t17 --uplinks 127.0.0.1:7411,127.0.0.1:7412 --data-dir t17",
+		Annotations: map[string]string{runsUnattended: "yes"},
 	}
 	source := settingsFlags(cmd, config.TractorSettings())
 	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error {

@@ -32,6 +32,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/env/fdlimit"
+	"github.com/tessel-freight/tessel/internal/platform/logqueue"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
@@ -105,6 +106,8 @@ type Tractor struct {
 	forwards chan struct{}
 	// unanswered is the set of trips from Send and Track that have had no answer.
 	unanswered sync.Map
+	// api is nil unless the tractor listens.
+	api *gateway.Gateway
 
 	failed syncx.Failure
 	parts  syncx.Closers
@@ -120,6 +123,7 @@ func Start(cfg Config) (*Tractor, error) {
 		cfg: cfg, tasks: syncx.NewGroup(), failed: syncx.NewFailure(), forwards: make(chan struct{}, maxForwards),
 		self: &tesselv1.Host{Name: cfg.Name, Class: tesselv1.HostClass_TRACTOR, Boot: rand.Uint64() | 1, LeaseMs: uint32(cfg.Lease.Milliseconds()), Version: version.Current},
 	}
+	t.parts.AddStop(func() { logqueue.Flush(cfg.Log) })
 	t.parts.AddStop(t.giveUpUnanswered)
 	t.routes.Store(&tesselv1.Routes{Site: id.Site, Self: -1, Leaders: []int32{-1}})
 	t.pages = pages{tasks: t.tasks, abandoned: map[pageKey]*pageFetch{}}
@@ -191,6 +195,7 @@ func (t *Tractor) serve(site string, connections int) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	t.api = api
 	t.parts.Add(api.Close)
 	return nil
 }
@@ -236,6 +241,9 @@ func (t *Tractor) Stop() error {
 	ctx, cancel := context.WithTimeout(t.tasks.Context(), stopTime)
 	defer cancel()
 	t.host.EndActions(ctx, t.cfg.Subject)
+	if t.api != nil {
+		t.api.Finish(t.tasks.Context())
+	}
 	// A takeover while it is off would doubt what the site has not heard of.
 	ctx, cancel = context.WithTimeout(ctx, lastSyncTime)
 	defer cancel()

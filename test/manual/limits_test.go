@@ -145,6 +145,7 @@ var limitSources = map[string]string{
 	"Further pages, which wait for entries that are not on the server":                      "shard/replica.farPages",
 	"Callers' reads that other servers have passed to a leader":                             "routing/route.maxServedQueries",
 	"Reads a second for followers that are new or idle":                                     "api/gateway.leastPolls",
+	"Lines that wait for the log's reader":                                                  "platform/logqueue.mostWaiting platform/logqueue.flushTime",
 	"Snapshots that a host is saving":                                                       "host.hostSnapshotBytes host.shardSnapshotBytes",
 
 	"Founding servers, at least": "node/config.minServers",

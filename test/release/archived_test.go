@@ -13,7 +13,10 @@ import (
 )
 
 // archivedSubjects are those of TestRecordArchive. The first has entries that only the archive holds.
-var archivedSubjects = []string{"box0", "box1", "box2", "box3"}
+var (
+	archivedSubjects = []string{"box0", "box1", "box2", "box3"}
+	doubter          = archivedSubjects[3]
+)
 
 // forEachArchive gives a site the disks and the archive of each release that has them recorded.
 func forEachArchive(t *testing.T, test func(t *testing.T, s *memorySite, kept *recording, objects archive.Store)) {
@@ -36,7 +39,7 @@ func forEachArchive(t *testing.T, test func(t *testing.T, s *memorySite, kept *r
 func (s *memorySite) requireArchivedWhole(kept *recording) {
 	s.await("the servers are whole", s.serversAreWhole)
 	s.requireJournalsBegin(kept.AtBackup)
-	s.awaitDoubt("box3", kept.InDoubt)
+	s.awaitDoubt(doubter, kept.InDoubt)
 	s.order("box1", depot.Order{Note: "the same key", Key: "key"})
 	s.awaitNotes(archivedSubjects, "dropped the same key", "told a bug in a letter")
 	require.Equal(s.t, 1, s.crane.started("keyed"))

@@ -36,8 +36,8 @@ func TestRecordArchive(t *testing.T) {
 	var kept recording
 	s.order("box0", depot.Order{Note: "keyed", Lift: true, Key: "key"})
 	s.awaitNotes([]string{"box0"}, "lifted keyed")
-	kept.InDoubt = s.order("box3", depot.Order{Note: "lost", Lift: true}).Commitments[0]
-	s.awaitDoubt("box3", kept.InDoubt)
+	kept.InDoubt = s.order(doubter, depot.Order{Note: "lost", Lift: true}).Commitments[0]
+	s.awaitDoubt(doubter, kept.InDoubt)
 	s.order("box1", depot.Order{Note: "a bug in a letter", To: id("box2")})
 	s.order("box1", depot.Order{Note: "wait", Lift: true})
 
@@ -46,7 +46,7 @@ func TestRecordArchive(t *testing.T) {
 			if err == nil && !entry.IsDir() {
 				count++
 			}
-			return nil //nolint:nilerr // Files come and go meanwhile.
+			return nil
 		})
 		return count
 	}

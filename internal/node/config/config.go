@@ -3,11 +3,13 @@
 package config
 
 import (
+	"cmp"
 	"log/slog"
 	"os"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/platform/logqueue"
 )
 
 // Process holds the settings that servers and workers share.
@@ -128,10 +130,7 @@ const (
 	DefaultTimeout = 10 * time.Second
 )
 
-// Logger returns the log that the settings ask for.
+// Logger returns the log that the settings ask for. It never waits for its reader, so it needs logqueue.Flush at the end.
 func (p Process) Logger() *slog.Logger {
-	if p.Log != nil {
-		return p.Log
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: p.LogLevel}))
+	return logqueue.New(cmp.Or(p.Log, slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: p.LogLevel}))))
 }

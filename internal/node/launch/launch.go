@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/launch/hosted"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/gctune"
+	"github.com/tessel-freight/tessel/internal/platform/logqueue"
 )
 
 // leaveTime bounds the hand-over before a stop, within the 90 s that systemd allows.
@@ -32,6 +33,7 @@ func Members(listed []config.Member) (members []node.Member) {
 func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []tessel.Hostable) error {
 	cfg.Cluster, cfg.Site, cfg.Name, cfg.Shards = process.Cluster, process.Site, process.Name, process.Shards
 	cfg.Env, cfg.Log = env.Real(), process.Logger()
+	defer logqueue.Flush(cfg.Log)
 	cfg.Servers, cfg.Contacts = Members(process.Servers), Members(process.Contacts)
 	cfg.Kinds, cfg.TLS = hosted.Kinds(kinds), process.TLSFiles()
 	cfg.CacheBytes = cacheBytes(process.CacheMiB, memlimit.FromSystem, memlimit.FromCgroup, goMemoryLimit)

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/platform/logqueue"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -56,6 +57,7 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	out.counter("warm_loads_total", "The loads that started from a standby.", stats.WarmLoads)
 	out.gauge("subjects_standing_by", "Subjects that run elsewhere, and whose state this server keeps warm.", stats.Standbys)
 	out.counter("handler_failures_total", "Times that a handler on this server panicked, failed or hung.", stats.HandlerFailures)
+	out.counter("log_lines_dropped_total", "Lines of the log that were dropped, since its reader was stalled or gone.", logqueue.Dropped())
 	out.gauge("subjects_awake", "Subjects in memory.", stats.Awake)
 	out.gauge("actions_under_way", "Outside actions that have started and not ended.", stats.Actions)
 	out.gauge("site_problems", "The lines that tessel status lists as problems.", int64(len(status.Problems)))
