@@ -55,18 +55,23 @@ func (m *Mesh) redial(p *peer) {
 }
 
 func (m *Mesh) startDial(p *peer, r route) {
-	if m.canShakeHands(p, r) {
+	if m.canShakeHands(p, r) && m.mayLookUp(r) {
 		m.goroutines.Go(func() { m.dialLink(r) })
 	}
 }
 
-// dialLink tries one route, and runs the link if it is chosen.
-func (m *Mesh) dialLink(r route) {
-	var run func()
-	_, err := m.connect(m.ctx, r, forLink, func(conn net.Conn, h hello) (err error) {
+// seekLink tries one route. run is as from agreeOnLink.
+func (m *Mesh) seekLink(r route) (run func(), err error) {
+	_, err = m.connect(m.ctx, r, forLink, func(conn net.Conn, h hello) (err error) {
 		run, err = m.agreeOnLink(conn, h)
 		return err
 	})
+	return run, err
+}
+
+// dialLink tries one route, and runs the link if it is chosen.
+func (m *Mesh) dialLink(r route) {
+	run, err := m.seekLink(r)
 	m.report(err)
 	switch {
 	case run != nil:
@@ -108,6 +113,9 @@ func (m *Mesh) connect(ctx context.Context, r route, why purpose, finish func(ne
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn, err := m.cfg.Env.Net.Dial(ctx, r.address)
+	if why == forLink {
+		m.noteLookup(r, err)
+	}
 	if err == nil && why == forLink {
 		defer time.AfterFunc(slowHandshake, func() { m.countSlowHandshake(r) }).Stop()
 	}

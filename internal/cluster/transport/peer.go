@@ -43,6 +43,7 @@ type peer struct {
 	lastDial time.Duration // by Mesh.awake
 	dials    int
 	pace     pace
+	lookups  lookups
 	flapping flapping
 
 	suspicion suspicion
