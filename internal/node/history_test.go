@@ -327,6 +327,32 @@ func TestNoRemovalCompletesBeforeTheHistoryHasThreeCopies(t *testing.T) {
 	}
 }
 
+func TestARemovalDoesNotWaitForAnotherServersReturn(t *testing.T) {
+	longtest.Only(t)
+	for _, abandoned := range []bool{false, true} {
+		t.Run(fmt.Sprint("abandoned ", abandoned), func(t *testing.T) {
+			inAgedSite(t, 5, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
+				load.Verify()
+				held, began := segmentsOn(t, s, "s1"), time.Now()
+				if s.Kill("s2"); abandoned {
+					s.Kill("s1")
+					awaitProblem(s, "no leader")
+					_, err := abandon(t, s, true, "s1", "s2")
+					require.NoError(t, err)
+				}
+				time.Sleep(placement.RepairAfter + 10*time.Second)
+				remove(t, s, "s1")
+				awaitRemoved(s, "s1")
+				require.Less(t, time.Since(began), historyWait)
+				if !abandoned {
+					s.Kill("s1")
+				}
+				requireThreeCopies(t, s, held)
+			})
+		})
+	}
+}
+
 func TestTheScrubMendsBadSegmentsAndSetsNothingAside(t *testing.T) {
 	longtest.Only(t)
 	inAgedSite(t, 3, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {

@@ -82,10 +82,13 @@ func (p planner) finishHistory() {
 	}
 }
 
-// chooseWaits has a stand-in wait only while both other replicas are heard and whole.
+// chooseWaits has a stand-in wait only while both other replicas are heard and whole, and no removal waits for the shard's history.
 func (p planner) chooseWaits() {
+	leaves := func(f *pb.Former) bool { return p.Server(f.Server).State == tesselv1.ServerState_LEAVING }
 	for i, group := range p.Groups {
-		group.Waits = 0
+		if group.Waits = 0; slices.ContainsFunc(group.Formers, leaves) {
+			continue
+		}
 		for _, former := range group.Formers {
 			unsound := func(id uint64) bool {
 				return id != former.StandIn && (!p.sighting(id).Heard || p.history(id, i).GetMissing() > 0)

@@ -106,3 +106,14 @@ func TestAServerLeavesOnlyOnceItsHistoryHasArrived(t *testing.T) {
 	s.settle(t)
 	require.Equal(t, tesselv1.ServerState_REMOVED, s.m.Server(s.m.ID("s2")).State)
 }
+
+func TestNoHistoryWaitsWhileARemovalWaitsForIt(t *testing.T) {
+	s := aged(t, 6)
+	s.see(t, "s2", false, RepairAfter)
+	i := slices.IndexFunc(s.m.Groups, func(group *pb.Placement) bool { return group.Waits != 0 })
+	leaver := s.m.Server(slices.DeleteFunc(slices.Clone(s.m.Groups[i].Want), func(id uint64) bool { return id == s.m.Groups[i].Waits })[0])
+	leaver.State = tesselv1.ServerState_LEAVING
+	s.see(t, leaver.Name, true, time.Hour)
+	s.see(t, leaver.Name, true, time.Hour) // Its successor has fetched the history.
+	require.Zero(t, s.m.Groups[i].Waits)
+}
