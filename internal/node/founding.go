@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tessel-freight/tessel/internal/cluster/cloneguard"
 	"github.com/tessel-freight/tessel/internal/cluster/controller"
 	"github.com/tessel-freight/tessel/internal/cluster/topology"
 	"github.com/tessel-freight/tessel/internal/storage/archiver"
@@ -51,7 +52,7 @@ func (n *lifetime) holdsNothing() bool {
 
 // leaveSite makes the folder of such a server an empty one. The map goes last, so a crash only has it done again.
 func leaveSite(data *datadir.Folder) error {
-	for _, name := range []string{logFolder, storeFolder, segmentFolder, topology.AbandonmentsFile} {
+	for _, name := range []string{logFolder, storeFolder, segmentFolder, topology.AbandonmentsFile, cloneguard.File} {
 		if err := data.SetAside(name); err != nil {
 			return err
 		}

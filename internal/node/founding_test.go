@@ -174,6 +174,49 @@ func TestAnEmptyServerThatJoinedASurvivorGoesOverToTheRestoredSite(t *testing.T)
 	})
 }
 
+// Until it has stored a map, the empty founder hears both sites. Each knows another lifetime under the restored server's name.
+func TestARestoredServerIsNotTakenForACopyOfTheEarlierSites(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		backup := s.Backup()
+		s.Kill("s1", "s2")
+		delete(s.Disks, "s1")
+		delete(s.Disks, "s2")
+		require.NoError(t, s.TryRestore("s1", backup))
+		s.Start("s1")
+		time.Sleep(time.Second)
+		startWithSlowMap(s, "s2")
+		requireRestoredServerStays(t, s)
+	})
+}
+
+// Here it has met the earlier site's server of that name, and has joined that site.
+func TestAServerThatGoesOverToTheRestoredSiteLeavesTheOldSitesLifetimesBehind(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		backup := s.Backup()
+		s.Kill(s.Servers()...)
+		for _, name := range []string{"s2", "s3", "s4", "s5"} {
+			delete(s.Disks, name)
+		}
+		s.Start("s1", "s2")
+		time.Sleep(5 * time.Second)
+		s.Kill("s1")
+		delete(s.Disks, "s1")
+		require.NoError(t, s.TryRestore("s1", backup))
+		s.Start("s1", "s3", "s4")
+		requireRestoredServerStays(t, s)
+	})
+}
+
+// requireRestoredServerStays fails if s1 restarts. While a founder is missing, it would then wait for that.
+func requireRestoredServerStays(t *testing.T, s *nodetest.Site) {
+	began := time.Now()
+	time.Sleep(20 * time.Second)
+	status, err := clientOf(t, s, "operator", "s1").Admin().GetSite(t.Context(), new(tesselv1.GetSiteRequest))
+	require.NoError(t, err)
+	require.False(t, nodetest.Host(status, "s1").StartedAt.AsTime().After(began), "the restored server has restarted")
+	save(t, clientOf(t, s, "caller", "s1"), "restored", precious)
+}
+
 // The survivor's site has had an abandonment since the restored site had one of its own.
 func TestAServerThatGoesOverToTheRestoredSiteLeavesTheOldSitesAbandonmentsBehind(t *testing.T) {
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {

@@ -19,8 +19,9 @@ import (
 
 const (
 	// askTime is how long a new lifetime listens for word of an earlier one, once it hears some other servers but not all.
-	askTime    = 100 * time.Millisecond
-	ledgerFile = "lifetimes"
+	askTime = 100 * time.Millisecond
+	// File holds the ledger in a data folder. It is of one site.
+	File = "lifetimes"
 )
 
 // ErrReplaced says that this lifetime must end. A new one may follow.
@@ -103,7 +104,7 @@ func (g *Guard) Run(ctx context.Context) error {
 // load counts a damaged ledger as an empty disk's.
 func (g *Guard) load() (*ledger, error) {
 	stored := new(pb.Lifetimes)
-	if err := g.Folder.Load(ledgerFile, stored); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, datadir.ErrDamaged) {
+	if err := g.Folder.Load(File, stored); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, datadir.ErrDamaged) {
 		return nil, err
 	}
 	return newLedger(stored, g.Clock.Uptime()), nil
@@ -122,7 +123,7 @@ func (g *Guard) commit(l *ledger) error {
 			g.Saving(true)
 			defer g.Saving(false)
 		}
-		if err := g.Folder.SaveWithoutRoom(ledgerFile, l.stored()); err != nil {
+		if err := g.Folder.SaveWithoutRoom(File, l.stored()); err != nil {
 			return err
 		}
 		l.unsaved = false
@@ -140,10 +141,12 @@ func (g *Guard) hearsAll(heard map[string]server) bool {
 	})
 }
 
+// otherServers has only those that are known to be of this server's site. One with no map hears a restored
+// site and the earlier one alike, and their servers of one name are no copies of each other.
 func (g *Guard) otherServers(view *membership.View) map[string]server {
-	heard := map[string]server{}
+	heard, site := map[string]server{}, view.Heard[g.Roster.Name()].SiteId
 	for name, m := range view.Heard {
-		if name != g.Roster.Name() && m.Class == tesselv1.HostClass_SERVER {
+		if name != g.Roster.Name() && m.Class == tesselv1.HostClass_SERVER && site != 0 && m.SiteId == site {
 			heard[name] = server{m.Link.Boot(), m.Introduced, slices.Concat(m.StoppedBoots, m.EarlierBoots), m.Boots, m.ReplacedBoots}
 		}
 	}
