@@ -95,7 +95,7 @@ func (g *groups) open() error {
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
 		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
 		Met: func(id multiraft.NodeID) bool { return g.twins.Met(g.transport().name(id)) }, HidesFork: g.hidesFork,
-		Forcings: g.earlierForcings, Removed: g.removed, Hung: g.hung, Thawing: g.thawing,
+		Forcings: g.earlierForcings, Removed: g.removed, Hung: g.hung, Thawing: g.mayBeGivenUp,
 		ForcingsHeard:    func(group multiraft.GroupID) uint64 { return n.roster.View().Forcings[group] },
 		KnowsMoreServers: func(id multiraft.NodeID) bool { return n.maps.MayLackServersOf(g.transport().name(id)) },
 	})
@@ -129,6 +129,8 @@ func (g *groups) servers() (ids []multiraft.NodeID) {
 func (g *groups) removed(id multiraft.NodeID) bool {
 	return g.node.maps.Map().Server(uint64(id)).GetState() == tesselv1.ServerState_REMOVED
 }
+
+func (g *groups) mayBeGivenUp() bool { return g.thawing() || g.node.maps.Halting() }
 
 func (g *groups) hidesFork(group multiraft.GroupID) bool {
 	return !g.isControl(uint32(group)) && g.node.maps.HidesFork()

@@ -26,7 +26,7 @@ const (
 )
 
 // Process is a running server or worker. A server that meets trouble which a
-// restart mends begins a new lifetime by itself; to the site that is a crash.
+// restart mends begins a new lifetime by itself, and so does a worker whose map is of no use; to the site that is a crash.
 type Process struct {
 	cfg Config
 	// life is nil between lifetimes.
@@ -128,6 +128,8 @@ func restartMends(cause error) bool {
 // end closes a failed lifetime, or says why no other can follow it.
 func (p *Process) end(life *lifetime, cause error, lasted time.Duration) error {
 	switch adopted := life.adoptShards(cause); {
+	case errors.Is(cause, topology.ErrOtherHistory):
+		p.cfg.Log.Warn("joining the site again", "reason", cause)
 	case restartMends(cause):
 		p.cfg.Log.Error("this server restarts itself", "reason", cause)
 	case !adopted:

@@ -15,7 +15,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/topology"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func requireNothingIsSaved(t *testing.T, s *nodetest.Site) {
@@ -152,6 +151,12 @@ func TestASoleSurvivorsOldDiskWaitsForServersThatJoinedSince(t *testing.T) {
 func outgrowSoleSurvivor(t *testing.T, s *nodetest.Site) (old *vfs.MemFS) {
 	abandonAndSave(t, s, []string{"s1", "s2"})
 	old = s.Copy("s3")
+	replaceTwo(t, s)
+	return old
+}
+
+// replaceTwo replaces s1 and s2 with s4 and s5. It drops their disks, and saves a step.
+func replaceTwo(t *testing.T, s *nodetest.Site) {
 	s.Start("s4", "s5")
 	s.Await("s4 and s5 to join", func(status *tesselv1.SiteStatus) bool {
 		return nodetest.Host(status, "s4").GetState() == tesselv1.ServerState_ACTIVE && nodetest.Host(status, "s5").GetState() == tesselv1.ServerState_ACTIVE
@@ -159,22 +164,26 @@ func outgrowSoleSurvivor(t *testing.T, s *nodetest.Site) (old *vfs.MemFS) {
 	for _, name := range []string{"s1", "s2"} {
 		remove(t, s, name)
 		awaitRemoved(s, name)
+		if s.Running[name] != nil {
+			s.Kill(name)
+		}
 		delete(s.Disks, name)
 	}
 	s.AwaitHealth()
 	save(t, s.Client(), "later", precious)
-	return old
 }
 
-func startWithSlowMap(s *nodetest.Site, name string) {
-	slowMap := errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, topology.File) {
+func startWithSlowMap(s *nodetest.Site, name string) { startWithSlowFile(s, topology.File, name) }
+
+func startWithSlowFile(s *nodetest.Site, file string, names ...string) {
+	slow := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, file) {
 			time.Sleep(time.Second)
 		}
 		return nil
 	})
-	s.Adjust = func(cfg *node.Config) { cfg.Env.FS = errorfs.Wrap(cfg.Env.FS, slowMap) }
-	s.Start(name)
+	s.Adjust = func(cfg *node.Config) { cfg.Env.FS = errorfs.Wrap(cfg.Env.FS, slow) }
+	s.Start(names...)
 	s.Adjust = nil
 }
 
@@ -257,52 +266,3 @@ func TestASoleSurvivorsOldDiskAndAnEmptyOneWaitForTheThirdHoweverLongItIsAway(t 
 	}
 }
 
-// s3 hears the later servers only after the two removed ones have copied its shards. Those two never hear them.
-func TestAHistoryThatHaltsDoesNotLiveOnInRemovedServers(t *testing.T) {
-	knownbug.Expect(t, "a step was saved in the history that halted")
-	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
-		old := outgrowSoleSurvivor(t, s)
-		s.Kill("s3", "s4", "s5")
-		s.Disks["s3"] = old
-		for _, removed := range []string{"s1", "s2"} {
-			s.Net.CutBoth(removed, "s4")
-			s.Net.CutBoth(removed, "s5")
-		}
-		s.Start("s1", "s2", "s3")
-		s.AwaitHealth()
-		s.Start("s4", "s5")
-		requireFailure(t, s, "s3", "two histories")
-		s.Kill("s3", "s4", "s5")
-		_, err := trySend(t, s.Client(), precious, "usurper", 30*time.Second)
-		require.Error(t, err, "a step was saved in the history that halted")
-	})
-}
-
-func TestAWorkerOutlastsAnAbandonmentThatGivesUpAJoining(t *testing.T) {
-	knownbug.Expect(t, "from another cluster")
-	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
-		s.Adjust = func(cfg *node.Config) { cfg.DataDir = "" }
-		worker, err := s.TryStart("w1")
-		require.NoError(t, err)
-		defer worker.Close()
-		s.Adjust = nil
-		s.Kill("s3")
-		s.Start("s4")
-		s.Await("s4 to join", func(status *tesselv1.SiteStatus) bool {
-			return nodetest.Host(status, "s4").GetState() == tesselv1.ServerState_ACTIVE
-		})
-		time.Sleep(5 * time.Second)
-		s.Kill("s1", "s2", "s4")
-		s.Start("s3")
-		awaitProblem(s, "no leader")
-		requireAllForced(t, s, "s1", "s2")
-		delete(s.Disks, "s1")
-		delete(s.Disks, "s2")
-		s.Start("s1", "s2")
-		select {
-		case err := <-worker.Failed():
-			require.NoError(t, err)
-		case <-time.After(time.Minute):
-		}
-	})
-}

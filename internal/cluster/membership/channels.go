@@ -33,6 +33,8 @@ const (
 	RemindChannel
 	// ProbeChannel carries the round trips by which servers compare their speed, and their reports.
 	ProbeChannel
+	// StrangerChannel carries what has halted a server. It is from version 5.
+	StrangerChannel
 )
 
 // OpenChannels says who besides the site's own servers may send on a channel. Raft and the site map are not among them.

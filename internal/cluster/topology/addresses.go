@@ -2,13 +2,38 @@ package topology
 
 import (
 	"cmp"
+	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
+
+// knockEvery spaces a server's dials to removed ones, however many there are.
+const knockEvery = 2 * time.Second
+
+// knockOnRemoved dials the removed servers in turn. Those that run again may know of no server that is left,
+// and would go on as the site for good if they never heard of their removal.
+func (k *Keeper) knockOnRemoved(ctx context.Context) {
+	for turn := rand.IntN(placement.MaxServers); syncx.Sleep(ctx, knockEvery); turn++ {
+		servers, view := k.Map().GetServers(), k.cfg.Roster.View()
+		removed := slices.DeleteFunc(slices.Clone(servers), isMember)
+		if len(removed) == 0 {
+			continue
+		}
+		server := removed[turn%len(removed)]
+		address := k.addressOf(server, view)
+		if !slices.ContainsFunc(servers, func(s *pb.Server) bool { return isMember(s) && k.addressOf(s, view) == address }) {
+			k.cfg.Mesh.Knock(server.Name, address)
+		}
+	}
+}
 
 // setPeers tells the mesh where to dial each server.
 func (k *Keeper) setPeers(m *pb.SiteMap, view *membership.View) {

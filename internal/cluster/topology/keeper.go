@@ -87,17 +87,23 @@ type Keeper struct {
 	storeDue syncx.Bell
 	stored   syncx.Signal
 
+	// halting is set from the verdict against this history until the exit.
+	halting atomic.Bool
+
 	// noting is held while a list of abandonments is stored.
 	noting syncx.Lock
 
 	mu      sync.Mutex
 	offered *pb.SiteMap
-	offers  syncx.Bell
+	// hearsay has the stranger that halted each server which has said so.
+	hearsay map[string]*pb.Stranger
+	// offers rings for both.
+	offers syncx.Bell
 }
 
 // Start loads the stored map, if there is one, and follows the site from then on.
 func Start(cfg Config) (*Keeper, error) {
-	k := &Keeper{cfg: cfg, tasks: syncx.NewGroup(), offers: syncx.NewBell(), storeDue: syncx.NewBell(), noting: syncx.NewLock()}
+	k := &Keeper{cfg: cfg, tasks: syncx.NewGroup(), offers: syncx.NewBell(), storeDue: syncx.NewBell(), noting: syncx.NewLock(), hearsay: map[string]*pb.Stranger{}}
 	cfg.Mesh.SetPeers(cfg.Addresses)
 	if cfg.Folder != nil {
 		if err := k.load(); err != nil {
@@ -112,7 +118,9 @@ func Start(cfg Config) (*Keeper, error) {
 	k.tasks.Go(k.run)
 	k.tasks.Go(k.storeWhenDue)
 	if cfg.Folder != nil {
+		cfg.Mesh.Handle(membership.StrangerChannel, k.hearOfStranger)
 		k.tasks.Go(k.followAbandonments)
+		k.tasks.Go(k.knockOnRemoved)
 	}
 	return k, nil
 }
@@ -220,7 +228,7 @@ func (k *Keeper) run(ctx context.Context) {
 		} else if listened == nil {
 			listened = time.After(foundAfter)
 		}
-		if err := errors.Join(k.adopt(view), k.checkSite(view)); err != nil {
+		if err := errors.Join(k.adopt(view), k.checkSite(ctx, view)); err != nil {
 			k.cfg.Fatal(err)
 			return
 		}

@@ -1,9 +1,9 @@
 package topology
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -14,40 +14,34 @@ import (
 // Processes whose data is of another site, or of another history of this one, ignore each other.
 // This file decides which side must stop.
 
-// haltFile says why a server may not go on. Only an operator removes it.
-const haltFile = "halted"
-
-const givenUp = " went on after an operator abandoned servers, and this server's disk is of the history that was given up"
-
 // ErrSuperseded says that a server which holds nothing has joined a site that has since been restored. It may begin again.
 var ErrSuperseded = errors.New("this server joined an earlier site than the one that a founder has restored")
 
+// ErrOtherHistory says that a process which stores nothing has the map of a history that its site has left. It may begin again.
+var ErrOtherHistory = errors.New("the site's servers went on in another history than this process knew")
+
 // checkSite fails a process that is on the wrong side.
-func (k *Keeper) checkSite(view *membership.View) error {
+func (k *Keeper) checkSite(ctx context.Context, view *membership.View) error {
 	m := k.Map()
 	if m == nil {
 		return k.checkDisk(view)
+	}
+	if k.cfg.Folder != nil {
+		if err := k.checkHistory(ctx, m, view); err != nil {
+			return err
+		}
 	}
 	var against []string
 	for _, stranger := range view.Strangers {
 		name := stranger.Link.Name
 		switch {
 		case stranger.Class != tesselv1.HostClass_SERVER:
+		case stranger.SiteId == m.SiteId:
+			if k.cfg.Folder == nil && (m.LineageNow().GivesWayTo(stranger.Lineage) || !hearsServerOf(m, view)) {
+				return ErrOtherHistory
+			}
 		case k.cfg.Folder == nil:
 			against = append(against, name)
-		case stranger.SiteId == m.SiteId && k.self().Abandonments.Forks(stranger.Abandonments):
-			if k.self().Abandonments.Last() < stranger.Abandonments.Last() {
-				return k.halt(name + givenUp)
-			}
-		case stranger.SiteId == m.SiteId:
-			if own := m.LineageNow(); own.GivesWayTo(stranger.Lineage) {
-				if own.Forcings < stranger.Lineage.GetForcings() {
-					return k.halt(name + givenUp)
-				}
-				return k.halt(name + " knows of a server that joined the site, and this server's disk went on without it, so that disk is an old copy")
-			}
-		case m.Era == 0 && m.ID(name) == 0 && (k.foundsUnasked() && k.isFounder() || stranger.Lineage.GetFoundedUnixMs() < m.Lineage.GetFoundedUnixMs()):
-			return k.halt(name + " has the data of an older site of this name, so this one was founded by mistake")
 		case stranger.Era > m.Era && slices.Contains(k.cfg.Founders, name) && k.cfg.HoldsNothing():
 			return ErrSuperseded
 		case !k.outranks(m, stranger):
@@ -63,6 +57,16 @@ func (k *Keeper) checkSite(view *membership.View) error {
 		return otherCluster(against)
 	}
 	return nil
+}
+
+// hearsServerOf reports whether any server of a map's own history is heard.
+func hearsServerOf(m *pb.SiteMap, view *membership.View) bool {
+	for _, member := range view.Heard {
+		if member.Class == tesselv1.HostClass_SERVER && member.SiteId == m.SiteId {
+			return true
+		}
+	}
+	return false
 }
 
 func (k *Keeper) isRestoredFounder(name string, m *pb.SiteMap, view *membership.View) bool {
@@ -103,22 +107,4 @@ func (k *Keeper) isOwn(siteID uint64) bool {
 
 func otherCluster(names []string) error {
 	return fmt.Errorf("this process's data is from another cluster than that of %v", names)
-}
-
-// halt outlasts a restart, which might not hear the other side.
-func (k *Keeper) halt(reason string) error {
-	return errors.Join(k.halted(reason), k.cfg.Folder.Write(haltFile, []byte(reason)))
-}
-
-func (k *Keeper) halted(reason string) error {
-	return fmt.Errorf("the site has two histories: %s; nothing was deleted, and docs/disks.md says how to choose one (this server does not start while %s exists)",
-		reason, k.cfg.Folder.Path(haltFile))
-}
-
-func (k *Keeper) checkHalted() error {
-	reason, err := k.cfg.Folder.Read(haltFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return errors.Join(k.halted(string(reason)), err)
 }

@@ -60,6 +60,21 @@ func (m *Mesh) startDial(p *peer, r route) {
 	}
 }
 
+// Knock dials once for a server that SetPeers does not name, unless it is linked. If it answers, it is a peer while it is heard.
+// Its address may be anyone's by now, so a failure is not logged.
+func (m *Mesh) Knock(name, address string) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.peers[name] != nil || name == m.cfg.Name || m.ctx.Err() != nil {
+		return
+	}
+	m.goroutines.Go(func() {
+		if run, _ := m.seekLink(route{to: name, address: address}); run != nil {
+			run()
+		}
+	})
+}
+
 // seekLink tries one route. run is as from agreeOnLink.
 func (m *Mesh) seekLink(r route) (run func(), err error) {
 	_, err = m.connect(m.ctx, r, forLink, func(conn net.Conn, h hello) (err error) {

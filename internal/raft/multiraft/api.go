@@ -150,7 +150,7 @@ type Config struct {
 	Forcings func(GroupID) uint64
 	// ForcingsHeard, if set, is the most forced recoveries that any server which is heard has applied in a group. It must be cheap.
 	ForcingsHeard func(GroupID) uint64
-	// Thawing, if set, says that this server was frozen for so long that ForcingsHeard may be out of date. The loop calls it in each pass.
+	// Thawing, if set, keeps this server from saving as a leader: it was frozen for so long that ForcingsHeard may be out of date, or is halting. The loop calls it in each pass.
 	Thawing func() bool
 	// Met, if set, says that this disk has been told what a server knows of replaced copies of others. It must be cheap.
 	Met func(NodeID) bool

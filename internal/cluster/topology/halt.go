@@ -1,0 +1,110 @@
+package topology
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// Of two histories, one halts. The server that hears the other may be the only one that can, so it passes on what it
+// heard before it exits. Each of the rest judges that by its own map, as if it had heard the stranger (spec/removed.pml).
+
+const (
+	// haltFile says why a server may not go on. Only an operator removes it.
+	haltFile = "halted"
+	// tellTime bounds the wait for the others to have heard.
+	tellTime = time.Second
+	// tellsSince is the first version that has the StrangerChannel.
+	tellsSince = 5
+)
+
+const givenUp = " went on after an operator abandoned servers, and this server's disk is of the history that was given up"
+
+// checkHistory halts a server that must give way to a stranger of which it knows.
+func (k *Keeper) checkHistory(ctx context.Context, m *pb.SiteMap, view *membership.View) error {
+	var strangers []*pb.Stranger
+	for _, member := range view.Strangers {
+		strangers = append(strangers, &pb.Stranger{Name: member.Link.Name, Presence: member.Presence})
+	}
+	k.mu.Lock()
+	strangers = slices.AppendSeq(strangers, maps.Values(k.hearsay))
+	k.mu.Unlock()
+	for _, stranger := range strangers {
+		if why := k.whyGiveWay(m, stranger.Name, stranger.Presence); why != "" {
+			return k.halt(ctx, stranger, stranger.Name+why)
+		}
+	}
+	return nil
+}
+
+// whyGiveWay returns "" if this server need not.
+func (k *Keeper) whyGiveWay(m *pb.SiteMap, name string, other *pb.Presence) string {
+	abandonments, lineage := k.self().Abandonments, m.LineageNow()
+	switch {
+	case other.GetClass() != tesselv1.HostClass_SERVER:
+	case other.SiteId != m.SiteId:
+		if m.Era == 0 && m.ID(name) == 0 && (k.foundsUnasked() && k.isFounder() || other.Lineage.GetFoundedUnixMs() < lineage.FoundedUnixMs) {
+			return " has the data of an older site of this name, so this one was founded by mistake"
+		}
+	case abandonments.Forks(other.Abandonments):
+		if abandonments.Last() < other.Abandonments.Last() {
+			return givenUp
+		}
+	case !lineage.GivesWayTo(other.Lineage):
+	case lineage.Forcings < other.Lineage.GetForcings():
+		return givenUp
+	default:
+		return " knows of a server that joined the site, and this server's disk went on without it, so that disk is an old copy"
+	}
+	return ""
+}
+
+// Halting reports whether this server is about to exit for another history, so that what it saved would be lost.
+func (k *Keeper) Halting() bool { return k.halting.Load() }
+
+// halt outlasts a restart, which might not hear the other side.
+func (k *Keeper) halt(ctx context.Context, by *pb.Stranger, reason string) error {
+	k.halting.Store(true)
+	frame := pb.Encode(by)
+	for name, member := range k.cfg.Roster.View().Heard {
+		if member.Class == tesselv1.HostClass_SERVER && member.SiteId == k.Map().SiteId && k.cfg.Mesh.Version(name) >= tellsSince {
+			k.cfg.Mesh.Send(name, membership.StrangerChannel, frame)
+		}
+	}
+	err := k.cfg.Folder.Write(haltFile, []byte(reason))
+	ctx, cancel := context.WithTimeout(ctx, tellTime)
+	defer cancel()
+	k.cfg.Roster.CallRoll(ctx) // An exit drops the frames that are queued.
+	return errors.Join(k.halted(reason), err)
+}
+
+// hearOfStranger keeps the word, since the map that it tells against may still be on its way.
+func (k *Keeper) hearOfStranger(from string, frame []byte) {
+	if stranger := new(pb.Stranger); stranger.UnmarshalVT(frame) == nil {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.hearsay[from] = stranger
+		k.offers.Ring()
+	}
+}
+
+func (k *Keeper) halted(reason string) error {
+	return fmt.Errorf("the site has two histories: %s; nothing was deleted, and docs/disks.md says how to choose one (this server does not start while %s exists)",
+		reason, k.cfg.Folder.Path(haltFile))
+}
+
+func (k *Keeper) checkHalted() error {
+	reason, err := k.cfg.Folder.Read(haltFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(k.halted(string(reason)), err)
+}

@@ -1,0 +1,91 @@
+package node_test
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+)
+
+// cutOff keeps removed servers from hearing the two that took their places.
+func cutOff(s *nodetest.Site, removed ...string) {
+	for _, name := range removed {
+		s.Net.CutBoth(name, "s4")
+		s.Net.CutBoth(name, "s5")
+	}
+}
+
+// forkFounders has the site go on with s4 and s5 in place of s1 and s2, and returns the founders' disks from before that.
+func forkFounders(t *testing.T, s *nodetest.Site) map[string]*vfs.MemFS {
+	old := map[string]*vfs.MemFS{"s1": s.Copy("s1"), "s2": s.Copy("s2"), "s3": s.Copy("s3")}
+	outgrowSoleSurvivor(t, s)
+	return old
+}
+
+// s3 hears the later servers only after the three have gone on. The other two never hear them.
+func TestAHistoryThatHaltsDoesNotLiveOnInRemovedServers(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		old := forkFounders(t, s)
+		s.Kill("s3", "s4", "s5")
+		s.Disks["s2"], s.Disks["s3"] = old["s2"], old["s3"]
+		cutOff(s, "s1", "s2")
+		s.Start("s1", "s2", "s3")
+		s.AwaitHealth()
+		s.Start("s4", "s5")
+		for _, name := range []string{"s3", "s1", "s2"} {
+			requireFailure(t, s, name, "two histories")
+		}
+		s.Kill("s1", "s2", "s3")
+		for _, name := range []string{"s1", "s2"} {
+			_, err := s.TryStart(name)
+			require.ErrorContains(t, err, "two histories")
+		}
+
+		delete(s.Disks, "s3")
+		s.Start("s3")
+		s.AwaitHealth()
+		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "later"))
+	})
+}
+
+// None of the three knows of a server that is left.
+func TestASiteFindsAHistoryOfServersThatWereAllRemoved(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		old := forkFounders(t, s)
+		s.Start("s6")
+		s.AwaitHealth()
+		time.Sleep(5 * time.Second)
+		remove(t, s, "s3")
+		awaitRemoved(s, "s3")
+		s.AwaitHealth()
+		s.Kill(s.Servers()...)
+		maps.Copy(s.Disks, old)
+		s.Start("s1", "s2", "s3")
+		s.AwaitHealth()
+
+		s.Start("s4", "s5", "s6")
+		for name := range old {
+			requireFailure(t, s, name, "two histories")
+		}
+		s.Kill("s1", "s2", "s3")
+		s.AwaitHealth()
+		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "later"))
+	})
+}
+
+func TestServersThatAreHaltingSaveNothingMore(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		first, later := forgetLater(t, s)
+		startWithSlowFile(s, "halted", first...)
+		c := clientOf(t, s, "caller", first...)
+		save(t, c, "forked", precious)
+		s.Start(later)
+		time.Sleep(200 * time.Millisecond)
+		_, err := trySend(t, c, precious, "usurper", 5*time.Second)
+		require.Error(t, err, "a step was saved")
+	})
+}
