@@ -6,6 +6,6 @@
 - **Fix.** A replica of a group with under three voters counts no answer while any server that it hears has a later map with more servers, nor in its server's first 220 ms.
 - **Cost.** Such a restart takes at least that long.
 - **Left.** If the later servers are frozen or cut off for that moment, the old disk goes on until it hears them, and then halts. That is the stated limit of disks that all go back.
-  No step from before its start was lost in ten such trials. But [its history can outlive it](a-halted-history-lived-on-in-removed-servers.md).
+  No step from before its start was lost in ten such trials. But its history could outlive it, and [the fix of that](a-halted-history-lived-on-in-removed-servers.md) replaced this rule.
 - **Test.** `node.TestASoleSurvivorsOldDiskWaitsForALaterMapFromServersThatItDoesNotKnow` fails without it.
 - **Wrong guess.** The test first passed without the fix, since the later servers still dialled the removed ones and gave them the later map. It now cuts those links.

@@ -1489,7 +1489,10 @@ type ShardStatus struct {
 	Moving bool `protobuf:"varint,6,opt,name=moving,proto3" json:"moving,omitempty"`
 	// Replicas that have lost their copies, so that saved steps may be missing. The shard
 	// waits for a disk that has them, or for AbandonServers.
-	LostCopies    []string `protobuf:"bytes,10,rep,name=lost_copies,json=lostCopies,proto3" json:"lost_copies,omitempty"`
+	LostCopies []string `protobuf:"bytes,10,rep,name=lost_copies,json=lostCopies,proto3" json:"lost_copies,omitempty"`
+	// The one or two survivors of an abandonment have restarted before the shard had three replicas again.
+	// Their disks may be old, so it waits for a server that has a later copy, or for AbandonServers.
+	AwaitsAbandon bool `protobuf:"varint,20,opt,name=awaits_abandon,json=awaitsAbandon,proto3" json:"awaits_abandon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1571,6 +1574,13 @@ func (x *ShardStatus) GetLostCopies() []string {
 		return x.LostCopies
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetAwaitsAbandon() bool {
+	if x != nil {
+		return x.AwaitsAbandon
+	}
+	return false
 }
 
 // ArchiveStatus says how a site's archive and its continuous backup stand.
@@ -1821,7 +1831,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12#\n" +
 	"\rfailed_probes\x18\x04 \x01(\rR\ffailedProbes\x120\n" +
-	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xc9\x01\n" +
+	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xf6\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +
@@ -1832,7 +1842,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06moving\x18\x06 \x01(\bR\x06moving\x12\x1f\n" +
 	"\vlost_copies\x18\n" +
 	" \x03(\tR\n" +
-	"lostCopies\"\x9a\x03\n" +
+	"lostCopies\x12+\n" +
+	"\x0eawaits_abandon\x18\x14 \x01(\bB\x04\x88\xb5\x18\x05R\rawaitsAbandon\"\x9a\x03\n" +
 	"\rArchiveStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x11archived_segments\x18\x02 \x01(\x04R\x10archivedSegments\x12)\n" +

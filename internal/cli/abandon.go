@@ -17,7 +17,7 @@ func abandonCommand() *cobra.Command {
 		Use: "abandon [NAME...]", Args: cobra.ArbitraryArgs,
 		Short: "Last resort: have the shards that wait for a lost server go on without it, which may lose saved steps",
 		Long: "Last resort: have the shards that wait for a lost server go on without it, which may lose saved steps.\n" +
-			"With no name, have the shards whose replicas have lost their copies go on from the latest that is left.",
+			"With no name, have the shards whose replicas have lost their copies, or whose survivors have restarted, go on from the latest that is left.",
 	}
 	var site string
 	siteFlag(cmd, &site, "the server's site")

@@ -297,6 +297,7 @@ func TestAnAbandonedServersMapErasesNothingThatWasSavedSince(t *testing.T) {
 					save(t, s.Client(), "since", saved...)
 
 					bringBack(s, survivors, abandoned)
+					vouchForSurvivors(t, s)
 					s.AwaitHealth()
 					time.Sleep(time.Minute)
 					s.AwaitHealth()
@@ -320,6 +321,7 @@ func requireNoStepIsLost(t *testing.T, s *nodetest.Site, survivors ...string) {
 		}
 	}
 	s.Start(survivors...)
+	vouchForSurvivors(t, s)
 	s.AwaitHealth()
 	time.Sleep(time.Minute)
 	for _, id := range saved {
@@ -432,6 +434,7 @@ func TestASurvivorThatWasAbandonedInItsTurnHalts(t *testing.T) {
 		requireFailure(t, s, "s3", "the history that was given up")
 		require.Empty(t, s.Running["s1"].Failed())
 		wipe(s, "s3")
+		vouchForSurvivors(t, s)
 		s.AwaitHealth()
 		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "chosen"))
 	})

@@ -96,8 +96,7 @@ func (g *groups) open() error {
 		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
 		Met: func(id multiraft.NodeID) bool { return g.twins.Met(g.transport().name(id)) }, HidesFork: g.hidesFork,
 		Forcings: g.earlierForcings, Removed: g.removed, Hung: g.hung, Thawing: g.mayBeGivenUp,
-		ForcingsHeard:    func(group multiraft.GroupID) uint64 { return n.roster.View().Forcings[group] },
-		KnowsMoreServers: func(id multiraft.NodeID) bool { return n.maps.MayLackServersOf(g.transport().name(id)) },
+		ForcingsHeard: func(group multiraft.GroupID) uint64 { return n.roster.View().Forcings[group] },
 	})
 	if err != nil {
 		return err

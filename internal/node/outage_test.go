@@ -26,7 +26,7 @@ func abandonAndSave(t *testing.T, s *nodetest.Site, abandoned []string) {
 
 // reviveAbandoned abandons servers, and starts them after the survivors were switched off. A step that they acknowledge must last.
 func reviveAbandoned(t *testing.T, s *nodetest.Site, abandoned []string, meanwhile ...func()) {
-	reviveAbandonedAndThen(t, s, abandoned, func() {}, meanwhile...)
+	reviveAbandonedAndThen(t, s, abandoned, func() { vouchForSurvivors(t, s) }, meanwhile...)
 }
 
 // reviveAbandonedAndThen runs goOn once the survivors have been back for a minute.
@@ -117,6 +117,7 @@ func TestAnAbandonedReplicaThatNeverStoppedSavesNothingWithEmptiedServers(t *tes
 		s.Net.HealAll()
 		s.Start(survivor)
 		time.Sleep(time.Minute)
+		vouchForSurvivors(t, s)
 		events := nodetest.Events(t, s.Client(), precious)
 		require.Equal(t, 1, count(events, "since"))
 		require.True(t, err != nil || count(events, "unheard") == 1, "an acknowledged step is gone")
@@ -198,6 +199,7 @@ func TestFourAbandonedServersThatWentOnAloneUndoNothingThatTheSurvivorSaved(t *t
 		_, _ = trySend(t, s.Client(), precious, "unheard", 20*time.Second)
 		s.Start(replicas[2])
 		time.Sleep(time.Minute)
+		vouchForSurvivors(t, s)
 		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "since"))
 	})
 }
@@ -213,7 +215,9 @@ func TestTwoAbandonedReplicasAndTheirOnlyWitnessSaveNothingThatWouldBeUndone(t *
 				survivor := shardOf(s, precious).Replicas[0]
 				reviveAbandonedAndThen(t, s, slices.DeleteFunc(s.Servers(), func(name string) bool { return name == survivor }), func() {
 					requireWaitFor(t, s, dead) // The survivor's disk could be from before the shard grew to that server.
-					goOn(t, s, dead)
+					if goOn(t, s, dead); s.Running[dead] != nil {
+						vouchForSurvivors(t, s)
+					}
 					save(t, s.Client(), "afterwards", precious)
 				})
 			})

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 )
 
@@ -16,6 +17,50 @@ func cutOff(s *nodetest.Site, removed ...string) {
 	for _, name := range removed {
 		s.Net.CutBoth(name, "s4")
 		s.Net.CutBoth(name, "s5")
+	}
+}
+
+func TestOneOldDiskBeginsNoHistoryWithRemovedServers(t *testing.T) {
+	for name, one := range map[string]struct {
+		abandoned []string
+		emptied   bool
+	}{
+		"a sole survivor, and empty ones":       {[]string{"s1", "s2"}, true},
+		"a sole survivor, and their last disks": {[]string{"s1", "s2"}, false},
+		"one of two survivors":                  {[]string{"s1"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+				s.Kill("s1", "s2")
+				last := map[string]*vfs.MemFS{"s1": s.Copy("s1"), "s2": s.Copy("s2")}
+				if len(one.abandoned) == 1 {
+					s.Start("s2")
+				}
+				time.Sleep(2 * time.Second)
+				requireAllForced(t, s, one.abandoned...)
+				save(t, s.Client(), "since", precious)
+				old := s.Copy("s3")
+				replaceTwo(t, s)
+
+				s.Kill(s.Servers()...)
+				cutOff(s, "s1", "s2")
+				if !one.emptied {
+					maps.Copy(s.Disks, last)
+				}
+				s.Disks["s3"] = old
+				s.Start("s1", "s2", "s3")
+				time.Sleep(time.Minute)
+				requireNothingIsSaved(t, s)
+				awaitProblem(s, survivorsRestarted)
+
+				s.Net.HealAll()
+				s.Start("s4", "s5")
+				time.Sleep(5 * time.Second)
+				s.Kill("s1", "s2")
+				s.AwaitHealth()
+				require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "later"))
+			})
+		})
 	}
 }
 
@@ -87,5 +132,22 @@ func TestServersThatAreHaltingSaveNothingMore(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		_, err := trySend(t, c, precious, "usurper", 5*time.Second)
 		require.Error(t, err, "a step was saved")
+	})
+}
+
+// The status is the operator's only sign that a restart no longer needs a word.
+func TestSurvivorsNeedNoWordOnceTheSiteIsWellAgain(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		admin := clientOf(t, s, "operator", "s3").Admin()
+		abandonAndSave(t, s, []string{"s1", "s2"})
+		delete(s.Disks, "s1")
+		delete(s.Disks, "s2")
+		s.Start("s1", "s2")
+		require.Eventually(t, func() bool {
+			status, err := admin.GetSite(t.Context(), new(tesselv1.GetSiteRequest))
+			return err == nil && len(status.Problems) == 0
+		}, time.Minute, time.Millisecond)
+		s.Kill(s.Servers()...)
+		s.Found()
 	})
 }

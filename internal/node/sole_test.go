@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,6 +26,20 @@ func requireNothingIsSaved(t *testing.T, s *nodetest.Site) {
 func requireWaitFor(t *testing.T, s *nodetest.Site, away string) {
 	requireNothingIsSaved(t, s)
 	awaitProblem(s, "a restarted replica waits for "+away)
+}
+
+const survivorsRestarted = "the survivors of an abandonment have restarted"
+
+// vouchForSurvivors is what an operator does once every server runs, if survivors restarted before their shards had grown again.
+func vouchForSurvivors(t *testing.T, s *nodetest.Site) {
+	time.Sleep(5 * time.Second)
+	status := awaitProblem(s, survivorsRestarted)
+	losses, err := abandon(t, s, true)
+	require.NoError(t, err)
+	for _, group := range append(status.Shards, status.Control) {
+		forced := slices.ContainsFunc(losses, func(loss *tesselv1.ShardLoss) bool { return loss.Shard == group.Shard && loss.Forced })
+		require.Equal(t, group.AwaitsAbandon, forced, "group %d: %v", group.Shard, losses)
+	}
 }
 
 // waysOn are what an operator can do for shards that wait for a server.
@@ -84,7 +99,7 @@ func TestSurvivorsWithDisksFromBeforeTheSiteGrewBackWaitForTheOthers(t *testing.
 	}
 }
 
-func TestASoleSurvivorThatRestartsGoesOnOnceTheOthersAnswerOrAreAbandonedAgain(t *testing.T) {
+func TestASoleSurvivorThatRestartsGoesOnOnlyOnAnOperatorsWord(t *testing.T) {
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		abandonAndSave(t, s, []string{"s1", "s2"})
 		save(t, s.Client(), "alone", precious)
@@ -98,6 +113,8 @@ func TestASoleSurvivorThatRestartsGoesOnOnceTheOthersAnswerOrAreAbandonedAgain(t
 		delete(s.Disks, "s1")
 		delete(s.Disks, "s2")
 		s.Start("s3", "s1", "s2")
+		requireNothingIsSaved(t, s)
+		vouchForSurvivors(t, s)
 		s.AwaitHealth()
 		require.Equal(t, 2, count(nodetest.Events(t, s.Client(), precious), "alone"))
 	})

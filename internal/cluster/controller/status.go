@@ -175,11 +175,12 @@ func MayBeHandingOver(m *pb.SiteMap, view *membership.View) bool {
 
 func groupStatus(m *pb.SiteMap, view *membership.View, group uint32) *tesselv1.ShardStatus {
 	var waitingFor, lost []uint64
-	lostAfterForcing := false
+	lostAfterForcing, awaitsAbandon := false, false
 	for _, member := range view.Heard {
 		report := member.Groups[group]
 		waitingFor = append(waitingFor, report.GetWaitingFor()...)
 		lost = append(lost, report.GetLostCopies()...)
+		awaitsAbandon = awaitsAbandon || report.GetAwaitsAbandon()
 		lostAfterForcing = lostAfterForcing || len(report.GetLostCopies()) > 0 && report.GetForcings() > 0
 	}
 	status := &tesselv1.ShardStatus{
@@ -195,7 +196,7 @@ func groupStatus(m *pb.SiteMap, view *membership.View, group uint32) *tesselv1.S
 			}
 		}
 	}
-	status.WaitingFor = distinctNames(m, waitingFor)
+	status.WaitingFor, status.AwaitsAbandon = distinctNames(m, waitingFor), awaitsAbandon && status.Leader == ""
 	return status
 }
 
@@ -215,6 +216,8 @@ func groupTrouble(group *tesselv1.ShardStatus) string {
 		troubles = append(troubles, group.LostCopies[0]+" has lost its copy, so saved steps may be missing (see server abandon)")
 	} else if len(group.LostCopies) > 1 {
 		troubles = append(troubles, strings.Join(group.LostCopies, ", ")+" have lost their copies, so saved steps may be missing (see server abandon)")
+	} else if group.AwaitsAbandon {
+		troubles = append(troubles, "the survivors of an abandonment have restarted, and their disks may be old (start any server with a later copy, or run server abandon again)")
 	}
 	if len(group.WaitingFor) > 0 {
 		troubles = append(troubles, "a restarted replica waits for "+strings.Join(group.WaitingFor, ", "))

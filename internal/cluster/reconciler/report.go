@@ -138,7 +138,7 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 
 func (s steering) report(self multiraft.NodeID, load uint32) *pb.GroupReport {
 	report := &pb.GroupReport{WaitingFor: convert[uint64](s.status.WaitingFor), LostCopies: convert[uint64](s.status.LostCopies)}
-	report.Forcings = multiraft.Forcings(s.status.Applied)
+	report.Forcings, report.AwaitsAbandon = multiraft.Forcings(s.status.Applied), s.status.AwaitsForce
 	if s.status.Leader != self {
 		if report.WaitingFor == nil && report.LostCopies == nil && report.Forcings == 0 {
 			return nil

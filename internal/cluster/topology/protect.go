@@ -3,7 +3,6 @@ package topology
 import (
 	"slices"
 
-	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
@@ -56,19 +55,6 @@ func (k *Keeper) postpone(m *pb.SiteMap) {
 // shows that old disks went on. One that waits counts too, since it may wait for the very shard that asks.
 func (k *Keeper) HidesFork() bool {
 	return !k.outlives(k.postponed.Load()) && !k.ask(k.Map())
-}
-
-// MayLackServersOf reports whether the named server has yet to say which map it has, or any server has a later one with more servers.
-// A map that waits counts as seen, since it may wait for the very shard that asks.
-func (k *Keeper) MayLackServersOf(name string) bool {
-	own, heard := k.Map(), k.cfg.Roster.View().Heard
-	seen := max(own.Version, k.postponed.Load().GetVersion())
-	for _, other := range heard {
-		if other.GetClass() == tesselv1.HostClass_SERVER && other.MapVersion > seen && len(other.GetLineage().GetJoinedUnixMs()) > len(own.Servers) {
-			return true
-		}
-	}
-	return heard[name].GetMapVersion() == 0
 }
 
 // MayErase reports whether a map is sure to know of all that the disk has of a group, and else asks for one that is.

@@ -959,6 +959,59 @@ func (x *Rescue) GetNothingLost() bool {
 	return false
 }
 
+// Stranger is a server of another history, or of another site of the same name. One that it halts tells the rest of its own.
+type Stranger struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Presence      *Presence              `protobuf:"bytes,2,opt,name=presence,proto3" json:"presence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stranger) Reset() {
+	*x = Stranger{}
+	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stranger) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stranger) ProtoMessage() {}
+
+func (x *Stranger) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stranger.ProtoReflect.Descriptor instead.
+func (*Stranger) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Stranger) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Stranger) GetPresence() *Presence {
+	if x != nil {
+		return x.Presence
+	}
+	return nil
+}
+
 // Abandonments has the rising times at which operators forced a site's groups to go on.
 type Abandonments struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -969,7 +1022,7 @@ type Abandonments struct {
 
 func (x *Abandonments) Reset() {
 	*x = Abandonments{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1034,7 @@ func (x *Abandonments) String() string {
 func (*Abandonments) ProtoMessage() {}
 
 func (x *Abandonments) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1047,7 @@ func (x *Abandonments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonments.ProtoReflect.Descriptor instead.
 func (*Abandonments) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Abandonments) GetUnixMs() []int64 {
@@ -1018,7 +1071,7 @@ type RescueReport struct {
 
 func (x *RescueReport) Reset() {
 	*x = RescueReport{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1083,7 @@ func (x *RescueReport) String() string {
 func (*RescueReport) ProtoMessage() {}
 
 func (x *RescueReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1096,7 @@ func (x *RescueReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueReport.ProtoReflect.Descriptor instead.
 func (*RescueReport) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RescueReport) GetNonce() uint64 {
@@ -1095,7 +1148,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1160,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1173,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Inquiry) GetNonce() uint64 {
@@ -1202,7 +1255,7 @@ type Lifetimes struct {
 
 func (x *Lifetimes) Reset() {
 	*x = Lifetimes{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1267,7 @@ func (x *Lifetimes) String() string {
 func (*Lifetimes) ProtoMessage() {}
 
 func (x *Lifetimes) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1280,7 @@ func (x *Lifetimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifetimes.ProtoReflect.Descriptor instead.
 func (*Lifetimes) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lifetimes) GetOwn() []uint64 {
@@ -1381,7 +1434,10 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
 	"takes_turn\x18\a \x01(\bR\ttakesTurn\x12\x1b\n" +
 	"\tends_turn\x18\b \x01(\bR\bendsTurn\x12'\n" +
-	"\fnothing_lost\x18\t \x01(\bB\x04\x88\xb5\x18\x05R\vnothingLost\"'\n" +
+	"\fnothing_lost\x18\t \x01(\bB\x04\x88\xb5\x18\x05R\vnothingLost\"Z\n" +
+	"\bStranger\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
+	"\bpresence\x18\x02 \x01(\v2\x18.tessel.cluster.PresenceR\bpresence:\x04\x88\xb5\x18\x05\"'\n" +
 	"\fAbandonments\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"\x8f\x01\n" +
 	"\fRescueReport\x12\x14\n" +
@@ -1427,7 +1483,7 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),               // 0: tessel.cluster.Presence
 	(*ShardUpgrade)(nil),           // 1: tessel.cluster.ShardUpgrade
@@ -1437,66 +1493,68 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Forward)(nil),                // 5: tessel.cluster.Forward
 	(*Return)(nil),                 // 6: tessel.cluster.Return
 	(*Rescue)(nil),                 // 7: tessel.cluster.Rescue
-	(*Abandonments)(nil),           // 8: tessel.cluster.Abandonments
-	(*RescueReport)(nil),           // 9: tessel.cluster.RescueReport
-	(*Inquiry)(nil),                // 10: tessel.cluster.Inquiry
-	(*Lifetimes)(nil),              // 11: tessel.cluster.Lifetimes
-	nil,                            // 12: tessel.cluster.Presence.LeadsEntry
-	nil,                            // 13: tessel.cluster.Presence.UpgradesEntry
-	nil,                            // 14: tessel.cluster.Presence.GroupsEntry
-	nil,                            // 15: tessel.cluster.Presence.FindingsEntry
-	nil,                            // 16: tessel.cluster.Presence.BootsEntry
-	nil,                            // 17: tessel.cluster.Lifetimes.LatestEntry
-	nil,                            // 18: tessel.cluster.Lifetimes.RivalsEntry
-	(tesselv1.HostClass)(0),        // 19: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),    // 20: tessel.v1.HostStatus
-	(*Lineage)(nil),                // 21: tessel.cluster.Lineage
-	(*tesselv1.Code)(nil),          // 22: tessel.v1.Code
-	(*HistoryReport)(nil),          // 23: tessel.cluster.HistoryReport
-	(*tesselv1.Unreadable)(nil),    // 24: tessel.v1.Unreadable
-	(*tesselv1.ArchiveStatus)(nil), // 25: tessel.v1.ArchiveStatus
-	(*Query)(nil),                  // 26: tessel.cluster.Query
-	(*Result)(nil),                 // 27: tessel.cluster.Result
-	(*Answer)(nil),                 // 28: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil),   // 29: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),       // 30: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),     // 31: tessel.v1.ShardLoss
-	(*GroupReport)(nil),            // 32: tessel.cluster.GroupReport
+	(*Stranger)(nil),               // 8: tessel.cluster.Stranger
+	(*Abandonments)(nil),           // 9: tessel.cluster.Abandonments
+	(*RescueReport)(nil),           // 10: tessel.cluster.RescueReport
+	(*Inquiry)(nil),                // 11: tessel.cluster.Inquiry
+	(*Lifetimes)(nil),              // 12: tessel.cluster.Lifetimes
+	nil,                            // 13: tessel.cluster.Presence.LeadsEntry
+	nil,                            // 14: tessel.cluster.Presence.UpgradesEntry
+	nil,                            // 15: tessel.cluster.Presence.GroupsEntry
+	nil,                            // 16: tessel.cluster.Presence.FindingsEntry
+	nil,                            // 17: tessel.cluster.Presence.BootsEntry
+	nil,                            // 18: tessel.cluster.Lifetimes.LatestEntry
+	nil,                            // 19: tessel.cluster.Lifetimes.RivalsEntry
+	(tesselv1.HostClass)(0),        // 20: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),    // 21: tessel.v1.HostStatus
+	(*Lineage)(nil),                // 22: tessel.cluster.Lineage
+	(*tesselv1.Code)(nil),          // 23: tessel.v1.Code
+	(*HistoryReport)(nil),          // 24: tessel.cluster.HistoryReport
+	(*tesselv1.Unreadable)(nil),    // 25: tessel.v1.Unreadable
+	(*tesselv1.ArchiveStatus)(nil), // 26: tessel.v1.ArchiveStatus
+	(*Query)(nil),                  // 27: tessel.cluster.Query
+	(*Result)(nil),                 // 28: tessel.cluster.Result
+	(*Answer)(nil),                 // 29: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil),   // 30: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),       // 31: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),     // 32: tessel.v1.ShardLoss
+	(*GroupReport)(nil),            // 33: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	19, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
-	12, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
-	13, // 2: tessel.cluster.Presence.upgrades:type_name -> tessel.cluster.Presence.UpgradesEntry
-	14, // 3: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
-	20, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
-	15, // 5: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
-	16, // 6: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
-	21, // 7: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
-	8,  // 8: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
-	22, // 9: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
-	23, // 10: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
-	24, // 11: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
-	25, // 12: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
+	20, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	13, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
+	14, // 2: tessel.cluster.Presence.upgrades:type_name -> tessel.cluster.Presence.UpgradesEntry
+	15, // 3: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
+	21, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	16, // 5: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
+	17, // 6: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
+	22, // 7: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
+	9,  // 8: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
+	23, // 9: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
+	24, // 10: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
+	25, // 11: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
+	26, // 12: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
 	3,  // 13: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	26, // 14: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	27, // 14: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
 	3,  // 15: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	27, // 16: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
-	28, // 17: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	28, // 16: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
+	29, // 17: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
 	3,  // 18: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	29, // 19: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	30, // 19: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
 	3,  // 20: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	30, // 21: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	8,  // 22: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
-	31, // 23: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	17, // 24: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
-	18, // 25: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
-	1,  // 26: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
-	32, // 27: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	31, // 21: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	9,  // 22: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
+	0,  // 23: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
+	32, // 24: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	18, // 25: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
+	19, // 26: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
+	1,  // 27: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
+	33, // 28: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -1514,7 +1572,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -699,7 +699,9 @@ type GroupReport struct {
 	// From the leader: a restart could still go back to earlier members, with which it would wait for more.
 	MayRevert bool `protobuf:"varint,14,opt,name=may_revert,json=mayRevert,proto3" json:"may_revert,omitempty"`
 	// How often the replica's history has been forced to go on. One with fewer was given up.
-	Forcings      uint64 `protobuf:"varint,340,opt,name=forcings,proto3" json:"forcings,omitempty"`
+	Forcings uint64 `protobuf:"varint,340,opt,name=forcings,proto3" json:"forcings,omitempty"`
+	// As in tessel.v1.ShardStatus.
+	AwaitsAbandon bool `protobuf:"varint,341,opt,name=awaits_abandon,json=awaitsAbandon,proto3" json:"awaits_abandon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +806,13 @@ func (x *GroupReport) GetForcings() uint64 {
 	return 0
 }
 
+func (x *GroupReport) GetAwaitsAbandon() bool {
+	if x != nil {
+		return x.AwaitsAbandon
+	}
+	return false
+}
+
 var File_tessel_cluster_site_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_site_proto_rawDesc = "" +
@@ -860,7 +869,7 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x0eSetServerState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\"\xa5\x02\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"\xd3\x02\n" +
 	"\vGroupReport\x12\x18\n" +
 	"\areached\x18\x01 \x01(\x04R\areached\x12\x16\n" +
 	"\x06copies\x18\x02 \x01(\rR\x06copies\x12\x12\n" +
@@ -875,7 +884,8 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x06behind\x18\r \x03(\x04R\x06behind\x12#\n" +
 	"\n" +
 	"may_revert\x18\x0e \x01(\bB\x04\x88\xb5\x18\x05R\tmayRevert\x12\x1b\n" +
-	"\bforcings\x18\xd4\x02 \x01(\x04R\bforcingsB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\bforcings\x18\xd4\x02 \x01(\x04R\bforcings\x12,\n" +
+	"\x0eawaits_abandon\x18\xd5\x02 \x01(\bB\x04\x88\xb5\x18\x05R\rawaitsAbandonB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_site_proto_rawDescOnce sync.Once

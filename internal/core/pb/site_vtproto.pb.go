@@ -240,6 +240,7 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.Load = m.Load
 	r.MayRevert = m.MayRevert
 	r.Forcings = m.Forcings
+	r.AwaitsAbandon = m.AwaitsAbandon
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -892,6 +893,18 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsAbandon {
+		i--
+		if m.AwaitsAbandon {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Forcings != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forcings))
 		i--
@@ -1317,6 +1330,9 @@ func (m *GroupReport) SizeVT() (n int) {
 	}
 	if m.Forcings != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Forcings))
+	}
+	if m.AwaitsAbandon {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3364,6 +3380,26 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsAbandon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsAbandon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5441,6 +5477,26 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsAbandon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsAbandon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -138,8 +138,6 @@ type Config struct {
 	Restored bool
 	// Servers, if set, lists every server of the site that may hold a replica. It must be cheap.
 	Servers func() []NodeID
-	// KnowsMoreServers, if set, says that another server may know of one that Servers will list, but does not yet. It must be cheap.
-	KnowsMoreServers func(NodeID) bool
 	// Removed, if set, says that a server has left the site for good, though a group may still have it as a witness. It must be cheap.
 	Removed func(NodeID) bool
 	// Hung, if set, says that another server is heard, but can answer nothing since its disk hangs. It must be cheap.
@@ -179,6 +177,8 @@ type Status struct {
 	// LostCopies lists the replicas that have lost what they held, if that keeps this one waiting.
 	// A replica that holds nothing, and has heard of no other, lists itself.
 	LostCopies []NodeID
+	// AwaitsForce says that the group was forced to go on with under three voters, and that they have all restarted since.
+	AwaitsForce bool
 }
 
 // Follower is the leader's view of another replica.

@@ -15,8 +15,9 @@ import (
 //   - if there are some and another voter is away or has restarted too, any servers that make four with their disks, or else
 //     the whole site, since fewer may have been abandoned, and the rest may have gone on without them (spec/abandon.pml).
 //
-// A sole voter has no answer to wait for, so it consults every other server as it starts: the group may have grown since its disk was written.
-// Any one of them may be the only one to know that, so only Force does without one.
+// A group with under three voters was forced, and no answer can show that it has not grown since its disks were written:
+// every server that they know of may have been removed. So it lasts only while one of its voters keeps running. After that it
+// consults the others, to catch up if any knows of a later membership, and otherwise waits for Force (spec/removed.pml).
 //
 // A replica that has lost its log knows that it forgot. If a quorum has, and the witnesses cannot
 // vouch for them, nothing shows whether entries are missing, and only Force lets the group go on.
@@ -70,11 +71,10 @@ func (g *Group) awaited() []NodeID {
 	return except(awaited, r.consultation.answered...)
 }
 
-// mayMissServersKnownTo reports whether a group that was forced must ask a server again. It may have grown to
-// servers that joined after this disk was written, and then only a later map shows it. They may be the only ones to have that map.
-func (g *Group) mayMissServersKnownTo(id NodeID) bool {
-	knowsMore := g.engine.config.KnowsMoreServers
-	return len(g.view.voters) < minVoters && knowsMore != nil && (g.engine.now < listenTime || knowsMore(id))
+// awaitsForce reports whether this replica is one of the few voters that Force left, and they have all restarted.
+func (g *Group) awaitsForce() bool {
+	few := Forcings(g.view.index) > 0 && len(g.view.voters) < minVoters
+	return g.node == nil && few && g.view.isVoter(g.self) && g.restartedTogether(g.restart.answers)
 }
 
 func (e *Engine) hung(id NodeID) bool { return e.config.Hung != nil && e.config.Hung(id) }
@@ -126,7 +126,7 @@ func (e *Engine) blank() bool {
 // does not wait for that while a server is away, since it goes on without one that it knows of too.
 func (g *Group) listening() bool {
 	config := &g.engine.config
-	if config.Unused || len(g.view.voters) < minVoters || !g.restartedTogether(g.restart.answers) {
+	if config.Unused || !g.restartedTogether(g.restart.answers) {
 		return false
 	}
 	hidesFork := config.HidesFork != nil && config.HidesFork(g.log.id)

@@ -86,7 +86,7 @@ func (g *Group) Assess(ctx context.Context, without []NodeID) (Loss, error) {
 // Force is the last resort for a group that waits for servers which are gone for
 // good: it goes on from this replica's log without them. The caller must be sure
 // that they are stopped. With none named, it gives up the entries that replicas have
-// lost. It takes two seconds to check that the group is stuck, that none of them
+// lost, or may have lost with an old disk. It takes two seconds to check that the group is stuck, that none of them
 // answers, and that every other server that may hold a copy does.
 // The group is left with no witnesses.
 // If last is not nil and gives an entry, the machine applies that after those that are kept, and never goes on without it.
@@ -220,7 +220,7 @@ func (g *Group) judge(s *survey) (Loss, error) {
 	}
 	loss.Whole = loss.Witnessed == 0 && g.metEverySave(s)
 	switch {
-	case len(s.without) > 0 || loss.Witnessed > 0 || g.mayLackEntries(s, loss.Voters, reached):
+	case len(s.without) > 0 || loss.Witnessed > 0 || g.awaitsForce() || g.mayLackEntries(s, loss.Voters, reached):
 		return loss, nil
 	case g.node == nil && g.listening():
 		return Loss{}, refuseForce("it has lost nothing, and only waits for the control group")
@@ -249,7 +249,7 @@ func (g *Group) mayLackEntries(s *survey, voters []NodeID, reached point) bool {
 	unvouched := slices.ContainsFunc(emptied, func(id NodeID) bool {
 		return id == g.self && !g.vouched() || id != g.self && !s.answers[id].vouched
 	})
-	return len(whole) == 0 && g.view.index > 0 || (len(emptied) > 1 || len(g.view.voters) == 1) && unvouched
+	return len(whole) == 0 && g.view.index > 0 || len(emptied) > 1 && unvouched
 }
 
 // checkAbsences demands that the named servers are silent, and that no other is which may hold a copy.

@@ -44,6 +44,10 @@ func TestForceKeepsAllThatASurvivorHolds(t *testing.T) {
 		require.Equal(t, assessed, loss)
 		cl.crash(b, c) // at once
 		cl.start(b, c, d)
+		cl.requireStuck(b)
+		require.True(t, cl.status(b).AwaitsForce)
+		_, err = cl.force(b)
+		require.NoError(t, err)
 		cl.converge()
 		cl.change((*Group).AddLearner, d)
 		cl.change((*Group).Promote, d)

@@ -236,7 +236,7 @@ func (g *Group) answered() bool {
 	switch {
 	case g.hasSourcesWord():
 		return true
-	case len(g.unvouched()) > 0:
+	case len(g.unvouched()) > 0 || g.awaitsForce():
 		return false
 	case len(g.missingVoters()) > 0:
 		return !g.tooFewAnswered() && g.sealedOut()

@@ -104,9 +104,7 @@ func (g *Group) onSealed(from NodeID, answer *report) {
 	} else if !answer.emptied {
 		earlier.emptied = false
 	}
-	if !g.mayMissServersKnownTo(from) {
-		r.consultation.answered = union(r.consultation.answered, []NodeID{from})
-	}
+	r.consultation.answered = union(r.consultation.answered, []NodeID{from})
 	g.joinIfAnswered()
 	g.endConsultation()
 	g.checkFloor()

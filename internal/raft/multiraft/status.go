@@ -33,6 +33,7 @@ func (g *Group) publish() {
 		Voters: g.members.voters, Learners: g.members.learners, Witnesses: g.members.witnesses,
 		Commit: g.log.commit, Applied: g.applied.index, MembersSaved: g.leads() && g.log.commit > g.leading.membersKnownAt,
 		Followers: g.followers(), Recovering: g.restart.recovering || g.refilledAt != 0, WaitingFor: g.waitingFor(), LostCopies: g.lostCopies(),
+		AwaitsForce: g.awaitsForce(),
 	}
 	s.MayRevert = g.leads() && g.log.commit <= g.leading.strengthenedAt
 	g.published.status.Store(s)
