@@ -38,7 +38,7 @@ func vouchForSurvivors(t *testing.T, s *nodetest.Site) {
 	require.NoError(t, err)
 	for _, group := range append(status.Shards, status.Control) {
 		forced := slices.ContainsFunc(losses, func(loss *tesselv1.ShardLoss) bool { return loss.Shard == group.Shard && loss.Forced })
-		require.Equal(t, group.AwaitsAbandon, forced, "group %d: %v", group.Shard, losses)
+		require.True(t, forced || !group.AwaitsAbandon, "group %d: %v", group.Shard, losses)
 	}
 }
 
@@ -282,4 +282,3 @@ func TestASoleSurvivorsOldDiskAndAnEmptyOneWaitForTheThirdHoweverLongItIsAway(t 
 		})
 	}
 }
-

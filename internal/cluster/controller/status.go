@@ -212,11 +212,12 @@ func groupTrouble(group *tesselv1.ShardStatus) string {
 	} else if group.Copies < placement.Copies {
 		troubles = append(troubles, fmt.Sprintf("%d of %d copies are up to date", group.Copies, placement.Copies))
 	}
-	if len(group.LostCopies) == 1 {
+	switch {
+	case len(group.LostCopies) == 1:
 		troubles = append(troubles, group.LostCopies[0]+" has lost its copy, so saved steps may be missing (see server abandon)")
-	} else if len(group.LostCopies) > 1 {
+	case len(group.LostCopies) > 1:
 		troubles = append(troubles, strings.Join(group.LostCopies, ", ")+" have lost their copies, so saved steps may be missing (see server abandon)")
-	} else if group.AwaitsAbandon {
+	case group.AwaitsAbandon:
 		troubles = append(troubles, "the survivors of an abandonment have restarted, and their disks may be old (start any server with a later copy, or run server abandon again)")
 	}
 	if len(group.WaitingFor) > 0 {
