@@ -40,6 +40,9 @@ func (c *Client) followEra(k *call, l *link, now time.Time) {
 	}
 	// An era is the time of its restore, so it dates a request well enough, and rests on no clock here.
 	k.firstSent = cmp.Or(int64(era), now.UnixMilli())
+	if l.routes.Site == k.to.site {
+		k.firstSent = max(k.firstSent, l.routes.DateUnixMs)
+	}
 }
 
 // learnEra reports whether a receipt refuses a request that has not run, only for the era in the id that the client gave it.
@@ -51,9 +54,9 @@ func (c *Client) learnEra(k *call, receipt *tesselv1.Receipt) bool {
 	return !k.named && !k.mayHaveRun && receipt.Era > k.era
 }
 
-// retryDate is the first_sent_unix_ms that the client adds to an attempt, or 0. The name of a lane of its own needs none.
+// retryDate is the first_sent_unix_ms that the client adds to an attempt, or 0. The name of a lane of its own has an era, but no abandonment changes that.
 func (k *call) retryDate() int64 {
-	if !k.named || k.attempts < 2 || !k.mayHaveRun {
+	if k.attempts < 2 || !k.mayHaveRun {
 		return 0
 	}
 	return dateOf(k.body, k.firstSent).FirstSentUnixMs

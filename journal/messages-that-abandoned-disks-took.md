@@ -29,4 +29,4 @@ One count for the whole site would miss a shard that is forced a moment after an
 **Tests.** `backup.TestAMessageThatOnlyAbandonedDisksTookIsSentAgain`, `backup.TestAMessageThatIsSentAgainAfterAnAbandonmentRepeatsNothing`, `backup.TestMessagesAreSentAgainAfterEachAbandonmentAndARestore`,
 `backup.TestAShardThatWentOnEmptyIsSentItsMessagesAgainByTheOthersOfItsSite`, `shard.TestAMessageThatAnAbandonedStepMayHaveSentAwaitsARuling`.
 
-**Not fixed.** [A tractor's new message is held](a-tractors-new-message-is-held.md), and [pending work runs again](pending-work-after-an-abandonment.md).
+**Fixed later.** [A tractor's new message was held](a-tractors-new-message-is-held.md), and [pending work ran again](pending-work-after-an-abandonment.md).

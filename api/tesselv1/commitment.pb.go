@@ -306,7 +306,7 @@ type Commitment struct {
 	HandedBack bool `protobuf:"varint,24,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
 	// Why it has not started, if it is open and not released. It is worked out for each read, and is in no journal.
 	Wait *Wait `protobuf:"bytes,22,opt,name=wait,proto3" json:"wait,omitempty"`
-	// If not 0, the action may have run between a backup and its restore, so only a harmless one is started. See Entry.
+	// If not 0, the action may have run in steps that a restore or an abandonment lost, so only a harmless one is started. See Entry.
 	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	EchoUntilUnixMs int64  `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
 	// It was opened by an echo, so the action may have run under another id and key.

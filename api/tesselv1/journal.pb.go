@@ -101,6 +101,7 @@ type Entry struct {
 	Cause *Cause `protobuf:"bytes,13,opt,name=cause,proto3" json:"cause,omitempty"`
 	// If not 0 the step is an echo: a site that was restored from a backup may have
 	// taken it before, and then run on for up to this long. No action that it opens is started.
+	// So may steps that an abandonment gave up.
 	// It is 1 once the echo is spent: that site had no time for the step, unless it chose shorter waits.
 	EchoMs uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	// When that site had stopped at the latest. So it took the step no sooner than echo_ms before this. Echoes of version 3 or earlier lack it.

@@ -22,8 +22,9 @@ func abandonCommand() *cobra.Command {
 	var site string
 	siteFlag(cmd, &site, "the server's site")
 	yes := cmd.Flags().Bool("yes", false, "go ahead: the server is stopped, and its disk is gone for good")
+	nothingLost := cmd.Flags().Bool("nothing-lost", false, "you know that the survivors have every saved step, so pending work goes on and is not put in doubt")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, servers []string) error {
-		result, err := paging.Call(ctx, r.Timeout, r.client.Admin().AbandonServers, &tesselv1.AbandonRequest{Site: site, Servers: servers, Yes: *yes})
+		result, err := paging.Call(ctx, r.Timeout, r.client.Admin().AbandonServers, &tesselv1.AbandonRequest{Site: site, Servers: servers, Yes: *yes, NothingLost: *nothingLost})
 		if err == nil {
 			err = emit(r, result, render.Abandonment)
 		}

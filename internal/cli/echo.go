@@ -23,7 +23,7 @@ A job that waits for a departure or a deadline may have been done already, even 
 
 func endEchoCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "end-echo SUBJECT... | --all", Short: "After a restore, list echoes, or let them start actions again",
+		Use: "end-echo SUBJECT... | --all", Short: "After a restore or an abandonment, list echoes, or let them start actions again",
 		Long: "List the echoes of these subjects. With --yes, rule that the earlier site did none of the work that they lead to.\n\n" + endEchoAdvice +
 			"\n\nAn echo that is not spent yet stays, so run this again later if any are left.",
 		Example: "  tessel subject end-echo --all\n" + `  tessel subject end-echo --all --kind meter --reason "each round is new work" --yes`,

@@ -21,7 +21,7 @@ func commitmentFilters(cmd *cobra.Command, request *tesselv1.ListCommitmentsRequ
 	flags.BoolVar(&request.Overdue, "overdue", false, "only those that are unsettled and past their deadline")
 	dueBefore := flags.String("due-before", "", "only those that are unsettled and due before this RFC 3339 time, or within this span, such as 15m")
 	olderThan := flags.String("older-than", "", "only those that were opened before this RFC 3339 time, or over this span ago, such as 2h")
-	reopened := flags.Bool("reopened", false, "only those that were opened again after a restore; with =false, only the others")
+	reopened := flags.Bool("reopened", false, "only those that were opened again after a restore or an abandonment; with =false, only the others")
 	return func() (err error) {
 		if flags.Changed("reopened") {
 			request.Reopened = reopened

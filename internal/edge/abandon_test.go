@@ -1,14 +1,117 @@
 package edge_test
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
+
+// abandon goes on from yard3 alone.
+func (y *yard) abandon() {
+	_, err := y.Client().Admin().AbandonServers(y.ctx, &tesselv1.AbandonRequest{Servers: []string{"yard1", "yard2"}, Yes: true})
+	require.NoError(y.T, err)
+	y.abandoned++
+}
+
+// loseWhatFollows has two of three servers save some work, and abandons them.
+func (y *yard) loseWhatFollows(work func()) {
+	time.Sleep(time.Second)
+	y.Kill("yard3")
+	time.Sleep(time.Second)
+	work()
+	time.Sleep(time.Second)
+	y.Kill("yard1", "yard2")
+	y.Start("yard3")
+	time.Sleep(3 * time.Second)
+	y.abandon()
+}
+
+func (tr *tractor) requireNewWorkGoesOn() {
+	tr.awaitHolding()
+	tr.awaitState(tr.promise(tesselv1.Status_SAVED, "new"), fulfilled)
+}
+
+func TestATractorsUnsyncedStepsOutlastAnAbandonmentAndStartNothing(t *testing.T) {
+	for name, meanwhile := range map[string]func(*tractor){
+		"as they are":    func(*tractor) {},
+		"after a reboot": (*tractor).reboot,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				// It has yet to notice the cut, so this step releases its commitment, under a lease that still runs.
+				tr.cut()
+				id := tr.promise(tesselv1.Status_PROVISIONAL, "lift")
+				y.loseWhatFollows(func() {
+					tr.takeOver()
+					tr.call("lift", &tesselv1.Call{Target: "crane", Data: []byte("lift")})
+					y.await("a server has lifted", func() bool { return y.crane.started("lift") == 1 })
+				})
+				meanwhile(tr)
+				tr.record(tesselv1.Status_PROVISIONAL, "later")
+				tr.heal()
+				time.Sleep(10 * time.Second)
+				require.Equal(t, 1, y.crane.started("lift"))
+				require.True(t, tr.awaitState(id, inDoubt).Reopened)
+				tr.requireNewWorkGoesOn()
+				require.Equal(t, []string{"lift", "later", "new"}, tr.events())
+				require.Empty(t, tr.rejectedEvents())
+			})
+		})
+	}
+}
+
+func TestATractorDoesNotRepeatWhatItDidInAbandonedSteps(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		queued := tr.request("queued", &tesselv1.Call{Target: "crane", Data: []byte("queued")})
+		queued.QueueSeconds = 3600
+		_, err := y.client.Send(y.ctx, queued)
+		require.NoError(t, err)
+		y.loseWhatFollows(func() {
+			tr.heal()
+			y.await("it has lifted", func() bool { return y.crane.started("queued") == 1 })
+		})
+		time.Sleep(10 * time.Second)
+		require.Equal(t, 1, y.crane.started("queued"))
+		receipt, err := tr.Send(y.ctx, queued)
+		require.NoError(t, err)
+		require.True(t, tr.awaitState(receipt.Commitments[0], inDoubt).Reopened)
+		tr.requireNewWorkGoesOn()
+	})
+}
+
+func TestATractorThatNeverPausesTakesItsSubjectUpAfterAnAbandonment(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		y.Kill("yard1", "yard2")
+		time.Sleep(3 * time.Second)
+		y.Net.SetDelay(tr.machine, fault.Anyone, 100*time.Millisecond)
+		ctx, stop := context.WithCancel(y.ctx)
+		var senders sync.WaitGroup
+		defer senders.Wait()
+		defer stop()
+		senders.Go(func() {
+			for i := 0; syncx.Sleep(ctx, 20*time.Millisecond); i++ {
+				senders.Go(func() { _, _ = tr.Send(ctx, tr.request(fmt.Sprint(i))) })
+			}
+		})
+		y.abandon()
+		time.Sleep(10 * time.Second)
+		tr.awaitState(tr.promise(tesselv1.Status_SAVED, "new"), fulfilled)
+		require.Empty(t, tr.rejectedEvents())
+	})
+}
 
 func TestATractorGoesOnAfterStepsThatItUploadedWereAbandoned(t *testing.T) {
 	for name, meanwhile := range map[string]func(*tractor){
@@ -26,6 +129,10 @@ func TestATractorGoesOnAfterStepsThatItUploadedWereAbandoned(t *testing.T) {
 				y.Kill("yard3")
 				time.Sleep(time.Second)
 				meanwhile(tr)
+				retry := tr.request("given up 0")
+				if name == "dock" { // It ran on a server, so only its date can show that.
+					retry.FirstSentUnixMs = time.Now().UnixMilli()
+				}
 				for i := range 3 {
 					tr.call(fmt.Sprint("given up ", i))
 				}
@@ -36,17 +143,16 @@ func TestATractorGoesOnAfterStepsThatItUploadedWereAbandoned(t *testing.T) {
 				if name == "offline" {
 					tr.record(tesselv1.Status_PROVISIONAL, "offline")
 				}
-				_, err := y.Client().Admin().AbandonServers(y.ctx, &tesselv1.AbandonRequest{Servers: []string{"yard1", "yard2"}, Yes: true})
-				require.NoError(t, err)
+				y.abandon()
 				time.Sleep(20 * time.Second)
 				require.Equal(t, tesselv1.Status_SAVED, tr.call("afterwards").Status)
-				// What was given up runs again, and is not answered with a position that is now another step's.
-				for _, id := range []string{"given up 0", "kept"} {
-					_, err = tr.Send(tr.ctx, tr.request(id))
-					require.NoError(t, err)
-				}
+				// What was given up does not run again, and is not answered with a position that is now another step's.
+				_, err := tr.Send(tr.ctx, retry)
+				require.True(t, refusal.Is(err, refusal.Superseded), err)
+				_, err = tr.Send(tr.ctx, tr.request("kept"))
+				require.NoError(t, err)
 				time.Sleep(time.Second)
-				require.Equal(t, []string{"kept", "afterwards", "given up 0"}, tr.events())
+				require.Equal(t, []string{"kept", "afterwards"}, tr.events())
 				require.Equal(t, "t1", tr.describe().Holder.GetName())
 			})
 		})

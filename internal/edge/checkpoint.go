@@ -26,7 +26,7 @@ func (l *ledger) checkpoint() *pb.Checkpoint {
 	now := l.Env.Clock.Uptime()
 	c := &pb.Checkpoint{
 		Format: checkpointFormat, Offset: l.end, Progress: &pb.Progress{Offset: l.synced, Saved: l.saved},
-		Base: &pb.Base{Rest: l.unlearnt, EpochFloor: l.epochFloor, Forcings: l.forcings, SiteFormat: l.siteFormat, Reserved: maps.Clone(l.reserved)}, Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
+		Base: &pb.Base{Rest: l.unlearnt, EpochFloor: l.epochFloor, Forcings: l.forcings, AbandonedUnixMs: l.abandonedUnixMS, SiteFormat: l.siteFormat, Reserved: maps.Clone(l.reserved)}, Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
 		Requests: l.requests.list(now), Marks: l.seen.List(now), Forgotten: l.forgotten, Restored: l.restored, Salvaged: l.salvaged,
 		Queued: l.queued.list(), LostEpoch: l.lostEpoch,
 	}

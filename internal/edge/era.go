@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -21,16 +22,34 @@ func (r *siteRoutes) hear(era uint64) {
 	}
 }
 
+func (r *siteRoutes) setDate(unixMS int64) {
+	for old := r.Load(); unixMS != old.GetDateUnixMs(); old = r.Load() {
+		routes := old.CloneVT()
+		routes.DateUnixMs = unixMS
+		r.CompareAndSwap(old, routes)
+	}
+}
+
 // era is that of the history which the tractor's chain and its memory of ids belong to.
 func (l *ledger) era() uint64 { return l.epochFloor + lane.FirstEra }
+
+// mayHaveLost is the answer to an id that the tractor does not know, if a restore or an abandonment may be why. Otherwise it is nil.
+func (l *ledger) mayHaveLost(req *tesselv1.SendRequest) *tesselv1.Receipt {
+	return cmp.Or(lane.Forgotten(l.era(), req.RequestId, req.FirstSentUnixMs), lane.Abandoned(l.abandonedUnixMS, l.era(), req.RequestId, req.FirstSentUnixMs))
+}
 
 // currentRoutes takes in what the ledger has heard.
 func (t *Tractor) currentRoutes() *tesselv1.Routes {
 	l := t.ledger
 	l.mu.Lock()
 	era := max(l.era(), l.heardFloor+lane.FirstEra)
+	var date int64
+	if l.claims() { // Only a base tells of an abandonment, so a tractor that forwards would give a date from before it.
+		date = lane.Date(era, l.abandonedUnixMS)
+	}
 	l.mu.Unlock()
 	t.routes.hear(era)
+	t.routes.setDate(date)
 	return t.routes.Load()
 }
 

@@ -48,6 +48,8 @@ type ledger struct {
 	leaseUntil, quietUntil time.Duration
 	// releaseWanted says that a commitment waits for the tractor to be in touch.
 	releaseWanted bool
+	// windingUp says that requests go to the site, so that the upload of a chain that is to end can catch up.
+	windingUp bool
 	// stopping says that nothing more may be released.
 	stopping bool
 	// inboxBehind says that the shard's inbox has more than was stocked.
@@ -87,8 +89,9 @@ type durable struct {
 	// Until claimedAt is saved the subject may not be the tractor's, so it records nothing more.
 	claimedAt uint64
 	ousted    bool
-	// forcings is as in the last base.
-	forcings uint64
+	// These are as in the last base.
+	forcings        uint64
+	abandonedUnixMS int64
 	// siteFormat is as in pb.Base.
 	siteFormat uint32
 	// lostEpoch is as in pb.Loss.
@@ -200,11 +203,14 @@ func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied 
 // applyBase takes a base whose tail is whole, and encoded.
 func (l *ledger) applyBase(base *pb.Base) {
 	now := l.Env.Clock.Uptime()
+	if base.EpochFloor == l.epochFloor && base.AbandonedUnixMs > l.abandonedUnixMS {
+		l.requests.supersede(base.Rest.GetThrough()) // The base brings back those that are left.
+	}
 	if base.EpochFloor != l.epochFloor || base.Forcings != l.forcings {
-		l.requests.keepOnlyRejected()
+		l.requests.keepOnlyUnsaved()
 	}
 	l.epochFloor, l.restored, l.unlearnt, l.forgotten = base.EpochFloor, false, base.Rest, 0
-	l.reserved, l.forcings = base.Reserved, base.Forcings
+	l.reserved, l.forcings, l.abandonedUnixMS = base.Reserved, base.Forcings, base.AbandonedUnixMs
 	clear(l.queued)
 	l.applyFormat(base.SiteFormat)
 	// Oldest first, since the first result of a request that ran twice stands.
@@ -293,7 +299,7 @@ func (l *ledger) lose(loss *pb.Loss) {
 	loss.Saved = l.saved
 	l.applyLoss(loss)
 	l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Loss{Loss: loss}}, nil)
-	l.run = 0
+	l.run, l.windingUp = 0, false
 	l.passVerdicts()
 	l.changed.Fire()
 }
@@ -309,6 +315,7 @@ func (l *ledger) setOnline(online bool) {
 	l.mu.Lock()
 	defer l.unlock()
 	if l.online = online; !online {
+		l.windingUp = false
 		l.stopHoping(time.Time{})
 	}
 	l.changed.Fire()

@@ -126,7 +126,7 @@ func (l *ledger) outcome(name string, sequence uint64) *pb.Outcome {
 func repeat(known *pb.Outcome, name string, digest uint64) *tesselv1.Receipt {
 	switch {
 	case known.Superseded:
-		return refusal.Receipt(refusal.New(refusal.Superseded, "the request's lane has gone on to a later request"))
+		return refusal.Receipt(refusal.New(refusal.Superseded, "the request's lane has gone on to a later request, or its step was lost with abandoned servers"))
 	case known.Digest != digest:
 		return refusal.Receipt(shard.Conflict(known, name, digest))
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 )
 
-const quietCause = "an earlier run may still start an action: this tractor was taken over, or has a new or copied disk, or cannot identify its hardware"
+const quietCause = "an earlier run may still start an action: this tractor was taken over, or has a new or copied disk, or cannot identify its hardware, or its site has abandoned servers"
 
 func (l *ledger) setQuiet(ms uint64) {
 	span := time.Duration(ms) * time.Millisecond

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // requestOverhead is about what a remembered request costs beyond its id and receipt.
@@ -58,7 +59,7 @@ func (m *requestMemory) outcome(name string, sequence uint64) *pb.Outcome {
 	switch known := m.get(name, sequence); {
 	case known == nil || known.Receipt.Status == tesselv1.Status_REJECTED || known.Id.Sequence < sequence:
 		return nil
-	case known.Id.Sequence > sequence:
+	case known.Id.Sequence > sequence, known.Receipt.Position == 0:
 		return &pb.Outcome{Superseded: true}
 	default:
 		return &pb.Outcome{Receipt: known.Receipt, Digest: known.Digest}
@@ -70,9 +71,9 @@ func (m *requestMemory) passed(name string, sequence uint64) bool {
 	return m.get(name, sequence).GetId().GetSequence() > sequence
 }
 
-// add lets the first result of a request stand.
+// add lets the first result of a request stand, unless that was lost.
 func (m *requestMemory) add(r *pb.Remembered, now time.Duration) {
-	if m.outcome(r.Id.Name, r.Id.Sequence) == nil {
+	if known := m.outcome(r.Id.Name, r.Id.Sequence); known == nil || known.Superseded && !m.passed(r.Id.Name, r.Id.Sequence) {
 		m.put(keyOf(r.Id.Name, r.Id.Sequence), r, now-time.Duration(r.AgeSeconds)*time.Second)
 	}
 }
@@ -94,10 +95,22 @@ func (m *requestMemory) remove(key requestKey) {
 	}
 }
 
-// keepOnlyRejected forgets every answer of a history that was lost.
-func (m *requestMemory) keepOnlyRejected() {
+var errAbandoned = refusal.New(refusal.Superseded, "the request has run, and its step was lost with abandoned servers")
+
+// supersede keeps the requests that were saved after a position from running again. Their rows are left with no position.
+func (m *requestMemory) supersede(after uint64) {
 	for key, row := range m.rows {
-		if row.decode(key).Receipt.Status != tesselv1.Status_REJECTED {
+		if r := row.decode(key); row.position > after && r.Receipt.Status != tesselv1.Status_REJECTED {
+			r.Receipt = refusal.Receipt(errAbandoned)
+			m.put(key, r, row.at)
+		}
+	}
+}
+
+// keepOnlyUnsaved forgets every answer that names a place in a history which was lost.
+func (m *requestMemory) keepOnlyUnsaved() {
+	for key, row := range m.rows {
+		if row.position != 0 && row.decode(key).Receipt.Status != tesselv1.Status_REJECTED {
 			m.remove(key)
 		}
 	}

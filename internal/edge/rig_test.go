@@ -44,6 +44,8 @@ type yard struct {
 	crane  *crane
 	// restoredAt is in Unix milliseconds, and 0 unless the site was restored.
 	restoredAt uint64
+	// abandoned counts the abandonments.
+	abandoned uint64
 }
 
 func inYard(t *testing.T, seed uint64, test func(*testing.T, *yard), prepare ...func(*yard)) {
@@ -306,9 +308,9 @@ func (y *yard) Restore(file []byte) {
 	y.Site.Restore(file)
 }
 
-// follows reports whether an epoch is the next one, or the first since the restore.
+// follows reports whether an epoch is the next one, the first since the restore, or that of a base since the last abandonment.
 func (y *yard) follows(last, epoch uint64) bool {
-	return epoch == last+1 || last < y.restoredAt && y.restoredAt < epoch
+	return epoch == last+1 || epoch == last+1+y.abandoned || last < y.restoredAt && y.restoredAt < epoch
 }
 
 // journal reads the saved entries, and checks their chain and epochs.

@@ -154,7 +154,7 @@ func (t *Tractor) newOwnTrip(req *tesselv1.SendRequest) (r *trip, tell func(*tes
 
 func (t *Tractor) giveID(req *tesselv1.SendRequest) (tell func(*tesselv1.Receipt) *tesselv1.Receipt) {
 	id := t.lanes.TakeIn(t.currentRoutes().Era, subject.HashOf(req.Subject))
-	req.RequestId, req.Sequence = id.Name, id.Sequence
+	req.RequestId, req.Sequence, req.FirstSentUnixMs = id.Name, id.Sequence, 0
 	return func(receipt *tesselv1.Receipt) *tesselv1.Receipt { return t.lanes.Tell(id, receipt) }
 }
 
@@ -197,7 +197,7 @@ func (t *Tractor) route(r *trip) {
 		known = l.outcome(req.RequestId, req.Sequence)
 	}
 	doubted := ours && !r.fresh && req.RequestId != "" && known == nil && !l.covers(r.cleared) && l.doubts(req.RequestId, req.Sequence)
-	forgotten := lane.Forgotten(l.era(), req.RequestId, req.FirstSentUnixMs)
+	forgotten := l.mayHaveLost(req)
 	conflict, outlived := l.conflict(req), t.outlived(r)
 	switch {
 	case l.onDisk(known):
@@ -205,7 +205,7 @@ func (t *Tractor) route(r *trip) {
 		l.answer(&caller{receipt: receipt, first: r.first, verdict: r.verdict})
 	case outlived != nil:
 		defer r.refuse(outlived)
-	case !ours || !l.holds():
+	case !ours || !l.holds() || l.windingUp:
 		defer t.aside(r, t.forward)
 	case conflict != nil:
 		defer r.refuse(conflict)

@@ -91,7 +91,7 @@ func (s *steward) keep(ctx context.Context, now glance) (time.Duration, error) {
 	case standing.Authority.GetHolder().GetId() != now.run:
 		// This comes first, since the journal of a restored site is behind for good.
 		return retryPause, s.renew(ctx, now)
-	case standing.Position < now.saved && strict:
+	case standing.Position < now.saved && strict, standing.Authority.Stale:
 		s.giveUpChain(now)
 		return retryPause, nil
 	case standing.Position < now.saved:
@@ -112,17 +112,19 @@ func (s *steward) keep(ctx context.Context, now glance) (time.Duration, error) {
 	return pause, nil
 }
 
-// giveUpChain is for one whose saved steps a forced recovery has lost. If it has others, their upload ends it.
+// giveUpChain is for one from before a forced recovery. Its steps are uploaded first, since they may extend what is left.
 func (s *steward) giveUpChain(then glance) {
 	l := s.ledger
 	l.mu.Lock()
 	lost := l.still(then) && l.head == l.saved
 	if lost {
 		l.lose(new(pb.Loss))
+	} else if l.still(then) {
+		l.windingUp = l.inTouch()
 	}
 	l.unlock()
 	if lost {
-		s.cfg.Log.Warn("the site has given up steps that this tractor had synced, so it takes its subject up again")
+		s.cfg.Log.Warn("the site has abandoned servers, and may have lost steps, so this tractor takes its subject up again")
 		s.endRun()
 	}
 }

@@ -156,9 +156,11 @@ func (a *incarnation) decideRequest(r *request, place *corePlace) {
 	f := a.draftStep(r)
 	f.request = r
 	place.setComputing(true)
-	postponed := a.draft.Request(decide.Request{
-		ID: r.send.RequestId, Sequence: r.send.Sequence, Digest: r.digest, Command: r.send.Command, Data: r.send.Data,
-	})
+	asked := decide.Request{ID: r.send.RequestId, Sequence: r.send.Sequence, Digest: r.digest, Command: r.send.Command, Data: r.send.Data}
+	if r.send.FirstSentUnixMs != 0 && a.table.host.Format() >= 5 {
+		asked.FirstSentUnixMS = r.send.FirstSentUnixMs
+	}
+	postponed := a.draft.Request(asked)
 	if postponed != nil {
 		a.refuse(r, postponed)
 		return

@@ -39,8 +39,8 @@ func (b backend) Rerouted() <-chan struct{} {
 	return changed
 }
 
-func (b backend) Abandon(ctx context.Context, servers []string, yes bool) (*tesselv1.Abandonment, error) {
-	return b.node.rescuer.Abandon(ctx, servers, yes)
+func (b backend) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*tesselv1.Abandonment, error) {
+	return b.node.rescuer.Abandon(ctx, req)
 }
 
 func (b backend) Choose(id, except string) string {

@@ -40,6 +40,13 @@ func (g *groups) verdict(group uint32) recovery.Verdict {
 	return recovery.Sound
 }
 
+func (g *groups) rescued(group uint32) recovery.Shard {
+	if r := g.shards.Get(group); r != nil {
+		return r
+	}
+	return nil
+}
+
 // importing saves that a shard's state is a copy, before it is one.
 func (g *groups) importing(shard uint32, index uint64) error {
 	if g.disputed.has(shard) {

@@ -88,7 +88,7 @@ func TestAFindingFromBeforeAnAbandonmentCancelsNothing(t *testing.T) {
 		cancel := func(seen *tesselv1.Commitment) error {
 			_, err := api.ResolveCommitment(t.Context(), &tesselv1.ResolveCommitmentRequest{
 				Subject: porch, Id: seen.Id, State: tesselv1.CommitmentState_CANCELLED, By: "kim", Reason: "it never rang",
-				ReleasedAt: seen.Release.Position, Abandonments: &seen.Abandonments,
+				ReleasedAt: seen.Release.Position, Abandonments: &seen.Abandonments, EchoMs: owed().EchoMs,
 			})
 			return err
 		}

@@ -31,7 +31,7 @@ func (v *view) authority(row *pb.SubjectRow) *pb.Authority {
 	case run.Ended:
 		authority.PinnedTo = ""
 	default:
-		authority.Holder = &pb.Run{Id: row.Run, Host: run.Host}
+		authority.Holder, authority.Stale = &pb.Run{Id: row.Run, Host: run.Host}, run.Host.IsTractor() && v.unmarked(row)
 	}
 	return authority
 }
@@ -73,7 +73,7 @@ func (m *Machine) checkWriter(h *head, entry *tesselv1.Entry) *pb.Result {
 		return m.checkBegin(h, entry)
 	case m.holds(h, entry.Run) && entry.Epoch == h.Epoch:
 		return nil
-	case entry.Epoch > max(h.Epoch, m.restored.GetEpochFloor()) && m.live[h.Run] == nil && !m.run(entry.Run).GetEnded():
+	case entry.Epoch > m.lastEpoch(h) && m.live[h.Run] == nil && !m.run(entry.Run).GetEnded():
 		// It follows a begin that was refused, and the run may try again.
 		return brokenChain("epoch %d has not begun", entry.Epoch)
 	default:
@@ -83,7 +83,7 @@ func (m *Machine) checkWriter(h *head, entry *tesselv1.Entry) *pb.Result {
 
 func (m *Machine) checkBegin(h *head, entry *tesselv1.Entry) *pb.Result {
 	host, now, run := entry.Begin.Host, m.authority(h.SubjectRow), m.run(entry.Run)
-	last := max(h.Epoch, m.restored.GetEpochFloor())
+	last := m.lastEpoch(h)
 	switch {
 	case run.GetEnded(), entry.Epoch <= last:
 		return m.deny(h, entry.Run, "epoch %d of %s has begun already", entry.Epoch, h.subject)
@@ -93,7 +93,7 @@ func (m *Machine) checkBegin(h *head, entry *tesselv1.Entry) *pb.Result {
 		return m.deny(h, entry.Run, "%s is pinned to %s", h.subject, now.PinnedTo)
 	case now.Holder == nil && now.PinnedTo == "" && m.oustedTractor(h) == host.Name:
 		return m.deny(h, entry.Run, "%s was taken from %s, which must wait to be given it back", h.subject, host.Name)
-	case entry.Epoch != last+1:
+	case entry.Epoch != last+1 && (!host.IsTractor() || entry.Epoch != last+m.skippedEpochs(h)+1):
 		return brokenChain("epoch %d does not follow epoch %d", entry.Epoch, last)
 	case run != nil && !sameHost(run.Host, host):
 		return refuse(invalid("run %x was begun by another host, or with another lease", entry.Run))
@@ -149,7 +149,7 @@ func (h *head) pin(to string) {
 func (m *Machine) vacate(h *head, pinTo string) {
 	h.Run, h.AwaitsHost = 0, pinTo != "" && m.format >= 4
 	if h.pin(strings.Clone(pinTo)); h.AwaitsHost {
-		h.PinEpoch = max(h.Epoch, m.restored.GetEpochFloor())
+		h.PinEpoch = m.lastEpoch(h)
 	}
 	m.retries.hastenAllOf(h.subject)
 	if h.pending() || pinTo != "" {
@@ -169,6 +169,8 @@ func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
 		return m.deny(&head{SubjectRow: new(pb.SubjectRow)}, c.Run, "")
 	case c.Subject != "" && !m.holds(m.head(c.Subject), c.Run):
 		return m.deny(m.head(c.Subject), c.Run, "run %x does not hold %s", c.Run, c.Subject)
+	case c.Subject != "" && m.unmarked(m.head(c.Subject).SubjectRow):
+		return m.denyStale(m.head(c.Subject))
 	}
 	if c.Enrols != nil && m.format >= 4 {
 		return refuse(m.enrol(c))

@@ -315,7 +315,7 @@ func (d *draft) checkEcho() *tesselv1.Refusal {
 			least = max(least, EchoOf(d.commitments.find(change.Id).after.Commitment, change).MS)
 		}
 	}
-	if d.entry.EchoMs < least {
+	if d.entry.EchoMs < least && !d.stale {
 		return wrongState("the step may have been taken before a restore, and must have an echo of %d ms", least)
 	}
 	return nil

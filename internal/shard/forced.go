@@ -57,7 +57,8 @@ func (m *Machine) noteCut(d *draft) {
 		return
 	}
 	cut := &pb.Parcel{Position: d.entry.Position, Era: m.restored.GetEpochFloor(), Leaps: pb.Leaps(m.term)}
-	cut.Resumed = d.byTractor && (d.entry.Begin == nil || d.rebooted != 0)
+	// After a marking, what may be uploaded again is an echo, and all else is new.
+	cut.Resumed = d.byTractor && (d.entry.Begin == nil || d.rebooted != 0) && !m.unmarked(h.SubjectRow)
 	m.write(cutsKey(h.subject), &pb.Marks{Last: append(m.cuts(h.subject), cut)})
 	if h.Forcings = m.forcings; onlyRecords(d.entry) {
 		m.save(h)

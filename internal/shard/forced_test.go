@@ -6,10 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -56,37 +54,4 @@ func TestAMessageThatAnAbandonedStepMayHaveSentAwaitsARuling(t *testing.T) {
 			})
 		}
 	}
-}
-
-// afterLostChain returns a receiver's inbox. A tractor's request "lost" had told it something, and was abandoned.
-// The tractor has then taken its subject up again, and handled another request.
-func afterLostChain(t *testing.T, request string) []*tesselv1.InboxItem {
-	const afterRejection = secondBoot + 1
-	lost, survivor, receiver := newRig(t), newRig(t), newRig(t)
-	anew := func(r *rig, run uint64) *pb.Command {
-		return r.step(job, &entry{Run: run, Epoch: 2, Begin: &tesselv1.Begin{Host: hostOf(firstBoot)}})
-	}
-	tell := func(r *rig, command string) *pb.Command {
-		handled := &tesselv1.Handled{Id: &tesselv1.RequestID{Name: command}, Digest: chain.Digest(job, command, nil)}
-		return r.step(job, &entry{Request: handled, Messages: []*tesselv1.Message{{To: other, Command: command}}})
-	}
-	lost.ok(lost.begin(job, firstBoot))
-	survivor.ok(survivor.begin(job, firstBoot))
-	lost.ok(anew(lost, secondBoot))
-	lost.ok(tell(lost, "lost"))
-	receiver.ok(st.Deliver(lost.fronts()[0]))
-
-	require.Equal(t, pb.Verdict_ACCEPTED, survivor.forced(anew(survivor, afterRejection)).Verdict)
-	require.Equal(t, pb.Verdict_ACCEPTED, survivor.forced(tell(survivor, request)).Verdict)
-	receiver.ok(st.Deliver(survivor.fronts()[0]))
-	return receiver.inbox(other)
-}
-
-func TestATractorsNewMessageAfterItsLostStepsWereRejectedIsNotHeld(t *testing.T) {
-	knownbug.Expect(t, "it is parked as a repeat")
-	require.Len(t, afterLostChain(t, "new"), 2, "it is parked as a repeat")
-}
-
-func TestTheMessageOfAnAbandonedRequestThatATractorRunsAgainIsHeld(t *testing.T) {
-	require.Len(t, afterLostChain(t, "lost"), 1)
 }

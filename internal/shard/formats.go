@@ -28,7 +28,10 @@ const ()
 const ()
 
 // Restores and forced recoveries.
-const ()
+const (
+	// Work that is pending at an abandonment is an echo. Only this rule writes an AbandonedRow, so what goes by that row needs no other test.
+	abandonmentsEcho rule = 5
+)
 
 // Snapshots and comparisons.
 const (

@@ -11,13 +11,13 @@ import (
 type table byte
 
 const (
-	clockTable    table = 'T' // → the shard's clock
+	clockTable    table = 'T' // → the shard's clock, and from format 5 the wall clock of its last batch
 	outageTable   table = 'O' // → that clock at the last outage that no server timed
 	rulesTable    table = 'V' // → the newest format of batch that was applied, if above the first
 	trailTable    table = 'J' // → the sum of all writes since format 4
 	upgradedTable table = 'B' // →, if the shard had subjects before format 4
 	segmentTable  table = 'S' // → the number of the last sealed entry; and ordinal → Segment
-	restoreTable  table = 'F' // → the latest Restoration
+	restoreTable  table = 'F' // → the latest Restoration; 'a' → AbandonedRow
 
 	liveRunTable    table = 'L' // run → RunRow
 	endedRunTable   table = 'E' // run → RunRow

@@ -73,6 +73,8 @@ type Machine struct {
 	// runs has the live ones, and those in yielded.
 	runs, yielded []*pb.Run
 	rules         uint32
+	// reachedUnixMS is the wall clock of the last batch that had one, or 0 before format 5. Any history that the shard loses comes after it.
+	reachedUnixMS int64
 	// mirrors says that this is a Mirror's machine.
 	mirrors bool
 	// spare is nil between calls of Apply.
@@ -88,6 +90,7 @@ func Open(tables Reader) (*Machine, error) {
 	err := guard(func() {
 		m.assemble(newView(tables))
 		m.loadRules()
+		m.loadReached()
 		m.loadTrail()
 		m.loadArchived()
 		m.loadRuns()
@@ -123,15 +126,15 @@ func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (App
 		m.history.excerpts = nil
 	}()
 	err := guard(func() {
-		clock, sum := m.clock, m.trail.sum
+		clock, reached, sum := m.clock, m.reachedUnixMS, m.trail.sum
 		m.applied.Results = make([][]*pb.Result, len(batches))
 		for i, batch := range batches {
 			m.applied.Results[i] = m.applyBatch(batch, cacheBytes)
 		}
 		// Replicas differ in how many batches they apply at once, so these writes leave no trail.
 		m.trail.counts = false
-		if m.clock != clock {
-			m.put(clockTable.key(), encodeNumber(m.clock))
+		if m.clock != clock || m.reachedUnixMS != reached {
+			m.saveClocks()
 		}
 		if m.trail.sum != sum {
 			m.put(trailTable.key(), encodeNumber(m.trail.sum))
@@ -146,6 +149,20 @@ func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (App
 
 // Clock is the shard's clock, in milliseconds.
 func (m *Machine) Clock() uint64 { return m.clock }
+
+func (m *Machine) loadReached() {
+	if row, _ := m.get(clockTable.key()); len(row) > numberBytes {
+		m.reachedUnixMS = int64(decodeNumber(row[numberBytes:]))
+	}
+}
+
+func (m *Machine) saveClocks() {
+	row := rowKey{}.number(m.clock)
+	if m.reachedUnixMS != 0 {
+		row = row.number(uint64(m.reachedUnixMS))
+	}
+	m.put(clockTable.key(), row)
+}
 
 // HeadBytes is about how much memory the cached heads take.
 func (m *Machine) HeadBytes() int {
@@ -170,6 +187,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 		m.restore(batch.Restore, earlierRules)
 	}
 	m.recallRestoration(batch)
+	m.followAbandonment(batch)
 	results := make([]*pb.Result, len(batch.GetCommands()))
 	m.applied.Appended = slices.Grow(m.applied.Appended, len(results))
 	for done := 0; done < len(results); {

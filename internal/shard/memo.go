@@ -22,6 +22,8 @@ type Memo struct {
 	// trials counts the rows of trialTable, by a hash of their subjects. Copies share it, so they may miss a trial that has ended since.
 	trials   *[4096]atomic.Int32
 	restored *pb.Restoration
+	// abandoned is never changed, only replaced.
+	abandoned *pb.AbandonedRow
 }
 
 // Memo returns a copy.
@@ -31,7 +33,7 @@ func (m *Machine) Memo() Memo { return *m.memo }
 func (k Memo) Query(tables Reader, q *pb.Query) (*pb.Answer, error) { return query(tables, &k, q) }
 
 func (m *Machine) loadMemo() {
-	kept := &Memo{trials: new([4096]atomic.Int32), restored: m.restoration()}
+	kept := &Memo{trials: new([4096]atomic.Int32), restored: m.restoration(), abandoned: m.abandonment()}
 	m.scanUnder(trialTable.key(), func(rest, _ []byte) bool {
 		subject, _ := cutText(rest)
 		kept.trialsOf(subject).Add(1)

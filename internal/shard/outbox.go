@@ -125,6 +125,9 @@ func (m *Machine) commitParcels(d *draft) {
 		if out.parcel.Era = m.restored.GetEpochFloor(); m.format >= 4 && out.queue.kind == toSubject {
 			out.parcel.Leaps = pb.Leaps(m.term)
 		}
+		if out.queue.kind == toSubject && m.follows(abandonmentsEcho) {
+			out.parcel.WrittenUnixMs = m.reachedUnixMS
+		}
 		if out.queue.abroad() {
 			d.head.Leaps = out.parcel.Leaps
 		}
@@ -206,6 +209,9 @@ func (v *view) front(q queue, ends span) *pb.Parcels {
 	}
 	room := page{items: frontItems, bytes: frontBytes}
 	v.parcels(q, ends, func(parcel *pb.Parcel) bool {
+		if front.GetToForcings() == 0 {
+			parcel.WrittenUnixMs = 0
+		}
 		return gather(&room, &front.Parcels, parcel)
 	})
 	if q.kind == toSubject && slices.ContainsFunc(front.Parcels, func(p *pb.Parcel) bool { return p.Era > 0 || p.Leaps > 0 }) {

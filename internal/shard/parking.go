@@ -227,14 +227,12 @@ func (v *view) heldByFirstRelease(h *head) bool {
 	return host.IsTractor() && version.Of(host.Version) == version.First
 }
 
-// echoParked marks all parked items, as they may have been decided after a backup. A timer's echo is in its own row.
-func (m *Machine) echoParked(again reecho) {
-	for _, subject := range m.subjectsIn(parkedTable.key()) {
-		for key, row := range rowsUnder[tesselv1.Parked](m.view, parkedTable.of(subject)) {
-			if row.Item.GetTimer() == nil {
-				row.Item.EchoMs, row.Item.EchoUntilUnixMs = again.of(row.Item)
-				m.write(rowKey(key), row)
-			}
+// echoParked marks a subject's parked items, as lost steps may have decided them. A timer's echo is in its own row.
+func (m *Machine) echoParked(h *head, again reecho) {
+	for key, row := range rowsUnder[tesselv1.Parked](m.view, parkedTable.of(h.subject)) {
+		if row.Item.GetTimer() == nil {
+			row.Item.EchoMs, row.Item.EchoUntilUnixMs = again.of(row.Item)
+			m.write(rowKey(key), row)
 		}
 	}
 }

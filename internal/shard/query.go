@@ -219,6 +219,7 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 		image.Commitments = append(image.Commitments, c)
 		return true
 	})
+	v.noteAbandonment(h, image)
 	v.timers(h, func(set *tesselv1.SetTimer) bool {
 		image.Timers = append(image.Timers, set)
 		return true

@@ -183,7 +183,13 @@ func (m *Machine) draftRequest(d *draft) *pb.Result {
 		// It ran on a tractor while a copy waited in the inbox, which must now leave without running.
 		return refuse(AnsweredAt(position))
 	}
-	if !d.request.any() || d.taken.GetRequest() != nil || d.byTractor {
+	if d.taken.GetRequest() != nil || d.byTractor {
+		return nil
+	}
+	if !d.request.any() {
+		if receipt := m.mayHaveLost(handled.Id, d.firstSentUnixMS); receipt != nil {
+			return &pb.Result{Verdict: pb.Verdict_DUPLICATE, Refusal: receipt.Refusal, Receipt: receipt}
+		}
 		return nil
 	}
 	receipt, refused := m.repeat(d.head, handled.Id, handled.Digest, d.request)
@@ -278,6 +284,9 @@ func (m *Machine) queueRequest(p *pb.Post) (*tesselv1.Receipt, *tesselv1.Refusal
 			m.keepQueued(h, request.Id, known.parked)
 		}
 		return m.repeat(h, request.Id, digest, known)
+	}
+	if receipt := m.mayHaveLost(request.Id, p.FirstSentUnixMs); receipt != nil {
+		return receipt, receipt.Refusal
 	}
 	if refused := m.checkInTime(p); refused != nil {
 		return nil, refused

@@ -56,9 +56,11 @@ func (m *Machine) restores() []*pb.Restoration {
 	return append(slices.Clone(m.restored.Earlier), last)
 }
 
-// reecho gives the fields of pending work's echo after a restore.
+// reecho gives the fields of pending work's echo after a restore or an abandonment.
 type reecho struct {
 	echo Echo
+	// sinceUnixMS is when the history that was lost began.
+	sinceUnixMS int64
 	// earlierUntilUnixMS ends the echoes of the restore before, if they do not say.
 	earlierUntilUnixMS int64
 }
@@ -69,11 +71,17 @@ func (r reecho) of(work echoing) (ms uint64, untilUnixMS int64) {
 	return had.Join(r.echo).Fields()
 }
 
+// markTimer takes the timer's wait off the echo.
+func (r reecho) markTimer(set *tesselv1.SetTimer) {
+	r.echo = r.echo.after(set.Timer.Due.AsTime().UnixMilli() - r.sinceUnixMS)
+	set.EchoMs, set.EchoUntilUnixMs = r.of(set)
+}
+
 // restore ends every run, and marks all pending work as an echo. backupRules is the newest format that the backup had applied.
 func (m *Machine) restore(r *pb.Restoration, backupRules uint32) {
-	again := reecho{echo: Echo{MS: echoOfRestore(r).MS}}
+	again := reecho{echo: Echo{MS: echoOfRestore(r).MS}, sinceUnixMS: r.TakenUnixMs}
 	if r = r.CloneVT(); m.format >= 4 {
-		again, r.Earlier = reecho{echoOfRestore(r), m.restored.GetUntilUnixMs()}, m.restores()
+		again, r.Earlier = reecho{echoOfRestore(r), r.TakenUnixMs, m.restored.GetUntilUnixMs()}, m.restores()
 		r.Awaited = slices.Clone(m.restored.GetAwaited())
 		r.AfterUpgrade = backupRules >= 4 && (m.restored == nil || m.restored.AfterUpgrade)
 	}
@@ -84,25 +92,18 @@ func (m *Machine) restore(r *pb.Restoration, backupRules uint32) {
 	}
 	m.setRestoration(r)
 	m.setArchived(r.Archived)
-	for _, subject := range m.subjectsIn(pendingTable.key()) {
-		m.echoPending(m.head(subject), again)
-		m.heads.endCommand()
-	}
-	m.echoRetries(again)
-	m.echoParked(again)
-	for _, subject := range m.subjectsIn(queueTable.key()) {
-		m.echoOutbox(m.head(subject), again)
-		m.heads.endCommand()
-	}
-	for _, subject := range m.subjectsIn(timerTable.key()) {
-		for key, set := range rowsUnder[tesselv1.SetTimer](m.view, timerTable.of(subject)) {
-			fromDue := again
-			fromDue.echo = again.echo.after(set.Timer.Due.AsTime().UnixMilli() - r.TakenUnixMs)
-			set.EchoMs, set.EchoUntilUnixMs = fromDue.of(set)
-			m.fileEcho(subject, nil, set)
-			m.write(rowKey(key), set)
+	markAll := func(index table, mark func(*head, reecho)) {
+		for _, subject := range m.subjectsIn(index.key()) {
+			mark(m.head(subject), again)
+			m.heads.endCommand()
 		}
 	}
+	markAll(pendingTable, m.echoInbox)
+	markAll(pendingTable, m.echoUnsettled)
+	m.echoRetries(again)
+	markAll(parkedTable, m.echoParked)
+	markAll(queueTable, m.echoOutbox)
+	markAll(timerTable, m.echoTimers)
 	for _, run := range m.runs {
 		if m.live[run.Id] == nil {
 			m.endYielded(run.Id, describeRestoration(r))
@@ -137,7 +138,15 @@ func rowsUnder[T any, P decodable[T]](v *view, prefix rowKey) iter.Seq2[string, 
 	}
 }
 
-func (m *Machine) echoPending(h *head, again reecho) {
+func (m *Machine) echoTimers(h *head, again reecho) {
+	for key, set := range rowsUnder[tesselv1.SetTimer](m.view, timerTable.of(h.subject)) {
+		again.markTimer(set)
+		m.fileEcho(h.subject, nil, set)
+		m.write(rowKey(key), set)
+	}
+}
+
+func (m *Machine) echoInbox(h *head, again reecho) {
 	for key, item := range rowsUnder[tesselv1.InboxItem](m.view, inboxTable.of(h.subject)) {
 		switch {
 		case item.GetEndEcho() != nil: // It is a finding about an earlier restore.
@@ -148,6 +157,9 @@ func (m *Machine) echoPending(h *head, again reecho) {
 			m.write(rowKey(key), item)
 		}
 	}
+}
+
+func (m *Machine) echoUnsettled(h *head, again reecho) {
 	m.commitments.amendUnsettled(h, func(row *commitment.Record) bool {
 		row.Commitment.EchoMs, row.Commitment.EchoUntilUnixMs = again.of(row.Commitment)
 		return true

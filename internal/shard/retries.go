@@ -146,25 +146,40 @@ func handlerRetry(id string, failures uint32) *tesselv1.InboxItem {
 
 // echoRetries marks the settled commitments whose handlers are yet to succeed, as they may have after a backup.
 func (m *Machine) echoRetries(again reecho) {
-	owed := map[retry]bool{}
-	m.scanUnder(retryTable.key().tag(retryAlarm), func(rest, _ []byte) bool {
-		subject, id := cutText(rest)
-		owed[retry{retryAlarm, subject, string(id)}] = true
-		return true
-	})
+	owed := m.owedRetries(nil)
 	m.scanUnder(dueTable.key(), func(rest, _ []byte) bool {
 		if subject, alarm := cutText(rest[numberBytes:]); alarm[0] == retryAlarm {
 			owed[retry{retryAlarm, subject, string(alarm[1:])}] = true
 		}
 		return true
 	})
-	m.scanUnder(inboxTable.key(), func(rest, value []byte) bool {
+	m.echoSettled(owed, again)
+}
+
+// echoRetriesOf is echoRetries for one subject. It leaves out the alarms of the first rules, which last for minutes.
+func (m *Machine) echoRetriesOf(h *head, again reecho) {
+	m.echoSettled(m.owedRetries(rowKey{}.text(h.subject)), again)
+}
+
+// owedRetries gives the commitments whose handlers are to run again, for the subjects whose keys start so.
+func (v *view) owedRetries(subjects rowKey) map[retry]bool {
+	owed := map[retry]bool{}
+	retries, inboxes := append(retryTable.key().tag(retryAlarm), subjects...), append(inboxTable.key(), subjects...)
+	v.scan(retries, retries.end(), func(key, _ []byte) bool {
+		owed[cutRetry(key[1:])] = true
+		return true
+	})
+	v.scan(inboxes, inboxes.end(), func(key, value []byte) bool {
 		if asked := decode[tesselv1.InboxItem](value).GetHandlerRetry(); asked != nil {
-			subject, _ := cutText(rest)
+			subject, _ := cutText(key[1:])
 			owed[retry{retryAlarm, subject, asked.Commitment}] = true
 		}
 		return true
 	})
+	return owed
+}
+
+func (m *Machine) echoSettled(owed map[retry]bool, again reecho) {
 	for r := range owed {
 		if row := m.commitments.named(r.subject, r.name); !isUnsettled(row) {
 			row.Commitment.EchoMs, row.Commitment.EchoUntilUnixMs = again.of(row.Commitment)

@@ -19,6 +19,8 @@ type draft struct {
 	entry *tesselv1.Entry
 	// A tractor cannot know what reached the shard while it was away.
 	byTractor bool
+	// stale says that its tractor's chain is from before an abandonment.
+	stale bool
 	// firstRules is as in Machine.
 	firstRules bool
 	// mayWait says that its writer keeps the step if there is no room for it yet.
@@ -29,14 +31,15 @@ type draft struct {
 	rebooted uint64
 	// retried is the commitment whose failed handler this step runs again.
 	retried string
-	// granted is as in pb.Step.
-	granted     string
-	taken       *tesselv1.InboxItem
-	request     memory
-	commitments edits[commitment.Record]
-	room        *recordRoom
-	timers      edits[tesselv1.SetTimer]
-	parcels     []outgoing
+	// granted and firstSentUnixMS are as in pb.Step.
+	granted         string
+	firstSentUnixMS int64
+	taken           *tesselv1.InboxItem
+	request         memory
+	commitments     edits[commitment.Record]
+	room            *recordRoom
+	timers          edits[tesselv1.SetTimer]
+	parcels         []outgoing
 }
 
 // step judges a step that is not in a batch by itself.
@@ -74,7 +77,7 @@ func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
 	}
 	d := m.spare.newDraft()
 	d.head, d.entry, d.mayWait, d.live, d.firstRules = h, entry, mayWait, m.live, m.firstRules
-	d.granted = step.Granted
+	d.granted, d.firstSentUnixMS = step.Granted, step.FirstSentUnixMs
 	d.byTractor = m.live[entry.Run].GetHost().IsTractor()
 	if entry.Begin != nil {
 		d.byTractor = entry.Begin.Host.IsTractor()
@@ -82,6 +85,7 @@ func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
 			d.rebooted = h.Run
 		}
 	}
+	m.takeUpOrStale(d)
 	if denied := m.check(d); denied != nil {
 		return denied
 	}
@@ -130,6 +134,9 @@ func (m *Machine) check(d *draft) *pb.Result {
 	}
 	m.draftTimers(d)
 	m.draftMessages(d)
+	if d.stale {
+		m.echoStale(d)
+	}
 	refused := cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), m.checkOutboxRoom(d))
 	if refused == nil && d.mayWait {
 		return d.holdBack()
@@ -168,6 +175,7 @@ func (m *Machine) commit(d *draft, link Link) {
 	m.commitParcels(d)
 	// After the commitments, since a reboot changes the rows that were drafted.
 	if entry.Begin != nil {
+		m.endStaleChain(d)
 		m.begin(h, entry)
 	}
 	if entry.HandOver != nil {

@@ -32,7 +32,9 @@ func (v *view) leaseStart(run *pb.RunRow) uint64 {
 
 func (v *view) standing(h *head, q *pb.GetStanding) *pb.Answer {
 	s := &pb.Standing{Authority: v.authority(h.SubjectRow), Position: h.position, QuietMs: v.quiet(h), EpochFloor: v.restoration().GetEpochFloor()}
-	if s.Authority.Holder.GetHost().IsTractor() {
+	if s.Authority.Stale { // What it took would count as an echo.
+		s.Inbox, s.QuietMs = new(pb.Inbox), max(s.QuietMs, staleQuiet(s.Authority.Holder.Host))
+	} else if s.Authority.Holder.GetHost().IsTractor() {
 		s.Inbox = v.inbox(h, q.InboxAfter, pageOf(0))
 		v.addSettled(h, s)
 		s.MoveWaits = q.Version >= 5 && v.waiting(h, aboutMove()) != nil
@@ -86,7 +88,10 @@ func (v *view) base(h *head, q *pb.GetBase) *pb.Answer {
 	}
 	image := v.load(h, new(pb.Load)).GetImage()
 	image.Inbox = nil
-	base := &pb.Base{Image: image, EpochFloor: v.restoration().GetEpochFloor(), Reserved: v.reserved(h)}
+	if skipped := v.skippedEpochs(h); skipped > 0 {
+		image.EpochFloor = v.lastEpoch(h) + skipped
+	}
+	base := &pb.Base{Image: image, EpochFloor: v.restoration().GetEpochFloor(), Reserved: v.reserved(h), AbandonedUnixMs: v.abandonment().GetUnixMs()}
 	stretch := &pb.Recall{Subject: h.subject, Through: h.position, Version: q.Version}
 	// Otherwise the tractor's position is one of another history.
 	if q.EpochFloor == base.EpochFloor {

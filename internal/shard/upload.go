@@ -19,6 +19,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	}
 	var result *pb.Result
 	var spared, tookIDs []uint64
+	var quiet uint64
 	h, previous := m.head(u.Subject), chain.Hash{}
 	copy(previous[:], u.PreviousHash)
 	step := &pb.Step{Subject: u.Subject, PreviousHash: previous[:]}
@@ -40,7 +41,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 			return nil
 		}
 		if answer.GetVerdict() != pb.Verdict_ACCEPTED {
-			answer.SavedEntries, answer.Spared, answer.TookIds = uint32(i), spared, tookIDs
+			answer.SavedEntries, answer.Spared, answer.TookIds, answer.QuietMs = uint32(i), spared, tookIDs, quiet
 			if answer.HeldBack || m.behindHeldBack(h, u, entry, answer.Verdict) {
 				return answer
 			}
@@ -57,6 +58,9 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 		}
 		result = cmp.Or(answer, result)
 		saved := &m.spare.entry.entry
+		if m.wasStale(h, saved) {
+			quiet = staleQuiet(m.run(saved.Run).GetHost())
+		}
 		if m.wasSpared(h, saved) {
 			spared = append(spared, saved.Position)
 		}
@@ -77,9 +81,9 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	for _, report := range u.Reports {
 		m.report(u.Subject, report)
 	}
-	if spared != nil || tookIDs != nil {
+	if spared != nil || tookIDs != nil || quiet > 0 {
 		result = cmp.Or(result, new(pb.Result))
-		result.Spared, result.TookIds = spared, tookIDs
+		result.Spared, result.TookIds, result.QuietMs = spared, tookIDs, max(result.QuietMs, quiet)
 	}
 	return result
 }
@@ -144,8 +148,8 @@ func onlyBegins(e *tesselv1.Entry) bool {
 func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.CommitmentChange) {
 	row := m.commitments.find(h.subject, change.Id)
 	if row == nil {
-		// The site that was backed up may have saved such a step, and started the action.
-		if change.GetOpen() != nil && !m.predatesRestore(entry) {
+		// A history that was lost may have saved such a step, and started the action.
+		if change.GetOpen() != nil && !m.predatesRestore(entry) && !m.wasStale(h, entry) {
 			m.commitments.addRejected(h, change, entry)
 		}
 		return

@@ -59,7 +59,7 @@ func (idleOperator) Status(context.Context, uint64) *tesselv1.SiteStatus {
 	return new(tesselv1.SiteStatus)
 }
 
-func (idleOperator) Abandon(context.Context, []string, bool) (*tesselv1.Abandonment, error) {
+func (idleOperator) Abandon(context.Context, *tesselv1.AbandonRequest) (*tesselv1.Abandonment, error) {
 	return new(tesselv1.Abandonment), nil
 }
 

@@ -72,7 +72,7 @@ func (a admin) AbandonServers(ctx context.Context, req *tesselv1.AbandonRequest)
 	if refused != nil {
 		return nil, refused
 	}
-	return at.Operator.Abandon(ctx, req.Servers, req.Yes)
+	return at.Operator.Abandon(ctx, req)
 }
 
 func (a admin) setState(ctx context.Context, req *tesselv1.ServerRequest, state tesselv1.ServerState) (*tesselv1.SiteStatus, error) {

@@ -123,7 +123,7 @@ func (b *batch) start(requests []*tesselv1.SendRequest) {
 		} else {
 			b.ids[i] = b.service.lanes.TakeIn(era, subject.HashOf(req.Subject))
 		}
-		req.RequestId, req.Sequence = b.ids[i].Name, b.ids[i].Sequence
+		req.RequestId, req.Sequence, req.FirstSentUnixMs = b.ids[i].Name, b.ids[i].Sequence, 0
 	}
 	b.to.Backend.Send(requests, b)
 }

@@ -59,7 +59,7 @@ type Operator interface {
 	// Status waits for a version of the site map, for as long as ctx allows.
 	Status(ctx context.Context, mapVersion uint64) *tesselv1.SiteStatus
 	// Abandon forces the shards that wait for lost servers, or without yes only says what that would cost.
-	Abandon(ctx context.Context, servers []string, yes bool) (*tesselv1.Abandonment, error)
+	Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*tesselv1.Abandonment, error)
 	// Choose picks a host for a subject other than except, or returns "".
 	Choose(subject, except string) string
 	// CanHost reports whether a host could take a subject now.

@@ -83,7 +83,7 @@ func Commitment(c *tesselv1.Commitment) string {
 		s.add("abandonments", fmt.Sprint(c.Abandonments))
 	}
 	if c.Reopened {
-		s.add("restore", "it was opened again after a restore, and may have run before under another id")
+		s.add("restore", "it was opened again after a restore or an abandonment, and may have run before under another id")
 	}
 	s.add("pending", settlement(c.PendingRuling))
 	s.add("settled", settlement(c.Settlement))

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/lane"
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/env"
@@ -108,6 +109,9 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 	view.Strangers, view.Routes.Cluster = strangers, r.cfg.Cluster
 	if own.SiteId != 0 {
 		view.Routes.Era = own.Era + 1
+	}
+	if own.SiteId != 0 && view.Format >= 5 {
+		view.Routes.DateUnixMs = lane.Date(view.Routes.Era, view.lastAbandonment())
 	}
 	if proto.Equal(view.Routes, old.Routes) {
 		view.Routes = old.Routes

@@ -125,6 +125,13 @@ func (v *View) outranksLeader(claimant Member, group uint32, term uint64) bool {
 	return cmp.Or(cmp.Compare(claimant.Groups[group].GetForcings(), v.Report(group).GetForcings()), cmp.Compare(term, v.Leaders[group].Term)) > 0
 }
 
+func (v *View) lastAbandonment() (unixMS int64) {
+	for _, member := range v.Heard {
+		unixMS = max(unixMS, member.GetAbandonments().Last())
+	}
+	return unixMS
+}
+
 func newView(site, self string, shards int, heard map[string]Member) *View {
 	view := &View{Heard: heard, Leaders: make([]Leader, shards+1), Routes: &tesselv1.Routes{Site: site}}
 	view.mixedKinds = sync.OnceValue(view.findMixedKinds)

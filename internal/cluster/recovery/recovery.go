@@ -40,6 +40,8 @@ type Config struct {
 	Raft func(group uint32) *multiraft.Group
 	// Verdict is asked only about a group of which this process has a replica.
 	Verdict func(group uint32) Verdict
+	// Shard returns nil unless this process has a replica of the group, and that is a shard.
+	Shard func(group uint32) Shard
 }
 
 // Rescuer both leads a rescue and does one server's part in it.
@@ -63,9 +65,10 @@ func New(cfg Config) *Rescuer {
 // Close ends this server's part in any rescue.
 func (r *Rescuer) Close() { r.tasks.Stop() }
 
-// Abandon says what each stuck group would lose without some servers, and with yes has it go on.
-func (r *Rescuer) Abandon(ctx context.Context, servers []string, yes bool) (*tesselv1.Abandonment, error) {
-	m := r.Maps.Map()
+// Abandon says what each stuck group would lose without some servers, and with Yes has it go on.
+func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*tesselv1.Abandonment, error) {
+	// Until an upgrade is finished, all pending work goes on anyway.
+	m, servers, nothingLost := r.Maps.Map(), req.Servers, req.NothingLost && r.Roster.Format() >= 5
 	without, err := r.lostIDs(m, servers)
 	if err != nil {
 		return nil, err
@@ -73,7 +76,7 @@ func (r *Rescuer) Abandon(ctx context.Context, servers []string, yes bool) (*tes
 	asks, rescue := map[string]*pb.Rescue{}, rand.Uint64()|1
 	for name, member := range r.Roster.View().Heard {
 		if member.Class == tesselv1.HostClass_SERVER {
-			asks[name] = &pb.Rescue{Turn: rescue, Without: without}
+			asks[name] = &pb.Rescue{Turn: rescue, Without: without, NothingLost: nothingLost}
 		}
 	}
 	asked := slices.Collect(maps.Keys(asks))
@@ -86,8 +89,8 @@ func (r *Rescuer) Abandon(ctx context.Context, servers []string, yes bool) (*tes
 	if len(servers) == 0 && len(losses) == 0 {
 		return nil, refusal.New(refusal.Invalid, "name the lost servers: no shard is stuck without a leader")
 	}
-	if yes {
-		r.forceInOrder(ctx, &pb.Rescue{Turn: rescue, Without: without, Abandonments: r.Maps.NextAbandonment()}, losses, readings)
+	if req.Yes {
+		r.forceInOrder(ctx, &pb.Rescue{Turn: rescue, Without: without, NothingLost: nothingLost, Abandonments: r.Maps.NextAbandonment(r.Clock.Now())}, losses, readings)
 	}
 	result := new(tesselv1.Abandonment)
 	for _, group := range slices.Sorted(maps.Keys(losses)) {

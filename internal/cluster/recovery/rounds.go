@@ -149,10 +149,10 @@ func (r *Rescuer) survey(ctx context.Context, group uint32, raft *multiraft.Grou
 	for _, id := range ask.Without {
 		without = append(without, multiraft.NodeID(id))
 	}
-	act, forcing := raft.Assess, len(ask.Force) > 0
+	act, forcing, work := raft.Assess, len(ask.Force) > 0, r.pendingIn(group, ask)
 	if forcing {
 		act = func(ctx context.Context, without []multiraft.NodeID) (multiraft.Loss, error) {
-			return raft.Force(ctx, without, nil)
+			return raft.Force(ctx, without, work.lastEntry)
 		}
 	}
 	loss, err := act(ctx, without)
@@ -161,6 +161,7 @@ func (r *Rescuer) survey(ctx context.Context, group uint32, raft *multiraft.Grou
 		return nil
 	}
 	found := &tesselv1.ShardLoss{Shard: group, From: r.Roster.Name(), Kept: loss.Kept, Witnessed: loss.Witnessed, Forced: forcing && err == nil}
+	found.PendingWork = work.after(loss)
 	if unnamed, ok := errors.AsType[multiraft.UnnamedError](err); ok {
 		found.Obstacle = r.Maps.Map().Server(uint64(unnamed.ID)).GetName() + " may hold a later copy, does not answer, and was not named"
 	} else if verdict != Sound && !forcing && len(loss.Voters) != 1 {

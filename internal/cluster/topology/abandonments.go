@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
@@ -20,9 +21,9 @@ var errOtherAbandonment = errors.New("another abandonment came between; give the
 
 // NextAbandonment returns the site's list, with one more. A forced log leaps as often as the list is long. So the list also
 // counts the leaps that logs have from a backup or from an earlier release, or two abandonments could end at the same indexes.
-func (k *Keeper) NextAbandonment() *pb.Abandonments {
+func (k *Keeper) NextAbandonment(at time.Time) *pb.Abandonments {
 	view := k.cfg.Roster.View()
-	known, now := k.heardAbandonments(view), k.cfg.Clock.Now().UnixMilli()
+	known, now := k.heardAbandonments(view), at.UnixMilli()
 	next, count := &pb.Abandonments{UnixMs: slices.Clone(known.GetUnixMs())}, uint64(len(known.GetUnixMs()))
 	for i, group := range k.Map().GetGroups() {
 		count = max(count, group.Forcings, view.Forcings[i])

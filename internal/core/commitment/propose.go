@@ -58,7 +58,7 @@ func withdrawable(c *tesselv1.Commitment) bool { return Unreleased.Has(c) && c.E
 func Start(c *tesselv1.Commitment, admits func(*tesselv1.Commitment) bool) *Change {
 	switch {
 	case Waiting.Has(c) && c.EchoMs > 0 && !MayRepeat(c):
-		return Doubt(c.Id, "it may have run between a backup and its restore")
+		return Doubt(c.Id, "it may have run in steps that a restore or an abandonment lost")
 	case !Due(c) || c.AwaitingKey || c.CancelRequested || !admits(c):
 		return nil
 	default:
@@ -132,7 +132,7 @@ func OnVerdict(c *tesselv1.Commitment, verdict *tesselv1.KeyVerdict, h Holder) *
 	case c.EchoMs == 0:
 		return settling(c.Id, unstarted(h.Self().Name, lost))
 	case Claiming.Has(c):
-		return Doubt(c.Id, lost+", but this one may have won it between a backup and its restore")
+		return Doubt(c.Id, lost+", but this one may have won it in steps that a restore or an abandonment lost")
 	default:
 		return nil
 	}

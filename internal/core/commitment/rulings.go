@@ -78,7 +78,7 @@ func CheckRuledEcho(c *tesselv1.Commitment, state tesselv1.CommitmentState, echo
 	case c.PendingRuling != nil, !InDoubt.Has(c):
 		return nil
 	}
-	return wrongState("commitment %s is in doubt after a restore; find out whether the earlier site carried it out, and name its echo_ms, %d, in the ruling", c.Id, c.EchoMs)
+	return wrongState("commitment %s is in doubt after a restore or an abandonment; find out whether the lost steps carried it out, and name its echo_ms, %d, in the ruling", c.Id, c.EchoMs)
 }
 
 // CheckRuledHistory refuses to cancel on a finding from before an abandonment. The steps that it gave up may have released c

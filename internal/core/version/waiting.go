@@ -13,4 +13,5 @@ var Waiting = []string{
 	// Raft and replicas.
 
 	// Recovery and membership.
+	"`server abandon` puts pending work in doubt, and refuses dated retries. Until then they run again, and may repeat an action.",
 }

@@ -20,11 +20,14 @@ type Request struct {
 	Digest   uint64
 	Command  string
 	Data     []byte
+	// FirstSentUnixMS is as in pb.Step.
+	FirstSentUnixMS int64
 }
 
 // Request decides a request. If there is no room for its step now, it says why, and the draft must not be sealed.
 func (d *Draft) Request(r Request) (postponed *tesselv1.Refusal) {
 	handled := d.record(r)
+	d.step.save.FirstSentUnixMs = r.FirstSentUnixMS
 	d.in = kind.Input{Command: r.Command, Data: r.Data}
 	handled.Refusal, _ = d.handle()
 	if handled.Refusal == nil {

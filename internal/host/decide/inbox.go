@@ -72,7 +72,7 @@ func (d *Draft) queued(queued *tesselv1.QueuedRequest, answeredAt uint64, discar
 // expired says that a request did not run, unless it is an echo.
 func (d *Draft) expired(at string) *tesselv1.Refusal {
 	if d.step.Entry.EchoMs > 0 {
-		return refusal.New(refusal.Superseded, "the site was restored from a backup in which the request waited, so it may have run before it expired at %s", at)
+		return refusal.New(refusal.Superseded, "the request waited while steps were lost in a restore or an abandonment, so it may have run before it expired at %s", at)
 	}
 	return refusal.New(refusal.Expired, "the request expired in the inbox at %s", at)
 }

@@ -63,6 +63,9 @@ func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrive
 		Caller:  req.Caller,
 	}}}}
 	post.Item.Refusable = req.QueueSeconds == 0
+	if d.Roster.Format() >= 5 {
+		post.FirstSentUnixMs = req.FirstSentUnixMs
+	}
 	result, err := d.Shards.Command(ctx, shard, &pb.Command{Command: &pb.Command_Post{Post: post}})
 	switch {
 	case err != nil:

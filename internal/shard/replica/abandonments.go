@@ -8,6 +8,27 @@ import (
 
 func (r *Replica) forcings() uint64 { return multiraft.Forcings(r.state.Mark().Index) }
 
+// Marks reports whether an abandonment would mark the shard's pending work. That waits for the finish of the upgrade to version 5.
+func (r *Replica) Marks() bool { return r.formatToWrite() >= 5 }
+
+// Abandoned returns the entry that tells the shard of its loss, as it is forced to go on.
+func (r *Replica) Abandoned(unixMS int64) []byte {
+	return pb.Encode(&pb.Batch{Format: r.formatToWrite(), AbandonedUnixMs: unixMS, MostAlarms: new(uint32(0))})
+}
+
+// nextMarking proposes one batch at a time. No tenure begins until the last, so no host or courier sees work that is yet to be marked.
+func (r *Replica) nextMarking(term uint64) ([]byte, multiraft.Waiter) {
+	if r.Paused(r.shard) || r.marking.Swap(true) {
+		return nil, nil
+	}
+	ended := submission{done: func([]*pb.Result) {
+		r.marking.Store(false)
+		r.group.Notify()
+	}}
+	batch := &pb.Batch{Format: r.state.Rules(), Term: term, Forcings: r.forcings(), Marks: true, MostAlarms: new(uint32(0))}
+	return pb.Encode(batch), &proposal{submissions: []submission{ended}, since: r.Clock.Uptime()}
+}
+
 // inThisHistory has a tractor told of all the day's requests, if those that it remembers are from before a forced recovery.
 func (r *Replica) inThisHistory(q *pb.Query) *pb.Query {
 	if base := q.GetBase(); base != nil && base.Forcings != r.forcings() {

@@ -47,6 +47,9 @@ func (m machine) NextProposal(term uint64) ([]byte, multiraft.Waiter) {
 	if !m.gapIsKnown(term) {
 		return nil, nil
 	}
+	if m.state.Marking() {
+		return m.nextMarking(term)
+	}
 	t := m.beginTenure(term)
 	if m.Paused(m.shard) {
 		return nil, nil
@@ -92,7 +95,7 @@ func (m machine) apply(entries []multiraft.Entry, batches []*pb.Batch, through m
 	}
 	m.commands.Add(applied.Handled)
 	for i, batch := range batches {
-		if batch.Compare == nil {
+		if batch.Compare == nil && !batch.Marks && batch.AbandonedUnixMs == 0 {
 			m.watch.applied(entries[i].Through.Term, batch.ClockMs, batch.OutageMs > 0)
 		}
 	}

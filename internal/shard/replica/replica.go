@@ -34,8 +34,10 @@ type Replica struct {
 	excerpts   excerpts
 	watch      stopwatch
 	knowsTime  atomic.Bool
-	commands   atomic.Uint64
-	tasks      *syncx.Group
+	// marking says that a batch which marks pending work is under way.
+	marking  atomic.Bool
+	commands atomic.Uint64
+	tasks    *syncx.Group
 
 	// unsure rings for a term in which this replica must ask the others about a gap, and askedInTerm says that it has.
 	unsure                    syncx.Bell

@@ -24,7 +24,11 @@ func rulesToWrite(own version.Range, applied uint32, site *pb.SiteMap, active ui
 
 // reviewRules never lowers a tenure's format, so a command that was screened stays fit for its batch.
 func (r *Replica) reviewRules(t *tenure) {
-	t.format.Store(rulesToWrite(version.Peers, max(t.format.Load(), r.state.Rules()), r.Map(), r.Roster.Format()))
+	t.format.Store(max(t.format.Load(), r.formatToWrite()))
+}
+
+func (r *Replica) formatToWrite() uint32 {
+	return rulesToWrite(version.Peers, r.state.Rules(), r.Map(), r.Roster.Format())
 }
 
 // raiseRules is a leader's part in the finish of an upgrade.

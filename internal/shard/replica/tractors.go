@@ -98,7 +98,7 @@ func (r *Replica) propose(c *pb.Command) { r.submit(pb.Encode(c), func(*pb.Resul
 func (r *Replica) tend(link *pb.TractorLink, now *pb.Authority) {
 	holder := now.Holder.GetHost()
 	switch {
-	case link.Holds && holder.GetBoot() != link.Boot:
+	case link.Holds && (holder.GetBoot() != link.Boot || now.Stale):
 		r.Fleet.Wake(link.Subject)
 	case !link.Holds && holder == nil && now.PinnedTo == link.Name:
 		r.offer(link, now)

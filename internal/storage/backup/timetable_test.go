@@ -214,7 +214,7 @@ func TestTheStatusNamesTimersThatAreEchoes(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		awaitWarning("2 timers are echoes", true)
-		awaitWarning("a timer is an echo of a restore ("+named("a"), true)
+		awaitWarning("a timer is an echo of a restore or an abandonment ("+named("a"), true)
 		awaitWarning("tessel subject end-echo", true)
 		y.endEcho(named("a"))
 		awaitWarning("echo", false)

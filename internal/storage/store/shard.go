@@ -216,6 +216,9 @@ func (s *Shard) Clock() uint64 { return s.state.Load().clock }
 // Rules is the newest format of batch that the shard has applied.
 func (s *Shard) Rules() uint32 { return s.state.Load().rules }
 
+// Marking is as in shard.Memo.
+func (s *Shard) Marking() bool { return s.state.Load().memo.Marking() }
+
 // Archived is how many of the shard's first segments have been read back from the archive.
 func (s *Shard) Archived() uint64 { return s.state.Load().archived }
 

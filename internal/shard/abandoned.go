@@ -1,0 +1,151 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	ids "github.com/tessel-freight/tessel/internal/api/lane"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// The steps that an abandonment gives up may have done any work that is pending in what is left. So the shard marks
+// that work as a restore does, some in each batch, and its leader serves nobody until all is marked. Servers' runs end.
+// A tractor's goes on, so that it can upload what it has; see stale.go. spec/pending.pml checks both.
+
+const (
+	// A batch marks no further subject once it has come to so many rows or bytes.
+	markRows  = 2048
+	markBytes = 4 << 20
+	// unknownLoss is taken for the length of the lost history, if what is left does not say when it ended.
+	unknownLoss = 24 * time.Hour
+)
+
+func abandonedKey() rowKey { return restoreTable.key().tag('a') }
+
+// abandonment is nil unless the shard has lost steps in one.
+func (v *view) abandonment() *pb.AbandonedRow {
+	if v.memo != nil {
+		return v.memo.abandoned
+	}
+	return read[pb.AbandonedRow](v, abandonedKey())
+}
+
+func (m *Machine) setAbandonment(a *pb.AbandonedRow) {
+	m.memo.abandoned = a
+	m.write(abandonedKey(), a)
+}
+
+// Marking reports whether the shard has yet to mark some work that was pending at an abandonment. It must be given no command meanwhile.
+func (k Memo) Marking() bool { return k.abandoned.GetMarkFrom() != nil }
+
+func (m *Machine) followAbandonment(batch *pb.Batch) {
+	switch {
+	case !m.follows(abandonmentsEcho):
+	case batch.AbandonedUnixMs != 0:
+		m.abandon(batch.AbandonedUnixMs)
+	case batch.Marks:
+		m.markSome()
+	case batch.WallUnixMs > 0:
+		m.reachedUnixMS = batch.WallUnixMs
+	}
+}
+
+// abandon begins the marking, even if one is under way: no batch has moved the start of the loss since.
+func (m *Machine) abandon(unixMS int64) {
+	since := cmp.Or(m.reachedUnixMS, unixMS-unknownLoss.Milliseconds())
+	m.setAbandonment(&pb.AbandonedRow{SinceUnixMs: min(since, unixMS), UnixMs: unixMS, MarkFrom: rowKey{0}})
+}
+
+// echoOfAbandonment is that of what was pending then.
+func (v *view) echoOfAbandonment() reecho {
+	a := v.abandonment()
+	until := a.UnixMs + RestoreSlack.Milliseconds()
+	return reecho{echo: Echo{uint64(until - a.SinceUnixMs), until}, sinceUnixMS: a.SinceUnixMs, earlierUntilUnixMS: v.restoration().GetUntilUnixMs()}
+}
+
+const abandonedReason = "servers were abandoned, and their steps are lost"
+
+// markSome ends one run, or else marks the work of a few subjects.
+func (m *Machine) markSome() {
+	if !m.memo.Marking() {
+		return
+	}
+	a := m.abandonment().CloneVT()
+	a.Forcings = m.forcings
+	switch i := slices.IndexFunc(m.runs, func(run *pb.Run) bool { return !run.Host.IsTractor() }); {
+	case i < 0:
+		a.MarkFrom = m.markFrom(a.MarkFrom)
+	case m.live[m.runs[i].Id] == nil:
+		m.endYielded(m.runs[i].Id, abandonedReason)
+	default:
+		m.endRun(m.runs[i].Id, &pb.RunRow{Host: m.runs[i].Host, Ended: true, KeepsPins: true}, abandonedReason)
+	}
+	m.setAbandonment(a)
+}
+
+// markFrom returns the key to go on from, or nil at the end.
+func (m *Machine) markFrom(from rowKey) rowKey {
+	again, done := m.echoOfAbandonment(), usage{}
+	// Each index lists the subjects that have some sort of work. They are in the order of their keys.
+	for _, work := range []struct {
+		index rowKey
+		mark  func(*head, reecho)
+	}{
+		{parkedTable.key(), m.echoParked},
+		{retryTable.key().tag(retryAlarm), m.echoRetriesOf},
+		{pendingTable.key(), m.echoPendingAshore},
+		{queueTable.key(), m.echoOutbox},
+		{timerTable.key(), m.echoTimers},
+	} {
+		for subject := m.nextSubjectIn(work.index, from); subject != ""; subject = m.nextSubjectIn(work.index, from) {
+			if done.items >= markRows || done.bytes >= markBytes {
+				return from
+			}
+			h := m.head(subject)
+			done.add(usage{
+				1 + h.InboxItems + h.ParkedItems + h.UnsettledItems + h.TimerItems + h.OutboxItems,
+				h.MailBytes + h.ParkedBytes + h.UnsettledBytes + h.TimerBytes + h.OutboxBytes,
+			})
+			work.mark(h, again)
+			m.heads.endCommand()
+			from = slices.Clone(work.index).text(subject).end()
+		}
+	}
+	return nil
+}
+
+// nextSubjectIn returns the first subject that a key under a prefix goes on with, from some key on, or "".
+func (v *view) nextSubjectIn(prefix, from rowKey) (subject string) {
+	from, end := rowKey(max(string(prefix), string(from))), prefix.end()
+	if string(from) < string(end) {
+		v.scan(from, end, func(key, _ []byte) bool {
+			subject, _ = cutText(key[len(prefix):])
+			return false
+		})
+	}
+	return subject
+}
+
+// echoPendingAshore leaves a tractor's unsettled commitments as it has them, until its chain is over.
+func (m *Machine) echoPendingAshore(h *head, again reecho) {
+	m.echoInbox(h, again)
+	m.echoRetriesOf(h, again)
+	if !m.live[h.Run].GetHost().IsTractor() {
+		m.echoUnsettled(h, again)
+	}
+}
+
+// echoOfDelivery is for a message that was on its way at the abandonment. Lost steps may have taken it, and its sender not have heard.
+func (m *Machine) echoOfDelivery(parcel *pb.Parcel) Echo {
+	if parcel.WrittenUnixMs == 0 || parcel.WrittenUnixMs >= m.abandonment().GetUnixMs() {
+		return Echo{}
+	}
+	return m.echoOfAbandonment().echo
+}
+
+// mayHaveLost answers a request that the shard has no record of, if it was first sent before steps were lost. Otherwise it returns nil.
+func (m *Machine) mayHaveLost(id *tesselv1.RequestID, firstSentUnixMS int64) *tesselv1.Receipt {
+	return ids.Abandoned(m.abandonment().GetUnixMs(), m.era(), id.Name, firstSentUnixMS)
+}

@@ -1,0 +1,103 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// A tractor has its own copies of its subject's work, which no abandonment marks. Its chain is stale until it takes the subject up again.
+// The shard keeps a stale step that extends the journal, and counts it as an echo, since the lost steps may have held a takeover:
+//
+//   - its timers and messages are echoes;
+//   - it starts no action, since each answer makes the tractor wait for a whole lease, and none renews that;
+//   - its commitments are judged as the tractor has them, and marked when the next holder begins.
+//
+// A reboot begins an epoch too, but goes on with the chain. So a base skips some epochs, and only an entry that does so begins a new one.
+
+// unmarked reports whether no holder has taken a subject up since the shard last lost steps.
+func (v *view) unmarked(row *pb.SubjectRow) bool { return row.MarkedAt < v.abandonment().GetForcings() }
+
+// skippedEpochs differs for each abandonment, so that a base from before the latest begins nothing.
+func (v *view) skippedEpochs(h *head) uint64 {
+	if !v.unmarked(h.SubjectRow) {
+		return 0
+	}
+	return v.abandonment().Forcings
+}
+
+// lastEpoch is the one that a subject's next follows.
+func (v *view) lastEpoch(h *head) uint64 { return max(h.Epoch, v.restoration().GetEpochFloor()) }
+
+// noteAbandonment shows a subject's commitments as its next epoch will find them.
+func (v *view) noteAbandonment(h *head, image *pb.Image) {
+	if !v.unmarked(h.SubjectRow) {
+		return
+	}
+	again := v.echoOfAbandonment()
+	for i, c := range image.Commitments {
+		c = c.CloneVT()
+		c.EchoMs, c.EchoUntilUnixMs = again.of(c)
+		image.Commitments[i] = c
+	}
+}
+
+// takeUpOrStale is for a step that extends its journal. It marks the rest of the subject's work if the step begins a new chain.
+// That does no harm if the step is then refused, since no stale one can follow.
+func (m *Machine) takeUpOrStale(d *draft) {
+	h := d.head
+	if !m.unmarked(h.SubjectRow) {
+		return
+	}
+	if d.stale = d.entry.Begin == nil || d.byTractor && d.entry.Epoch == m.lastEpoch(h)+1; !d.stale {
+		m.echoUnsettled(h, m.echoOfAbandonment())
+		m.echoRetriesOf(h, m.echoOfAbandonment())
+	} else if d.entry.EndsEcho != nil { // The marking has dropped that ruling, which was about earlier echoes.
+		d.entry = d.entry.CloneVT()
+		d.entry.EndsEcho, d.entry.Takes = nil, 0
+	}
+}
+
+// endStaleChain comes before a step's epoch begins.
+func (m *Machine) endStaleChain(d *draft) {
+	if h := d.head; !d.stale && m.unmarked(h.SubjectRow) {
+		h.MarkedAt, h.StaleThrough = m.abandonment().Forcings, d.entry.Epoch-1
+	}
+}
+
+// echoStale makes echoes of what a stale step leaves behind.
+func (m *Machine) echoStale(d *draft) {
+	again := m.echoOfAbandonment()
+	for _, e := range d.commitments.list {
+		if e.before == nil {
+			e.after.Commitment.Reopened = true
+		}
+	}
+	for _, e := range d.timers.list {
+		if e.after != nil && e.after != e.before {
+			again.markTimer(e.after)
+		}
+	}
+	// The lost steps may have used a key that this one takes to be unused.
+	d.parcels = slices.DeleteFunc(d.parcels, func(out outgoing) bool { return out.parcel.GetUnclaim() != "" })
+	for _, out := range d.parcels {
+		if out.queue.kind == toSubject {
+			out.parcel.EchoMs, out.parcel.EchoUntilUnixMs = again.of(out.parcel)
+		}
+	}
+}
+
+// wasStale holds for an entry of a stale chain, however late it comes.
+func (m *Machine) wasStale(h *head, entry *tesselv1.Entry) bool {
+	return m.unmarked(h.SubjectRow) || entry.Epoch <= h.StaleThrough
+}
+
+// staleQuiet is for how long a stale run must start no action: until any lease that it has is over.
+func staleQuiet(host *tesselv1.Host) (ms uint64) { return LeaseEnd(host, 0) }
+
+// denyStale names no holder, which the tractor would take for its twin.
+func (m *Machine) denyStale(h *head) *pb.Result {
+	return &pb.Result{Verdict: pb.Verdict_FENCED, Epoch: h.Epoch, Refusal: refusal.New(refusal.Fenced, "%s, so %s must be taken up again", abandonedReason, h.subject)}
+}
