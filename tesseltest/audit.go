@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -14,13 +13,12 @@ import (
 
 // auditor checks that kinds are pure functions of their journals.
 type auditor struct {
+	fleet *fleet
 	// mu guards the rest, and is held while a kind decides or applies.
 	mu      sync.Mutex
 	changed []*auditedState
 	// unheard holds the failures of handlers that have no caller to tell.
 	unheard error
-	// ashore lists the subjects that do not count as on board.
-	ashore []string
 }
 
 // auditedKind makes states that remember what they were asked.
@@ -74,7 +72,7 @@ func (s *auditedState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusa
 	defer a.mu.Unlock()
 	a.changed, s.subject = append(a.changed, s), in.Subject
 	d := decision{after: len(s.events), in: *in}
-	d.in.OnBoard = !slices.Contains(a.ashore, in.Subject)
+	d.in.OnBoard = !a.fleet.of(in.Subject).ashore()
 	d.in.NewID = func() string {
 		d.ids = append(d.ids, in.NewID())
 		return d.ids[len(d.ids)-1]
@@ -85,9 +83,6 @@ func (s *auditedState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusa
 	}
 	s.unchecked = append(s.unchecked, d)
 	*out = d.result.Output
-	if d.in.OnBoard {
-		out.Opens = startableHere(out.Opens)
-	}
 	return d.result.Refusal
 }
 

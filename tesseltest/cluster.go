@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
@@ -17,7 +15,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
-	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
 // maxCommands is how many of the shard's commands one call may lead to. It
@@ -29,30 +26,26 @@ type cluster struct {
 	kinds []kind.Hosted
 	log   *slog.Logger
 	clock *clock
-	store *store.Store
-	shard *store.Shard
+	fleet *fleet
+	shard *replica
 	host  *host.Host
 	link  *link
 	boots uint64
 
 	// mu orders the shard's writes.
 	mu       sync.Mutex
-	index    uint64
+	boards   map[string]*board
 	commands int
 	allowed  int
 	failure  error
 }
 
-func startCluster(t testing.TB, kinds []kind.Hosted) (*cluster, error) {
+func startCluster(t testing.TB, kinds []kind.Hosted, fleet *fleet) (*cluster, error) {
 	log := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-	c := &cluster{kinds: kinds, log: log, clock: newClock(), allowed: maxCommands}
+	c := &cluster{kinds: kinds, log: log, clock: newClock(), fleet: fleet, boards: map[string]*board{}, allowed: maxCommands}
 	var err error
-	c.store, err = store.Open(store.Config{FS: vfs.NewMem(), Dir: "store", Site: SiteName, Log: log, Fatal: func(err error) { panic(err) }})
-	if err != nil {
+	if c.shard, err = openReplica(log, nil); err != nil {
 		return nil, err
-	}
-	if c.shard, err = c.store.Shard(0); err != nil {
-		return nil, errors.Join(err, c.store.Close())
 	}
 	c.startHost()
 	return c, nil
@@ -62,8 +55,12 @@ func (c *cluster) startHost() {
 	c.boots++
 	self := &tesselv1.Host{Name: "host", Class: tesselv1.HostClass_SERVER, Boot: c.boots, LeaseMs: uint32(time.Minute.Milliseconds())}
 	c.link = &link{cluster: c, stirred: syncx.NewBell(), cut: make(chan struct{})}
-	c.host = host.New(host.Config{Self: self, Shards: 1, Kinds: c.kinds, Cluster: c.link, Clock: c.clock, Log: c.log, WithoutBreakers: true})
+	c.host = host.New(host.Config{Self: self, Shards: 1, Kinds: c.kinds, Cluster: c.link, Clock: c.clock, Log: c.log, WithoutBreakers: true, MayStart: c.mayStart})
 	c.link.running.Go(c.link.run)
+}
+
+func (c *cluster) mayStart(owed *tesselv1.Commitment) bool {
+	return c.fleet.of(owed.Subject).mayStart(owed, c.clock.Now())
 }
 
 // cutOff makes the shard deaf to the host.
@@ -83,7 +80,11 @@ func (c *cluster) replaceHost(now time.Time) error {
 
 func (c *cluster) close() error {
 	c.host.Close()
-	return c.store.Close()
+	err := c.shard.store.Close()
+	for _, b := range c.boards {
+		err = errors.Join(err, b.store.Close())
+	}
+	return err
 }
 
 // command applies a command of the test's own.
@@ -100,13 +101,14 @@ func (c *cluster) tick() {
 	defer c.mu.Unlock()
 	c.commands = 0
 	c.apply(nil)
+	c.deliverAll()
 	for after := ""; ; {
 		subjects, err := c.shard.Pending(after, limits.PageItems)
 		if !c.check(err) || len(subjects) == 0 {
 			return
 		}
 		for _, after = range subjects {
-			c.host.Wake(after)
+			c.wake(after)
 		}
 	}
 }
@@ -115,17 +117,32 @@ func (c *cluster) tick() {
 func (c *cluster) submit(command *pb.Command) *pb.Result {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	result := c.apply(command)
+	if result := c.record(command); result != nil {
+		return result
+	}
+	defer c.deliverAll()
+	return c.apply(command)
+}
+
+func (c *cluster) wake(subject string) {
+	if !c.fleet.of(subject).offline() {
+		c.host.Wake(subject)
+	}
+}
+
+func (c *cluster) deliverAll() {
 	for moved := true; moved && c.failure == nil; {
 		queues, err := c.shard.Outgoing(nil, limits.PageItems)
 		moved = c.check(err) && c.deliver(queues)
 	}
-	return result
 }
 
 // deliver reports whether any queue moved. One stays if its receiver's inbox is full, or its key's holder is being cancelled.
 func (c *cluster) deliver(queues []*pb.Parcels) (moved bool) {
 	for _, parcels := range queues {
+		if c.fleet.of(parcels.From).offline() {
+			continue // A crash has put its steps at the site.
+		}
 		delivered := shard.DeliverHere(parcels, c.apply, c.shard.Query)
 		if first := parcels.Parcels[0]; delivered.GetPosition() > first.Position || delivered.GetPosition() == first.Position && delivered.GetIndex() >= first.Index {
 			c.apply(&pb.Command{Command: &pb.Command_Delivered{Delivered: delivered}})
@@ -137,6 +154,14 @@ func (c *cluster) deliver(queues []*pb.Parcels) (moved bool) {
 
 // apply writes a batch with one command, or with none.
 func (c *cluster) apply(command *pb.Command) *pb.Result {
+	result, stirred := c.applyTo(c.shard, command)
+	for _, subject := range stirred {
+		c.wake(subject)
+	}
+	return result
+}
+
+func (c *cluster) applyTo(r *replica, command *pb.Command) (_ *pb.Result, stirred []string) {
 	batch := &pb.Batch{Format: shard.BatchFormat, ClockMs: c.clock.shardMS(), WallUnixMs: c.clock.Now().UnixMilli()}
 	if command != nil {
 		batch.Commands = [][]byte{pb.Encode(command)}
@@ -144,20 +169,22 @@ func (c *cluster) apply(command *pb.Command) *pb.Result {
 	if c.commands++; c.commands > c.allowed {
 		c.check(fmt.Errorf("one call led to over %d writes; do subjects or timers set each other off for ever?", c.allowed))
 	}
-	c.index++
-	applied, err := c.shard.Apply([]*pb.Batch{batch}, store.Mark{Index: c.index, Term: 1})
-	c.check(err)
-	for _, subject := range applied.Stirred {
-		c.host.Wake(subject)
+	applied, err := r.apply(batch)
+	if c.check(err); len(applied.Results) == 0 || len(applied.Results[0]) == 0 {
+		return pb.Accepted, applied.Stirred
 	}
-	if len(applied.Results) == 0 || len(applied.Results[0]) == 0 {
-		return pb.Accepted
-	}
-	return applied.Results[0][0]
+	return applied.Results[0][0], applied.Stirred
 }
 
+// query answers for an offline subject as its tractor would.
 func (c *cluster) query(q *pb.Query) (*pb.Answer, error) {
-	answer := c.shard.Query(q)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	ask := c.shard.Query
+	if b := c.boards[q.Subject()]; b != nil {
+		ask = b.query
+	}
+	answer := ask(q)
 	if refused := answer.GetRefusal(); refused != nil {
 		return nil, refused
 	}

@@ -45,13 +45,15 @@ func (s *Site) Disconnect() { s.outside.setDown(true) }
 func (s *Site) Reconnect() {
 	s.t.Helper()
 	s.outside.setDown(false)
+	s.outside.startKept(func(subject string) bool { return s.Now().Before(s.fleet.of(subject).leaseEnd) })
+	s.settle()
 	for _, unsent := range s.outside.takeUnsent() {
 		c := &Commitment{s, unsent.Subject, unsent.Id}
-		s.await("an action to be tried again", func() bool { return c.Starts() > 0 || c.State() != tessel.Open })
+		s.await("an action to be tried again", func() bool { return c.Starts() > 0 || c.State() != tessel.Open || !s.cluster.mayStart(unsent) })
 	}
 }
 
-// Saved returns the commitment as the shard has it. An action's Decode gives its payload.
+// Saved returns the commitment as the shard has it, or its tractor while that is silent. An action's Decode gives its payload.
 func (c *Commitment) Saved() *tessel.Commitment {
 	c.site.t.Helper()
 	request := &tesselv1.GetCommitmentRequest{Subject: c.subject, Id: c.id}
@@ -86,14 +88,26 @@ func (c *Commitment) LoseReply() {
 	c.site.t.Helper()
 	starts, repeats := c.Starts(), commitment.MayRepeat(c.Saved())
 	c.end(kind.Result{Reason: "the reply was lost"})
-	if repeats {
+	if repeats && !c.site.fleet.of(c.subject).silent {
 		c.site.await("the action to be repeated", func() bool { return c.Starts() > starts || c.State().Settled() })
 	}
 }
 
+// FindsKeyUsed ends a lookup under way: the action was carried out. The answer may be nil.
+func (c *Commitment) FindsKeyUsed(answer []byte) {
+	c.site.t.Helper()
+	c.end(kind.KeyUsed(answer))
+}
+
+// FindsKeyClosed ends a lookup under way: the action never ran, and now cannot.
+func (c *Commitment) FindsKeyClosed() {
+	c.site.t.Helper()
+	c.end(kind.KeyClosed("the key is closed"))
+}
+
 func (c *Commitment) end(result kind.Result) {
 	c.site.t.Helper()
-	if !c.site.outside.end(c.id, result) {
+	if !c.site.outside.end(c.id, result, c.site.fleet.of(c.subject).unaware()) {
 		c.site.t.Fatalf("tesseltest: the action of %s is not under way; its commitment is %v", c.subject, c.Saved())
 	}
 	c.site.settle()

@@ -21,7 +21,7 @@ func Send[C, R any](s *Site, command *tessel.CommandType[C, R], subject string, 
 	return reply
 }
 
-// State returns a subject's saved state.
+// State returns a subject's saved state. Like the calls below, it includes the provisional steps of a silent tractor.
 func State[S any](s *Site, kind *tessel.Kind[S], subject string) S {
 	s.t.Helper()
 	s.mustHost(subject)

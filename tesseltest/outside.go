@@ -10,22 +10,37 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
-// outside performs every action, as the test directs. Its evidence is by idempotency key, and the rest by commitment id.
+// outside performs every action, as the test directs. Its evidence is by idempotency key, keeping by subject, and the rest by commitment id.
 type outside struct {
 	mu       sync.Mutex
 	down     bool
 	unsent   map[string]*tesselv1.Commitment
 	started  map[string]int
-	underWay map[string]chan kind.Result
+	calls    map[string]*call
 	evidence map[string]kind.Ending
+	// keeping has the subjects whose tractors are silent, and so keep the releases of what they cannot send.
+	keeping map[string]bool
 }
+
+// call is a Do that has not returned.
+type call struct {
+	*tesselv1.Commitment
+	result chan kind.Result
+	// kept says that it has not started.
+	kept bool
+	// unreported is how it ended, while its tractor cannot tell the site.
+	unreported *kind.Result
+}
+
+var notSent = kind.Result{Ending: kind.NotSent, Reason: "connection refused"}
 
 func newOutside() *outside {
 	return &outside{
 		unsent:   map[string]*tesselv1.Commitment{},
 		started:  map[string]int{},
-		underWay: map[string]chan kind.Result{},
+		calls:    map[string]*call{},
 		evidence: map[string]kind.Ending{},
+		keeping:  map[string]bool{},
 	}
 }
 
@@ -35,15 +50,23 @@ func (o *outside) Do(_ context.Context, c *tesselv1.Commitment) kind.Result { re
 func (o *outside) start(c *tesselv1.Commitment) <-chan kind.Result {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	result := make(chan kind.Result, 1)
-	if o.down {
-		o.unsent[c.Id] = c
-		result <- kind.Result{Ending: kind.NotSent, Reason: "connection refused"}
-	} else {
+	k := &call{Commitment: c, result: make(chan kind.Result, 1), kept: o.down}
+	o.calls[c.Id] = k
+	delete(o.unsent, c.Id)
+	if !o.down {
 		o.started[c.Id]++
-		o.underWay[c.Id] = result
+	} else if !o.keeping[c.Subject] {
+		o.finish(k, notSent)
 	}
-	return result
+	return k.result
+}
+
+func (o *outside) finish(k *call, result kind.Result) {
+	if result.Ending == kind.NotSent {
+		o.unsent[k.Id] = k.Commitment
+	}
+	k.result <- result
+	delete(o.calls, k.Id)
 }
 
 func (o *outside) Check(_ context.Context, c *tesselv1.Commitment) kind.Result {
@@ -52,26 +75,88 @@ func (o *outside) Check(_ context.Context, c *tesselv1.Commitment) kind.Result {
 	return kind.Result{Ending: o.evidence[c.IdempotencyKey]}
 }
 
-// end reports whether the action was under way.
-func (o *outside) end(id string, result kind.Result) bool {
+// end reports whether the action was under way. If later is set, the host learns of it only when its tractor is heard.
+func (o *outside) end(id string, result kind.Result, later bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	waiting, ok := o.underWay[id]
-	if ok {
-		waiting <- result
-		delete(o.underWay, id)
+	switch k := o.calls[id]; {
+	case k == nil || k.kept || k.unreported != nil:
+		return false
+	case later:
+		k.unreported = &result
+	default:
+		o.finish(k, result)
 	}
-	return ok
+	return true
+}
+
+func (o *outside) each(visit func(*call)) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, k := range o.calls {
+		visit(k)
+	}
 }
 
 // dropCalls frees the goroutines of a host that has been cut off.
-func (o *outside) dropCalls() {
+func (o *outside) dropCalls() { o.each(func(k *call) { o.finish(k, kind.Result{}) }) }
+
+// keepReleases has the next try of a subject's unsent actions wait. It returns their ids.
+func (o *outside) keepReleases(subject string) (ids []string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, waiting := range o.underWay {
-		close(waiting)
+	o.keeping[subject] = true
+	for id, c := range o.unsent {
+		if c.Subject == subject {
+			ids = append(ids, id)
+		}
 	}
-	clear(o.underWay)
+	return ids
+}
+
+func (o *outside) keptCalls() (kept []*tesselv1.Commitment) {
+	o.each(func(k *call) {
+		if k.kept {
+			kept = append(kept, k.Commitment)
+		}
+	})
+	return kept
+}
+
+func (o *outside) keeps(id string) bool {
+	return slices.ContainsFunc(o.keptCalls(), func(c *tesselv1.Commitment) bool { return c.Id == id })
+}
+
+func (o *outside) startKept(hasLease func(subject string) bool) {
+	o.each(func(k *call) {
+		if k.kept && hasLease(k.Subject) {
+			k.kept = false
+			o.started[k.Id]++
+		}
+	})
+}
+
+// withdraw ends a call that is kept.
+func (o *outside) withdraw(id string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.finish(o.calls[id], notSent)
+}
+
+// hear lets a subject's calls say what they could not while its tractor was silent.
+func (o *outside) hear(subject string) {
+	o.mu.Lock()
+	delete(o.keeping, subject)
+	o.mu.Unlock()
+	o.each(func(k *call) {
+		switch {
+		case k.Subject != subject:
+		case k.unreported != nil:
+			o.finish(k, *k.unreported)
+		case k.kept:
+			o.finish(k, notSent)
+		}
+	})
 }
 
 func (o *outside) starts(id string) int {

@@ -21,7 +21,9 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/settle"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
@@ -43,7 +45,8 @@ type Site struct {
 	outside  *outside
 	auditor  *auditor
 	kinds    map[string]bool
-	silent   map[string]bool
+	fleet    *fleet
+	lease    time.Duration
 	requests int
 }
 
@@ -55,7 +58,8 @@ func Run(t *testing.T, kinds []Kind, test func(t *testing.T, site *Site)) {
 }
 
 func newSite(t testing.TB, kinds []Kind) *Site {
-	s := &Site{t: t, outside: newOutside(), auditor: &auditor{}, kinds: map[string]bool{}, silent: map[string]bool{}}
+	s := &Site{t: t, outside: newOutside(), kinds: map[string]bool{}, fleet: &fleet{tractors: map[string]tractor{}}, lease: limits.TractorLease}
+	s.auditor = &auditor{fleet: s.fleet}
 	var hosted []kind.Hosted
 	for _, k := range kinds {
 		h := k.Unbound()
@@ -70,7 +74,7 @@ func newSite(t testing.TB, kinds []Kind) *Site {
 		hosted = append(hosted, h)
 	}
 	var err error
-	s.cluster, err = startCluster(t, hosted)
+	s.cluster, err = startCluster(t, hosted, s.fleet)
 	s.must(err)
 	t.Cleanup(func() {
 		s.cluster.cutOff()
@@ -94,6 +98,9 @@ func (s *Site) Send(_ context.Context, request *tesselv1.SendRequest) (*tessel.R
 		s.cluster.host.Handle(request, func(r *tessel.Receipt) { receipts <- r })
 		s.await("the request to be answered", func() bool { return len(receipts) > 0 })
 		receipt = <-receipts
+	}
+	if s.cluster.isProvisional(request.Subject, receipt.Position) {
+		receipt = reply.Provisional(receipt, s.cluster.host.Runs()[0])
 	}
 	if receipt.Refusal != nil {
 		return receipt, receipt.Refusal
@@ -129,12 +136,14 @@ func (s *Site) Advance(span time.Duration) {
 		if due, now := s.cluster.shard.NextRetry(), s.cluster.clock.shardMS(); due < uint64(next.Sub(start).Milliseconds()) {
 			next = start.Add(time.Duration(max(due, now+1)) * time.Millisecond)
 		}
-		s.cluster.clock.set(s.nextByPresence(next))
+		before := s.Now()
+		s.cluster.clock.set(s.nextByPresence(s.nextLapse(next)))
+		s.lapseLeases(before)
 		s.settle()
 	}
 }
 
-// Crash kills the host and starts another. Actions under way end up in doubt.
+// Crash kills the host and starts another. Actions under way end up in doubt. A silent tractor restarts too, and keeps its steps.
 func (s *Site) Crash() {
 	s.t.Helper()
 	s.Outage(0)
@@ -144,8 +153,13 @@ func (s *Site) Crash() {
 func (s *Site) Outage(span time.Duration) {
 	s.t.Helper()
 	s.cluster.cutOff()
+	before, offline := s.Now(), s.syncBeforeCrash()
 	s.outside.dropCalls()
-	s.must(s.cluster.replaceHost(s.Now().Add(span)))
+	s.must(s.cluster.replaceHost(before.Add(span)))
+	for _, subject := range offline {
+		s.must(s.cluster.goOffline(subject))
+	}
+	s.lapseLeases(before)
 	s.settle()
 }
 
@@ -154,7 +168,7 @@ func (s *Site) settle() {
 	s.t.Helper()
 	s.cluster.tick()
 	synctest.Wait()
-	for s.fireByPresence() {
+	for s.fireByPresence() || s.withdrawCancelled() {
 		synctest.Wait()
 	}
 	// Fake time passes, so that code which reads it gives itself away.

@@ -2,82 +2,159 @@ package tesseltest
 
 import (
 	"slices"
-	"sort"
+	"testing/synctest"
 	"time"
 
+	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
-// Silence makes the tractor of a subject silent, for the timers that wait for that. Until then each counts as heard.
-// The subject itself goes on, as it would on board.
-func (s *Site) Silence(tractor string) {
+// Silence takes the tractor of a subject offline. Until then each counts as heard. As on a real tractor:
+//
+//   - Its requests run on board, and are provisional. The site's reading calls show the subject as the tractor has it.
+//   - Its timers, deadlines, rulings and parked work wait for the link, and so do messages to and from it.
+//   - No new action starts. One that is under way can end, and one that was put off can start.
+//   - After a whole lease a server runs the subject, as after [Site.TakeOver], until the tractor is heard.
+func (s *Site) Silence(subject string) {
 	s.t.Helper()
-	s.silent[tractor] = true
+	if s.fleet.of(subject).silent {
+		return
+	}
+	if !s.fleet.of(subject).ashore() {
+		// A tractor keeps the release of what it has put off.
+		for _, owed := range s.outside.keepReleases(subject) {
+			c := &Commitment{s, subject, owed}
+			s.await("an action to be tried again", func() bool { return s.outside.keeps(owed) || c.State() != tessel.Open })
+		}
+		s.must(s.cluster.goOffline(subject))
+	}
+	s.fleet.change(subject, func(t *tractor) { t.silent, t.leaseEnd = true, s.Now().Add(s.lease) })
 	s.settle()
 }
 
-// Hear undoes Silence.
-func (s *Site) Hear(tractor string) {
+// Hear undoes Silence. The tractor's steps are saved, unless it has lost its subject, and then all that waited goes on.
+func (s *Site) Hear(subject string) {
 	s.t.Helper()
-	delete(s.silent, tractor)
+	was := s.fleet.of(subject)
+	if was.offline() {
+		s.must(s.cluster.upload(subject))
+	}
+	s.fleet.change(subject, func(t *tractor) { *t = tractor{takenOver: t.takenOver} })
+	for _, report := range was.reports {
+		post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}}
+		s.must(s.cluster.command(&pb.Command{Command: &pb.Command_Post{Post: post}}))
+	}
+	s.outside.hear(subject)
+	s.resume(subject)
 	s.settle()
 }
 
-// TakeOver has a server decide for a subject from now on, so its new on-board actions wait. Until then each subject counts as on board.
+// SetLease is the setting `lease` of the tractors that fall silent from now on. It is 30 minutes by default.
+func (s *Site) SetLease(span time.Duration) { s.lease = span }
+
+// TakeOver has a server decide for a subject from now on, so its on-board actions wait. Until then each subject counts as on board.
+// Its actions under way are in doubt until its tractor reports on them, and the steps that a silent tractor has not synced are rejected.
 func (s *Site) TakeOver(subject string) {
-	s.auditor.mu.Lock()
-	defer s.auditor.mu.Unlock()
-	s.auditor.ashore = append(s.auditor.ashore, subject)
-}
-
-// FindsKeyUsed ends a lookup under way: the action was carried out. The answer may be nil.
-func (c *Commitment) FindsKeyUsed(answer []byte) {
-	c.site.t.Helper()
-	c.end(kind.KeyUsed(answer))
-}
-
-// FindsKeyClosed ends a lookup under way: the action never ran, and now cannot.
-func (c *Commitment) FindsKeyClosed() {
-	c.site.t.Helper()
-	c.end(kind.KeyClosed("the key is closed"))
-}
-
-// fireByPresence does what a shard's leader does for the timers that wait for tractors. It reports whether any fired.
-func (s *Site) fireByPresence() bool {
 	s.t.Helper()
-	due := s.dueByPresence(s.Now())
-	for _, fire := range due {
-		s.must(s.cluster.command(fire))
+	s.bringAshore(subject, "the test took it over")
+	s.fleet.change(subject, func(t *tractor) { t.takenOver = true })
+	s.resume(subject)
+	s.settle()
+}
+
+// bringAshore ends the epoch of a subject's tractor, if that holds it.
+func (s *Site) bringAshore(subject, why string) {
+	s.t.Helper()
+	if s.fleet.of(subject).ashore() {
+		return
 	}
-	return len(due) > 0
-}
-
-func (s *Site) dueByPresence(by time.Time) []*pb.Command {
-	s.t.Helper()
-	due, err := s.cluster.shard.DueByPresence(by.UnixMilli(), func(want *tesselv1.TractorPresence) bool { return want.Silent == s.silent[want.Subject] })
+	lost, err := s.cluster.reject(subject)
 	s.must(err)
-	return due
+	image := s.image(subject)
+	s.fleet.change(subject, func(t *tractor) {
+		t.lapsed = true
+		for _, c := range image.Commitments {
+			if c.Release != nil && c.State == tessel.Open {
+				t.hadReleases = t.silent
+				t.reports = append(t.reports, reportsIn(lost, c)...)
+			}
+		}
+	})
+	takeover := &pb.Takeover{Subject: subject, Epoch: image.Authority.GetEpoch(), Reason: why, Stopped: true}
+	if takeover.Epoch > 0 {
+		s.must(s.cluster.command(&pb.Command{Command: &pb.Command_Takeover{Takeover: takeover}}))
+		s.cluster.host.Wake(subject) // It learns that its epoch is over, and takes the subject up at the next wake.
+		synctest.Wait()
+	}
 }
 
-// nextByPresence returns the first millisecond at which such a timer fires, or else limit.
-func (s *Site) nextByPresence(limit time.Time) time.Time {
-	now := s.Now().Truncate(time.Millisecond)
-	after := func(ms int) time.Time { return now.Add(time.Duration(ms+1) * time.Millisecond) }
-	span := int(limit.Sub(now).Milliseconds())
-	if first := sort.Search(span, func(ms int) bool { return len(s.dueByPresence(after(ms))) > 0 }); first < span {
-		return after(first)
+// reportsIn finds what rejected entries say of a release.
+func reportsIn(lost []*tesselv1.Entry, c *tesselv1.Commitment) []*tesselv1.Report {
+	for _, entry := range lost {
+		for _, change := range entry.Commitments {
+			if report := (&tesselv1.Report{Commitment: c.Id, Release: c.Release}); change.Id == c.Id && change.GetSettle().GetBasis() == tesselv1.Basis_REPORT {
+				report.Outcome = &tesselv1.Report_Settled{Settled: change.GetSettle()}
+				return []*tesselv1.Report{report}
+			}
+		}
 	}
-	return limit
+	return nil
 }
 
-// startableHere lets the one host, which is a server, start the actions of a subject that counts as on board.
-func startableHere(opens []kind.Open) []kind.Open {
-	opens = slices.Clone(opens)
-	for i := range opens {
-		opens[i].Promise = opens[i].Promise.CloneVT()
-		opens[i].Promise.OnBoard = false
+func (s *Site) image(subject string) *pb.Image {
+	s.t.Helper()
+	answer, err := s.cluster.query(&pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: subject}}})
+	s.must(err)
+	return answer.GetImage()
+}
+
+// resume has the host look at a subject whose tractor stands otherwise.
+func (s *Site) resume(subject string) {
+	s.t.Helper()
+	if s.image(subject).GetPosition() > 0 {
+		s.cluster.host.Wake(subject)
+		s.cluster.host.Resume(subject)
 	}
-	return opens
+}
+
+// nextLapse returns the first end of a silent tractor's lease that is still to come, or else limit.
+func (s *Site) nextLapse(limit time.Time) time.Time {
+	ends := []time.Time{limit}
+	for _, subject := range s.fleet.where(func(t tractor) bool { return t.leaseEnd.After(s.Now()) }) {
+		ends = append(ends, s.fleet.of(subject).leaseEnd)
+	}
+	return slices.MinFunc(ends, time.Time.Compare)
+}
+
+// lapseLeases sees to the leases that have ended since a time.
+func (s *Site) lapseLeases(since time.Time) {
+	s.t.Helper()
+	for _, subject := range s.fleet.where(func(t tractor) bool { return t.leaseEnd.After(since) && !t.leaseEnd.After(s.Now()) }) {
+		s.bringAshore(subject, "the lease of its tractor lapsed")
+		s.resume(subject)
+	}
+}
+
+// withdrawCancelled gives back the releases that offline tractors keep for commitments which they no longer want. It reports whether there were any.
+func (s *Site) withdrawCancelled() (some bool) {
+	s.t.Helper()
+	for _, kept := range s.outside.keptCalls() {
+		if c := (&Commitment{s, kept.Subject, kept.Id}); s.fleet.of(kept.Subject).offline() && c.Saved().CancelRequested {
+			s.outside.withdraw(kept.Id)
+			some = true
+		}
+	}
+	return some
+}
+
+// syncBeforeCrash lets the offline tractors keep their steps. One run stands for all hosts here, so those must reach the site before its fence.
+// It returns the subjects that need their boards back.
+func (s *Site) syncBeforeCrash() (offline []string) {
+	s.t.Helper()
+	offline = s.fleet.where(tractor.offline)
+	for _, subject := range offline {
+		s.must(s.cluster.upload(subject))
+	}
+	return offline
 }

@@ -1,12 +1,12 @@
 package edge
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/reply"
 )
 
 // hopeTime is how long a request waits to be saved before its answer is
@@ -33,15 +33,6 @@ type caller struct {
 	// first gets the first answer. verdict, which may be nil, gets the second if that was provisional.
 	first, verdict func(*tesselv1.Receipt)
 	until          time.Time
-}
-
-func provisional(receipt *tesselv1.Receipt, run uint64) *tesselv1.Receipt {
-	receipt = receipt.CloneVT()
-	receipt.ProvisionalRun = cmp.Or(receipt.ProvisionalRun, run)
-	if receipt.Status == tesselv1.Status_SAVED {
-		receipt.Status = tesselv1.Status_PROVISIONAL
-	}
-	return receipt
 }
 
 func saved(receipt *tesselv1.Receipt) *tesselv1.Receipt {
@@ -116,7 +107,7 @@ func insert(callers []*caller, c *caller) []*caller {
 }
 
 func (l *ledger) answerProvisionally(c *caller) {
-	l.give(c.first, provisional(c.receipt, l.run))
+	l.give(c.first, reply.Provisional(c.receipt, l.run))
 	if c.first = nil; c.verdict != nil {
 		l.tracking = insert(l.tracking, c)
 	}

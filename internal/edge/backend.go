@@ -132,7 +132,7 @@ func (l *ledger) lookUp(ask *tesselv1.GetOutcomeRequest) (_ *pb.Outcome, unsynce
 	case known.Receipt.Position <= l.saved && l.trusted():
 		return &pb.Outcome{Receipt: saved(known.Receipt), Contested: known.Contested}, false
 	case known.Receipt.Position > l.saved && known.Receipt.Position <= l.flushed:
-		return &pb.Outcome{Receipt: provisional(known.Receipt, l.run)}, false
+		return &pb.Outcome{Receipt: reply.Provisional(known.Receipt, l.run)}, false
 	}
 	return nil, false
 }

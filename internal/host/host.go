@@ -55,6 +55,8 @@ type Config struct {
 	// WithoutBreakers is for rigs in which a test ends each call by hand, and expects the next at once.
 	// A real host needs them; see journal/breakers.md.
 	WithoutBreakers bool
+	// MayStart is for a rig whose one host stands for servers and tractors. It says which actions may be released, until the next Resume. It may be nil.
+	MayStart func(*tesselv1.Commitment) bool
 }
 
 // Memory says when idle subjects leave memory. A zero field takes its default.
@@ -103,6 +105,7 @@ type Host struct {
 
 	inquire         func(ctx context.Context, host, subject, commitment string) bool
 	withoutBreakers bool
+	mayStart        func(*tesselv1.Commitment) bool
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -156,6 +159,7 @@ func New(config Config) *Host {
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
 	h.trialRoom, h.startedAt, h.build, h.markTrial = semaphore.NewWeighted(mostTrials), h.clock.Uptime(), config.Build, config.MarkTrial
 	h.inquire, h.withoutBreakers = config.Inquire, config.WithoutBreakers
+	h.mayStart = config.MayStart
 	if config.Cores != nil {
 		h.cores.read, h.cores.places = config.Cores, map[coreLane][]*corePlace{}
 		h.cores.count, _ = config.Cores()

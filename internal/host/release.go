@@ -68,6 +68,9 @@ func (a *incarnation) askedToWait(c *tesselv1.Commitment) bool {
 
 // mayStart reports whether this sort of host may ever start a commitment's action.
 func (a *incarnation) mayStart(c *tesselv1.Commitment) bool {
+	if rule := a.table.host.mayStart; rule != nil {
+		return rule(c)
+	}
 	return !c.Promise.OnBoard || a.table.host.provisional != nil
 }
 

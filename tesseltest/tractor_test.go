@@ -1,0 +1,331 @@
+package tesseltest_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// Each case here runs in the rig and on a real tractor, and must end alike. So a change to what tractors do offline fails until the rig has it too.
+
+const (
+	hauler = "test/hauler/t1"
+	office = "test/hauler/office"
+	// lease is longer than any case that does not wait for it.
+	lease = 40 * time.Second
+)
+
+// order is all that a hauler can be told to do. It notes its text in any case.
+type order struct {
+	Text string
+	// After sets a timer, whose handler halts. Tell sends a message.
+	After time.Duration
+	Tell  string
+	// Drive opens a commitment, which is due By then if that is set. Cancel cancels the last.
+	Drive  bool
+	By     time.Duration
+	Cancel bool
+}
+
+type haulerState struct{ Owes string }
+
+var (
+	haulers = tessel.Define[haulerState]("hauler")
+	wrote   = tessel.Event(haulers, "wrote", func(*haulerState, string) {})
+	owes    = tessel.Event(haulers, "owes", func(s *haulerState, id string) { s.Owes = id })
+	drive   = tessel.Action(haulers, "drive", func(d *tessel.Decision, _ haulerState, o tessel.Outcome[string]) {
+		wrote.Record(d, map[bool]string{true: "fulfilled", false: "cancelled"}[o.Fulfilled])
+	}).OnBoard().OnOverdue(func(d *tessel.Decision, _ haulerState, _ tessel.Owed[string]) { wrote.Record(d, "overdue") })
+	obey *tessel.CommandType[order, tessel.None]
+)
+
+func init() {
+	obey = tessel.Command(haulers, "obey", func(d *tessel.Decision, s haulerState, o order) error {
+		if !d.OnBoard() && d.Subject() == hauler {
+			o.Text += " ashore"
+		}
+		wrote.Record(d, o.Text)
+		if o.After > 0 {
+			obey.Schedule(d, "deadline", d.Now().Add(o.After), order{Text: "halt", Drive: true})
+		}
+		if o.Tell != "" {
+			obey.Tell(d, o.Tell, order{Text: "told"})
+		}
+		if o.Drive && o.By > 0 {
+			owes.Record(d, drive.Owe(d, o.Text, tessel.Deadline(d.Now().Add(o.By))))
+		} else if o.Drive {
+			owes.Record(d, drive.Owe(d, o.Text))
+		}
+		if o.Cancel {
+			d.Cancel(s.Owes)
+		}
+		return nil
+	})
+}
+
+// yard has the hauler on a tractor, and the office on a server. Each call returns once all that follows from it has happened.
+type yard interface {
+	// Sender is on board for the hauler, unless that is ashore.
+	tessel.Sender
+	silence()
+	hear()
+	takeOver()
+	// cutPower restarts the tractor.
+	cutPower()
+	pass(time.Duration)
+	// block has drives put off, or started again.
+	block(bool)
+	// arrive ends the drive that is under way.
+	arrive()
+	// journal is as the subject's holder has it.
+	journal(subject string) []*tessel.Entry
+	starts() int
+}
+
+type play struct {
+	yard
+	*testing.T
+}
+
+func (p play) send(subject string, o order, want tesselv1.Status) {
+	p.Helper()
+	_, receipt, err := obey.Send(p.Context(), p.yard, subject, o)
+	require.NoError(p, err)
+	require.Equal(p, want, receipt.Status)
+	require.Equal(p, want == provisional, receipt.ProvisionalRun != 0)
+}
+
+// notes lists what a subject wrote, and when a commitment fell in doubt.
+func (p play) notes(subject string) string {
+	var notes []string
+	for _, entry := range p.journal(subject) {
+		for _, change := range entry.Commitments {
+			if change.GetDoubt() != "" {
+				notes = append(notes, "doubt")
+			}
+		}
+		written, err := wrote.Decode(entry)
+		require.NoError(p, err)
+		notes = append(notes, written...)
+	}
+	return strings.Join(notes, ", ")
+}
+
+func (p play) want(notes string, starts int) {
+	p.Helper()
+	const form = "%s; %d started"
+	require.Equal(p, fmt.Sprintf(form, notes, starts), fmt.Sprintf(form, p.notes(hauler), p.starts()))
+}
+
+const (
+	saved       = tesselv1.Status_SAVED
+	provisional = tesselv1.Status_PROVISIONAL
+)
+
+var silences = map[string]func(play){
+	"a timer waits for the link": func(p play) {
+		p.send(hauler, order{Text: "accept", After: 8 * time.Second}, saved)
+		p.silence()
+		p.pass(10 * time.Second)
+		p.want("accept", 0)
+		p.hear()
+		p.want("accept, halt", 1)
+	},
+	"a timer that is set offline comes after the messages that waited": func(p play) {
+		p.silence()
+		p.send(hauler, order{Text: "accept", After: time.Second}, provisional)
+		p.pass(5 * time.Second)
+		p.send(office, order{Tell: hauler}, saved)
+		p.want("accept", 0)
+		p.hear()
+		p.want("accept, told, halt", 1)
+	},
+	"a deadline waits for the link": func(p play) {
+		p.send(hauler, order{Text: "go", Drive: true, By: 8 * time.Second}, saved)
+		p.silence()
+		p.pass(10 * time.Second)
+		p.want("go", 1)
+		p.hear()
+		p.want("go, overdue", 1)
+	},
+	"a late end is flagged first": func(p play) {
+		p.send(hauler, order{Text: "go", Drive: true, By: 8 * time.Second}, saved)
+		p.silence()
+		p.pass(10 * time.Second)
+		p.arrive()
+		p.want("go, overdue, fulfilled", 1)
+		p.hear()
+		p.want("go, overdue, fulfilled", 1)
+	},
+	"its messages wait for the link": func(p play) {
+		p.silence()
+		p.send(hauler, order{Text: "tell", Tell: office}, provisional)
+		require.Empty(p, p.notes(office))
+		p.hear()
+		require.Equal(p, "told", p.notes(office))
+		p.send(hauler, order{Text: "on"}, saved)
+		p.want("tell, on", 0)
+	},
+	"a new action waits for the link": func(p play) {
+		p.silence()
+		p.send(hauler, order{Text: "go", Drive: true}, provisional)
+		p.pass(5 * time.Second)
+		p.want("go", 0)
+		p.hear()
+		p.want("go", 1)
+	},
+	"a new action can be cancelled": func(p play) {
+		p.silence()
+		p.send(hauler, order{Text: "go", Drive: true}, provisional)
+		p.send(hauler, order{Text: "stay", Cancel: true}, provisional)
+		p.hear()
+		p.want("go, stay, cancelled", 0)
+	},
+	"an action that was put off starts offline": func(p play) {
+		p.block(true)
+		p.send(hauler, order{Text: "go", Drive: true}, saved)
+		p.silence()
+		p.want("go", 0)
+		p.block(false)
+		p.arrive()
+		p.want("go, fulfilled", 1)
+		p.hear()
+		p.want("go, fulfilled", 1)
+	},
+	"an action that was put off starts after the silence": func(p play) {
+		p.block(true)
+		p.send(hauler, order{Text: "go", Drive: true}, saved)
+		p.silence()
+		p.hear()
+		p.want("go", 0)
+		p.block(false)
+		p.want("go", 1)
+	},
+	"an action that was put off can be cancelled": func(p play) {
+		p.block(true)
+		p.send(hauler, order{Text: "go", Drive: true}, saved)
+		p.silence()
+		p.send(hauler, order{Text: "stay", Cancel: true}, provisional)
+		p.block(false)
+		p.want("go, stay, cancelled", 0)
+	},
+	"a power cut keeps its steps, and puts its action in doubt": func(p play) {
+		p.send(hauler, order{Text: "go", Drive: true}, saved)
+		p.silence()
+		p.send(hauler, order{Text: "tell", Tell: office}, provisional)
+		p.cutPower()
+		p.send(hauler, order{Text: "on"}, provisional)
+		p.want("go, tell, on", 1)
+		require.Empty(p, p.notes(office))
+		p.hear()
+		p.want("go, tell, on, doubt", 1)
+		require.Equal(p, "told", p.notes(office))
+	},
+	"a takeover rejects its steps, which still report": func(p play) {
+		p.send(hauler, order{Text: "go", Drive: true}, saved)
+		p.silence()
+		p.send(hauler, order{Text: "tell", Tell: office}, provisional)
+		p.arrive()
+		p.takeOver()
+		p.want("go, doubt", 1)
+		p.hear()
+		p.send(hauler, order{Text: "on", Drive: true}, saved)
+		p.want("go, doubt, fulfilled, on ashore", 1)
+		require.Empty(p, p.notes(office))
+	},
+	"a takeover of one that is heard waits for its report": func(p play) {
+		p.send(hauler, order{Text: "go", Drive: true}, saved)
+		p.takeOver()
+		p.want("go, doubt", 1)
+		p.arrive()
+		p.want("go, doubt, fulfilled", 1)
+	},
+	"a server runs its subject from the end of its lease until it is back": func(p play) {
+		p.send(hauler, order{Text: "go", Drive: true, After: 8 * time.Second}, saved)
+		p.silence()
+		p.send(hauler, order{Text: "lost"}, provisional)
+		p.pass(lease / 2)
+		p.want("go, lost", 1)
+		p.pass(lease)
+		p.arrive()
+		p.want("go, halt ashore, doubt", 1)
+		p.hear()
+		p.send(hauler, order{Text: "on"}, saved)
+		p.want("go, halt ashore, doubt, fulfilled, on", 2)
+	},
+}
+
+func TestASilentTractorDoesInTheRigWhatARealOneDoes(t *testing.T) {
+	for name, story := range silences {
+		for where, run := range map[string]func(*testing.T, func(play)){"in the rig": inRig, "on a tractor": onRealTractor} {
+			t.Run(name+", "+where, func(t *testing.T) {
+				t.Parallel()
+				run(t, story)
+			})
+		}
+	}
+}
+
+// randomDay plays steps that need no clock, with at most one drive, and returns what was seen after each.
+func randomDay(p play, seed uint64) (seen []string) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	var driven, ended, blocked, silent bool
+	send := func(subject string, o order) string {
+		_, receipt, err := obey.Send(p.Context(), p.yard, subject, o)
+		require.NoError(p, err)
+		return fmt.Sprintf("%+v to %s is %v", o, subject, receipt.Status)
+	}
+	for i := range 8 {
+		did := ""
+		switch choice := random.IntN(12); {
+		case choice < 3 && silent:
+			did, silent = "hear", false
+			p.hear()
+		case choice < 3:
+			did, silent = "silence", true
+			p.silence()
+		case choice < 6 && !driven:
+			did, driven = send(hauler, order{Text: "go", Drive: true}), true
+		case choice < 6 && p.starts() > 0 && !ended:
+			did, ended = "arrive", true
+			p.arrive()
+		case choice == 6 && driven:
+			did = send(hauler, order{Text: "stay", Cancel: true})
+		case choice == 7:
+			blocked = !blocked
+			did = fmt.Sprint("block ", blocked)
+			p.block(blocked)
+		case choice == 8 && i > 2:
+			did = "takeover"
+			p.takeOver()
+		case choice == 9 && silent:
+			did, ended = "power cut", ended || p.starts() > 0
+			p.cutPower()
+		case choice == 10:
+			did = send(office, order{Tell: hauler})
+		default:
+			did = send(hauler, order{Text: fmt.Sprint(i), Tell: office})
+		}
+		seen = append(seen, fmt.Sprintf("%s: %s; %d started; the office has %q", did, p.notes(hauler), p.starts(), p.notes(office)))
+	}
+	return seen
+}
+
+func TestRandomDaysGoAlikeInTheRigAndOnATractor(t *testing.T) {
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var real, rig []string
+			onRealTractor(t, func(p play) { real = randomDay(p, seed) })
+			inRig(t, func(p play) { rig = randomDay(p, seed) })
+			for i := range real { if i < len(rig) && real[i] != rig[i] { t.Fatalf("DIFF\n%s\nRIG  %s", strings.Join(real[:i+1], "\n"), rig[i]) } }
+		})
+	}
+}
