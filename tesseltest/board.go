@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"testing/synctest"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -13,9 +14,16 @@ import (
 // gives it no inbox, and a spool of those steps. The site sees none of them until they are uploaded.
 type board struct {
 	*replica
-	spool []*pb.Step
+	spool []spooled
 	// saved is the subject's position at the site.
 	saved uint64
+}
+
+// spooled is a step on board.
+type spooled struct {
+	*pb.Step
+	// before is nil unless a crash has followed it. It is then the batch with that crash's fence.
+	before *pb.Batch
 }
 
 // goOffline gives a subject a board. The host must be at rest.
@@ -41,7 +49,7 @@ func (c *cluster) record(command *pb.Command) *pb.Result {
 	}
 	result, _ := c.applyTo(b.replica, command)
 	if step != nil && result.Verdict == pb.Verdict_ACCEPTED {
-		b.spool = append(b.spool, step.CloneVT())
+		b.spool = append(b.spool, spooled{Step: step.CloneVT()})
 	}
 	return result
 }
@@ -54,20 +62,61 @@ func (b *board) query(q *pb.Query) *pb.Answer {
 	return answer
 }
 
+// restartBoards gives each the fence that the site has just applied.
+func (c *cluster) restartBoards() {
+	fence := c.shard.log[len(c.shard.log)-1]
+	for _, b := range c.boards {
+		_, err := b.apply(fence)
+		c.check(err)
+		for i := range b.spool {
+			b.spool[i].before = cmp.Or(b.spool[i].before, fence)
+		}
+	}
+}
+
 // upload saves a board's spool at the site, and ends the board. It delivers no message.
 func (c *cluster) upload(subject string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	b := c.boards[subject]
-	var err error
-	for _, step := range b.spool {
-		c.commands = 0 // These were counted on board.
-		if result := c.apply(&pb.Command{Command: &pb.Command_Step{Step: step}}); result.Verdict != pb.Verdict_ACCEPTED && err == nil {
-			err = fmt.Errorf("the site answers a step that %s took offline with %v", subject, result)
+	delete(c.boards, subject)
+	spool := b.spool
+	uploadUpTo := func(fence *pb.Batch) {
+		for ; len(spool) > 0 && spool[0].before == fence; spool = spool[1:] {
+			batch := c.batchOf(&pb.Command{Command: &pb.Command_Step{Step: spool[0].Step}})
+			if fence != nil {
+				batch.ClockMs, batch.WallUnixMs = fence.ClockMs, fence.WallUnixMs
+			}
+			if applied, err := c.shard.apply(batch); c.check(err) && applied.Results[0][0].Verdict != pb.Verdict_ACCEPTED {
+				c.check(fmt.Errorf("the site answers a step that %s took offline with %v", subject, applied.Results[0][0]))
+			}
 		}
 	}
-	delete(c.boards, subject)
-	return errors.Join(err, b.store.Close())
+	// One run stands for all hosts here, so a crash has fenced the tractor's too. The log is applied again, with its steps ahead of that.
+	if len(spool) > 0 && spool[0].before != nil {
+		old := c.shard
+		fresh, err := openReplica(c.log, nil)
+		if err != nil {
+			return err
+		}
+		c.shard = fresh
+		for _, batch := range old.log {
+			uploadUpTo(batch)
+			_, err := c.shard.apply(batch)
+			c.check(err)
+		}
+		c.check(old.store.Close())
+	}
+	uploadUpTo(nil)
+	return errors.Join(c.failure, b.store.Close())
+}
+
+// dropView has the host forget what it knows of a subject, as if it had been fenced.
+func (c *cluster) dropView(subject string) {
+	c.dropping.Store(&subject)
+	c.host.Wake(subject)
+	synctest.Wait()
+	c.dropping.Store(nil)
 }
 
 // reject ends a subject's board, if it has one, and returns the entries that are lost with it.

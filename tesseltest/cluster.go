@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +33,8 @@ type cluster struct {
 	host  *host.Host
 	link  *link
 	boots uint64
+	// dropping is set during dropView.
+	dropping atomic.Pointer[string]
 
 	// mu orders the shard's writes.
 	mu       sync.Mutex
@@ -75,7 +79,11 @@ func (c *cluster) replaceHost(now time.Time) error {
 	fence := &pb.Fence{Run: c.host.Runs()[0], Reason: "the host crashed", Stopped: true}
 	c.clock.set(now)
 	c.startHost()
-	return c.command(&pb.Command{Command: &pb.Command_Fence{Fence: fence}})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.apply(&pb.Command{Command: &pb.Command_Fence{Fence: fence}})
+	c.restartBoards()
+	return c.failure
 }
 
 func (c *cluster) close() error {
@@ -140,9 +148,6 @@ func (c *cluster) deliverAll() {
 // deliver reports whether any queue moved. One stays if its receiver's inbox is full, or its key's holder is being cancelled.
 func (c *cluster) deliver(queues []*pb.Parcels) (moved bool) {
 	for _, parcels := range queues {
-		if c.fleet.of(parcels.From).offline() {
-			continue // A crash has put its steps at the site.
-		}
 		delivered := shard.DeliverHere(parcels, c.apply, c.shard.Query)
 		if first := parcels.Parcels[0]; delivered.GetPosition() > first.Position || delivered.GetPosition() == first.Position && delivered.GetIndex() >= first.Index {
 			c.apply(&pb.Command{Command: &pb.Command_Delivered{Delivered: delivered}})
@@ -161,15 +166,19 @@ func (c *cluster) apply(command *pb.Command) *pb.Result {
 	return result
 }
 
-func (c *cluster) applyTo(r *replica, command *pb.Command) (_ *pb.Result, stirred []string) {
+func (c *cluster) batchOf(command *pb.Command) *pb.Batch {
 	batch := &pb.Batch{Format: shard.BatchFormat, ClockMs: c.clock.shardMS(), WallUnixMs: c.clock.Now().UnixMilli()}
 	if command != nil {
 		batch.Commands = [][]byte{pb.Encode(command)}
 	}
+	return batch
+}
+
+func (c *cluster) applyTo(r *replica, command *pb.Command) (_ *pb.Result, stirred []string) {
 	if c.commands++; c.commands > c.allowed {
 		c.check(fmt.Errorf("one call led to over %d writes; do subjects or timers set each other off for ever?", c.allowed))
 	}
-	applied, err := r.apply(batch)
+	applied, err := r.apply(c.batchOf(command))
 	if c.check(err); len(applied.Results) == 0 || len(applied.Results[0]) == 0 {
 		return pb.Accepted, applied.Stirred
 	}
@@ -180,6 +189,9 @@ func (c *cluster) applyTo(r *replica, command *pb.Command) (_ *pb.Result, stirre
 func (c *cluster) query(q *pb.Query) (*pb.Answer, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if dropped := c.dropping.Load(); dropped != nil && q.GetInbox().GetSubject() == *dropped {
+		return &pb.Answer{Answer: &pb.Answer_Inbox{Inbox: &pb.Inbox{EndedEpoch: math.MaxUint64}}}, nil
+	}
 	ask := c.shard.Query
 	if b := c.boards[q.Subject()]; b != nil {
 		ask = b.query

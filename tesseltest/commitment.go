@@ -107,7 +107,7 @@ func (c *Commitment) FindsKeyClosed() {
 
 func (c *Commitment) end(result kind.Result) {
 	c.site.t.Helper()
-	if !c.site.outside.end(c.id, result, c.site.fleet.of(c.subject).unaware()) {
+	if !c.site.outside.end(c.id, result, c.site.fleet.of(c.subject).silent) {
 		c.site.t.Fatalf("tesseltest: the action of %s is not under way; its commitment is %v", c.subject, c.Saved())
 	}
 	c.site.settle()

@@ -16,7 +16,7 @@ type tractor struct {
 	leaseEnd time.Time
 	// A server runs the subject for good after a takeover, and until the tractor is back after a lapse.
 	takenOver, lapsed bool
-	// hadReleases says that it lost its subject with some, so that a server must wait for its lease.
+	// hadReleases says that it lost its subject with some while it was silent, so that a server must wait for its lease.
 	hadReleases bool
 	// reports are on actions that ended in steps which were rejected.
 	reports []*tesselv1.Report
@@ -27,12 +27,9 @@ func (t tractor) ashore() bool { return t.takenOver || t.lapsed }
 // offline reports whether the subject goes on with no link.
 func (t tractor) offline() bool { return t.silent && !t.ashore() }
 
-// unaware reports whether the tractor has yet to hear that it lost its subject, and to report on its actions.
-func (t tractor) unaware() bool { return t.silent && t.hadReleases }
-
 func (t tractor) mayStart(c *tesselv1.Commitment, now time.Time) bool {
 	if t.ashore() {
-		return !c.Promise.OnBoard && (!t.unaware() || !now.Before(t.leaseEnd))
+		return !c.Promise.OnBoard && (!t.hadReleases || !now.Before(t.leaseEnd))
 	}
 	return !t.silent
 }

@@ -26,8 +26,8 @@ type outside struct {
 type call struct {
 	*tesselv1.Commitment
 	result chan kind.Result
-	// kept says that it has not started.
-	kept bool
+	// kept says that it has not started, and left that its tractor has lost the subject.
+	kept, left bool
 	// unreported is how it ended, while its tractor cannot tell the site.
 	unreported *kind.Result
 }
@@ -75,14 +75,14 @@ func (o *outside) Check(_ context.Context, c *tesselv1.Commitment) kind.Result {
 	return kind.Result{Ending: o.evidence[c.IdempotencyKey]}
 }
 
-// end reports whether the action was under way. If later is set, the host learns of it only when its tractor is heard.
-func (o *outside) end(id string, result kind.Result, later bool) bool {
+// end reports whether the action was under way. A silent tractor that has lost its subject reports only when it is heard.
+func (o *outside) end(id string, result kind.Result, silent bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	switch k := o.calls[id]; {
 	case k == nil || k.kept || k.unreported != nil:
 		return false
-	case later:
+	case silent && k.left:
 		k.unreported = &result
 	default:
 		o.finish(k, result)
@@ -96,6 +96,14 @@ func (o *outside) each(visit func(*call)) {
 	for _, k := range o.calls {
 		visit(k)
 	}
+}
+
+// leaveOnBoard comes as a tractor loses its subject. A server keeps no release.
+func (o *outside) leaveOnBoard(subject string) {
+	o.each(func(k *call) { k.left = k.left || k.Subject == subject })
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.keeping, subject)
 }
 
 // dropCalls frees the goroutines of a host that has been cut off.

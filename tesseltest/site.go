@@ -153,12 +153,9 @@ func (s *Site) Crash() {
 func (s *Site) Outage(span time.Duration) {
 	s.t.Helper()
 	s.cluster.cutOff()
-	before, offline := s.Now(), s.syncBeforeCrash()
+	before := s.Now()
 	s.outside.dropCalls()
 	s.must(s.cluster.replaceHost(before.Add(span)))
-	for _, subject := range offline {
-		s.must(s.cluster.goOffline(subject))
-	}
 	s.lapseLeases(before)
 	s.settle()
 }

@@ -2,7 +2,6 @@ package tesseltest
 
 import (
 	"slices"
-	"testing/synctest"
 	"time"
 
 	"github.com/tessel-freight/tessel"
@@ -22,15 +21,20 @@ func (s *Site) Silence(subject string) {
 		return
 	}
 	if !s.fleet.of(subject).ashore() {
-		// A tractor keeps the release of what it has put off.
-		for _, owed := range s.outside.keepReleases(subject) {
-			c := &Commitment{s, subject, owed}
-			s.await("an action to be tried again", func() bool { return s.outside.keeps(owed) || c.State() != tessel.Open })
-		}
+		s.keepReleases(subject)
 		s.must(s.cluster.goOffline(subject))
 	}
 	s.fleet.change(subject, func(t *tractor) { t.silent, t.leaseEnd = true, s.Now().Add(s.lease) })
 	s.settle()
+}
+
+// keepReleases has a subject keep the releases of what it has put off, as a tractor does. This host would hand them back between tries.
+func (s *Site) keepReleases(subject string) {
+	s.t.Helper()
+	for _, id := range s.outside.keepReleases(subject) {
+		c := &Commitment{s, subject, id}
+		s.await("an action to be tried again", func() bool { return s.outside.keeps(id) || c.State() != tessel.Open || !s.cluster.mayStart(c.Saved()) })
+	}
 }
 
 // Hear undoes Silence. The tractor's steps are saved, unless it has lost its subject, and then all that waited goes on.
@@ -57,10 +61,16 @@ func (s *Site) SetLease(span time.Duration) { s.lease = span }
 // Its actions under way are in doubt until its tractor reports on them, and the steps that a silent tractor has not synced are rejected.
 func (s *Site) TakeOver(subject string) {
 	s.t.Helper()
+	was := s.fleet.of(subject)
+	if !was.silent && !was.ashore() {
+		s.keepReleases(subject)
+	}
 	s.bringAshore(subject, "the test took it over")
 	s.fleet.change(subject, func(t *tractor) { t.takenOver = true })
 	s.resume(subject)
-	s.settle()
+	if s.settle(); !was.silent {
+		s.Hear(subject)
+	}
 }
 
 // bringAshore ends the epoch of a subject's tractor, if that holds it.
@@ -71,6 +81,7 @@ func (s *Site) bringAshore(subject, why string) {
 	}
 	lost, err := s.cluster.reject(subject)
 	s.must(err)
+	s.outside.leaveOnBoard(subject)
 	image := s.image(subject)
 	s.fleet.change(subject, func(t *tractor) {
 		t.lapsed = true
@@ -84,8 +95,9 @@ func (s *Site) bringAshore(subject, why string) {
 	takeover := &pb.Takeover{Subject: subject, Epoch: image.Authority.GetEpoch(), Reason: why, Stopped: true}
 	if takeover.Epoch > 0 {
 		s.must(s.cluster.command(&pb.Command{Command: &pb.Command_Takeover{Takeover: takeover}}))
-		s.cluster.host.Wake(subject) // It learns that its epoch is over, and takes the subject up at the next wake.
-		synctest.Wait()
+	}
+	if len(lost) > 0 || takeover.Epoch > 0 {
+		s.cluster.dropView(subject)
 	}
 }
 
@@ -146,15 +158,4 @@ func (s *Site) withdrawCancelled() (some bool) {
 		}
 	}
 	return some
-}
-
-// syncBeforeCrash lets the offline tractors keep their steps. One run stands for all hosts here, so those must reach the site before its fence.
-// It returns the subjects that need their boards back.
-func (s *Site) syncBeforeCrash() (offline []string) {
-	s.t.Helper()
-	offline = s.fleet.where(tractor.offline)
-	for _, subject := range offline {
-		s.must(s.cluster.upload(subject))
-	}
-	return offline
 }

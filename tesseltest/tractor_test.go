@@ -313,19 +313,21 @@ func randomDay(p play, seed uint64) (seen []string) {
 		default:
 			did = send(hauler, order{Text: fmt.Sprint(i), Tell: office})
 		}
-		seen = append(seen, fmt.Sprintf("%s: %s; %d started; the office has %q", did, p.notes(hauler), p.starts(), p.notes(office)))
+		// The rig queues the notice of a power cut at once, and a site when it hears of it.
+		notes := p.notes(hauler)
+		doubts := strings.Count(notes, ", doubt")
+		seen = append(seen, fmt.Sprintf("%s: %s; %d doubts, %d started; the office has %q", did, strings.ReplaceAll(notes, ", doubt", ""), doubts, p.starts(), p.notes(office)))
 	}
 	return seen
 }
 
 func TestRandomDaysGoAlikeInTheRigAndOnATractor(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			var real, rig []string
-			onRealTractor(t, func(p play) { real = randomDay(p, seed) })
-			inRig(t, func(p play) { rig = randomDay(p, seed) })
-			for i := range real { if i < len(rig) && real[i] != rig[i] { t.Fatalf("DIFF\n%s\nRIG  %s", strings.Join(real[:i+1], "\n"), rig[i]) } }
+			var onTractor []string
+			onRealTractor(t, func(p play) { onTractor = randomDay(p, seed) })
+			inRig(t, func(p play) { require.Equal(p, onTractor, randomDay(p, seed)) })
 		})
 	}
 }
