@@ -10,3 +10,5 @@ This is not fixed.
   - Naming a later position than the shard has. The tractor also uses that to tell which queued requests have run on board, so one could run twice.
   - Ending only a linked run with no backlog. That still puts a sound tractor's releases in doubt, and races with its next step.
 - **Tests.** `shard.TestAnOlderTractorWhoseStepsWereAbandonedIsGivenItsInbox` is expected to fail. So is `release.TestAnOlderTractorTakesItsInboxAfterItsStepsWereAbandoned`, with that release's own program. It also shows that a takeover and an undock end the wait.
+
+Servers now refuse such tractors; see [tractors before version 4](tractors-before-version-4.md).

@@ -12,3 +12,5 @@
 Letting it pass the move was not tried: a host takes its inbox in order, and only the step that takes the retry may run the handler again, so the shard's rules would have to change. Keeping it from the tractor would hold back the outcome handler until the subject next docks.
 
 **Tests.** `host.TestAnUndockToAnOlderTractorLetsAnOverdueHandlerEnd`. `host.TestAnUndockToAnOlderTractorWaitsForAnOverdueHandlerThatWasPutOff` is expected to fail.
+
+Servers now refuse such tractors; see [tractors before version 4](tractors-before-version-4.md).

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // Each case here runs in the rig and on a real tractor, and must end alike. So a change to what tractors do offline fails until the rig has it too.
@@ -283,7 +284,7 @@ func randomDay(p play, seed uint64) (seen []string) {
 		return fmt.Sprintf("%+v to %s is %v", o, subject, receipt.Status)
 	}
 	for i := range 8 {
-		did := ""
+		var did string
 		switch choice := random.IntN(12); {
 		case choice < 3 && silent:
 			did, silent = "hear", false
@@ -322,6 +323,7 @@ func randomDay(p play, seed uint64) (seen []string) {
 }
 
 func TestRandomDaysGoAlikeInTheRigAndOnATractor(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
