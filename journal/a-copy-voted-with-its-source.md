@@ -1,6 +1,6 @@
 # A copy voted with its source
 
-- **Found by** a model, as what was left of [two wrong replicas](two-wrong-replicas-outvoted-the-sound-one.md). **Partly fixed.**
+- **Found by** a model, as what was left of [two wrong replicas](two-wrong-replicas-outvoted-the-sound-one.md). **Partly fixed** here, and the rest by [stopping on a tie](a-tie-stops-its-shard.md), which replaced some of these tests.
 - **How it showed.** One server lost its store, and a second restarted with a stray request. The first was rebuilt from the second, the two outvoted the third, and the only sound store was set aside.
   It showed on real processes too, with the stray request written into a stopped server's store.
 - **Cause.** A copy counted as a second opinion. The same held for a replica that had fallen behind or was moved, and for a row that had changed long before the copy and was not yet compared.

@@ -36,23 +36,13 @@ func (g *groups) compareReplicas() {
 		g.dissent.Store(new(fmt.Sprintf("its replica of shard %d differs from the other two, and is to be rebuilt", shard)))
 		outvoted.Ring()
 	}
-	g.rememberCopies()
 	g.jury = consistency.New(consistency.Config{
-		Others:   g.otherReplicas,
+		Voters: g.otherVoters, Silent: n.mesh.Silent,
 		Found:    func(found map[uint32]string) { n.roster.Announce(func(p *pb.Presence) { p.Findings = found }) },
-		Outvoted: dissent,
-		Disputed: func(shard uint32) {
-			if !g.outvoted(shard) { // Two voices have decided, though one has taken a copy since.
-				g.disputed.set(shard, true)
-			}
-		},
-		Confirmed: func(shard uint32) {
-			if !g.health.Load().Full { // This is said again at each slice, and the write can wait.
-				g.copied.set(shard, false)
-			}
-		},
-		Weighed: func(shard uint32, agreed bool) { g.shards.Weighed(shard, agreed) },
+		Outvoted: dissent, Disputed: g.setDispute, Confirmed: g.confirmCopy,
+		Agreed: g.shards.Agreed, Weighed: g.shards.Weighed, Unconfirmed: g.shards.Hurry,
 	})
+	g.rememberCopies()
 	if stored := new(wrapperspb.UInt32Value); g.data.Load(dissentFile, stored) == nil && int(stored.Value) < n.cfg.Shards {
 		dissent(stored.Value)
 	}
@@ -87,21 +77,30 @@ func (g *groups) otherReplicas(shard uint32) []string {
 
 func (g *groups) outvoted(shard uint32) bool { return g.outvotedIn[shard].Load() }
 
-func (g *groups) digested(digest *pb.Digest, lap uint64) {
-	digest.Copied = g.copied.has(digest.Shard)
-	servers := g.otherReplicas(digest.Shard)
-	// A voter that the map does not name may be waiting to lead.
-	if group := g.Raft(digest.Shard); group != nil {
+func (g *groups) otherVoters(shard uint32) (others []string, votes bool) {
+	if group := g.Raft(shard); group != nil {
 		for _, voter := range group.Status().Voters {
-			if name := g.transport().name(voter); name != g.node.cfg.Name && !slices.Contains(servers, name) {
-				servers = append(servers, name)
+			if name := g.transport().name(voter); name == g.node.cfg.Name {
+				votes = true
+			} else {
+				others = append(others, name)
 			}
 		}
 	}
-	for _, server := range servers {
+	return others, votes
+}
+
+func (g *groups) digested(digest *pb.Digest, slice *pb.Slice, lap uint64) {
+	shard := digest.Shard
+	digest.Copied, digest.Outvoted, digest.Dispute = g.copied[shard].Load(), g.outvoted(shard), g.dispute(shard)
+	// A voter that the map does not name may be waiting to lead.
+	servers, _ := g.otherVoters(shard)
+	servers = append(servers, g.otherReplicas(shard)...)
+	slices.Sort(servers)
+	for _, server := range slices.Compact(servers) {
 		g.node.mesh.Send(server, membership.DigestChannel, pb.Encode(digest))
 	}
-	g.jury.Own(digest, lap)
+	g.jury.Own(digest, slice, lap)
 }
 
 // rebuildWhenSpared gives up the whole store, once each of its shards has two other sound copies.
@@ -127,7 +126,8 @@ func (g *groups) stillOutvoted() bool {
 		if !g.outvoted(shard) {
 			continue
 		}
-		for _, server := range g.otherReplicas(shard) {
+		voters, _ := g.otherVoters(shard)
+		for _, server := range voters {
 			g.noteBoot(server)
 		}
 		if !g.jury.OthersAgree(shard) {

@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/shard/shardtest"
@@ -25,13 +24,17 @@ func mislead(t *testing.T, s *nodetest.Site, server string, run uint64) {
 }
 
 func misleadWith(t *testing.T, s *nodetest.Site, server string, stray *pb.Command) {
+	misleadIn(t, s, server, shard.BatchFormat, stray)
+}
+
+func misleadIn(t *testing.T, s *nodetest.Site, server string, format uint32, stray *pb.Command) {
 	stored, err := store.Open(store.Config{FS: s.Disks[server], Dir: "/data/store", Site: s.Name})
 	require.NoError(t, err)
 	replica, err := stored.Shard(0)
 	require.NoError(t, err)
 	mark := replica.Mark()
 	require.NotZero(t, mark.Index)
-	_, err = replica.Apply([]*pb.Batch{{Format: shard.BatchFormat, Commands: [][]byte{pb.Encode(stray)}}}, mark)
+	_, err = replica.Apply([]*pb.Batch{{Format: format, Commands: [][]byte{pb.Encode(stray)}}}, mark)
 	require.NoError(t, err)
 	require.NoError(t, stored.Close())
 	// Opened without the server's guard, the manifest has moved on from its seal.
@@ -94,10 +97,11 @@ func TestReplicasThatComeToDifferOneAfterTheOtherAreReportedAndKept(t *testing.T
 	})
 }
 
+// The operator then keeps s3, which is sound.
 func requireAllDifferAndAreKept(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
-	for _, host := range awaitProblem(s, "s3: shard 0: its replica differs").Hosts {
-		require.Empty(t, host.SetAside)
-	}
+	awaitProblem(s, "s3: "+disputed)
+	requireStoppedAndKept(t, s)
+	keepOnly(t, s, "s3")
 	load.Verify()
 }
 
@@ -128,30 +132,9 @@ func TestAReplicaThatGoesWrongWhileAnotherIsRebuiltDoesNotOutvoteTheSoundOne(t *
 		s.Start("s2")
 		s.Start("s1")
 		time.Sleep(time.Minute)
-		status := s.Await("a status", func(*tesselv1.SiteStatus) bool { return true })
-		require.Empty(t, nodetest.Host(status, "s3").SetAside, "the only sound store was set aside")
-		awaitProblem(s, disputed)
+		awaitProblem(s, "s3: "+disputed)
+		requireStoppedAndKept(t, s)
 	})
-}
-
-const disputed = "may be a copy of the other"
-
-// copyWrongReplica has s1 rebuilt from s2, which has a stray request, and returns that request's subject.
-func copyWrongReplica(t *testing.T, s *nodetest.Site) string {
-	for _, other := range []string{"s1", "s3"} {
-		_, err := s.Client().Admin().DrainServer(t.Context(), &tesselv1.ServerRequest{Server: other})
-		require.NoError(t, err)
-	}
-	s.Kill("s1", "s2")
-	require.NoError(t, s.Disks["s1"].RemoveAll("/data/store"))
-	id := inShardZero("s/unhosted/a")
-	misleadWith(t, s, "s2", shardtest.Queue(id, &tesselv1.RequestID{Name: "stray"}, nil))
-	s.Start("s2")
-	s.Start("s1")
-	s.Await("the copy", func(status *tesselv1.SiteStatus) bool {
-		return len(status.Shards) > 0 && status.Shards[0].Leader == "s2" && status.Shards[0].Copies == 3
-	})
-	return id
 }
 
 func inShardZero(id string) string {
@@ -161,62 +144,13 @@ func inShardZero(id string) string {
 	return id
 }
 
-func TestAWrongReplicaThatWasCopiedGivesNoWrongAnswer(t *testing.T) {
-	longtest.Only(t)
-	knownbug.Expect(t, "nobody sent it")
-	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, _ *nodetest.Load) {
-		id := copyWrongReplica(t, s)
-		awaitProblem(s, disputed)
-		receipt, _ := s.Client().API().GetOutcome(t.Context(), &tesselv1.GetOutcomeRequest{Subject: id, RequestId: "stray"})
-		require.Nil(t, receipt, "nobody sent it")
-	})
-}
-
-func requireNothingSetAside(t *testing.T, s *nodetest.Site) {
-	time.Sleep(30 * time.Second)
-	for _, host := range awaitProblem(s, "s3: its replica of shard 0 differs from the other two, but one of those "+disputed).Hosts {
-		require.Empty(t, host.SetAside)
-	}
-}
-
-func TestACopyRemembersThatItIsOneAfterARestart(t *testing.T) {
-	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
-		copyWrongReplica(t, s)
-		s.Kill("s1")
-		s.Start("s1")
-		requireNothingSetAside(t, s)
-		load.Verify()
-	})
-}
-
-func TestNoCopyReplacesADisputedReplicaUntilAnOperatorGivesItUp(t *testing.T) {
-	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
-		copyWrongReplica(t, s)
-		awaitProblem(s, disputed)
-		s.Kill("s3")
-		pad(t, s, inShardZero("s/log/a"), 24)
-		s.Start("s3")
-		requireNothingSetAside(t, s)
-		awaitProblem(s, "shard 0: 2 of 3 copies")
-		load.Verify()
-
-		s.Kill("s3")
-		require.NoError(t, s.Disks["s3"].RemoveAll("/data"))
-		s.Start("s3")
-		s.Await("three copies, and no dispute", func(status *tesselv1.SiteStatus) bool {
-			return len(status.Shards) > 0 && status.Shards[0].Copies == 3 && nodetest.Host(status, "s3").GetTrouble() == ""
-		})
-		load.Verify()
-	})
-}
-
 func TestACopyThatHasAgreedWithBothOthersHasAVote(t *testing.T) {
 	inTrimmedSite(t, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
 		s.Kill("s2")
 		require.NoError(t, s.Disks["s2"].RemoveAll("/data/store"))
 		s.Start("s2")
 		s.AwaitHealth()
-		time.Sleep(90 * time.Second)
+		time.Sleep(20 * time.Second)
 		s.Kill("s1")
 		mislead(t, s, "s1", 7)
 		s.Start("s1")

@@ -1,38 +1,74 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/cluster/recovery"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
-	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
-// A copy has its source's faults, so the two are one voice. A replica that differs from them stops
-// leading, as one that is outvoted does. But it may be the only sound one, so it is kept until an operator decides.
 const (
 	// copiedFile lists the shards whose state came from a copy, and has not agreed with both other replicas for a whole lap since.
 	copiedFile = "copied"
-	// disputedFile lists the shards in which this server differed from two that agree, one of them such a copy.
+	// disputedFile has the disputes that this server's replicas are in. Either side may be the only sound one, so both are kept.
 	disputedFile = "disputed"
 )
 
 func (g *groups) rememberCopies() {
-	g.copied, g.disputed = g.openShardSet(copiedFile, true), g.openShardSet(disputedFile, false)
+	shards := uint32(g.node.cfg.Shards)
+	g.copied, g.disputes = make([]atomic.Bool, shards), make([]atomic.Pointer[pb.Dispute], shards)
+	copied, disputed := new(pb.ShardSet), new(pb.ShardSet)
+	err := g.data.Load(copiedFile, copied)
+	unreadable := err != nil && !errors.Is(err, fs.ErrNotExist)
+	_ = g.data.Load(disputedFile, disputed) // The rivals' digests tell of it too.
+	for shard := range shards {
+		g.copied[shard].Store(unreadable || slices.Contains(copied.Shards, shard))
+		if slices.Contains(disputed.Shards, shard) {
+			g.disputes[shard].Store(cmp.Or(disputed.Disputes[shard], new(pb.Dispute)))
+			g.jury.Resume(shard, g.dispute(shard))
+		}
+	}
+	g.copiedSaver = g.newSaver(copiedFile, func(set *pb.ShardSet, shard uint32) {
+		if g.copied[shard].Load() {
+			set.Shards = append(set.Shards, shard)
+		}
+	})
+	g.disputeSaver = g.newSaver(disputedFile, func(set *pb.ShardSet, shard uint32) {
+		if dispute := g.dispute(shard); dispute != nil {
+			set.Shards, set.Disputes[shard] = append(set.Shards, shard), dispute
+		}
+	})
+	if unreadable {
+		g.copiedSaver.due.Ring()
+	}
 }
 
-func (g *groups) mayNotLead(shard uint32) bool { return g.outvoted(shard) || g.disputed.has(shard) }
+func (g *groups) dispute(shard uint32) *pb.Dispute { return g.disputes[shard].Load() }
+
+func (g *groups) setDispute(shard uint32, dispute *pb.Dispute) {
+	g.disputes[shard].Store(dispute)
+	g.disputeSaver.due.Ring()
+}
+
+func (g *groups) confirmCopy(shard uint32) {
+	// This is said again at each slice, so the write can wait for room.
+	if !g.health.Load().Full && g.copied[shard].Swap(false) {
+		g.copiedSaver.due.Ring()
+	}
+}
 
 func (g *groups) verdict(group uint32) recovery.Verdict {
 	switch {
 	case g.isControl(group):
 		return recovery.Sound
-	case g.disputed.has(group):
+	case g.dispute(group) != nil:
 		return recovery.Disputed
 	case g.outvoted(group):
 		return recovery.Outvoted
@@ -49,75 +85,46 @@ func (g *groups) rescued(group uint32) recovery.Shard {
 
 // importing saves that a shard's state is a copy, before it is one.
 func (g *groups) importing(shard uint32, index uint64) error {
-	if g.disputed.has(shard) {
-		return fmt.Errorf("this replica of shard %d is disputed, and no copy replaces it", shard)
+	if g.dispute(shard) != nil {
+		return fmt.Errorf("this replica of shard %d is in dispute, and no copy replaces it", shard)
 	}
 	g.jury.Copying(shard, index)
-	g.copied.in[shard].Store(true)
-	return g.copied.save()
+	g.copied[shard].Store(true)
+	return g.copiedSaver.save()
 }
 
-// shardSet is a set of shards that outlasts a restart.
-type shardSet struct {
-	data    *datadir.Folder
-	file    string
-	in      []atomic.Bool
-	changed syncx.Bell
-	failed  func(error)
-	saving  syncx.Lock
+// saver keeps a set of shards in a file.
+type saver struct {
+	// save reports a failure as fatal. due has it run, and does not wait.
+	save func() error
+	due  syncx.Bell
 }
 
-// openShardSet starts with every shard, or with none, if the file is there and cannot be read.
-func (g *groups) openShardSet(file string, allIfUnreadable bool) *shardSet {
-	s := &shardSet{data: g.data, file: file, in: make([]atomic.Bool, g.node.cfg.Shards), changed: syncx.NewBell(), failed: g.node.failed.Report, saving: syncx.NewLock()}
-	stored := new(pb.ShardSet)
-	if err := g.data.Load(file, stored); err != nil && !errors.Is(err, fs.ErrNotExist) && allIfUnreadable {
-		for shard := range uint32(len(s.in)) {
-			s.set(shard, true)
+// newSaver takes a function that adds a shard to the set, if it belongs there.
+func (g *groups) newSaver(file string, add func(set *pb.ShardSet, shard uint32)) *saver {
+	saving := syncx.NewLock()
+	s := &saver{due: syncx.NewBell(), save: func() error {
+		saving.Lock()
+		defer saving.Unlock()
+		set := &pb.ShardSet{Disputes: map[uint32]*pb.Dispute{}}
+		for shard := range uint32(g.node.cfg.Shards) {
+			add(set, shard)
 		}
-	}
-	for _, shard := range stored.Shards {
-		if int(shard) < len(s.in) {
-			s.in[shard].Store(true)
+		err := g.data.Save(file, set)
+		if err != nil {
+			g.node.failed.Report(err)
 		}
-	}
+		return err
+	}}
 	g.node.spawn(func(ctx context.Context) {
 		for {
 			select {
 			case <-ctx.Done():
 				return
-			case <-s.changed:
-				_ = s.save() // It has reported a failure.
+			case <-s.due:
+				_ = s.save()
 			}
 		}
 	})
 	return s
-}
-
-func (s *shardSet) has(shard uint32) bool { return s.in[shard].Load() }
-
-// set does not wait for the change to be saved.
-func (s *shardSet) set(shard uint32, in bool) {
-	if s.in[shard].Swap(in) != in {
-		s.changed.Ring()
-	}
-}
-
-func (s *shardSet) list() (shards []uint32) {
-	for shard := range uint32(len(s.in)) {
-		if s.has(shard) {
-			shards = append(shards, shard)
-		}
-	}
-	return shards
-}
-
-func (s *shardSet) save() error {
-	s.saving.Lock()
-	defer s.saving.Unlock()
-	err := s.data.Save(s.file, &pb.ShardSet{Shards: s.list()})
-	if err != nil {
-		s.failed(err)
-	}
-	return err
 }

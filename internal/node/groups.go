@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"sync/atomic"
@@ -57,8 +56,10 @@ type groups struct {
 	// dissent is set once the other replicas have outvoted this server's. outvotedIn is by shard.
 	dissent    atomic.Pointer[string]
 	outvotedIn []atomic.Bool
-	// copied and disputed are as their files say.
-	copied, disputed *shardSet
+	// copied and disputes are by shard too, and are saved by their files.
+	copied                    []atomic.Bool
+	disputes                  []atomic.Pointer[pb.Dispute]
+	copiedSaver, disputeSaver *saver
 }
 
 // attach gives a server's groups their disk and their way to other servers.
@@ -104,7 +105,7 @@ func (g *groups) open() error {
 	g.engine.Store(engine)
 	g.shared = &replica.Config{
 		Self: self, Engine: engine, Store: g.state, Roster: n.roster, Fleet: n.fleet, Clock: n.clock, ClockChecked: n.clock.Checked(), Log: cfg.Log,
-		Map: n.maps.Map, Wake: n.dispatcher.Wake, Remind: n.dispatcher.Remind, Grant: n.host.Grant, Follow: n.host.Follow, Reachable: n.reachable, EraOf: n.eraOf, FormatOf: n.formatOf, ForcingsOf: n.forcingsOf, Site: n.cfg.Site, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested, Outvoted: g.mayNotLead, Importing: g.importing, Imported: g.history.Survey,
+		Map: n.maps.Map, Wake: n.dispatcher.Wake, Remind: n.dispatcher.Remind, Grant: n.host.Grant, Follow: n.host.Follow, Reachable: n.reachable, EraOf: n.eraOf, FormatOf: n.formatOf, ForcingsOf: n.forcingsOf, Site: n.cfg.Site, Deliver: n.deliver, Paused: n.room.lacking, Digested: g.digested, Outvoted: g.outvoted, Dispute: g.dispute, Importing: g.importing, Imported: g.history.Survey,
 		Ask: func(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 			return n.router.Query(ctx, subject.Shard(q.Subject(), cfg.Shards), q)
 		},
@@ -267,9 +268,6 @@ func (g *groups) Stalled() *tesselv1.Stalled {
 func (g *groups) Trouble() string {
 	if dissent := g.dissent.Load(); dissent != nil {
 		return *dissent
-	}
-	if shards := g.disputed.list(); len(shards) > 0 {
-		return fmt.Sprintf("its replica of %s differs from the other two, but one of those may be a copy of the other, so it is kept", placement.ShardList(shards))
 	}
 	return g.health.Load().Trouble
 }

@@ -125,37 +125,3 @@ func TestAnOutvotedReplicaIsRebuiltThoughAnotherHasTakenACopySince(t *testing.T)
 		requireNoStray(t, s, id)
 	})
 }
-
-func TestAnAbandonmentSaysHowToGoOnWithADisputedReplica(t *testing.T) {
-	inIdleTrimmedSite(t, func(t *testing.T, s *nodetest.Site) {
-		id := copyWrongReplica(t, s)
-		awaitProblem(s, disputed)
-		s.Kill("s3")
-		saveInShardZero(t, s)
-		s.Kill("s1", "s2")
-		s.Start("s2", "s3")
-		require.Contains(t, abandonShardZero(t, s, "s1").Obstacle, "the replica on s3 is disputed")
-		s.Kill("s2")
-		require.True(t, abandonShardZero(t, s, "s1", "s2").Forced)
-		require.NoError(t, s.Disks["s1"].RemoveAll("/data"))
-		s.Start("s1")
-		s.Await("a copy of the only replica", func(status *tesselv1.SiteStatus) bool {
-			return len(status.Shards) > 0 && status.Shards[0].Leader == "s1"
-		})
-		requireNoStray(t, s, id)
-	})
-}
-
-func TestADisputeEndsWhenItsStoreIsSetAside(t *testing.T) {
-	inIdleTrimmedSite(t, func(t *testing.T, s *nodetest.Site) {
-		copyWrongReplica(t, s)
-		awaitProblem(s, disputed)
-		s.Kill("s3")
-		damageStore(t, s.Disks["s3"])
-		s.Start("s3")
-		s.Await("three copies, and no dispute", func(status *tesselv1.SiteStatus) bool {
-			host := nodetest.Host(status, "s3")
-			return len(host.GetSetAside()) > 0 && host.Trouble == "" && len(status.Shards) > 0 && status.Shards[0].Copies == 3
-		})
-	})
-}

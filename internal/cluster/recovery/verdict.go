@@ -19,13 +19,13 @@ const (
 	Sound Verdict = iota
 	// Outvoted is one that gives no copy.
 	Outvoted
-	// Disputed is one that takes none either.
+	// Disputed is one that takes none. It may be wrong, too.
 	Disputed
 )
 
 const (
 	outvotedReplica = "was outvoted, and gives no copy"
-	disputedReplica = "is disputed, and neither gives nor takes a copy"
+	disputedReplica = "is disputed, and takes no copy"
 )
 
 // obstacle names the operator's two ways on, and whatever else the survey had against forcing.

@@ -7,6 +7,7 @@
 package pb
 
 import (
+	_ "github.com/tessel-freight/tessel/api/tesselv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -244,7 +245,10 @@ type Digest struct {
 	// Names the first entry that does not extend its journal's chain.
 	Broken string `protobuf:"bytes,5,opt,name=broken,proto3" json:"broken,omitempty"`
 	// The replica's state came from a copy, and has not agreed with both others for a whole lap since.
-	Copied        bool `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`
+	Copied bool `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`
+	// The other two have found the replica to differ, so nobody need heed it.
+	Outvoted      bool     `protobuf:"varint,7,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	Dispute       *Dispute `protobuf:"bytes,8,opt,name=dispute,proto3" json:"dispute,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,17 +325,88 @@ func (x *Digest) GetCopied() bool {
 	return false
 }
 
+func (x *Digest) GetOutvoted() bool {
+	if x != nil {
+		return x.Outvoted
+	}
+	return false
+}
+
+func (x *Digest) GetDispute() *Dispute {
+	if x != nil {
+		return x.Dispute
+	}
+	return nil
+}
+
+// Dispute is a difference between replicas that no majority has decided. It stops their shard.
+type Dispute struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What is compared again until it is decided.
+	Slice *Slice `protobuf:"bytes,1,opt,name=slice,proto3" json:"slice,omitempty"`
+	// The servers that this one has yet to agree with on it.
+	Rivals        []string `protobuf:"bytes,2,rep,name=rivals,proto3" json:"rivals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dispute) Reset() {
+	*x = Dispute{}
+	mi := &file_tessel_cluster_compare_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dispute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dispute) ProtoMessage() {}
+
+func (x *Dispute) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_compare_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
+func (*Dispute) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_compare_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Dispute) GetSlice() *Slice {
+	if x != nil {
+		return x.Slice
+	}
+	return nil
+}
+
+func (x *Dispute) GetRivals() []string {
+	if x != nil {
+		return x.Rivals
+	}
+	return nil
+}
+
 // ShardSet is the content of the files "copied" and "disputed".
 type ShardSet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// In "disputed", each shard's. Version 4 kept none.
+	Disputes      map[uint32]*Dispute `protobuf:"bytes,2,rep,name=disputes,proto3" json:"disputes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardSet) Reset() {
 	*x = ShardSet{}
-	mi := &file_tessel_cluster_compare_proto_msgTypes[4]
+	mi := &file_tessel_cluster_compare_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +418,7 @@ func (x *ShardSet) String() string {
 func (*ShardSet) ProtoMessage() {}
 
 func (x *ShardSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_compare_proto_msgTypes[4]
+	mi := &file_tessel_cluster_compare_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +431,7 @@ func (x *ShardSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSet.ProtoReflect.Descriptor instead.
 func (*ShardSet) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_compare_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_compare_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardSet) GetShards() []uint32 {
@@ -366,11 +441,18 @@ func (x *ShardSet) GetShards() []uint32 {
 	return nil
 }
 
+func (x *ShardSet) GetDisputes() map[uint32]*Dispute {
+	if x != nil {
+		return x.Disputes
+	}
+	return nil
+}
+
 var File_tessel_cluster_compare_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_compare_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/compare.proto\x12\x0etessel.cluster\"\xaa\x01\n" +
+	"\x1ctessel/cluster/compare.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/since.proto\"\xaa\x01\n" +
 	"\x05Slice\x12,\n" +
 	"\x04from\x18\x01 \x01(\v2\x18.tessel.cluster.BookmarkR\x04from\x12(\n" +
 	"\x02to\x18\x02 \x01(\v2\x18.tessel.cluster.BookmarkR\x02to\x12\x12\n" +
@@ -386,16 +468,25 @@ const file_tessel_cluster_compare_proto_rawDesc = "" +
 	"\aStretch\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\"\x8e\x01\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"\xe9\x01\n" +
 	"\x06Digest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\x06R\x03sum\x12\x16\n" +
 	"\x06broken\x18\x05 \x01(\tR\x06broken\x12\x16\n" +
-	"\x06copied\x18\x06 \x01(\bR\x06copied\"\"\n" +
+	"\x06copied\x18\x06 \x01(\bR\x06copied\x12 \n" +
+	"\boutvoted\x18\a \x01(\bB\x04\x88\xb5\x18\x05R\boutvoted\x127\n" +
+	"\adispute\x18\b \x01(\v2\x17.tessel.cluster.DisputeB\x04\x88\xb5\x18\x05R\adispute\"T\n" +
+	"\aDispute\x12+\n" +
+	"\x05slice\x18\x01 \x01(\v2\x15.tessel.cluster.SliceR\x05slice\x12\x16\n" +
+	"\x06rivals\x18\x02 \x03(\tR\x06rivals:\x04\x88\xb5\x18\x05\"\xc2\x01\n" +
 	"\bShardSet\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shardsB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12H\n" +
+	"\bdisputes\x18\x02 \x03(\v2&.tessel.cluster.ShardSet.DisputesEntryB\x04\x88\xb5\x18\x05R\bdisputes\x1aT\n" +
+	"\rDisputesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.tessel.cluster.DisputeR\x05value:\x028\x01B3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_compare_proto_rawDescOnce sync.Once
@@ -409,24 +500,30 @@ func file_tessel_cluster_compare_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_compare_proto_rawDescData
 }
 
-var file_tessel_cluster_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tessel_cluster_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tessel_cluster_compare_proto_goTypes = []any{
 	(*Slice)(nil),    // 0: tessel.cluster.Slice
 	(*Bookmark)(nil), // 1: tessel.cluster.Bookmark
 	(*Stretch)(nil),  // 2: tessel.cluster.Stretch
 	(*Digest)(nil),   // 3: tessel.cluster.Digest
-	(*ShardSet)(nil), // 4: tessel.cluster.ShardSet
+	(*Dispute)(nil),  // 4: tessel.cluster.Dispute
+	(*ShardSet)(nil), // 5: tessel.cluster.ShardSet
+	nil,              // 6: tessel.cluster.ShardSet.DisputesEntry
 }
 var file_tessel_cluster_compare_proto_depIdxs = []int32{
 	1, // 0: tessel.cluster.Slice.from:type_name -> tessel.cluster.Bookmark
 	1, // 1: tessel.cluster.Slice.to:type_name -> tessel.cluster.Bookmark
 	2, // 2: tessel.cluster.Slice.stretches:type_name -> tessel.cluster.Stretch
 	2, // 3: tessel.cluster.Bookmark.journal:type_name -> tessel.cluster.Stretch
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 4: tessel.cluster.Digest.dispute:type_name -> tessel.cluster.Dispute
+	0, // 5: tessel.cluster.Dispute.slice:type_name -> tessel.cluster.Slice
+	6, // 6: tessel.cluster.ShardSet.disputes:type_name -> tessel.cluster.ShardSet.DisputesEntry
+	4, // 7: tessel.cluster.ShardSet.DisputesEntry.value:type_name -> tessel.cluster.Dispute
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_compare_proto_init() }
@@ -440,7 +537,7 @@ func file_tessel_cluster_compare_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_compare_proto_rawDesc), len(file_tessel_cluster_compare_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,11 +3,13 @@
 package consistency
 
 import (
-	"fmt"
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
@@ -17,16 +19,21 @@ const keptDigests = 8
 
 // Config is a jury's surroundings. Its functions are called one at a time, and must not block.
 type Config struct {
-	// Others names a shard's other two replicas.
-	Others func(shard uint32) []string
-	// Outvoted says that this server differs from both others, which agree.
+	// Voters names a shard's other voters, and says whether this server is one.
+	Voters func(shard uint32) (others []string, votes bool)
+	Silent func(server string) bool
+	// Outvoted says that this server differs from two others, which agree.
 	Outvoted func(shard uint32)
-	// Disputed comes in its place if one of those may only be repeating the other, so that it is one against one.
-	Disputed func(shard uint32)
-	// Confirmed says that all three have agreed for a whole lap since this server last took a copy.
+	// Disputed gives this server's dispute whenever that changes, or nil when it ends.
+	Disputed func(shard uint32, dispute *pb.Dispute)
+	// Agreed says that another replica, perhaps a copy, gave the same digest at an index.
+	Agreed func(shard uint32, index uint64)
+	// Weighed says that the others vouch for this server's latest digest, or that one differs and none vouches.
+	Weighed func(shard uint32, vouched bool)
+	// Unconfirmed says that all the voters have agreed on a slice, and that a copy needs them to agree on more.
+	Unconfirmed func(shard uint32)
+	// Confirmed says that they have agreed for a whole lap since this server last took a copy.
 	Confirmed func(shard uint32)
-	// Weighed says whether this server's latest digest agrees with another's, as soon as it does, or it is known that none will.
-	Weighed func(shard uint32, agreed bool)
 	// Found gives all that is amiss and cannot be mended, by shard, whenever that changes.
 	Found func(map[uint32]string)
 }
@@ -42,11 +49,17 @@ type Jury struct {
 }
 
 type docket struct {
-	// own is nil once it has been judged.
-	own      *pb.Digest
-	theirs   map[string][]*pb.Digest
-	lap      uint64
-	foundLap uint64
+	// own is this server's latest digest, of slice. It is judged again whenever another comes. unanimous says that all have agreed with it.
+	own       *pb.Digest
+	slice     *pb.Slice
+	unanimous bool
+	theirs    map[string][]*pb.Digest
+	lap       uint64
+
+	dispute *pb.Dispute
+	// broken is what a digest in brokenLap said of a chain.
+	broken    string
+	brokenLap uint64
 	// copiedAt is the index of the last copy. All three have agreed at each later slice since some time in
 	// agreedSince, a lap. That is never lap 0, which a replica also gives until it has met a bookmark.
 	copiedAt, agreedSince uint64
@@ -64,18 +77,28 @@ func (j *Jury) docket(shard uint32) *docket {
 	return j.shards[shard]
 }
 
-// Own takes this server's digest, and the lap of the comparison that it is from.
-func (j *Jury) Own(digest *pb.Digest, lap uint64) {
+// Own takes this server's digest of a slice, and the lap of the comparison that it is from.
+func (j *Jury) Own(digest *pb.Digest, slice *pb.Slice, lap uint64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	d := j.docket(digest.Shard)
-	j.judge(d, true)
-	// By then the place of a finding has been compared again.
-	if lap > d.foundLap+1 || lap < d.foundLap {
-		j.find(digest.Shard, "")
+	if !d.unanimous {
+		d.agreedSince = 0
 	}
-	d.own, d.lap = digest, lap
-	j.judge(d, false)
+	// After a lap, the broken chain has been compared again.
+	if digest.Broken != "" || lap > d.brokenLap+1 || lap < d.brokenLap {
+		d.broken, d.brokenLap = digest.Broken, lap
+	}
+	d.own, d.slice, d.lap, d.unanimous = digest, slice, lap, false
+	j.judge(d)
+}
+
+// Resume takes a dispute from before a restart.
+func (j *Jury) Resume(shard uint32, dispute *pb.Dispute) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.docket(shard).dispute = dispute
+	j.report(shard)
 }
 
 // Theirs takes another server's digest.
@@ -85,7 +108,9 @@ func (j *Jury) Theirs(server string, digest *pb.Digest) {
 	d := j.docket(digest.Shard)
 	kept := d.theirs[server]
 	d.theirs[server] = append(kept[max(0, len(kept)-keptDigests):], digest)
-	j.judge(d, false)
+	if digest.Index == d.own.GetIndex() {
+		j.judge(d)
+	}
 }
 
 // Copying says that this server is about to take another's state, as of an index.
@@ -108,19 +133,19 @@ func (j *Jury) Running(server string, boot uint64) {
 	}
 }
 
-// OthersAgree reports whether a shard's other two replicas agreed at the last slice that both digested, or there are not two.
+// OthersAgree reports whether a shard's other voters agreed at the last slice that they digested, or there are not two.
 func (j *Jury) OthersAgree(shard uint32) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	others, theirs := j.cfg.Others(shard), j.docket(shard).theirs
+	others, _ := j.cfg.Voters(shard)
 	if len(others) < 2 {
 		return true
 	}
-	for _, a := range slices.Backward(theirs[others[0]]) {
-		for _, b := range theirs[others[1]] {
-			if a.Index == b.Index && a.Format == b.Format {
-				return agree(a, b)
-			}
+	d := j.docket(shard)
+	for _, first := range slices.Backward(d.theirs[others[0]]) {
+		h := hearing{own: first, theirs: d.alongside(first), voters: others}
+		if !slices.ContainsFunc(others, func(server string) bool { return h.theirs[server] == nil }) {
+			return h.unanimous()
 		}
 	}
 	return false
@@ -130,65 +155,69 @@ func (j *Jury) OthersAgree(shard uint32) bool {
 func (j *Jury) Forget(shard uint32) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	j.setDispute(shard, nil)
 	delete(j.shards, shard)
-	j.find(shard, "")
+	j.report(shard)
 }
 
-// judge waits for both other digests, unless it is the last chance.
-func (j *Jury) judge(d *docket, lastChance bool) {
-	own := d.own
-	if own == nil {
-		return
-	}
-	sameSlice := func(o *pb.Digest) bool { return o.Index == own.Index && o.Format == own.Format }
-	var theirs []*pb.Digest
-	var differing []string
-	for _, server := range j.cfg.Others(own.Shard) {
-		if i := slices.IndexFunc(d.theirs[server], sameSlice); i >= 0 {
-			if theirs = append(theirs, d.theirs[server][i]); !agree(own, d.theirs[server][i]) {
-				differing = append(differing, server)
-			}
+// alongside returns the other servers' digests that can be compared with one.
+func (d *docket) alongside(one *pb.Digest) map[string]*pb.Digest {
+	found := map[string]*pb.Digest{}
+	for server, kept := range d.theirs {
+		if i := slices.IndexFunc(kept, func(o *pb.Digest) bool { return o.Index == one.Index && o.Format == one.Format }); i >= 0 {
+			found[server] = kept[i]
 		}
 	}
-	// While a replica moves, one that the map no longer names may be the only other that is up to date.
-	agreed := false
-	for _, kept := range d.theirs {
-		agreed = agreed || slices.ContainsFunc(kept, func(o *pb.Digest) bool { return sameSlice(o) && agree(own, o) })
-	}
-	if agreed {
-		j.cfg.Weighed(own.Shard, true)
-	}
-	if len(theirs) < 2 && !lastChance {
+	return found
+}
+
+func (j *Jury) judge(d *docket) {
+	if d.own.GetIndex() <= d.copiedAt { // It has none, or one of the state that a copy replaces.
 		return
 	}
-	if !agreed && len(differing) > 0 {
-		defer j.cfg.Weighed(own.Shard, false)
+	shard := d.own.Shard
+	voters, votes := j.cfg.Voters(shard)
+	h := hearing{slice: d.slice, own: d.own, theirs: d.alongside(d.own), voters: voters}
+	if d.dispute != nil {
+		d.agreedSince = 0 // Its slice is out of turn.
 	}
-	j.countAgreement(d, len(theirs) == 2 && len(differing) == 0)
-	finding := own.Broken
-	switch d.own = nil; {
-	case len(differing) == 2 && agree(theirs[0], theirs[1]) && theirs[0].Broken == "":
-		// A broken chain needs no vote.
-		if own.Broken == "" && (theirs[0].Copied || theirs[1].Copied) {
-			j.cfg.Disputed(own.Shard)
-		} else {
-			j.cfg.Outvoted(own.Shard)
-		}
-		return
-	case finding == "" && len(differing) > 0 && len(differing) == len(theirs):
-		finding = fmt.Sprintf("its replica differs from that on %s at entry %d of the log, and no majority says which is right", strings.Join(differing, " and "), own.Index)
+	switch {
+	case h.outvoted():
+		j.cfg.Outvoted(shard)
+		j.setDispute(shard, nil)
+	case d.own.Outvoted || !votes:
+		j.setDispute(shard, nil)
+	default:
+		j.setDispute(shard, h.dispute(d.dispute))
 	}
-	if finding != "" {
-		d.foundLap = d.lap
-		j.find(own.Shard, finding)
+	j.report(shard)
+	j.weigh(d, h)
+	if h.unanimous() && !d.unanimous {
+		d.unanimous = true
+		j.countAgreement(d)
+	}
+	if d.unanimous && (d.own.Copied || h.count((*pb.Digest).GetCopied) > 0) {
+		j.cfg.Unconfirmed(shard)
+	}
+}
+
+// weigh takes the word of a copy, or of a copy's possible source, only once no other voter is left to contradict it.
+func (j *Jury) weigh(d *docket, h hearing) {
+	awaited := func(voter string) bool { return h.theirs[voter] == nil && !j.cfg.Silent(voter) }
+	switch shard := d.own.Shard; {
+	case d.dispute != nil || !h.agreed() && len(h.theirs) > 0:
+		j.cfg.Weighed(shard, false)
+	case h.inMajority() || h.agreed() && !slices.ContainsFunc(h.voters, awaited):
+		j.cfg.Weighed(shard, true)
+	}
+	if h.agreed() {
+		j.cfg.Agreed(d.own.Shard, d.own.Index)
 	}
 }
 
 // countAgreement asks for a whole lap, since a row that changed after it was written is copied too, and is in no trail.
-func (j *Jury) countAgreement(d *docket, unanimous bool) {
+func (j *Jury) countAgreement(d *docket) {
 	switch {
-	case !unanimous || d.own.Index <= d.copiedAt:
-		d.agreedSince = 0
 	case d.agreedSince == 0 || d.lap < d.agreedSince:
 		d.agreedSince = d.lap
 	case d.lap > d.agreedSince+1 && d.own.Copied:
@@ -196,9 +225,27 @@ func (j *Jury) countAgreement(d *docket, unanimous bool) {
 	}
 }
 
-func agree(a, b *pb.Digest) bool { return a.Sum == b.Sum && a.Broken == b.Broken }
+func (j *Jury) setDispute(shard uint32, dispute *pb.Dispute) {
+	if d := j.docket(shard); !proto.Equal(d.dispute, dispute) {
+		d.dispute = dispute
+		j.cfg.Disputed(shard, dispute)
+		j.report(shard)
+	}
+}
 
-func (j *Jury) find(shard uint32, finding string) {
+func (d *docket) finding() string {
+	switch {
+	case d == nil:
+		return ""
+	case d.dispute != nil:
+		rivals := cmp.Or(strings.Join(d.dispute.Rivals, " and "), "another server")
+		return "its replica is in dispute with that on " + rivals + ": they differ and no majority says which is right, so the shard is stopped"
+	}
+	return d.broken
+}
+
+func (j *Jury) report(shard uint32) {
+	finding := j.shards[shard].finding()
 	if j.found[shard] == finding {
 		return
 	}

@@ -1,6 +1,7 @@
 package consistency_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,63 +10,151 @@ import (
 	"github.com/tessel-freight/tessel/internal/shard/consistency"
 )
 
+// court records what a jury says of shard 0.
+type court struct {
+	*consistency.Jury
+	voters, silent               []string
+	outvoted, vouched, confirmed bool
+	dispute                      *pb.Dispute
+	found                        map[uint32]string
+}
+
+func newCourt() *court {
+	c := &court{voters: []string{"a", "b"}}
+	c.Jury = consistency.New(consistency.Config{
+		Voters:      func(uint32) ([]string, bool) { return c.voters, true },
+		Silent:      func(server string) bool { return slices.Contains(c.silent, server) },
+		Outvoted:    func(uint32) { c.outvoted = true },
+		Disputed:    func(_ uint32, dispute *pb.Dispute) { c.dispute = dispute },
+		Agreed:      func(uint32, uint64) {},
+		Weighed:     func(_ uint32, vouched bool) { c.vouched = vouched },
+		Unconfirmed: func(uint32) {},
+		Confirmed:   func(uint32) { c.confirmed = true },
+		Found:       func(found map[uint32]string) { c.found = found },
+	})
+	return c
+}
+
+// hear gives it the digests of one slice. Those of a and b may be nil.
+func (c *court) hear(index uint64, slice *pb.Slice, own, a, b *pb.Digest) {
+	at := func(d *pb.Digest) *pb.Digest {
+		d = d.CloneVT()
+		d.Index = index
+		return d
+	}
+	if a != nil {
+		c.Theirs("a", at(a))
+	}
+	c.Own(at(own), slice, 0)
+	if b != nil {
+		c.Theirs("b", at(b))
+	}
+}
+
+func sum(n uint64) *pb.Digest { return &pb.Digest{Sum: n} }
+
+var (
+	trail, rows    = new(pb.Slice), &pb.Slice{From: &pb.Bookmark{Row: []byte("r")}}
+	copied, broken = &pb.Digest{Sum: 1, Copied: true}, &pb.Digest{Sum: 9, Broken: "entry 3"}
+)
+
 func TestVerdicts(t *testing.T) {
-	sum := func(n uint64) *pb.Digest { return &pb.Digest{Index: 1, Sum: n} }
-	broken := &pb.Digest{Index: 1, Sum: 9, Broken: "entry 3"}
-	copied := &pb.Digest{Index: 1, Sum: 1, Copied: true}
-	for name, c := range map[string]struct {
-		own, a, b *pb.Digest
-		outvoted  bool
-		disputed  bool
-		finding   string
+	for name, want := range map[string]struct {
+		own, a, b         *pb.Digest
+		silent, rivals    []string
+		outvoted, vouched bool
+		finding           string
 	}{
-		"all agree":                   {own: sum(1), a: sum(1), b: sum(1)},
-		"in the majority":             {own: sum(1), a: sum(1), b: sum(2)},
-		"alone":                       {own: sum(2), a: sum(1), b: sum(1), outvoted: true},
-		"alone with a broken chain":   {own: broken, a: sum(1), b: sum(1), outvoted: true},
-		"alone against broken chains": {own: sum(1), a: broken, b: broken, finding: "no majority"},
-		"every chain broken":          {own: broken, a: broken, b: broken, finding: "entry 3"},
-		"alone against a copy":        {own: sum(2), a: sum(1), b: copied, disputed: true},
-		"a copy that is alone":        {own: copied, a: sum(2), b: sum(2), outvoted: true},
-		"broken against a copy":       {own: broken, a: copied, b: sum(1), outvoted: true},
-		"all differ":                  {own: sum(1), a: sum(2), b: sum(3), finding: "on a and b"},
-		"one against one":             {own: sum(1), a: sum(2), b: &pb.Digest{Index: 7, Sum: 2}, finding: "on a at"},
-		"others of a newer format":    {own: sum(1), a: &pb.Digest{Format: 2, Index: 1}, b: &pb.Digest{Format: 2, Index: 1}},
+		"all agree":                    {own: sum(1), a: sum(1), b: sum(1), vouched: true},
+		"two agree":                    {own: sum(1), a: sum(1), vouched: true},
+		"in the majority":              {own: sum(1), a: sum(1), b: sum(2), vouched: true},
+		"in a majority that came late": {own: sum(1), a: sum(2), b: sum(1), vouched: true},
+		"alone":                        {own: sum(2), a: sum(1), b: sum(1), outvoted: true},
+		"alone with a broken chain":    {own: broken, a: sum(1), b: sum(1), outvoted: true, finding: "entry 3"},
+		"alone against broken chains":  {own: sum(1), a: broken, b: broken},
+		"every chain broken":           {own: broken, a: broken, b: broken, vouched: true, finding: "entry 3"},
+		"alone against a copy":         {own: sum(2), a: sum(1), b: copied, rivals: []string{"a", "b"}, finding: "on a and b"},
+		"with a copy against one":      {own: sum(1), a: copied, b: sum(2), rivals: []string{"b"}, finding: "on b:"},
+		"a copy with one against one":  {own: copied, a: sum(1), b: sum(2), rivals: []string{"b"}, finding: "on b:"},
+		"with a copy, before the last": {own: sum(1), a: copied},
+		"with a copy, the last dead":   {own: sum(1), a: copied, silent: []string{"b"}, vouched: true},
+		"a copy with both":             {own: copied, a: copied, b: sum(1), vouched: true},
+		"a copy that is alone":         {own: copied, a: sum(2), b: sum(2), outvoted: true},
+		"broken against a copy":        {own: broken, a: copied, b: sum(1), outvoted: true, finding: "entry 3"},
+		"all differ":                   {own: sum(1), a: sum(2), b: sum(3), rivals: []string{"a", "b"}, finding: "on a and b"},
+		"one against one":              {own: sum(1), a: sum(2), silent: []string{"b"}, rivals: []string{"a"}, finding: "on a:"},
+		"against one that is outvoted": {own: sum(1), a: &pb.Digest{Sum: 2, Outvoted: true}},
+		"others of a newer format":     {own: sum(1), a: &pb.Digest{Format: 2}, b: &pb.Digest{Format: 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			outvoted, disputed, found := false, false, map[uint32]string{}
-			j := consistency.New(consistency.Config{
-				Others:   func(uint32) []string { return []string{"a", "b"} },
-				Outvoted: func(uint32) { outvoted = true },
-				Disputed: func(uint32) { disputed = true },
-				Weighed:  func(uint32, bool) {},
-				Found:    func(now map[uint32]string) { found = now },
-			})
-			j.Theirs("a", c.a)
-			j.Own(c.own, 0)
-			j.Theirs("b", c.b)
-			j.Own(&pb.Digest{Index: 2}, 1)
-			require.Equal(t, c.outvoted, outvoted)
-			require.Equal(t, c.disputed, disputed)
-			require.Equal(t, c.finding == "", len(found) == 0)
-			require.Contains(t, found[0], c.finding)
-			j.Own(&pb.Digest{Index: 3}, 2)
-			require.Empty(t, found, "a whole lap has passed without it")
+			c := newCourt()
+			c.silent = want.silent
+			c.hear(1, rows, want.own, want.a, want.b)
+			require.Equal(t, want.outvoted, c.outvoted)
+			require.Equal(t, want.vouched, c.vouched)
+			require.Equal(t, want.rivals, c.dispute.GetRivals())
+			require.Equal(t, want.finding == "", len(c.found) == 0)
+			require.Contains(t, c.found[0], want.finding)
+			c.Own(&pb.Digest{Index: 3}, trail, 2)
+			require.Equal(t, want.rivals == nil, len(c.found) == 0, "after a whole lap, only a dispute is left")
 		})
 	}
 }
 
-func TestAReplicaThatTheMapDoesNotNameCanVouchAndBeVouchedFor(t *testing.T) {
-	vouched := false
-	j := consistency.New(consistency.Config{
-		Others:  func(uint32) []string { return nil },
-		Weighed: func(_ uint32, agreed bool) { vouched = agreed },
-	})
-	j.Own(&pb.Digest{Index: 1, Sum: 1}, 0)
-	j.Theirs("a", &pb.Digest{Index: 1, Sum: 2})
-	require.False(t, vouched)
-	j.Theirs("b", &pb.Digest{Index: 1, Sum: 1})
-	require.True(t, vouched)
+func TestOnlyItsOwnSliceOrTheLossOfItsRivalsEndsADispute(t *testing.T) {
+	for name, want := range map[string]struct {
+		slice  *pb.Slice
+		a, b   *pb.Digest
+		voters []string
+		ends   bool
+	}{
+		"another slice":           {slice: trail, a: sum(1), b: sum(1)},
+		"the rival is away":       {slice: rows, a: copied},
+		"the rival agrees":        {slice: rows, b: copied, ends: true},
+		"the rival was outvoted":  {slice: rows, b: &pb.Digest{Sum: 2, Outvoted: true}, ends: true},
+		"a majority":              {slice: rows, a: sum(1), ends: true},
+		"the rival was abandoned": {slice: trail, voters: []string{"a"}, ends: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCourt()
+			c.hear(1, rows, sum(1), copied, sum(2))
+			if want.voters != nil {
+				c.voters = want.voters
+			}
+			c.hear(2, want.slice, sum(1), want.a, want.b)
+			require.Equal(t, want.ends, c.dispute == nil)
+			require.Equal(t, want.ends, len(c.found) == 0)
+		})
+	}
+}
+
+func TestACopyJoinsTheDisputeOfItsSource(t *testing.T) {
+	c, source := newCourt(), &pb.Digest{Sum: 1, Dispute: &pb.Dispute{Slice: rows, Rivals: []string{"b"}}}
+	c.silent = []string{"b"}
+	for i, slice := range []*pb.Slice{trail, rows} {
+		c.hear(uint64(1+i), slice, copied, source, nil)
+		require.False(t, c.vouched)
+		require.Contains(t, c.dispute.GetRivals(), "b")
+	}
+}
+
+func TestADisputeThatVersion4StoredIsTriedAgain(t *testing.T) {
+	c := newCourt()
+	c.Resume(0, new(pb.Dispute))
+	require.Contains(t, c.found[0], "in dispute")
+	c.hear(1, trail, sum(1), copied, nil)
+	require.Equal(t, []string{"b"}, c.dispute.GetRivals())
+	c.hear(2, trail, sum(1), copied, sum(1))
+	require.Nil(t, c.dispute)
+}
+
+func TestAReplicaThatNoLongerVotesCanVouch(t *testing.T) {
+	c := newCourt()
+	c.voters = nil
+	c.hear(1, trail, sum(1), sum(2), nil)
+	require.False(t, c.vouched)
+	c.Theirs("b", &pb.Digest{Index: 1, Sum: 1})
+	require.True(t, c.vouched)
 }
 
 func TestACopyIsConfirmedByAWholeLapAtWhichAllThreeAgree(t *testing.T) {
@@ -86,18 +175,13 @@ func TestACopyIsConfirmedByAWholeLapAtWhichAllThreeAgree(t *testing.T) {
 		"the laps began again": {[]slice{{lap: 9}, {lap: 1}, {lap: 2}, {lap: 3}}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			confirmed := false
-			j := consistency.New(consistency.Config{
-				Others:    func(uint32) []string { return []string{"a", "b"} },
-				Weighed:   func(uint32, bool) {},
-				Confirmed: func(uint32) { confirmed = true },
-			})
+			j := newCourt()
 			for i, s := range c.slices {
 				index := uint64(i + 1)
 				if s.taken {
 					j.Copying(0, index)
 				}
-				j.Own(&pb.Digest{Index: index, Copied: true}, s.lap)
+				j.Own(&pb.Digest{Index: index, Copied: true}, rows, s.lap)
 				j.Theirs("a", &pb.Digest{Index: index})
 				if s.differs {
 					j.Theirs("b", &pb.Digest{Index: index, Sum: 1})
@@ -105,7 +189,7 @@ func TestACopyIsConfirmedByAWholeLapAtWhichAllThreeAgree(t *testing.T) {
 					j.Theirs("b", &pb.Digest{Index: index})
 				}
 			}
-			require.Equal(t, c.confirmed, confirmed)
+			require.Equal(t, c.confirmed, j.confirmed)
 		})
 	}
 }

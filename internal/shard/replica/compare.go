@@ -6,13 +6,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
-// compareEvery is about how often a shard's replicas compare one slice.
-const compareEvery = 10 * time.Second
+const (
+	// compareEvery is about how often a shard's replicas compare one slice.
+	compareEvery = 10 * time.Second
+	// hurriedEvery spaces the slices by which all the shards that a server leads check their copies.
+	hurriedEvery = 100 * time.Millisecond
+)
 
 // comparison is a replica's part in comparing its shard's copies.
 type comparison struct {
@@ -22,23 +28,50 @@ type comparison struct {
 	due atomic.Pointer[pb.Slice]
 	// busy is full while a digest is made.
 	busy chan struct{}
+	// hurried rings when a copy waits for the next slice, and hurry paces those.
+	hurried syncx.Bell
+	hurry   *rate.Limiter
+	// agreedAt is the last index at which another replica gave the same digest, and agreed fires when that moves.
+	agreedAt atomic.Uint64
+	agreed   syncx.Signal
 
 	// doubted rings when this replica may not lead as it is, and weighed when unvouched is set anew.
-	doubted, weighed     syncx.Bell
-	unvouched, trailsDue atomic.Bool
+	doubted, weighed      syncx.Bell
+	unvouched, verdictDue atomic.Bool
 	// unprovenInTerm is the last term in which it gave up waiting for a voucher.
 	unprovenInTerm atomic.Uint64
+	// spentTerm is the last whose tenure a doubt has ended. A term has only one.
+	spentTerm atomic.Uint64
 }
 
 // open takes the rules of the state that the replica found on its disk.
 func (c *comparison) open(rules uint32) {
-	c.busy, c.doubted, c.weighed = make(chan struct{}, 1), syncx.NewBell(), syncx.NewBell()
+	c.busy, c.doubted, c.weighed, c.hurried = make(chan struct{}, 1), syncx.NewBell(), syncx.NewBell(), syncx.NewBell()
 	c.unvouched.Store(shard.LeavesTrail(rules))
+}
+
+// Hurry has a shard's leader compare its next slice soon.
+func (s *Set) Hurry(shard uint32) {
+	if r := s.Get(shard); r != nil && r.tenure.Load() != nil {
+		r.comparison.hurried.Ring()
+	}
+}
+
+// awaitSlice reports false if the tenure ends before the next slice is due.
+func (c *comparison) awaitSlice(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-c.hurried:
+		return c.hurry.Wait(ctx) == nil
+	case <-time.After(compareEvery/2 + rand.N(compareEvery)):
+		return true
+	}
 }
 
 // compareSlices puts one slice after another in the log, for every replica to digest at that very entry.
 func (r *Replica) compareSlices(ctx context.Context, _ *tenure) {
-	for syncx.Sleep(ctx, compareEvery/2+rand.N(compareEvery)) {
+	for r.comparison.awaitSlice(ctx) {
 		var slice *pb.Slice
 		if r.state.InspectLive(func(tables shard.Reader) (err error) {
 			slice, err = shard.NextSlice(tables, r.comparison.bookmark.Load())
@@ -76,7 +109,7 @@ func (r *Replica) digest(index uint64, slice *pb.Slice) {
 			return err
 		}) == nil && r.tasks.Context().Err() == nil {
 			digest.Shard, digest.Index = r.shard, index
-			r.Digested(digest, lap)
+			r.Digested(digest, slice, lap)
 		}
 	})
 	<-viewing.Done()

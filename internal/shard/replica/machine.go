@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -42,7 +43,7 @@ func (m machine) NextProposal(term uint64) ([]byte, multiraft.Waiter) {
 		return nil, nil
 	}
 	if !m.mayLead(term) {
-		return m.askForTrails(), nil
+		return m.askForVerdict(), nil
 	}
 	if !m.gapIsKnown(term) {
 		return nil, nil
@@ -154,15 +155,20 @@ func (m machine) Applied() multiraft.Mark { return multiraft.Mark(m.state.Mark()
 func (m machine) Durable() uint64         { return m.state.Durable() }
 func (m machine) Flush() error            { return m.state.Flush() }
 
-// Export refuses while this replica is known to differ, unless the shard has no other. Raft may elect it all the same.
+// Export first has the state compared with that of another replica, if one can answer.
 func (m machine) Export() (multiraft.Mark, io.ReadCloser, error) {
-	// Until it knows the time it may not have its group.
-	if m.Outvoted != nil && m.Outvoted(m.shard) && (!m.knowsTime.Load() || len(m.group.Status().Voters) > 1) {
-		return multiraft.Mark{}, nil, fmt.Errorf("this replica of shard %d differs from the others, and gives no copy; "+
-			"if the shard stays without a leader, tessel server abandon says how to go on", m.shard)
+	if err := m.mayGiveCopy(); err != nil {
+		return multiraft.Mark{}, nil, err
 	}
 	mark, data, err := m.state.Export()
-	return multiraft.Mark(mark), data, err
+	if err != nil {
+		return multiraft.Mark{}, nil, err
+	}
+	m.compareAfter(mark.Index)
+	if err := m.mayGiveCopy(); err != nil {
+		return multiraft.Mark{}, nil, errors.Join(err, data.Close())
+	}
+	return multiraft.Mark(mark), data, nil
 }
 
 func (m machine) Import(mark multiraft.Mark, data io.Reader) error {
@@ -172,6 +178,7 @@ func (m machine) Import(mark multiraft.Mark, data io.Reader) error {
 			return err
 		}
 	}
+	m.comparison.unvouched.Store(true)
 	defer func() { m.watch.set(m.state.Mark().Index, m.state.Clock()) }()
 	if m.Imported != nil {
 		defer m.Imported()

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -50,9 +52,11 @@ type Config struct {
 	// Grant offers a key's grant to this server's host; see host.Host.Grant. It may be nil.
 	Grant func(subject, commitment string, done func(recorded bool)) bool
 	// Digested takes the replica's digest of a slice, with the lap of the comparison.
-	Digested func(digest *pb.Digest, lap uint64)
+	Digested func(digest *pb.Digest, slice *pb.Slice, lap uint64)
 	// Outvoted says that the other two have found this replica of a shard to differ. It must be quick.
 	Outvoted func(shard uint32) bool
+	// Dispute returns the one that this replica of a shard is in, or nil. It must be quick.
+	Dispute func(shard uint32) *pb.Dispute
 	// Importing comes before each copy that a replica takes, and may refuse it. It may be nil.
 	Importing func(shard uint32, index uint64) error
 	// Imported follows each copy that a replica takes, before its leader hears of it. It may be nil.
@@ -84,6 +88,7 @@ type Set struct {
 	readers    *readers
 	saves      saves
 	otherSites []string
+	hurry      *rate.Limiter
 }
 
 // NewSet returns an empty set for a site with this many shards, whose config names these other sites.
@@ -91,6 +96,7 @@ func NewSet(shards int, otherSites []string) *Set {
 	return &Set{
 		replicas: make([]atomic.Pointer[Replica], shards), readers: newReaders(), otherSites: otherSites,
 		feedReads: make(chan struct{}, feedReadsAtOnce), looks: make(chan struct{}, looksAtOnce),
+		hurry: rate.NewLimiter(rate.Every(hurriedEvery), 1),
 	}
 }
 
@@ -102,6 +108,7 @@ func (s *Set) Add(cfg *Config, shard uint32, founders []multiraft.NodeID) error 
 	}
 	r := newReplica(cfg, shard, state)
 	r.saves, r.readers, r.otherSites = &s.saves, s.readers, s.otherSites
+	r.comparison.hurry = s.hurry
 	if r.group, err = cfg.Engine.Add(multiraft.GroupID(shard), founders, machine{r}); err != nil {
 		return err
 	}

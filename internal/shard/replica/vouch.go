@@ -1,54 +1,68 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
-// Only a leader answers. So a replica whose state comes from its disk, or that differed when it was last
-// compared, has the others vouch for its trail before it leads. One that they have outvoted leads no more.
+// Only a leader answers. So a replica whose state comes from its disk or from a copy, or that differed when it was last compared, has
+// the others vouch for its trail before it leads. One that they have outvoted leads no more, and none leads while it is in a dispute.
 const (
 	vouchAskEvery = 100 * time.Millisecond
-	// After vouchPatience no majority has said which replica is right, and the shard goes on.
+	// After vouchPatience no other replica has said anything against this one, and the shard goes on.
 	vouchPatience = 2 * time.Second
 )
 
-// Weighed says whether another replica's latest digest agreed with this server's.
-func (s *Set) Weighed(shard uint32, agreed bool) {
+// Weighed says whether the other replicas vouch for this server's latest digest.
+func (s *Set) Weighed(shard uint32, vouched bool) {
 	if r := s.Get(shard); r != nil {
-		r.comparison.unvouched.Store(!agreed)
+		r.comparison.unvouched.Store(!vouched)
 		r.comparison.weighed.Ring()
 		r.group.Notify()
 	}
 }
 
+// Agreed says that another replica gave the same digest as this server's at an index.
+func (s *Set) Agreed(shard uint32, index uint64) {
+	if r := s.Get(shard); r != nil {
+		r.comparison.agreedAt.Store(index)
+		r.comparison.agreed.Fire()
+	}
+}
+
 // mayLead reports whether a tenure may begin or go on. Otherwise it has seekVoucher run.
 func (r *Replica) mayLead(term uint64) bool {
-	c := &r.comparison
-	if !r.Outvoted(r.shard) {
-		t := r.tenure.Load()
-		if !c.unvouched.Load() || t != nil && t.term == term || c.unprovenInTerm.Load() == term || !shard.LeavesTrail(r.state.Rules()) {
+	c, t := &r.comparison, r.tenure.Load()
+	begun := t != nil && t.term == term
+	if !r.Outvoted(r.shard) && r.Dispute(r.shard) == nil && c.spentTerm.Load() != term {
+		if begun || !c.unvouched.Load() || c.unprovenInTerm.Load() == term || !shard.LeavesTrail(r.state.Rules()) {
 			return true
 		}
 	}
 	if len(r.group.Status().Voters) < 2 {
 		return true
 	}
+	if begun {
+		c.spentTerm.Store(term)
+	}
 	r.endTenure()
 	c.doubted.Ring()
 	return false
 }
 
-// askForTrails returns the batch at which each replica digests its trail alone, if one is due.
-func (r *Replica) askForTrails() []byte {
-	if r.Paused(r.shard) || !r.comparison.trailsDue.Swap(false) {
+// askForVerdict returns the batch at which each replica digests the slice in dispute, or else its trail alone, if one is due.
+func (r *Replica) askForVerdict() []byte {
+	if r.Paused(r.shard) || !r.comparison.verdictDue.Swap(false) {
 		return nil
 	}
-	return pb.Encode(&pb.Batch{Format: r.state.Rules(), Compare: new(pb.Slice)})
+	return pb.Encode(&pb.Batch{Format: r.state.Rules(), Compare: cmp.Or(r.Dispute(r.shard).GetSlice(), new(pb.Slice))})
 }
 
 // seekVoucher returns once this replica may lead, or Raft has another leader.
@@ -57,24 +71,27 @@ func (r *Replica) seekVoucher(ctx context.Context) {
 	defer r.group.Notify()
 	again := time.NewTicker(vouchAskEvery)
 	defer again.Stop()
-	for began, due := time.Now(), true; ctx.Err() == nil; {
-		switch status := r.group.Status(); {
+	began := time.Now()
+	for unopposedSince, due := began, true; ctx.Err() == nil; {
+		switch status, disputed := r.group.Status(), r.Dispute(r.shard) != nil; {
 		case status.Leader != r.Self || status.Term != term || len(status.Voters) < 2:
 			return
-		case r.Outvoted(r.shard):
-			for _, f := range status.Followers {
-				if f.CaughtUp && slices.Contains(status.Voters, f.ID) {
-					r.group.Transfer(f.ID)
-				}
+		case disputed:
+			if unopposedSince = time.Now(); due && time.Since(began) >= vouchPatience {
+				again.Reset(vouchPatience) // It may take an operator.
+			}
+			r.askIf(due)
+		case r.Outvoted(r.shard) || c.spentTerm.Load() == term:
+			for _, id := range caughtUpVoters(status) {
+				r.group.Transfer(id)
 			}
 		case !c.unvouched.Load(), c.unprovenInTerm.Load() == term:
 			return
-		case time.Since(began) >= vouchPatience:
+		case time.Since(unopposedSince) >= vouchPatience:
 			c.unprovenInTerm.Store(term)
 			return
-		case due:
-			c.trailsDue.Store(true)
-			r.group.Notify()
+		default:
+			r.askIf(due)
 		}
 		select {
 		case <-ctx.Done():
@@ -82,6 +99,54 @@ func (r *Replica) seekVoucher(ctx context.Context) {
 			due = false
 		case <-again.C:
 			due = true
+		}
+	}
+}
+
+func (r *Replica) askIf(due bool) {
+	if due {
+		r.comparison.verdictDue.Store(true)
+		r.group.Notify()
+	}
+}
+
+func caughtUpVoters(status multiraft.Status) (ids []multiraft.NodeID) {
+	for _, f := range status.Followers {
+		if f.CaughtUp && slices.Contains(status.Voters, f.ID) {
+			ids = append(ids, f.ID)
+		}
+	}
+	return ids
+}
+
+// mayGiveCopy refuses while this replica is known to differ, unless the shard has no other. Raft may elect it all the same.
+func (r *Replica) mayGiveCopy() error {
+	// Until it knows the time it may not have its group.
+	if r.Outvoted != nil && r.Outvoted(r.shard) && (!r.knowsTime.Load() || len(r.group.Status().Voters) > 1) {
+		return fmt.Errorf("this replica of shard %d differs from the others, and gives no copy; "+
+			"if the shard stays without a leader, tessel server abandon says how to go on", r.shard)
+	}
+	return nil
+}
+
+// compareAfter has the trails compared at a later index, and waits a while for another replica to agree. So a wrong state is
+// outvoted before it is copied, while two others can do that. The copy digests that entry too, which begins its own check.
+func (r *Replica) compareAfter(index uint64) {
+	if !r.knowsTime.Load() || r.Paused(r.shard) {
+		return
+	}
+	c := &r.comparison
+	c.due.CompareAndSwap(nil, new(pb.Slice))
+	r.group.Notify()
+	if len(caughtUpVoters(r.group.Status())) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.tasks.Context(), vouchPatience)
+	defer cancel()
+	for next := c.agreed.Next(); c.agreedAt.Load() <= index && ctx.Err() == nil; next = c.agreed.Next() {
+		select {
+		case <-next:
+		case <-ctx.Done():
 		}
 	}
 }
