@@ -34,9 +34,9 @@ type Owed[A any] struct {
 	// ID is what [ActionType.Owe] returned.
 	ID      string
 	Payload A
-	// Key and Deadline are zero unless the commitment was given them.
-	Key      string
-	Deadline time.Time
+	// Key, Destination and Deadline are zero unless the commitment was given them.
+	Key, Destination string
+	Deadline         time.Time
 }
 
 // Outcome is how a commitment ended.
@@ -117,6 +117,15 @@ func Key(key string) OweOption {
 	}
 }
 
+// Destination names whom the action calls, such as one crane. Each of an action's destinations has its own queue,
+// breaker and limit on calls at once, so one that is dead or slow holds up no other.
+func Destination(name string) OweOption {
+	return func(p *tesselv1.Promise) error {
+		p.Destination = name
+		return subject.CheckName("a destination", name)
+	}
+}
+
 // Owe adds a commitment to a decision, and returns its id. The action starts
 // only after the decision is saved. Unless it is declared otherwise, it takes effect at most once.
 func (a *ActionType[S, A]) Owe(d *Decision, payload A, options ...OweOption) string {
@@ -141,7 +150,7 @@ func (a *ActionType[S, A]) Decode(c *Commitment) (Owed[A], error) {
 		return Owed[A]{}, fmt.Errorf("commitment %q is for action %q, not %q", c.GetId(), promise.GetAction(), a.Name())
 	}
 	payload, err := a.schema.read(promise.Version, promise.Data)
-	owed := Owed[A]{ID: c.Id, Payload: payload, Key: promise.Key}
+	owed := Owed[A]{ID: c.Id, Payload: payload, Key: promise.Key, Destination: promise.Destination}
 	if promise.Deadline != nil {
 		owed.Deadline = promise.Deadline.AsTime()
 	}

@@ -24,6 +24,7 @@ type Hosted = kind.Hosted
 type Binding[S any] struct {
 	action    actionHandlers[S]
 	performer kind.Performer // nil if there is no Do
+	maxCalls  int
 }
 
 // With pairs the action with a performer, for [Kind.Bind].
@@ -36,28 +37,32 @@ func (a *ActionType[S, A]) With(performer Performer[A]) Binding[S] {
 	if performer.Do == nil {
 		return Binding[S]{action: a}
 	}
-	return Binding[S]{a, boundPerformer[A]{performer, a.Decode}}
+	return Binding[S]{a, boundPerformer[A]{performer, a.Decode}, performer.MaxCalls}
 }
 
 // Bind gives each of the kind's actions a performer. It leaves the kind as it
 // is, so one program may bind it in several ways.
 func (k *Kind[S]) Bind(bindings ...Binding[S]) (Hostable, error) {
 	hosted := k.Unbound()
-	performers := map[string]kind.Performer{}
+	performers := map[string]Binding[S]{}
+	hosted.Limits = map[string]kind.Limits{}
 	for _, b := range bindings {
 		switch {
 		case b.action == nil || k.actions[b.action.Name()] != b.action:
 			return nil, fmt.Errorf("tessel: kind %q is given a binding that is for none of its actions", k.name)
 		case b.performer == nil:
 			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q has no Do, or is a lookup with no Check", k.name, b.action.Name())
-		case performers[b.action.Name()] != nil:
+		case b.maxCalls < 0:
+			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q has a negative MaxCalls", k.name, b.action.Name())
+		case performers[b.action.Name()].performer != nil:
 			return nil, fmt.Errorf("tessel: kind %q: action %q is bound twice", k.name, b.action.Name())
 		}
-		performers[b.action.Name()] = b.performer
+		performers[b.action.Name()] = b
 	}
 	for _, stored := range slices.Sorted(maps.Keys(k.actions)) {
 		name := k.actions[stored].Name()
-		if hosted.Performers[stored] = performers[name]; performers[name] == nil {
+		hosted.Performers[stored], hosted.Limits[stored] = performers[name].performer, kind.Limits{MaxCalls: performers[name].maxCalls}
+		if performers[name].performer == nil {
 			return nil, fmt.Errorf("tessel: kind %q: action %q has no performer; give it one with Bind", k.name, name)
 		}
 	}

@@ -3,6 +3,7 @@ package tessel
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -47,12 +48,12 @@ func Lookup[S, A any](k *Kind[S], name string, found func(d *Decision, state S, 
 }
 
 // Ask adds a question about a [Key] to a decision, and returns its id. If the key is
-// unused, asking closes it: a tractor that is still on its way will be turned away.
-func (l *LookupType[S, A]) Ask(d *Decision, key string, payload A) string {
-	return l.action.Owe(d, payload, func(p *tesselv1.Promise) error {
+// unused, asking closes it: a tractor that is still on its way will be turned away. Give it the action's [Destination], if that has one.
+func (l *LookupType[S, A]) Ask(d *Decision, key string, payload A, options ...OweOption) string {
+	return l.action.Owe(d, payload, append(slices.Clip(options), func(p *tesselv1.Promise) error {
 		p.LooksUp = key
 		return subject.CheckName("a key", key)
-	})
+	})...)
 }
 
 // With pairs the lookup with the Check of the action that it asks about, for [Kind.Bind].
@@ -60,7 +61,7 @@ func (l *LookupType[S, A]) With(check func(ctx context.Context, call Call[A]) (a
 	if check == nil {
 		return Binding[S]{action: l.action}
 	}
-	return Binding[S]{l.action, lookupPerformer[A]{check, l.action.Decode}}
+	return Binding[S]{l.action, lookupPerformer[A]{check, l.action.Decode}, 0}
 }
 
 // A lookup that gets no decision, as while a crane is still lifting, is asked

@@ -24,6 +24,9 @@ type Performer[A any] struct {
 	// commitment then goes on under a fresh key, or is cancelled if it has a [Key].
 	// Any other error decides nothing. Check may be nil.
 	Check func(ctx context.Context, call Call[A]) (answer []byte, err error)
+	// MaxCalls caps each host's calls at once to each [Destination], and its checks likewise. Within
+	// that, and if it is 0, a host makes more calls at once only while they take no longer.
+	MaxCalls int
 }
 
 // Call is what a performer is given.
@@ -46,7 +49,7 @@ func Failed(err error) error { return &classified{ending: kind.Failed, cause: er
 func NotSent(err error) error { return &classified{ending: kind.NotSent, cause: err} }
 
 // TryLater marks an error as the outside system's word that it did nothing, and
-// may do it later. This host makes no call of the action for wait, which may be 0.
+// may do it later. This host makes no call to the action's [Destination] for wait, which may be 0.
 func TryLater(err error, wait time.Duration) error {
 	return &classified{ending: kind.NotSent, cause: err, wait: wait}
 }

@@ -63,6 +63,25 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Calls of {{ $labels.kind }}/{{ $labels.action }} fail in {{ $labels.site }}, and are held back"}
+      - alert: TesselCommitmentFailing
+        expr: max by (site, kind, action, trouble) (tessel_action_trouble{trouble=~"calls_fail|checks_fail", host!=""}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Some commitments of {{ $labels.kind }}/{{ $labels.action }} keep failing in {{ $labels.site }}"}
+      - alert: TesselTargetCancelling
+        expr: max by (site, kind, action) (tessel_action_trouble{trouble="cancels"}) > 0
+        labels: {severity: page}
+        annotations: {summary: "Many calls of {{ $labels.kind }}/{{ $labels.action }} in a row were refused for good in {{ $labels.site }}"}
+      - alert: TesselTargetSlow
+        expr: max by (site, kind, action) (tessel_action_trouble{trouble="slow"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Commitments of {{ $labels.kind }}/{{ $labels.action }} wait long for their calls in {{ $labels.site }}"}
+      - alert: TesselFailingOnBoard
+        expr: max by (site, kind, action) (tessel_action_trouble{trouble=~"held_back|calls_fail|checks_fail", host=""}) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Calls or checks of {{ $labels.kind }}/{{ $labels.action }} fail on tractors of {{ $labels.site }}"}
       - alert: TesselOverdue
         expr: sum by (site) (tessel_commitments_overdue) > 0
         for: 5m

@@ -17,6 +17,38 @@ tests:
         exp_alerts:
           - exp_labels: {site: east, severity: page}
             exp_annotations: {summary: Some shards of east have fewer than three copies}
+  - name: calls and checks keep failing, and a run of refusals is soon over
+    interval: 1m
+    input_series:
+      - {series: 'tessel_action_trouble{site="east", instance="s1", host="s1", kind="log", action="office", trouble="calls_fail"}', values: 1+0x20}
+      - {series: 'tessel_action_trouble{site="east", instance="s1", host="s1", kind="log", action="crane", trouble="checks_fail"}', values: 3+0x20}
+      - {series: 'tessel_action_trouble{site="east", instance="s1", host="s1", kind="log", action="gate", trouble="cancels"}', values: 1000+0x1}
+      - {series: 'tessel_action_trouble{site="east", instance="s1", host="s1", kind="log", action="scale", trouble="slow"}', values: 1+0x20}
+      - {series: 'tessel_action_trouble{site="east", instance="s1", kind="log", action="lamp", trouble="calls_fail"}', values: 2+0x20}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TesselCommitmentFailing}
+      - eval_time: 6m
+        alertname: TesselCommitmentFailing
+        exp_alerts:
+          - exp_labels: {site: east, kind: log, action: office, trouble: calls_fail, severity: ticket}
+            exp_annotations: {summary: Some commitments of log/office keep failing in east}
+          - exp_labels: {site: east, kind: log, action: crane, trouble: checks_fail, severity: ticket}
+            exp_annotations: {summary: Some commitments of log/crane keep failing in east}
+      - eval_time: 1m
+        alertname: TesselTargetCancelling
+        exp_alerts:
+          - exp_labels: {site: east, kind: log, action: gate, severity: page}
+            exp_annotations: {summary: Many calls of log/gate in a row were refused for good in east}
+      - eval_time: 11m
+        alertname: TesselTargetSlow
+        exp_alerts:
+          - exp_labels: {site: east, kind: log, action: scale, severity: ticket}
+            exp_annotations: {summary: Commitments of log/scale wait long for their calls in east}
+      - eval_time: 16m
+        alertname: TesselFailingOnBoard
+        exp_alerts:
+          - exp_labels: {site: east, kind: log, action: lamp, severity: ticket}
+            exp_annotations: {summary: Calls or checks of log/lamp fail on tractors of east}
   - name: the only server that runs has an empty disk, and so has one of a sound site
     interval: 1m
     input_series:

@@ -134,6 +134,66 @@ func (ServerState) EnumDescriptor() ([]byte, []int) {
 	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
+type Breaker_Trouble int32
+
+const (
+	// Its calls fail, or it has asked for a wait. The host makes one at a time, as a probe, until one succeeds.
+	Breaker_HELD_BACK Breaker_Trouble = 0
+	// The calls of some commitments keep failing, and others go on.
+	Breaker_CALLS_FAIL Breaker_Trouble = 1
+	// The checks of some commitments in doubt keep deciding nothing.
+	Breaker_CHECKS_FAIL Breaker_Trouble = 2
+	// It lately refused many calls in a row for good.
+	Breaker_CANCELS Breaker_Trouble = 3
+	// Commitments have waited long for calls that are under way.
+	Breaker_SLOW Breaker_Trouble = 4
+)
+
+// Enum value maps for Breaker_Trouble.
+var (
+	Breaker_Trouble_name = map[int32]string{
+		0: "HELD_BACK",
+		1: "CALLS_FAIL",
+		2: "CHECKS_FAIL",
+		3: "CANCELS",
+		4: "SLOW",
+	}
+	Breaker_Trouble_value = map[string]int32{
+		"HELD_BACK":   0,
+		"CALLS_FAIL":  1,
+		"CHECKS_FAIL": 2,
+		"CANCELS":     3,
+		"SLOW":        4,
+	}
+)
+
+func (x Breaker_Trouble) Enum() *Breaker_Trouble {
+	p := new(Breaker_Trouble)
+	*p = x
+	return p
+}
+
+func (x Breaker_Trouble) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Breaker_Trouble) Descriptor() protoreflect.EnumDescriptor {
+	return file_tessel_v1_admin_proto_enumTypes[2].Descriptor()
+}
+
+func (Breaker_Trouble) Type() protoreflect.EnumType {
+	return &file_tessel_v1_admin_proto_enumTypes[2]
+}
+
+func (x Breaker_Trouble) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Breaker_Trouble.Descriptor instead.
+func (Breaker_Trouble) EnumDescriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{14, 0}
+}
+
 type GetSiteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Defaults to the site of the server that is asked.
@@ -1395,7 +1455,7 @@ func (x *Repair) GetSecondsLeft() uint64 {
 	return 0
 }
 
-// Breaker is an action whose calls fail. Its host makes one at a time, as a probe, until one succeeds.
+// Breaker is a host's trouble with one destination of an action.
 type Breaker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -1404,8 +1464,17 @@ type Breaker struct {
 	// How the last call failed.
 	Reason       string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	FailedProbes uint32 `protobuf:"varint,4,opt,name=failed_probes,json=failedProbes,proto3" json:"failed_probes,omitempty"`
-	// When it opened, by its host's wall clock.
-	Since         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=since,proto3" json:"since,omitempty"`
+	// When it began, by its host's wall clock.
+	Since   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=since,proto3" json:"since,omitempty"`
+	Trouble Breaker_Trouble        `protobuf:"varint,6,opt,name=trouble,proto3,enum=tessel.v1.Breaker_Trouble" json:"trouble,omitempty"`
+	// Empty for the commitments that name none.
+	Destination string `protobuf:"bytes,7,opt,name=destination,proto3" json:"destination,omitempty"`
+	// How many keep failing, or were cancelled in a row. The last of them is named.
+	Commitments uint32 `protobuf:"varint,8,opt,name=commitments,proto3" json:"commitments,omitempty"`
+	Subject     string `protobuf:"bytes,9,opt,name=subject,proto3" json:"subject,omitempty"`
+	Commitment  string `protobuf:"bytes,10,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	// How many more of the action's destinations have this trouble, and are not listed. Their commitments are counted here.
+	Unlisted      uint32 `protobuf:"varint,11,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1473,6 +1542,48 @@ func (x *Breaker) GetSince() *timestamppb.Timestamp {
 		return x.Since
 	}
 	return nil
+}
+
+func (x *Breaker) GetTrouble() Breaker_Trouble {
+	if x != nil {
+		return x.Trouble
+	}
+	return Breaker_HELD_BACK
+}
+
+func (x *Breaker) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *Breaker) GetCommitments() uint32 {
+	if x != nil {
+		return x.Commitments
+	}
+	return 0
+}
+
+func (x *Breaker) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Breaker) GetCommitment() string {
+	if x != nil {
+		return x.Commitment
+	}
+	return ""
+}
+
+func (x *Breaker) GetUnlisted() uint32 {
+	if x != nil {
+		return x.Unlisted
+	}
+	return 0
 }
 
 type ShardStatus struct {
@@ -1825,13 +1936,29 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12#\n" +
 	"\rwaiting_bytes\x18\x03 \x01(\x03R\fwaitingBytes\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x03R\x0ebytesPerSecond\x12!\n" +
-	"\fseconds_left\x18\x05 \x01(\x04R\vsecondsLeft\"\xa4\x01\n" +
+	"\fseconds_left\x18\x05 \x01(\x04R\vsecondsLeft\"\x88\x04\n" +
 	"\aBreaker\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12#\n" +
 	"\rfailed_probes\x18\x04 \x01(\rR\ffailedProbes\x120\n" +
-	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xf6\x01\n" +
+	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12>\n" +
+	"\atrouble\x18\x06 \x01(\x0e2\x1a.tessel.v1.Breaker.TroubleB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\atrouble\x12*\n" +
+	"\vdestination\x18\a \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\vdestination\x12*\n" +
+	"\vcommitments\x18\b \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\vcommitments\x12\"\n" +
+	"\asubject\x18\t \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\asubject\x12(\n" +
+	"\n" +
+	"commitment\x18\n" +
+	" \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\n" +
+	"commitment\x12$\n" +
+	"\bunlisted\x18\v \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\bunlisted\"V\n" +
+	"\aTrouble\x12\r\n" +
+	"\tHELD_BACK\x10\x00\x12\x0e\n" +
+	"\n" +
+	"CALLS_FAIL\x10\x01\x12\x0f\n" +
+	"\vCHECKS_FAIL\x10\x02\x12\v\n" +
+	"\aCANCELS\x10\x03\x12\b\n" +
+	"\x04SLOW\x10\x04\x1a\x04\x88\xb5\x18\x05\"\xf6\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +
@@ -1892,83 +2019,85 @@ func file_tessel_v1_admin_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_admin_proto_rawDescData
 }
 
-var file_tessel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_tessel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tessel_v1_admin_proto_goTypes = []any{
 	(PendingWork)(0),               // 0: tessel.v1.PendingWork
 	(ServerState)(0),               // 1: tessel.v1.ServerState
-	(*GetSiteRequest)(nil),         // 2: tessel.v1.GetSiteRequest
-	(*ServerRequest)(nil),          // 3: tessel.v1.ServerRequest
-	(*AbandonRequest)(nil),         // 4: tessel.v1.AbandonRequest
-	(*Abandonment)(nil),            // 5: tessel.v1.Abandonment
-	(*ShardLoss)(nil),              // 6: tessel.v1.ShardLoss
-	(*BackupRequest)(nil),          // 7: tessel.v1.BackupRequest
-	(*BackupPiece)(nil),            // 8: tessel.v1.BackupPiece
-	(*MoveSubjectRequest)(nil),     // 9: tessel.v1.MoveSubjectRequest
-	(*TakeOverSubjectRequest)(nil), // 10: tessel.v1.TakeOverSubjectRequest
-	(*BeginDecisionRequest)(nil),   // 11: tessel.v1.BeginDecisionRequest
-	(*DecisionToken)(nil),          // 12: tessel.v1.DecisionToken
-	(*SiteStatus)(nil),             // 13: tessel.v1.SiteStatus
-	(*HostStatus)(nil),             // 14: tessel.v1.HostStatus
-	(*Repair)(nil),                 // 15: tessel.v1.Repair
-	(*Breaker)(nil),                // 16: tessel.v1.Breaker
-	(*ShardStatus)(nil),            // 17: tessel.v1.ShardStatus
-	(*ArchiveStatus)(nil),          // 18: tessel.v1.ArchiveStatus
-	(*timestamppb.Timestamp)(nil),  // 19: google.protobuf.Timestamp
-	(*TractorStatus)(nil),          // 20: tessel.v1.TractorStatus
-	(*Stalled)(nil),                // 21: tessel.v1.Stalled
-	(*CodeInUse)(nil),              // 22: tessel.v1.CodeInUse
-	(*Upgrade)(nil),                // 23: tessel.v1.Upgrade
-	(HostClass)(0),                 // 24: tessel.v1.HostClass
-	(*FinishUpgradeRequest)(nil),   // 25: tessel.v1.FinishUpgradeRequest
-	(*Description)(nil),            // 26: tessel.v1.Description
+	(Breaker_Trouble)(0),           // 2: tessel.v1.Breaker.Trouble
+	(*GetSiteRequest)(nil),         // 3: tessel.v1.GetSiteRequest
+	(*ServerRequest)(nil),          // 4: tessel.v1.ServerRequest
+	(*AbandonRequest)(nil),         // 5: tessel.v1.AbandonRequest
+	(*Abandonment)(nil),            // 6: tessel.v1.Abandonment
+	(*ShardLoss)(nil),              // 7: tessel.v1.ShardLoss
+	(*BackupRequest)(nil),          // 8: tessel.v1.BackupRequest
+	(*BackupPiece)(nil),            // 9: tessel.v1.BackupPiece
+	(*MoveSubjectRequest)(nil),     // 10: tessel.v1.MoveSubjectRequest
+	(*TakeOverSubjectRequest)(nil), // 11: tessel.v1.TakeOverSubjectRequest
+	(*BeginDecisionRequest)(nil),   // 12: tessel.v1.BeginDecisionRequest
+	(*DecisionToken)(nil),          // 13: tessel.v1.DecisionToken
+	(*SiteStatus)(nil),             // 14: tessel.v1.SiteStatus
+	(*HostStatus)(nil),             // 15: tessel.v1.HostStatus
+	(*Repair)(nil),                 // 16: tessel.v1.Repair
+	(*Breaker)(nil),                // 17: tessel.v1.Breaker
+	(*ShardStatus)(nil),            // 18: tessel.v1.ShardStatus
+	(*ArchiveStatus)(nil),          // 19: tessel.v1.ArchiveStatus
+	(*timestamppb.Timestamp)(nil),  // 20: google.protobuf.Timestamp
+	(*TractorStatus)(nil),          // 21: tessel.v1.TractorStatus
+	(*Stalled)(nil),                // 22: tessel.v1.Stalled
+	(*CodeInUse)(nil),              // 23: tessel.v1.CodeInUse
+	(*Upgrade)(nil),                // 24: tessel.v1.Upgrade
+	(HostClass)(0),                 // 25: tessel.v1.HostClass
+	(*FinishUpgradeRequest)(nil),   // 26: tessel.v1.FinishUpgradeRequest
+	(*Description)(nil),            // 27: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
-	6,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
+	7,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
 	0,  // 1: tessel.v1.ShardLoss.pending_work:type_name -> tessel.v1.PendingWork
-	19, // 2: tessel.v1.BackupPiece.taken:type_name -> google.protobuf.Timestamp
-	14, // 3: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
-	17, // 4: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
-	17, // 5: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
-	20, // 6: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
-	21, // 7: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
-	22, // 8: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
-	18, // 9: tessel.v1.SiteStatus.archive:type_name -> tessel.v1.ArchiveStatus
-	23, // 10: tessel.v1.SiteStatus.upgrade:type_name -> tessel.v1.Upgrade
-	24, // 11: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	20, // 2: tessel.v1.BackupPiece.taken:type_name -> google.protobuf.Timestamp
+	15, // 3: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
+	18, // 4: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
+	18, // 5: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
+	21, // 6: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
+	22, // 7: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
+	23, // 8: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
+	19, // 9: tessel.v1.SiteStatus.archive:type_name -> tessel.v1.ArchiveStatus
+	24, // 10: tessel.v1.SiteStatus.upgrade:type_name -> tessel.v1.Upgrade
+	25, // 11: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
 	1,  // 12: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	19, // 13: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
-	19, // 14: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
-	16, // 15: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
-	15, // 16: tessel.v1.HostStatus.repair:type_name -> tessel.v1.Repair
-	21, // 17: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
-	19, // 18: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
-	19, // 19: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
-	2,  // 20: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	3,  // 21: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	3,  // 22: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	3,  // 23: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	4,  // 24: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	7,  // 25: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
-	9,  // 26: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	10, // 27: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	11, // 28: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
-	25, // 29: tessel.v1.Admin.FinishUpgrade:input_type -> tessel.v1.FinishUpgradeRequest
-	13, // 30: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	13, // 31: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	13, // 32: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	13, // 33: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	5,  // 34: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	8,  // 35: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	26, // 36: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	26, // 37: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	12, // 38: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
-	13, // 39: tessel.v1.Admin.FinishUpgrade:output_type -> tessel.v1.SiteStatus
-	30, // [30:40] is the sub-list for method output_type
-	20, // [20:30] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 13: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
+	20, // 14: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
+	17, // 15: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
+	16, // 16: tessel.v1.HostStatus.repair:type_name -> tessel.v1.Repair
+	22, // 17: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
+	20, // 18: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
+	2,  // 19: tessel.v1.Breaker.trouble:type_name -> tessel.v1.Breaker.Trouble
+	20, // 20: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
+	3,  // 21: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	4,  // 22: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	4,  // 23: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	4,  // 24: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	5,  // 25: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
+	8,  // 26: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	10, // 27: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	11, // 28: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	12, // 29: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
+	26, // 30: tessel.v1.Admin.FinishUpgrade:input_type -> tessel.v1.FinishUpgradeRequest
+	14, // 31: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	14, // 32: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	14, // 33: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	14, // 34: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	6,  // 35: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	9,  // 36: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	27, // 37: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	27, // 38: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	13, // 39: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
+	14, // 40: tessel.v1.Admin.FinishUpgrade:output_type -> tessel.v1.SiteStatus
+	31, // [31:41] is the sub-list for method output_type
+	21, // [21:31] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_admin_proto_init() }
@@ -1988,7 +2117,7 @@ func file_tessel_v1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_admin_proto_rawDesc), len(file_tessel_v1_admin_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -90,10 +90,12 @@ func (x *Append) GetCommitments() []*Call {
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A name from the server's config.
-	Target        string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"` // The request's body.
-	Key           string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Deadline      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Target   string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Data     []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"` // The request's body.
+	Key      string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Deadline *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Which of several systems behind the target the call is for, such as one crane.
+	Destination   string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,21 +158,29 @@ func (x *Call) GetDeadline() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Call) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
 var File_tessel_v1_append_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_append_proto_rawDesc = "" +
 	"\n" +
-	"\x16tessel/v1/append.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\"\xad\x01\n" +
+	"\x16tessel/v1/append.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xad\x01\n" +
 	"\x06Append\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.tessel.v1.EventR\x06events\x120\n" +
 	"\x11expected_position\x18\x02 \x01(\x04H\x00R\x10expectedPosition\x88\x01\x01\x121\n" +
 	"\vcommitments\x18\x03 \x03(\v2\x0f.tessel.v1.CallR\vcommitmentsB\x14\n" +
-	"\x12_expected_position\"|\n" +
+	"\x12_expected_position\"\xa4\x01\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x126\n" +
-	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadlineB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12&\n" +
+	"\vdestination\x18\x05 \x01(\tB\x04\x88\xb5\x18\x05R\vdestinationB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_append_proto_rawDescOnce sync.Once
@@ -208,6 +218,7 @@ func file_tessel_v1_append_proto_init() {
 		return
 	}
 	file_tessel_v1_journal_proto_init()
+	file_tessel_v1_since_proto_init()
 	file_tessel_v1_append_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

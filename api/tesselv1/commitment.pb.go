@@ -316,7 +316,9 @@ type Commitment struct {
 	// A ruling that is saved, and waits for the subject's holder to apply it.
 	PendingRuling *Settlement `protobuf:"bytes,30,opt,name=pending_ruling,json=pendingRuling,proto3" json:"pending_ruling,omitempty"`
 	// The outside system answered its last call by asking for none before this time.
-	NotBefore     *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	NotBefore *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	// Why its last call was not carried out, or its last check decided nothing. A settlement clears it.
+	LastFailure   string `protobuf:"bytes,25,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +535,13 @@ func (x *Commitment) GetNotBefore() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Commitment) GetLastFailure() string {
+	if x != nil {
+		return x.LastFailure
+	}
+	return ""
+}
+
 // Promise is what a commitment is for.
 type Promise struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -546,7 +555,9 @@ type Promise struct {
 	// Only a tractor may start it.
 	OnBoard bool `protobuf:"varint,7,opt,name=on_board,json=onBoard,proto3" json:"on_board,omitempty"`
 	// If set, the action is to ask the outside system about this chosen key, which closes the key if it is unused.
-	LooksUp       string `protobuf:"bytes,8,opt,name=looks_up,json=looksUp,proto3" json:"looks_up,omitempty"`
+	LooksUp string `protobuf:"bytes,8,opt,name=looks_up,json=looksUp,proto3" json:"looks_up,omitempty"`
+	// Whom the action calls, such as one crane. Each of an action's destinations has its own queue, breaker and limit on calls at once.
+	Destination   string `protobuf:"bytes,9,opt,name=destination,proto3" json:"destination,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +644,13 @@ func (x *Promise) GetOnBoard() bool {
 func (x *Promise) GetLooksUp() string {
 	if x != nil {
 		return x.LooksUp
+	}
+	return ""
+}
+
+func (x *Promise) GetDestination() string {
+	if x != nil {
+		return x.Destination
 	}
 	return ""
 }
@@ -857,6 +875,7 @@ type CommitmentChange struct {
 	//	*CommitmentChange_Contradict
 	//	*CommitmentChange_HandlerRetried
 	//	*CommitmentChange_FreshKey
+	//	*CommitmentChange_Setback
 	Change isCommitmentChange_Change `protobuf_oneof:"change"`
 	// Set if the subject's handler for this settlement or missed deadline failed,
 	// so that the step lacks its decision and it will run again. It says why.
@@ -865,8 +884,10 @@ type CommitmentChange struct {
 	OverduePutOff bool `protobuf:"varint,15,opt,name=overdue_put_off,json=overduePutOff,proto3" json:"overdue_put_off,omitempty"`
 	// With cancel_requested: who asked.
 	By string `protobuf:"bytes,12,opt,name=by,proto3" json:"by,omitempty"`
-	// With hand_back, doubt or fresh_key: the outside system asked for no further call before this time.
-	NotBefore     *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	// With hand_back, doubt, fresh_key or setback: the outside system asked for no further call before this time.
+	NotBefore *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	// With the same: as last_failure in Commitment. If it is empty, that stays as it was.
+	Failure       string `protobuf:"bytes,16,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1035,15 @@ func (x *CommitmentChange) GetFreshKey() *FreshKey {
 	return nil
 }
 
+func (x *CommitmentChange) GetSetback() bool {
+	if x != nil {
+		if x, ok := x.Change.(*CommitmentChange_Setback); ok {
+			return x.Setback
+		}
+	}
+	return false
+}
+
 func (x *CommitmentChange) GetHandlerFailure() string {
 	if x != nil {
 		return x.HandlerFailure
@@ -1040,6 +1070,13 @@ func (x *CommitmentChange) GetNotBefore() *timestamppb.Timestamp {
 		return x.NotBefore
 	}
 	return nil
+}
+
+func (x *CommitmentChange) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
 }
 
 type isCommitmentChange_Change interface {
@@ -1095,6 +1132,11 @@ type CommitmentChange_FreshKey struct {
 	FreshKey *FreshKey `protobuf:"bytes,20,opt,name=fresh_key,json=freshKey,proto3,oneof"`
 }
 
+type CommitmentChange_Setback struct {
+	// Changes only its last failure and not_before: a check decided nothing, or a tractor keeps a release whose call was put off.
+	Setback bool `protobuf:"varint,21,opt,name=setback,proto3,oneof"`
+}
+
 func (*CommitmentChange_Open) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_KeyGranted) isCommitmentChange_Change() {}
@@ -1116,6 +1158,8 @@ func (*CommitmentChange_Contradict) isCommitmentChange_Change() {}
 func (*CommitmentChange_HandlerRetried) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_FreshKey) isCommitmentChange_Change() {}
+
+func (*CommitmentChange_Setback) isCommitmentChange_Change() {}
 
 // FreshKey replaces a key that the runtime made, under which the action never ran and never will.
 type FreshKey struct {
@@ -1191,7 +1235,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf7\a\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xa4\b\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -1225,7 +1269,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\fabandonments\x18* \x01(\x04R\fabandonments\x12<\n" +
 	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\x129\n" +
 	"\n" +
-	"not_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\"\xfa\x01\n" +
+	"not_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\x12+\n" +
+	"\flast_failure\x18\x19 \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\vlastFailure\"\xa2\x02\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -1234,7 +1279,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\bdeadline\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12)\n" +
 	"\x06repeat\x18\x06 \x01(\x0e2\x11.tessel.v1.RepeatR\x06repeat\x12\x19\n" +
 	"\bon_board\x18\a \x01(\bR\aonBoard\x12\x19\n" +
-	"\blooks_up\x18\b \x01(\tR\alooksUp\"\xde\x01\n" +
+	"\blooks_up\x18\b \x01(\tR\alooksUp\x12&\n" +
+	"\vdestination\x18\t \x01(\tB\x04\x88\xb5\x18\x05R\vdestination\"\xde\x01\n" +
 	"\x04Wait\x12+\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x15.tessel.v1.Wait.CauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
@@ -1259,7 +1305,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05basis\x18\x02 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xfa\x04\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xc4\x05\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -1276,12 +1322,14 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	" \x01(\v2\x15.tessel.v1.SettlementH\x00R\n" +
 	"contradict\x12)\n" +
 	"\x0fhandler_retried\x18\r \x01(\bH\x00R\x0ehandlerRetried\x122\n" +
-	"\tfresh_key\x18\x14 \x01(\v2\x13.tessel.v1.FreshKeyH\x00R\bfreshKey\x12'\n" +
+	"\tfresh_key\x18\x14 \x01(\v2\x13.tessel.v1.FreshKeyH\x00R\bfreshKey\x12$\n" +
+	"\asetback\x18\x15 \x01(\bB\b\x88\xb5\x18\x05\x90\xb5\x18\x01H\x00R\asetback\x12'\n" +
 	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12&\n" +
 	"\x0foverdue_put_off\x18\x0f \x01(\bR\roverduePutOff\x12\x0e\n" +
 	"\x02by\x18\f \x01(\tR\x02by\x129\n" +
 	"\n" +
-	"not_before\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\tnotBeforeB\b\n" +
+	"not_before\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\x12\"\n" +
+	"\afailure\x18\x10 \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\afailureB\b\n" +
 	"\x06change\"|\n" +
 	"\bFreshKey\x12\x17\n" +
 	"\aold_key\x18\x01 \x01(\tR\x06oldKey\x12\x17\n" +
@@ -1370,6 +1418,7 @@ func file_tessel_v1_commitment_proto_init() {
 	if File_tessel_v1_commitment_proto != nil {
 		return
 	}
+	file_tessel_v1_since_proto_init()
 	file_tessel_v1_commitment_proto_msgTypes[5].OneofWrappers = []any{
 		(*CommitmentChange_Open)(nil),
 		(*CommitmentChange_KeyGranted)(nil),
@@ -1382,6 +1431,7 @@ func file_tessel_v1_commitment_proto_init() {
 		(*CommitmentChange_Contradict)(nil),
 		(*CommitmentChange_HandlerRetried)(nil),
 		(*CommitmentChange_FreshKey)(nil),
+		(*CommitmentChange_Setback)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

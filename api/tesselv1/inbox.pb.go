@@ -691,7 +691,9 @@ type Report struct {
 	//	*Report_Unstarted
 	Outcome isReport_Outcome `protobuf_oneof:"outcome"`
 	// The outside system asked for no further call before this time.
-	NotBefore     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	NotBefore *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	// Why the call was not carried out, if it was tried.
+	Failure       string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +781,13 @@ func (x *Report) GetNotBefore() *timestamppb.Timestamp {
 		return x.NotBefore
 	}
 	return nil
+}
+
+func (x *Report) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
 }
 
 type isReport_Outcome interface {
@@ -1118,7 +1127,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\"\xc4\x06\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xc4\x06\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -1169,7 +1178,7 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
 	"FiredTimer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
-	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\"\x8b\x02\n" +
+	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\"\xaf\x02\n" +
 	"\x06Report\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
@@ -1179,7 +1188,8 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\aunknown\x18\x04 \x01(\tH\x00R\aunknown\x12\x1e\n" +
 	"\tunstarted\x18\x05 \x01(\bH\x00R\tunstarted\x129\n" +
 	"\n" +
-	"not_before\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBeforeB\t\n" +
+	"not_before\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\x12\"\n" +
+	"\afailure\x18\a \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\afailureB\t\n" +
 	"\aoutcome\"\xa9\x01\n" +
 	"\x06Ruling\x12\x1e\n" +
 	"\n" +
@@ -1284,6 +1294,7 @@ func file_tessel_v1_inbox_proto_init() {
 	file_tessel_v1_commitment_proto_init()
 	file_tessel_v1_journal_proto_init()
 	file_tessel_v1_request_proto_init()
+	file_tessel_v1_since_proto_init()
 	file_tessel_v1_inbox_proto_msgTypes[0].OneofWrappers = []any{
 		(*InboxItem_Request)(nil),
 		(*InboxItem_Message)(nil),

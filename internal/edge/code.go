@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/host"
 )
@@ -70,13 +70,11 @@ func (c *ownCode) failing() (short []*tesselv1.Breaker) {
 	if c.host == nil {
 		return nil
 	}
-	all := c.host.FailingOnBoard()
+	all := c.host.Breakers()
 	for _, b := range all[:min(len(all), mostFailing)] {
-		reason := b.Reason
-		if len(reason) > failingReasonBytes { // An error names its cause last.
-			reason = reason[:failingReasonBytes/3] + "..." + reason[len(reason)-failingReasonBytes*2/3:]
-		}
-		short = append(short, &tesselv1.Breaker{Action: b.Action, Reason: strings.ToValidUTF8(reason, "?")})
+		short = append(short, &tesselv1.Breaker{
+			Action: b.Action, Destination: b.Destination, Trouble: b.Trouble, Commitments: b.Commitments, Reason: refusal.Shorten(b.Reason, failingReasonBytes),
+		})
 	}
 	return short
 }

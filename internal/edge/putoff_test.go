@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/host/builtin"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // moody does with each call what its data says. It cannot be asked about one.
@@ -95,7 +94,6 @@ func TestACallThatWaitedForATractorsLinkHeedsAWaitThatCameMeanwhile(t *testing.T
 }
 
 func TestACraneThatIsAwayHoldsUpNoOtherWhileATractorsBreakerIsOpen(t *testing.T) {
-	knownbug.Expect(t, "it waits behind the crane that is away")
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr, _ := y.tractorWithMoodyGate(0)
 		for i := range 3 {

@@ -13,7 +13,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/host/builtin"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // gate is a second target, which gives one result until it is opened.
@@ -69,6 +68,7 @@ func TestATargetThatFailsOnATractorIsNamed(t *testing.T) {
 				require.Contains(t, y.warnings(), "calls of log/gate fail or are put off on t1: the gate is shut")
 
 				gate.open.Store(true)
+				y.crane.set(func() { y.crane.answers = true })
 				y.await("the warning has gone", func() bool { return y.warnings() == "" })
 			})
 		})
@@ -202,7 +202,6 @@ func TestTheWaitThatATargetAsksForOutlastsADockAfterAPowerCut(t *testing.T) {
 }
 
 func TestTheWaitThatATargetAsksForOutlastsADockDuringAPowerCut(t *testing.T) {
-	knownbug.Expect(t, "called within its wait")
 	inYard(t, 1, func(_ *testing.T, y *yard) {
 		y.requireWaitAfterDock(func(tr *tractor, hosted kind.Hosted) {
 			tr.dock()
@@ -212,11 +211,51 @@ func TestTheWaitThatATargetAsksForOutlastsADockDuringAPowerCut(t *testing.T) {
 }
 
 func TestTheWaitThatATargetAsksForOutlastsATakeover(t *testing.T) {
-	knownbug.Expect(t, "called within its wait")
 	inYard(t, 1, func(_ *testing.T, y *yard) {
 		y.requireWaitAfterDock(func(tr *tractor, hosted kind.Hosted) {
 			tr.takeOver()
 			tr.startWith(hosted)
 		})
+	})
+}
+
+func TestAnActionThatWasInDoubtStartsOfflineAfterItsTargetsWait(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		target := &gate{Performer: y.crane, shut: kind.Result{Ending: kind.NotSent, RetryAfter: time.Minute}}
+		hosted := builtin.Log(map[string]builtin.Target{"gate": {URL: "http://gate.invalid", Repeat: tesselv1.Repeat_DEDUPLICATED}}).Hosted()
+		hosted.Performers = map[string]kind.Performer{"gate": unchecked{slowToDoubt{target}}}
+		tr := y.park("t1").startWith(hosted).awaitHolding()
+		id := tr.oweGate("job", "job", 1)[0]
+		tr.oweGate("busy", "busy", 1)
+		y.await("it is released again", func() bool { return tr.commitment(id).Repeats == 1 })
+		time.Sleep(2 * time.Second)
+		target.open.Store(true)
+		tr.goOffline()
+		time.Sleep(time.Minute)
+		require.Equal(t, 1, y.crane.started("job"))
+	})
+}
+
+// slowToDoubt leaves a job's first call in doubt, after a while.
+type slowToDoubt struct{ *gate }
+
+func (g slowToDoubt) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	if string(c.Promise.Data) == "job" && c.Repeats == 0 {
+		time.Sleep(3 * time.Second)
+		return kind.Result{}
+	}
+	return g.gate.Do(ctx, c)
+}
+
+func TestTheWaitThatATargetAsksForIsSavedThoughTheReleaseIsKept(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, _ := y.tractorWithGate(kind.Result{Ending: kind.NotSent, Reason: "it is busy", RetryAfter: 5 * time.Minute})
+		id, asked := tr.oweGate("job", "", 1)[0], time.Now()
+		time.Sleep(time.Second)
+		tr.kill()
+		c := tr.commitment(id)
+		require.NotNil(t, c.Release, "it could not start offline")
+		require.Equal(t, "it is busy", c.LastFailure)
+		require.WithinDuration(t, asked.Add(5*time.Minute), c.NotBefore.AsTime(), time.Second)
 	})
 }

@@ -7,12 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host/executor"
 )
 
 // attempt is the one start that a release allows. It is made only by the step
@@ -23,15 +22,15 @@ type attempt struct {
 	action     *action
 	// claimed decides between starting the action and withdrawing it: the first to set it wins.
 	claimed atomic.Bool
-	ticket  ticket
+	call    executor.Call
 	lease
 	// trial is nil unless its first try is suspected.
 	trial *callTrial
 	// lapsed means that the performer was told that it had no lease, so its result says nothing of its target.
 	lapsed atomic.Bool
 
-	// savedAt is when its release was known to be saved, and took is from then until its call ended.
-	savedAt, took time.Duration
+	// releaseTook is how long its release took to save. On a tractor, endedAt is when its call ended, or else when that was saved.
+	releaseTook, endedAt time.Duration
 
 	// With a provisional cluster, wanted ends when the attempt is withdrawn, even while it is being tried.
 	wanted context.Context
@@ -41,47 +40,57 @@ type attempt struct {
 	tries int
 	// pause comes before the next try of a release that is kept.
 	pause time.Duration
-	// notBefore is when its target allows the next call, if it has said.
-	notBefore *timestamppb.Timestamp
-	// observed means that its breaker has heard how the call ended.
-	saved, observed bool
-	report          *tesselv1.Report
+	// setback is what its last call said, if that was not carried out.
+	setback
+	saved  bool
+	report *tesselv1.Report
 }
 
-// perform starts the action, if the lease holds and it is not withdrawn first.
-func (a *incarnation) perform(at *attempt, pause time.Duration) {
-	h := a.table.host
-	ctx := cmp.Or(at.wanted, h.ctx)
-	if pause > 0 {
-		await(ctx, time.After(pause))
-	}
-	if h.provisional != nil {
-		a.awaitTarget(at)
-	}
-	trial := at.trial
-	at.trial = nil
-	trial.begin(ctx) // A shard that cannot save the note grants no lease either.
-	// A tractor keeps its release, since it could not get another offline.
-	if holds, denied := a.awaitLeave(ctx, at); !holds || h.provisional == nil && !at.action.starts.honours(at.ticket) {
+// Slot implements executor.Job.
+func (at *attempt) Slot() (*executor.Call, time.Duration) { return &at.call, at.releaseTook }
+
+// Withdraw implements executor.Job.
+func (at *attempt) Withdraw() { at.of.tell(func() { at.of.withdraw(at) }) }
+
+// Perform implements executor.Job. It starts the action, if the lease holds and it is not withdrawn first.
+func (at *attempt) Perform() {
+	a, ctx := at.of, at.of.table.host.ctx
+	trial := at.takeTrial(ctx)
+	if holds, denied := a.awaitLease(ctx, at); !holds || !at.call.Allowed() {
 		trial.end(false)
 		a.tell(func() { a.leaseDenied(at, denied) })
 		return
 	}
+	a.call(at, trial)
+}
+
+// takeTrial begins the trial of a first try, if it has one.
+func (at *attempt) takeTrial(ctx context.Context) *callTrial {
+	trial := at.trial
+	at.trial = nil
+	trial.begin(ctx) // A shard that cannot save the note grants no lease either.
+	return trial
+}
+
+// call reports whether it came before any withdrawal.
+func (a *incarnation) call(at *attempt, trial *callTrial) (made bool) {
 	if at.claimed.Swap(true) {
 		trial.end(false)
-		return
+		return false
 	}
+	h := a.table.host
 	h.actions.Add(1)
 	leased := kind.WithLease(h.ctx, func(ctx context.Context) error { return a.checkLease(ctx, at) })
-	guard(leased, at.action.Do, at.commitment, func(result kind.Result) {
+	at.call.Do(leased, executor.Performance{Commitment: at.commitment, Call: at.action.Do, Excused: at.lapsed.Load}, func(result kind.Result) {
 		trial.end(true)
-		if h.provisional != nil {
-			a.noteCall(at, result)
-		}
+		a.keepWait(at.commitment, result.RetryAfter)
 		h.actions.Add(-1)
-		at.took = a.uptime() - at.savedAt
+		if h.provisional != nil {
+			at.endedAt = a.uptime()
+		}
 		a.tell(func() { a.end(at, result) })
 	})
+	return true
 }
 
 // await returns the zero value if ctx ends first.
@@ -91,18 +100,6 @@ func await[T any](ctx context.Context, c <-chan T) (value T) {
 	case <-ctx.Done():
 	}
 	return value
-}
-
-// guard calls a performer, and then done. If it panics or ends its goroutine, nothing is known of the action.
-func guard(ctx context.Context, call func(context.Context, *tesselv1.Commitment) kind.Result, c *tesselv1.Commitment, done func(kind.Result)) {
-	result := kind.Result{Reason: "the performer ended its goroutine"}
-	defer func() {
-		if cause := recover(); cause != nil {
-			result = kind.Result{Reason: fmt.Sprintf("panic: %v", cause)}
-		}
-		done(result)
-	}()
-	result = call(ctx, c)
 }
 
 // settlement is what a result proves, or nil.

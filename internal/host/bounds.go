@@ -46,11 +46,10 @@ const (
 	maxSlowLoads   = 256
 	maxWakeBacklog = 20_000 // For each shard.
 	maxShardReads  = 32
-	actionSlots    = 1024 // For each action of each kind.
-	subjectActions = 256
-	// longestStreak is how many calls in a row a subject with a backlog may make in one slot while others wait.
-	longestStreak = 16
-	checkSlots    = 64 // For each action of each kind.
+	// stepReleases keeps a step within the part of an entry that handlers may not fill.
+	stepReleases = 256
+	// A subject does not join a longQueue for calls while memory is short.
+	longQueue = 1024
 )
 
 // Spans.
@@ -83,8 +82,4 @@ const dumpBytes = 16 << 20
 // maxFailures is how many loads or steps may fail in a row before a subject rests.
 const maxFailures = 8
 
-var (
-	reloadBackoff = syncx.Backoff{First: 2 * time.Millisecond, Last: time.Second}
-	// actionBackoff spaces a breaker's probes, the releases of an action that was not sent, and the checks or repeats of one in doubt.
-	actionBackoff = syncx.Backoff{First: 250 * time.Millisecond, Last: 30 * time.Second}
-)
+var reloadBackoff = syncx.Backoff{First: 2 * time.Millisecond, Last: time.Second}

@@ -128,6 +128,8 @@ func TestCommitmentsThatAlwaysFailDoNotHoldUpTheRest(t *testing.T) {
 			}
 			return kind.Result{Ending: kind.Done}
 		})
+		a.save(box, script{Opens: slices.Repeat(lift.Opens, 250)}) // So the next are all tried at once.
+		pass(time.Second)
 		a.save(box, script{Opens: slices.Repeat([]*tesselv1.Promise{{Action: "lift", Data: []byte("{}")}}, 200)})
 		pass(5 * time.Minute)
 		for i := range 20 {

@@ -10,10 +10,14 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/host/executor"
 )
 
 // repeatsBeforeCheck is how many repeats may end unknown before each is followed by a check.
 const repeatsBeforeCheck = 8
+
+// checksUnsaved is how many checks may decide nothing before that is worth a setback.
+const checksUnsaved = 2
 
 // finding is what the outside system proved about one key of a commitment in doubt.
 type finding struct {
@@ -60,7 +64,8 @@ func (a *incarnation) startChecks() {
 	for _, next := range due {
 		c := next.c
 		action, ownEpoch := a.kind.actions[c.Promise.Action], c.Release.GetEpoch() == a.epoch
-		if _, taken := a.takeSlot(&action.checks.untried, nil, false); !taken {
+		call, taken := a.seats.Take(action.checks, a, c, 0)
+		if !taken {
 			continue
 		}
 		if a.checking == nil {
@@ -68,7 +73,7 @@ func (a *incarnation) startChecks() {
 		}
 		a.checking[c.Id] = true
 		trial := a.trialOfCall(c, checkCall)
-		a.table.host.goroutines.Go(func() { a.check(action, c, ownEpoch, trial) })
+		a.table.host.goroutines.Go(func() { a.check(&call, action, c, ownEpoch, trial) })
 	}
 }
 
@@ -100,7 +105,7 @@ func (a *incarnation) MayHaveClosedKey(c *tesselv1.Commitment) bool {
 	return action == nil || action.canCheck && (!r.unasked || r.askedKey == c.IdempotencyKey || a.checking[c.Id] || heldBetween)
 }
 
-func (a *incarnation) check(action *action, c *tesselv1.Commitment, ownEpoch bool, trial *callTrial) {
+func (a *incarnation) check(call *executor.Call, action *action, c *tesselv1.Commitment, ownEpoch bool, trial *callTrial) {
 	h := a.table.host
 	noted := trial.begin(h.ctx)
 	ctx, cancel := context.WithTimeout(h.ctx, checkTimeout)
@@ -108,14 +113,12 @@ func (a *incarnation) check(action *action, c *tesselv1.Commitment, ownEpoch boo
 	ask := &pb.AskAtWork{Subject: a.id, Commitment: c.Id, Run: c.Release.GetRun(), Repeated: c.Repeats > 0}
 	if !noted || (!ownEpoch || ask.Repeated) && h.StillAtWork(ctx, ask) {
 		trial.end(false)
-		action.checks.give(1)
-		a.tell(func() { a.checked(c, false, nil) })
+		a.tell(func() { a.checked(call, c, nil) })
 		return
 	}
-	guard(ctx, action.Check, c, func(result kind.Result) {
+	call.Do(ctx, executor.Performance{Commitment: c, Call: action.Check}, func(result kind.Result) {
 		trial.end(true)
-		action.checks.give(1)
-		a.tell(func() { a.checked(c, true, h.settlement(result, tesselv1.Basis_LOOKUP)) })
+		a.tell(func() { a.checked(call, c, &result) })
 	})
 }
 
@@ -156,14 +159,16 @@ func (h *Host) AtWork(subject, commitment string, done func(bool)) {
 	}
 }
 
-func (a *incarnation) checked(c *tesselv1.Commitment, asked bool, evidence *tesselv1.Settlement) {
+// checked takes a check's result, which is nil if nothing was asked.
+func (a *incarnation) checked(call *executor.Call, c *tesselv1.Commitment, result *kind.Result) {
+	a.free(call)
 	delete(a.checking, c.Id)
 	if a.epoch == 0 {
 		return // The next holder asks again.
 	}
 	r, known := a.retries[c.Id]
-	if known && asked {
-		r.unasked, r.askedKey = r.unasked && !r.inDoubt, c.IdempotencyKey
+	if known && result != nil {
+		r.unasked, r.askedKey, r.fruitless = r.unasked && !r.inDoubt, c.IdempotencyKey, r.fruitless+1
 		a.setRetry(c.Id, r)
 	}
 	if r.inDoubt {
@@ -171,8 +176,13 @@ func (a *incarnation) checked(c *tesselv1.Commitment, asked bool, evidence *tess
 	} else {
 		a.choresDue = true // It has left doubt, and its release may have waited for this.
 	}
-	if evidence != nil {
+	if result == nil {
+		return
+	}
+	if evidence := a.table.host.settlement(*result, tesselv1.Basis_LOOKUP); evidence != nil {
 		a.findings = append(a.findings, &finding{c.Id, c.IdempotencyKey, evidence})
+	} else if r.fruitless > checksUnsaved {
+		a.noteSetback(c.Id, setback{failure: a.table.host.failureOf(kind.Result{Reason: "its check: " + executor.Reason(*result)})})
 	}
 }
 

@@ -161,7 +161,7 @@ func TestASubjectsDoubtsTakeTurnsWhileTheirChecksHang(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		const doubts = 250
 		crane := deafCrane{new(sync.Map)}
-		a := s.start("a", func(c *host.Config) { c.Kinds[0].Performers["lift"] = crane })
+		a := s.start("a", func(c *host.Config) { c.Kinds[0].Performers["lift"], c.WithoutBreakers = crane, true })
 		a.save(box, script{Opens: slices.Repeat(lift.Opens, doubts)})
 		pass(3*time.Minute + 10*time.Second) // Each minute has room for 64.
 		asked := 0

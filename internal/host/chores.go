@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host/executor"
 )
 
 // commitments is a subject's work on what it owes.
@@ -24,16 +25,12 @@ type commitments struct {
 	// Until firstCheckAt the subject stays in memory, since the wait for a first check begins anew with each load.
 	firstCheckAt time.Duration
 
-	awaitedSlots, offeredSlots []*line
-	longestWaits               longestWaits
-	// keptSlots are those of calls that ended in this turn, which it may use again.
-	keptSlots []*slots
-	// streak counts the slots that it has kept since it last waited for one.
-	slotsHeld, streak int
-	// tickets are for the releases of the step that is being drafted.
-	tickets []ticket
-	// throttled means that a commitment waits for one of this subject's attempts to end.
-	throttled bool
+	seats executor.Seats
+	// releasing has the attempts of the step that is being drafted.
+	releasing []*attempt
+	// These are keyed by commitment.
+	failed          map[string]failedCalls
+	unsavedSetbacks map[string]setback
 	// choresDue means that some commitment may be ready to release, cancel or check.
 	choresDue bool
 }
@@ -48,6 +45,8 @@ type retry struct {
 	askedKey string
 	// refused means that a repeat was refused, so more repeats alone are unlikely to end the doubt.
 	refused bool
+	// fruitless counts the checks that have decided nothing.
+	fruitless int
 	// rested means that the log has said that its performer rests.
 	rested bool
 }
@@ -66,10 +65,10 @@ func (a *incarnation) stepChores() {
 		a.discard()
 		return
 	}
-	a.longestWaits.beginChores()
 	a.startChecks()
 	f := a.draftStep(choreCause{})
 	a.handBackOrphans()
+	a.draftSetbacks()
 	a.draft.Tidy()
 	if !a.draft.Empty() {
 		a.takeOff(f)
@@ -92,7 +91,7 @@ func (a *incarnation) quiet() bool {
 func (a *incarnation) delay(id string) {
 	r := a.retries[id]
 	r.failures++
-	r.at = a.uptime() + actionBackoff.After(r.failures)
+	r.at = a.uptime() + executor.Backoff.After(r.failures)
 	a.setRetry(id, r)
 	a.delayed(id)
 }
@@ -116,6 +115,9 @@ func (a *incarnation) delayed(id string) bool {
 
 // Self implements decide.Host.
 func (a *incarnation) Self() *tesselv1.Host { return a.table.host.self }
+
+// Format implements decide.Host.
+func (a *incarnation) Format() uint32 { return a.table.host.Format() }
 
 // NewID implements decide.Host. One counter serves every run, since the first
 // run has the same id in every shard.

@@ -368,7 +368,9 @@ func TestActionsAreBoundedAndTheRestWaitUnreleased(t *testing.T) {
 		for _, id := range subjects {
 			a.save(id, script{Opens: slices.Repeat(lift.Opens, 300)})
 		}
-		pass(time.Second)
+		pass(time.Second / 2)
+		require.EqualValues(t, 16, a.Stats().Releases)
+		pass(2 * time.Minute)
 		require.EqualValues(t, 1024, a.Stats().Actions)
 		require.EqualValues(t, 1024, a.Stats().Releases)
 		s.chosen.Store(nil)
@@ -411,7 +413,7 @@ func TestAStaleImageRepeatsNoAction(t *testing.T) {
 			}
 			return answer
 		})
-		require.EqualValues(t, 3, a.save(box, script{}).Position)
+		require.EqualValues(t, 4, a.save(box, script{}).Position) // After the release, the doubt and the failure of its checks.
 		pass(20 * time.Second)
 		s.takeOver(box)
 		require.Equal(t, tesselv1.Status_UNKNOWN, a.send(script{}.to(box)).Status)

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/host/executor"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
@@ -103,9 +104,9 @@ type Host struct {
 	// unperformed has those that owe an action which this host has no performer for.
 	unperformed refusal.Recent
 
-	inquire         func(ctx context.Context, host, subject, commitment string) bool
-	withoutBreakers bool
-	mayStart        func(*tesselv1.Commitment) bool
+	mayStart func(*tesselv1.Commitment) bool
+	inquire  func(ctx context.Context, host, subject, commitment string) bool
+	executor *executor.Executor
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -158,16 +159,17 @@ func New(config Config) *Host {
 	}
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
 	h.trialRoom, h.startedAt, h.build, h.markTrial = semaphore.NewWeighted(mostTrials), h.clock.Uptime(), config.Build, config.MarkTrial
-	h.inquire, h.withoutBreakers = config.Inquire, config.WithoutBreakers
 	h.mayStart = config.MayStart
+	h.inquire = config.Inquire
 	if config.Cores != nil {
 		h.cores.read, h.cores.places = config.Cores, map[coreLane][]*corePlace{}
 		h.cores.count, _ = config.Cores()
 	}
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.executor = executor.New(executor.Config{Clock: h.clock, Log: h.log, Go: h.goroutines.Go, OnBoard: h.provisional != nil, Unguarded: config.WithoutBreakers})
 	for _, hosted := range config.Kinds {
-		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted)
+		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted, h.executor)
 	}
 	for shard := range config.Shards {
 		h.tables = append(h.tables, newTable(h, uint32(shard), config.Shards))
@@ -234,6 +236,7 @@ func (h *Host) Close() {
 		t.close()
 	}
 	h.cancel()
+	h.executor.Close()
 	stopped := make(chan struct{})
 	go func() {
 		h.goroutines.Wait()

@@ -68,7 +68,7 @@ func (a *incarnation) takeTurn(m mail, kit *kit) ending {
 
 func (a *incarnation) endTurn(ready bool) ending {
 	a.declineGrants()
-	a.passOnSlots()
+	a.seats.EndTurn()
 	a.endTrial()
 	a.kit.deliver()
 	a.kit, a.draft, a.drafted = nil, nil, nil
@@ -180,7 +180,7 @@ func (a *incarnation) busy() bool {
 func (a *incarnation) busyBesideCalls() bool {
 	return a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.trial != nil || a.wantsView() ||
 		a.reading || a.items.Len() > 0 || a.asked != nil || a.alarm != nil && (a.before(a.firstCheckAt) || a.quietEndsSoon()) ||
-		len(a.ended)+len(a.findings)+len(a.checking)+len(a.awaitedSlots) > 0
+		len(a.ended)+len(a.findings)+len(a.checking) > 0 || a.seats.Waiting()
 }
 
 // quietEndsSoon keeps a subject in memory. A load would begin its wait anew, since an idle shard's clock stands still.
@@ -225,7 +225,8 @@ func (a *incarnation) lose() {
 		a.saved = 0 // What was accepted may since have been rejected.
 	}
 	a.loader, a.woken, a.wakesRead = loader{}, a.invitedIfPinned != 0, a.wakes
-	a.refusals, a.retries, a.findings = nil, nil, nil
+	a.refusals, a.findings = nil, nil
+	a.forgetAllTries()
 	a.stopAlarm()
 	for _, at := range a.ended {
 		a.post(at)

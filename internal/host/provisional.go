@@ -44,10 +44,10 @@ type Provisional interface {
 	Called(suspect uint64, cleared bool)
 	// RestOfCall says how long such a call must still wait, if some of its deaths are excused.
 	RestOfCall(suspect uint64, excused uint32) (deaths uint32, left time.Duration)
-	// KeepWait makes the end of a wait that an action's target has asked for, by the site's clock, outlast the process.
+	// KeepWait makes the end of a wait that a destination has asked for, by the site's clock, outlast the process.
 	// EarlierWait gives the last that earlier processes kept.
-	KeepWait(action string, until time.Time)
-	EarlierWait(action string) (until time.Time, found bool)
+	KeepWait(name string, until time.Time)
+	EarlierWait(name string) (until time.Time, found bool)
 }
 
 // endPoll is how often EndActions looks.
@@ -55,9 +55,6 @@ const endPoll = 10 * time.Millisecond
 
 // lastOutcomesTime is enough to give a handler up, and record the outcomes that waited behind it.
 const lastOutcomesTime = 5 * time.Second
-
-// keptReleaseBackoff spaces the tries of an action whose release is kept.
-var keptReleaseBackoff = syncx.Backoff{First: 100 * time.Millisecond, Last: time.Second}
 
 // Resume makes a subject look again for commitments to release.
 func (h *Host) Resume(subject string) {
@@ -101,7 +98,7 @@ var errStoppedFirst = refusal.New(refusal.HandlerFailed, "its tractor was stoppi
 
 // spareHandler lets a tractor that is stopping record an outcome that has had to wait. Its shard has the handler run later.
 func (a *incarnation) spareHandler(at *attempt) {
-	if a.table.endingActions.Load() && a.uptime()-(at.savedAt+at.took) > longTurn {
+	if a.table.endingActions.Load() && a.uptime()-at.endedAt > longTurn {
 		a.draft.Veto(errStoppedFirst)
 	}
 }
@@ -124,19 +121,4 @@ func (a *incarnation) awaitStart(ctx context.Context, at *attempt) (holds bool, 
 		at.unconfirmed = false
 	}
 	return false, nil
-}
-
-// keepRelease tries an action that was not sent again under the same release,
-// since a host that is offline could not get another. So a performer can put an
-// action off until its time has come.
-func (a *incarnation) keepRelease(at *attempt, retryAfter time.Duration) bool {
-	if at.wanted == nil || at.wanted.Err() != nil {
-		return false
-	}
-	at.tries++
-	at.pause = max(keptReleaseBackoff.After(at.tries), min(retryAfter, longestRetryAfter))
-	at.lapsed.Store(false)
-	at.claimed.Store(false)
-	a.ready = append(a.ready, at)
-	return true
 }

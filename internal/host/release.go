@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/host/executor"
 )
 
 // This file follows a release from the step that writes it to the step or
@@ -33,37 +34,16 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	if p := a.table.host.provisional; !a.mayStart(c) || p != nil && !p.MayRelease() || a.askedToWait(c) {
 		return false
 	}
-	if !a.hasRoomForCall(action) {
-		a.throttled = true
+	if len(a.releasing) == stepReleases {
+		a.choresDue = true
 		return false
 	}
-	line := &action.starts.untried
-	if c.Doubt != "" || a.retries[c.Id].failures > 0 {
-		line = &action.starts.retried
-	}
-	due := a.retries[c.Id].at
-	ticket, taken := a.takeSlot(line, c.Promise.Data, a.longestWaits.goesBefore(line, due))
+	call, taken := a.seats.Take(action.calls, a, c, a.failed[c.Id].count)
 	if taken {
-		a.slotsHeld, a.tickets = a.slotsHeld+1, append(a.tickets, ticket)
+		a.releasing = append(a.releasing, &attempt{of: a, action: action, call: call, unwant: func() {}})
 		a.table.ending.attempts.Add(1)
-	} else if line == &action.starts.retried {
-		a.longestWaits.note(line, due)
 	}
 	return taken
-}
-
-// askedToWait reports whether a commitment's target has asked this host or an earlier one for no call yet, and if so arranges to look again.
-func (a *incarnation) askedToWait(c *tesselv1.Commitment) bool {
-	if c.NotBefore == nil {
-		return false
-	}
-	// No target can ask for so long: that time is by a clock that was wrong.
-	left := c.NotBefore.AsTime().Sub(a.SiteTime(a.table.host.clock.Now()))
-	if left <= 0 || left > 2*longestRetryAfter {
-		return false
-	}
-	a.setAlarm(a.uptime() + left)
-	return true
 }
 
 // mayStart reports whether this sort of host may ever start a commitment's action.
@@ -79,16 +59,15 @@ func (a *incarnation) noteReleases(f *flight, released []*tesselv1.Commitment) {
 		return
 	}
 	for i, c := range released {
-		at := &attempt{of: a, commitment: c, action: a.kind.actions[c.Promise.Action], ticket: a.tickets[i], unwant: func() {}}
-		at.unconfirmed, at.trial = c.Doubt != "", a.trialOfCall(c, doCall)
+		at := a.releasing[i]
+		at.commitment, at.unconfirmed, at.trial = c, c.Doubt != "", a.trialOfCall(c, doCall)
 		if h := a.table.host; h.provisional != nil {
 			at.wanted, at.unwant = context.WithCancel(h.ctx)
 			// The site may have saved a cancel while it waited, and a tractor has only the front of its inbox.
 			at.unconfirmed = at.unconfirmed || c.OpenedAt != c.Release.Position
 		}
-		f.releases = append(f.releases, at)
 	}
-	a.attempts, a.tickets = append(a.attempts, f.releases...), nil
+	f.releases, a.attempts, a.releasing = a.releasing, append(a.attempts, a.releasing...), nil
 }
 
 // noteChanges acts on what a step that is about to be submitted does to commitments.
@@ -112,7 +91,7 @@ func (a *incarnation) noteChanges(changes []*tesselv1.CommitmentChange) {
 			}
 			a.choresDue = true
 		case *tesselv1.CommitmentChange_Settle:
-			delete(a.retries, change.Id)
+			a.forgetTries(change.Id)
 			if change.GetSettle().Basis != tesselv1.Basis_UNSTARTED && len(a.attempts) > 0 {
 				a.withdrawFrom(change.Id) // A ruling, or the success of an earlier call, can overtake a release.
 			}
@@ -142,9 +121,9 @@ func (a *incarnation) releasesSaved(f *flight, result *pb.Result) {
 		a.table.host.releases.Add(int64(change))
 	}
 	for _, at := range f.releases {
-		at.saved, at.savedAt = true, a.uptime()
+		at.saved, at.endedAt = true, a.uptime()
 		at.unconfirmed = at.unconfirmed || result.CancelWaits
-		at.asked, at.saveTook = f.asked, at.savedAt-f.asked
+		at.asked, at.saveTook, at.releaseTook = f.asked, at.endedAt-f.asked, at.endedAt-f.asked
 		at.length = max(a.table.host.lease(), time.Duration(f.leaseMS)*time.Millisecond)
 		a.table.leases.note(f.run, at.asked, at.saveTook)
 		if at.claimed.Load() {
@@ -175,18 +154,19 @@ func (a *incarnation) launch() {
 		return
 	}
 	a.ready = nil
-	for _, at := range ready {
-		switch h := a.table.host; {
-		case a.quiet():
-			// Only the result of the epoch's first step told of the quiet time.
+	switch h := a.table.host; {
+	case a.quiet():
+		// Only the result of the epoch's first step told of the quiet time.
+		for _, at := range ready {
 			a.withdraw(at)
-		case h.provisional != nil:
-			// A tractor earns no slots, and keeps a release from one try to the next.
-			pause := at.pause
-			h.goroutines.Go(func() { a.perform(at, pause) })
-		default:
-			at.action.starts.start(at)
 		}
+	case h.provisional != nil:
+		for _, at := range ready {
+			pause := at.pause
+			h.goroutines.Go(func() { a.performOnBoard(at, pause) })
+		}
+	default:
+		executor.Start(ready)
 	}
 }
 
@@ -208,23 +188,26 @@ func (a *incarnation) withdrawAll() {
 // end takes the result of an action that was started.
 func (a *incarnation) end(at *attempt, result kind.Result) {
 	c, unsent := at.commitment, result.Ending == kind.NotSent
-	if h := a.table.host; result.RetryAfter > 0 && !h.withoutBreakers {
-		at.notBefore = timestamppb.New(a.SiteTime(h.clock.Now()).Add(min(result.RetryAfter, longestRetryAfter)))
+	h, tried := a.table.host, !unsent || !at.lapsed.Load()
+	if result.RetryAfter > 0 && !h.executor.Unguarded {
+		at.notBefore = timestamppb.New(a.SiteTime(h.clock.Now()).Add(result.RetryAfter))
+	}
+	if unsent && tried {
+		at.failure = h.failureOf(result)
 	}
 	if result.Unreadable {
 		a.noteUnperformed(c, result.Reason)
 	}
-	if unsent && a.keepRelease(at, result.RetryAfter) {
-		if at.tries == 1 {
-			at.action.starts.countPutOff(1)
-		}
+	ownEpoch := c.Release.Epoch == a.epoch
+	if ownEpoch && tried && (unsent || result.Ending == kind.Unknown) {
+		a.noteFailedCall(c.Id)
+	}
+	if unsent && a.keepRelease(at, result) {
 		return
 	}
-	at.observed = !unsent || !at.lapsed.Load() && !result.Unreadable
-	heldBack := at.observed && a.observe(at, result)
 	switch {
-	case c.Release.Epoch != a.epoch:
-	case unsent && heldBack:
+	case !ownEpoch:
+	case unsent && at.call.HeldBack():
 		a.setRetry(c.Id, retry{failures: 1, at: a.uptime()}) // The breaker spaces its tries.
 	case unsent:
 		a.delay(c.Id)
@@ -244,7 +227,9 @@ func (a *incarnation) end(at *attempt, result kind.Result) {
 func (a *incarnation) record(at *attempt, result kind.Result) {
 	a.drop(at)
 	at.report = a.table.host.report(at.commitment, result)
-	at.report.NotBefore = at.notBefore
+	if at.report.NotBefore = at.notBefore; at.report.GetUnstarted() {
+		at.report.Failure = at.failure
+	}
 	if at.commitment.Release.Epoch == a.epoch {
 		a.ended = append(a.ended, at)
 	} else {
@@ -255,21 +240,8 @@ func (a *incarnation) record(at *attempt, result kind.Result) {
 func (a *incarnation) drop(at *attempt) {
 	at.unwant()
 	a.attempts = without(a.attempts, at)
-	a.slotsHeld--
 	a.table.ending.attempts.Add(-1)
-	starts := at.action.starts
-	if at.ticket.probe && !at.observed {
-		starts.forgo(at.ticket)
-	}
-	if at.tries > 0 {
-		starts.countPutOff(-1)
-	}
-	if !at.observed || !a.keepSlot(starts) {
-		starts.give(1)
-	}
-	if a.throttled {
-		a.throttled, a.choresDue = false, true
-	}
+	a.free(&at.call)
 }
 
 // current reports whether the view shows an attempt's release as still open. A call can end while there is no view.
@@ -296,8 +268,8 @@ func (a *incarnation) stepOutcome() bool {
 	f.outcomes = []*attempt{at}
 	a.spareHandler(at)
 	a.draft.Report(a.view.Commitment(at.commitment.Id), at.report)
-	if len(a.offeredSlots) > 0 {
-		a.draft.ReleaseWaiting(at.commitment.Promise.Action)
+	if at.call.Kept() {
+		a.draft.ReleaseWaiting(at.commitment.Promise)
 	}
 	a.takeOff(f)
 	return true

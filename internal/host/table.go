@@ -19,7 +19,6 @@ type table struct {
 	// endingActions keeps every turn to one step, since a tractor's stop waits for what is in the mail.
 	endingActions atomic.Bool
 	lingering     lingering
-	unsent        unsentCalls
 
 	host         *Host
 	shard        uint32

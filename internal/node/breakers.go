@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -27,19 +28,79 @@ func actionNames(kinds []kind.Hosted) (names []string) {
 	return names
 }
 
-// breakerWarnings has one line for each action, however many hosts hold it back.
+// troubleWords say what is wrong with an action's calls, on a server or worker and on a tractor.
+var troubleWords = map[tesselv1.Breaker_Trouble]struct{ ashore, onBoard string }{
+	tesselv1.Breaker_HELD_BACK:   {"calls of %s fail, and are held back", "calls of %s fail or are put off"},
+	tesselv1.Breaker_CALLS_FAIL:  {"calls of %s keep failing", "calls of %s fail or are put off"},
+	tesselv1.Breaker_CHECKS_FAIL: {"checks of %s keep failing", "checks of %s keep failing"},
+	tesselv1.Breaker_CANCELS:     {"calls of %s were refused for good, many in a row,", "calls of %s were refused for good, many in a row,"},
+	tesselv1.Breaker_SLOW:        {"calls of %s are slow", "calls of %s are slow"},
+}
+
+// mostNamed is how many of an action's destinations a warning names.
+const mostNamed = 3
+
+// breakerWarnings has one line for each trouble of each action, however many hosts and destinations have it.
 func breakerWarnings(hosts []*tesselv1.HostStatus) (warnings []string) {
-	holders, reasons := map[string][]string{}, map[string]string{}
+	type trouble struct {
+		action string
+		sort   tesselv1.Breaker_Trouble
+	}
+	holders, found := map[trouble][]string{}, map[trouble][]*tesselv1.Breaker{}
 	for _, host := range hosts {
 		for _, b := range host.Breakers {
-			name := actionName(b.Kind, b.Action)
-			holders[name], reasons[name] = append(holders[name], host.Name), b.Reason
+			t := trouble{actionName(b.Kind, b.Action), b.Trouble}
+			holders[t], found[t] = append(holders[t], host.Name), append(found[t], b)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(holders)) {
-		warnings = append(warnings, fmt.Sprintf("calls of %s fail, and are held back on %s: %s", name, strings.Join(holders[name], ", "), reasons[name]))
+	for t, all := range found {
+		var count uint32
+		for _, b := range all {
+			count += b.Commitments
+		}
+		line := fmt.Sprintf(cmp.Or(troubleWords[t.sort].ashore, "calls of %s have trouble"), t.action+destinations(all))
+		line += " on " + strings.Join(slices.Compact(holders[t]), ", ")
+		last := all[len(all)-1]
+		if count == 1 {
+			line += fmt.Sprintf(", for commitment %s of %s", last.Commitment, last.Subject)
+		} else if count > 1 {
+			line += fmt.Sprintf(", for %d commitments such as %s of %s", count, last.Commitment, last.Subject)
+		}
+		warnings = append(warnings, line+": "+last.Reason)
 	}
+	slices.Sort(warnings)
 	return warnings
+}
+
+func destinations(breakers []*tesselv1.Breaker) string {
+	var names []string
+	more := false
+	for _, b := range breakers {
+		if more = more || b.Unlisted > 0; b.Destination != "" {
+			names = append(names, strconv.Quote(b.Destination))
+		}
+	}
+	slices.Sort(names)
+	if names = slices.Compact(names); len(names) == 0 {
+		return ""
+	}
+	if more || len(names) > mostNamed {
+		names = append(names[:min(len(names), mostNamed)], "and others")
+	}
+	return " to " + strings.Join(names, ", ")
+}
+
+// troublesOnBoard is for the metrics. A tractor's own name no kind.
+func (n *lifetime) troublesOnBoard() (all []*tesselv1.Breaker) {
+	for _, link := range n.fleet.Links(func(string) bool { return true }) {
+		id, _ := subject.Parse(link.Subject)
+		for _, b := range link.Failing {
+			b = b.CloneVT()
+			b.Kind, b.Action = id.Kind, strings.ToValidUTF8(b.Action, "?")
+			all = append(all, b)
+		}
+	}
+	return all
 }
 
 // onBoardWarnings has one line for each action that fails on any linked tractor, and one for each other thing that stops them.
@@ -47,12 +108,16 @@ func onBoardWarnings(links []*pb.TractorLink) (warnings []string) {
 	slices.SortFunc(links, func(a, b *pb.TractorLink) int { return cmp.Compare(a.Name, b.Name) })
 	tractors, reasons := map[string][]string{}, map[string]string{}
 	note := func(link *pb.TractorLink, trouble, reason string) {
-		tractors[trouble], reasons[trouble] = append(tractors[trouble], link.Name), cmp.Or(reasons[trouble], refusal.Clip(reason))
+		tractors[trouble], reasons[trouble] = slices.Compact(append(tractors[trouble], link.Name)), cmp.Or(reasons[trouble], refusal.Clip(reason))
 	}
 	for _, link := range links {
 		id, _ := subject.Parse(link.Subject)
 		for _, b := range link.Failing {
-			note(link, "calls of "+actionName(id.Kind, b.Action)+" fail or are put off", b.Reason)
+			reason := b.Reason
+			if b.Destination != "" {
+				reason = fmt.Sprintf("%q: %s", b.Destination, reason)
+			}
+			note(link, fmt.Sprintf(cmp.Or(troubleWords[b.Trouble].onBoard, "calls of %s have trouble"), actionName(id.Kind, b.Action)), reason)
 		}
 		if link.UploadRefused != "" {
 			note(link, "the site refuses the upload, so nothing is saved", link.UploadRefused)
@@ -102,6 +167,9 @@ func (n *lifetime) explain(commitments ...*tesselv1.Commitment) {
 		if !slices.Contains(holder.Actions, actionName(id.Kind, action)) {
 			wait.Cause, wait.Reason = tesselv1.Wait_PERFORMER, fmt.Sprintf("%s has no target or performer for %q", wait.Host, action)
 		}
+		if c.LastFailure != "" && wait.Cause == tesselv1.Wait_TURN {
+			wait.Reason = fmt.Sprintf("it waits on %s for its next try, after: %s", wait.Host, c.LastFailure)
+		}
 		blameTarget(c, holder.Status.GetBreakers())
 	}
 }
@@ -110,8 +178,15 @@ func (n *lifetime) explain(commitments ...*tesselv1.Commitment) {
 func blameTarget(c *tesselv1.Commitment, breakers []*tesselv1.Breaker) {
 	id, _ := subject.Parse(c.Subject)
 	for _, b := range breakers {
-		if cmp.Or(b.Kind, id.Kind) == id.Kind && b.Action == c.Promise.GetAction() {
+		if cmp.Or(b.Kind, id.Kind) != id.Kind || b.Action != c.Promise.GetAction() || b.Destination != c.Promise.GetDestination() {
+			continue
+		}
+		switch fails := b.Trouble == tesselv1.Breaker_CALLS_FAIL; {
+		// A tractor keeps the releases of calls that fail, and so has no room for more.
+		case b.Trouble == tesselv1.Breaker_HELD_BACK, fails && b.Kind == "":
 			c.Wait.Cause, c.Wait.Reason = tesselv1.Wait_BREAKER, fmt.Sprintf("calls of %q fail, so %s holds it back: %s", b.Action, c.Wait.Host, b.Reason)
+		case fails && b.Commitment == c.Id:
+			c.Wait.Cause, c.Wait.Reason = tesselv1.Wait_BREAKER, fmt.Sprintf("its calls keep failing, and %s goes on trying it: %s", c.Wait.Host, b.Reason)
 		}
 	}
 }

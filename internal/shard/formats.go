@@ -1,5 +1,7 @@
 package shard
 
+import "github.com/tessel-freight/tessel/internal/core/commitment"
+
 // A rule is a change to some verdict or row. Its value is the first format that has it.
 // A log can hold batches that an earlier release wrote, and a site writes the last release's
 // format until its upgrade is finished. Replicas of that release must be matched.
@@ -10,7 +12,12 @@ type rule uint32
 func (a *applying) follows(r rule) bool { return a.format >= uint32(r) }
 
 // Commitments and their keys.
-const ()
+const (
+	// A change may be a setback, or say why a call failed.
+	failuresAreNoted rule = commitment.NotesFailures
+	// A promise's destination is a name.
+	destinationsAreNames rule = commitment.HasDestinations
+)
 
 // Requests, inboxes and parked work.
 const (

@@ -27,11 +27,11 @@ func (d *draft) holdBack() *pb.Result {
 // behindHeldBack reports whether a denied entry may only have overtaken one that was held back.
 // While it salvages, a tractor of the first release can mark such an upload as anchored.
 func (m *Machine) behindHeldBack(h *head, u *pb.Upload, denied []byte, why pb.Verdict) bool {
-	if u.AnchorsTruly || m.format >= 4 && !m.mayFollowHolder(h, listable(denied)) {
+	if u.AnchorsTruly || m.format >= 4 && !m.mayFollowHolder(h, m.listable(denied)) {
 		return false
 	}
 	crowded := usage{h.OutboxItems, h.OutboxBytes}.overHalf(usage{limits.OutboxItems, limits.OutboxBytes})
-	return !m.firstRules && crowded && why != pb.Verdict_RUN_ENDED && listable(denied).GetPosition() > h.position+1
+	return !m.firstRules && crowded && why != pb.Verdict_RUN_ENDED && m.listable(denied).GetPosition() > h.position+1
 }
 
 // mayFollowHolder reports whether an entry can descend from a step of the tractor that holds the subject. No other step is held back.

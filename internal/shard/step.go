@@ -198,5 +198,5 @@ func (m *Machine) checkForm(step *preparedStep) (refused *tesselv1.Refusal) {
 	if step.undecodable != nil {
 		return invalid("the entry cannot be decoded: %v", step.undecodable)
 	}
-	return checkEntry(step.entry)
+	return m.checkEntry(step.entry)
 }

@@ -26,7 +26,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	mayWait := m.mayHoldBack(h)
 	defer m.blind(h.position)()
 	for i, entry := range u.Entries {
-		if u.Forbidden != nil && m.mightSave(h, listable(entry)) {
+		if u.Forbidden != nil && m.mightSave(h, m.listable(entry)) {
 			return refuse(u.Forbidden.CloneVT())
 		}
 		before := h.position
@@ -45,12 +45,12 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 			if answer.HeldBack || m.behindHeldBack(h, u, entry, answer.Verdict) {
 				return answer
 			}
-			if !u.Anchored || slices.ContainsFunc(u.Entries[i:], func(raw []byte) bool { return listable(raw) == nil }) {
+			if !u.Anchored || slices.ContainsFunc(u.Entries[i:], func(raw []byte) bool { return m.listable(raw) == nil }) {
 				return answer
 			}
 			answer.Listed = true
 			if m.format >= 4 {
-				_, answer.ListedBefore = m.get(rejectedKey(h.subject, listable(entry), chain.Next(previous, entry)))
+				_, answer.ListedBefore = m.get(rejectedKey(h.subject, m.listable(entry), chain.Next(previous, entry)))
 			}
 			m.reject(h, previous, u.Entries[i:], answer.Refusal.GetReason())
 			result = answer
@@ -105,9 +105,9 @@ func (m *Machine) report(subject string, report *tesselv1.Report) {
 }
 
 // listable returns nil for an entry that this version cannot read, such as one of a later version.
-func listable(raw []byte) *tesselv1.Entry {
+func (m *Machine) listable(raw []byte) *tesselv1.Entry {
 	entry := new(tesselv1.Entry)
-	if entry.UnmarshalVTUnsafe(raw) != nil || checkEntry(entry) != nil {
+	if entry.UnmarshalVTUnsafe(raw) != nil || m.checkEntry(entry) != nil {
 		return nil
 	}
 	return entry
@@ -117,7 +117,7 @@ func listable(raw []byte) *tesselv1.Entry {
 // that no late copy of one can be accepted after all.
 func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason string) {
 	for _, raw := range entries {
-		entry := listable(raw)
+		entry := m.listable(raw)
 		hash = chain.Next(hash, raw)
 		if run := m.run(entry.Run); !run.GetEnded() && (run == nil || run.Host.IsTractor()) {
 			m.endRun(entry.Run, &pb.RunRow{Host: run.GetHost(), Ended: true}, "its steps were rejected")

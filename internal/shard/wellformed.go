@@ -82,7 +82,7 @@ func checkCommand(name string, data []byte) *tesselv1.Refusal {
 	return cmp.Or(checkName("a command's name", name), checkSize("a command's data", len(data), limits.RequestBytes))
 }
 
-func checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
+func (m *Machine) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 	if e.Position == 0 || e.Epoch == 0 {
 		return invalid("an entry needs a position and an epoch")
 	}
@@ -103,7 +103,7 @@ func checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 		refused = cmp.Or(refused, checkName("an event's type", event.Type))
 	}
 	for _, change := range e.Commitments {
-		refused = cmp.Or(refused, checkCommitmentID(change.Id), checkChange(change), checkReason(change.HandlerFailure), checkName("who asked", change.By))
+		refused = cmp.Or(refused, checkCommitmentID(change.Id), m.checkChange(change), checkReason(change.HandlerFailure), checkName("who asked", change.By))
 	}
 	for _, message := range e.Messages {
 		refused = cmp.Or(refused, checkSubject(message.To), checkCommand(message.Command, message.Data))
@@ -126,10 +126,20 @@ func checkCause(c *tesselv1.Cause) *tesselv1.Refusal {
 	return cmp.Or(checkName("a command's name", c.Command), checkText("a message's sender", c.From, limits.SubjectBytes), checkName("a timer's name", c.Timer))
 }
 
-func checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refusal {
+func (m *Machine) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refusal {
+	if change.Failure != "" && !m.follows(failuresAreNoted) {
+		change.Failure = "" // As a replica of that format's release does not see it.
+	}
+	if refused := checkText("a failure", change.Failure, limits.FailureBytes); refused != nil {
+		return refused
+	}
 	switch c := change.Change.(type) {
 	case *tesselv1.CommitmentChange_Open:
-		return checkPromise(c.Open)
+		return m.checkPromise(c.Open)
+	case *tesselv1.CommitmentChange_Setback:
+		if c.Setback && m.follows(failuresAreNoted) {
+			return nil
+		}
 	case *tesselv1.CommitmentChange_Doubt:
 		return checkReason(c.Doubt)
 	case *tesselv1.CommitmentChange_Settle:
@@ -146,8 +156,11 @@ func checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refusal {
 	return invalid("the change to commitment %q is empty or of an unknown kind", change.Id)
 }
 
-func checkPromise(p *tesselv1.Promise) *tesselv1.Refusal {
+func (m *Machine) checkPromise(p *tesselv1.Promise) *tesselv1.Refusal {
 	refused := cmp.Or(checkName("an action's name", p.Action), checkTime(p.Deadline))
+	if m.follows(destinationsAreNames) {
+		refused = cmp.Or(refused, checkName("a destination", p.Destination))
+	}
 	if p.Key != "" {
 		refused = cmp.Or(refused, checkID("the key", p.Key))
 	}

@@ -32,6 +32,9 @@ func flags(c *tesselv1.Commitment) (flags []string) {
 	if c.AwaitingKey {
 		flags = append(flags, "awaiting its key")
 	}
+	if to := c.Promise.GetDestination(); to != "" {
+		flags = append(flags, "to "+Text(to))
+	}
 	if c.Promise.GetOnBoard() {
 		flags = append(flags, "on board only")
 	}
@@ -40,6 +43,9 @@ func flags(c *tesselv1.Commitment) (flags []string) {
 	}
 	if !c.AwaitingKey && c.Wait != nil {
 		flags = append(flags, "waits: "+word(c.Wait.Cause))
+	}
+	if c.LastFailure != "" {
+		flags = append(flags, "last try: "+Text(c.LastFailure))
 	}
 	if c.Overdue {
 		flags = append(flags, "overdue")
@@ -127,7 +133,9 @@ func change(c *tesselv1.CommitmentChange) string {
 	case *tesselv1.CommitmentChange_Release:
 		return "released to this host"
 	case *tesselv1.CommitmentChange_HandBack:
-		return "handed back unstarted"
+		return because("handed back unstarted", c.Failure)
+	case *tesselv1.CommitmentChange_Setback:
+		return because("was tried in vain", c.Failure)
 	case *tesselv1.CommitmentChange_FreshKey:
 		return because(fmt.Sprintf("never ran under %s, and goes on under %s", Text(what.FreshKey.GetOldKey()), Text(what.FreshKey.GetNewKey())), what.FreshKey.GetReason())
 	case *tesselv1.CommitmentChange_Doubt:

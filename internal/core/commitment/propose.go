@@ -3,6 +3,8 @@ package commitment
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 )
 
@@ -29,6 +31,11 @@ func GrantKey(id string) *Change {
 // Doubt puts a commitment in doubt.
 func Doubt(id, reason string) *Change {
 	return &Change{Id: id, Change: &tesselv1.CommitmentChange_Doubt{Doubt: reason}}
+}
+
+// Setback notes why a call or a check has left a commitment in its phase. notBefore may be nil.
+func Setback(id, failure string, notBefore *timestamppb.Timestamp) *Change {
+	return &Change{Id: id, Failure: failure, NotBefore: notBefore, Change: &tesselv1.CommitmentChange_Setback{Setback: true}}
 }
 
 func settling(id string, s *tesselv1.Settlement) *Change {

@@ -58,5 +58,6 @@ func copyTo(to, c *tesselv1.Commitment) {
 		EchoUntilUnixMs: c.EchoUntilUnixMs,
 		Reopened:        c.Reopened,
 		NotBefore:       c.NotBefore,
+		LastFailure:     c.LastFailure,
 	}
 }

@@ -8,6 +8,12 @@ import (
 // Change is one transition, as an entry records it.
 type Change = tesselv1.CommitmentChange
 
+// The first formats in which a promise may name a destination, and a change may be a setback or say why a call failed.
+const (
+	HasDestinations = 5
+	NotesFailures   = 5
+)
+
 // A transition is one sort of change. Its guard says why a step may not make it, or returns "".
 // Its effect sees the commitment in the phase that it leaves. Either may be nil.
 type transition struct {
@@ -37,6 +43,7 @@ const (
 	settleByRuling
 	requestCancel
 	missDeadline
+	setBack
 	contradict
 	retryHandler
 )
@@ -63,6 +70,7 @@ var transitions = [...]transition{
 
 	requestCancel: {from: Unsettled, effect: markUnwanted},
 	missDeadline:  {from: Unsettled, guard: Step.guardOverdue, effect: markOverdue},
+	setBack:       {from: Unsettled},
 	contradict:    {from: Settled, otherwise: noRulingAgainst, guard: Step.guardContradiction, effect: markContradicted},
 	retryHandler:  {from: Unsettled | Settled, guard: Step.guardRetry},
 }
@@ -87,6 +95,8 @@ func moveOf(change *Change) move {
 		return requestCancel
 	case *tesselv1.CommitmentChange_Overdue:
 		return missDeadline
+	case *tesselv1.CommitmentChange_Setback:
+		return setBack
 	case *tesselv1.CommitmentChange_Contradict:
 		return contradict
 	case *tesselv1.CommitmentChange_HandlerRetried:
@@ -208,6 +218,9 @@ func takeNotes(c *tesselv1.Commitment, change *Change) {
 	}
 	if change.NotBefore != nil || change.GetRelease() || change.GetSettle() != nil {
 		c.NotBefore = change.NotBefore
+	}
+	if change.Failure != "" || change.GetSettle() != nil {
+		c.LastFailure = change.Failure
 	}
 }
 

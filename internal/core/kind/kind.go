@@ -122,6 +122,8 @@ type Hosted struct {
 	Code *tesselv1.KindCode
 	// CallsAtOnce bounds the calls and checks under way for each action. Zero leaves that to the host.
 	CallsAtOnce int
+	// Limits has what the application says of its actions' calls.
+	Limits map[string]Limits
 	// Repeats has the actions that may be sent again after an unknown outcome.
 	Repeats map[string]tesselv1.Repeat
 }

@@ -12,6 +12,8 @@ const (
 	NameBytes = 255
 	// ReasonBytes bounds a reason given by a handler, an operator or an outside system.
 	ReasonBytes = 4 << 10
+	// FailureBytes bounds what a commitment keeps of its last failure.
+	FailureBytes = 256
 )
 
 // Shards bounds those of one site.

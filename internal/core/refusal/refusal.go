@@ -111,3 +111,11 @@ func Receipt(refused *tesselv1.Refusal) *tesselv1.Receipt {
 	}
 	return &tesselv1.Receipt{Status: tesselv1.Status_REFUSED, Refusal: refused}
 }
+
+// Shorten cuts the middle out of a reason that is too long, since an error names its cause last.
+func Shorten(reason string, most int) string {
+	if len(reason) > most {
+		reason = reason[:most/3] + "..." + reason[len(reason)-(most-most/3-3):]
+	}
+	return strings.ToValidUTF8(reason, "?")
+}

@@ -52,7 +52,9 @@ func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Output) {
 	out.Events = request.Events
 	for _, call := range request.Commitments {
-		promise := &tesselv1.Promise{Action: call.Target, Data: call.Data, Key: call.Key, Deadline: call.Deadline, Repeat: s.kind.repeats[call.Target]}
+		promise := &tesselv1.Promise{
+			Action: call.Target, Destination: call.Destination, Data: call.Data, Key: call.Key, Deadline: call.Deadline, Repeat: s.kind.repeats[call.Target],
+		}
 		out.Opens = append(out.Opens, kind.Open{ID: in.NewID(), Promise: promise})
 	}
 	count := s.events + uint64(len(request.Events))
@@ -98,12 +100,15 @@ func (l *logKind) checkCall(call *tesselv1.Call) error {
 			return fmt.Errorf("deadline: %w", err)
 		}
 	}
-	var badKey error
+	var badKey, badDestination error
+	if call.Destination != "" {
+		badDestination = subject.CheckName("its destination", call.Destination)
+	}
 	if call.Key != "" {
 		badKey = subject.CheckName("its key", call.Key)
 	}
-	known := tesselv1.Call{Target: call.Target, Data: call.Data, Key: call.Key, Deadline: call.Deadline}
-	return errors.Join(badKey, checkKnown(call.SizeVT(), known.SizeVT()))
+	known := tesselv1.Call{Target: call.Target, Destination: call.Destination, Data: call.Data, Key: call.Key, Deadline: call.Deadline}
+	return errors.Join(badKey, badDestination, checkKnown(call.SizeVT(), known.SizeVT()))
 }
 
 // checkKnown refuses a field from a newer API, which may be a condition that this code would ignore.

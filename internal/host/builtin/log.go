@@ -6,6 +6,7 @@
 package builtin
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -22,9 +23,10 @@ const (
 
 // Log returns the kind "log". Each target is an action, under the target's name.
 func Log(targets map[string]Target) tessel.Hostable {
-	l := &logKind{targets: map[string]kind.Performer{}, repeats: map[string]tesselv1.Repeat{}}
+	l := &logKind{targets: map[string]kind.Performer{}, repeats: map[string]tesselv1.Repeat{}, limits: map[string]kind.Limits{}}
 	for name, target := range targets {
 		l.targets[name], l.repeats[name] = newCaller(target), target.Repeat
+		l.limits[name] = kind.Limits{MaxCalls: target.MaxCalls, Timeout: cmp.Or(target.Timeout, defaultTimeout)}
 		if target.Counts {
 			l.targets[name] = new(Counter)
 		}
@@ -35,10 +37,11 @@ func Log(targets map[string]Target) tessel.Hostable {
 type logKind struct {
 	targets map[string]kind.Performer
 	repeats map[string]tesselv1.Repeat
+	limits  map[string]kind.Limits
 }
 
 func (l *logKind) Hosted() kind.Hosted {
-	return kind.Hosted{Kind: l, Performers: l.targets, Repeats: l.repeats}
+	return kind.Hosted{Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits}
 }
 
 func (*logKind) Name() string { return subject.LogKind }

@@ -154,6 +154,9 @@ func (e *endpoint) appendHead(to []byte, c *tesselv1.Commitment, body []byte) []
 	to = strconv.AppendUint(append(to, "\r\nTessel-Epoch: "...), c.Release.GetEpoch(), 10)
 	to = appendEscaped(append(to, "\r\nTessel-Subject: "...), c.Subject)
 	to = appendEscaped(append(to, "\r\nTessel-Commitment: "...), c.Id)
+	if destination := c.Promise.GetDestination(); destination != "" {
+		to = appendEscaped(append(to, "\r\nTessel-Destination: "...), destination)
+	}
 	if json.Valid(body) {
 		to = append(to, "\r\nContent-Type: application/json"...)
 	} else if len(body) > 0 {

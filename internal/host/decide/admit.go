@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -28,6 +29,9 @@ const (
 func (d *Draft) admit(out *kind.Output) *tesselv1.Refusal {
 	if err := d.checkForm(out); err != nil {
 		return refusal.New(refusal.HandlerFailed, "%v", err)
+	}
+	if slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Destination != "" }) && d.host.Format() < commitment.HasDestinations {
+		return refusal.AwaitsFinish("a commitment's destination")
 	}
 	bytes := d.bytes + size(out)
 	if bytes > decisionBytes {
@@ -101,6 +105,9 @@ func (d *Draft) checkOpen(open kind.Open) error {
 	err := subject.CheckName("action", open.Promise.Action)
 	if open.Promise.Key != "" {
 		err = cmp.Or(err, subject.CheckName("key", open.Promise.Key))
+	}
+	if open.Promise.Destination != "" {
+		err = cmp.Or(err, subject.CheckName("destination", open.Promise.Destination))
 	}
 	if open.Promise.Deadline != nil {
 		err = cmp.Or(err, open.Promise.Deadline.CheckValid())

@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -16,7 +18,9 @@ const releasedAlong = 64
 
 // Tidy releases the commitments that can start, and cancels the waiting ones that are no longer wanted.
 func (d *Draft) Tidy() {
-	for _, c := range d.view.Owed(commitment.Due) {
+	due := d.view.Owed(commitment.Due)
+	d.host.Order(due)
+	for _, c := range due {
 		if !commitment.Unwanted(c) {
 			d.release(c)
 		} else if len(d.cancels) < maxCancels {
@@ -25,10 +29,10 @@ func (d *Draft) Tidy() {
 	}
 }
 
-// ReleaseWaiting has the step also release an action's oldest waiting commitments, if they can start.
-func (d *Draft) ReleaseWaiting(action string) {
+// ReleaseWaiting has the step also release the oldest commitments that wait for a promise's destination, if they can start.
+func (d *Draft) ReleaseWaiting(like *tesselv1.Promise) {
 	waiting := d.view.oldest(releasedAlong, func(c *tesselv1.Commitment) bool {
-		return commitment.Waiting.Has(c) && c.Promise.Action == action && c.EchoMs == 0
+		return commitment.Waiting.Has(c) && c.Promise.Action == like.Action && c.Promise.Destination == like.Destination && c.EchoMs == 0
 	})
 	ids := make([]string, len(waiting))
 	for i, c := range waiting {
@@ -47,7 +51,17 @@ func (d *Draft) Report(c *tesselv1.Commitment, report *tesselv1.Report) {
 		d.notBefore = report.NotBefore
 		defer func() { d.notBefore = nil }()
 	}
-	d.take(commitment.OnReport(c, report, d.host))
+	change := commitment.OnReport(c, report, d.host)
+	if change != nil && report.Failure != c.LastFailure {
+		change.Failure = report.Failure
+	}
+	d.take(change)
+}
+
+// Setback records why a call or a check has left a commitment as it was, and any wait that was asked for.
+func (d *Draft) Setback(id, failure string, notBefore *timestamppb.Timestamp) {
+	d.bytes += changeBytes + len(failure)
+	d.changeFrom(d.view.owed.get(id), commitment.Setback(id, failure, notBefore))
 }
 
 // Evidence records what a check has found of a commitment, settled or not.

@@ -23,8 +23,12 @@ type Host interface {
 	// MayRelease reports whether a waiting commitment's action can start at
 	// once. If it can, the step releases it.
 	MayRelease(c *tesselv1.Commitment) bool
-	// EarlierWait is the end of a wait that an action's target asked an earlier process for, and that no step has. It is nil if there is none.
-	EarlierWait(action string) *timestamppb.Timestamp
+	// Format is the newest that a step may have.
+	Format() uint32
+	// Order sorts commitments that are due by their next tries.
+	Order(due []*tesselv1.Commitment)
+	// EarlierWait is the end of a wait that a promise's destination asked an earlier process for, and that no step has. It is nil if there is none.
+	EarlierWait(promise *tesselv1.Promise) *timestamppb.Timestamp
 	// RunEnding reports whether a notice that the run ended is yet to be taken.
 	RunEnding(run uint64) bool
 	// InboxTime is the time by which queued requests expire.

@@ -108,7 +108,7 @@ func (d *Draft) runEnded(ended *tesselv1.RunEnded) {
 	reason = strings.ToValidUTF8(reason[:min(len(reason), doubtBytes)], "")
 	for _, c := range d.view.Owed(commitment.Released.Has) {
 		if c.Release.Run == ended.Run {
-			d.notBefore = d.host.EarlierWait(c.Promise.Action)
+			d.notBefore = d.host.EarlierWait(c.Promise)
 			d.take(commitment.Doubt(c.Id, reason))
 			d.notBefore = nil
 		}

@@ -164,6 +164,9 @@ func (t Target) check(name string) error {
 	if t.Timeout < 0 {
 		mistakes = append(mistakes, fmt.Errorf("the timeout of target %q is negative", name))
 	}
+	if t.MaxCalls < 0 {
+		mistakes = append(mistakes, fmt.Errorf("the max_calls of target %q is negative", name))
+	}
 	if slices.ContainsFunc(t.TryLater, func(status int) bool { return status < 400 || status > 599 }) {
 		mistakes = append(mistakes, fmt.Errorf("the try_later of target %q takes only statuses from 400 to 599", name))
 	}

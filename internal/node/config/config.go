@@ -104,6 +104,8 @@ type Target struct {
 	// Timeout is how long a call may go unanswered before it is in doubt.
 	// It defaults to DefaultTimeout.
 	Timeout time.Duration `yaml:"timeout,omitempty"`
+	// MaxCalls caps each host's calls at once to each of the target's destinations.
+	MaxCalls int `yaml:"max_calls,omitempty"`
 	// QuoteKey sends Idempotency-Key as a quoted string.
 	QuoteKey bool `yaml:"quote_key,omitempty"`
 	// ReuseConnections keeps a busy target's connections open between calls.

@@ -79,6 +79,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"20s", "-1s", "negative"},
 		{"http://127.0.0.1:7400/move", "crane/move", "http:// or https://"},
 		{"127.0.0.1:7400/move", ":7400/move", "URL with a host"},
+		{"check_url:", "max_calls: -1\n    check_url:", "the max_calls of target"},
 		{"check_url:", "cancel_on: [502]\n    check_url:", "only statuses from 400 to 499"},
 		{"check_url:", "cancel_on: [404]\n    try_later: [404]\n    check_url:", "not in its try_later"},
 		{"check_url:", "try_later: [200]\n    check_url:", "only statuses from 400 to 599"},

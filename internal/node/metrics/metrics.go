@@ -33,6 +33,8 @@ type Server struct {
 	Status     func(context.Context) *tesselv1.SiteStatus
 	// Owed counts nothing for a shard that the server does not lead.
 	Owed func(shard uint32) shard.Owed
+	// OnBoard lists the troubles of linked tractors' actions.
+	OnBoard func() []*tesselv1.Breaker
 }
 
 // Handler serves a server's metrics, with those of the Go runtime and the process.

@@ -86,7 +86,7 @@ export function attentionPage({ site, signal }) {
   const aside = new Concern('Set aside', 'Subjects whose handlers kept killing their process. They wait for new code, or for you.', 'bad', parkedTable, ['parked', { site }]);
   const hung = new Concern('Hung handlers', 'They have not returned, so their subjects do nothing else.', 'bad', exampleTable);
   const stuck = new Concern('Undelivered messages', 'Queues from one subject to one receiver that do not move. Nothing in them is lost.', 'warn', exampleTable);
-  const failing = new Concern('Failing targets', 'Their commitments wait, open, until a probe succeeds.', 'warn', breakerTable(site));
+  const failing = new Concern('Failing targets', 'Their calls or checks keep failing, are slow, or were refused for good.', 'warn', breakerTable(site));
   const warnings = new Concern('Warnings', 'As tessel status gives them.', 'warn', lines);
   const tiled = [problems, doubt, late, parked, aside, hung, stuck, failing, silent, rejected];
   const concerns = [...tiled, warnings];

@@ -18,6 +18,8 @@ function standing(c) {
   return [
     stateBadge(c.state), late, !c.settlement && c.cancel_requested && badge('cancel requested'),
     el('div', c.settlement ? settlement(c.settlement) : soft(said(c.state === 'IN_DOUBT' ? c.doubt : waits))),
+    c.promise?.destination && el('div', soft('to ', said(c.promise.destination))),
+    c.last_failure && el('div', badge('last try', 'warn'), said(c.last_failure)),
     c.pending_ruling && el('div', badge('ruling pending', 'warn'), word(c.pending_ruling.state), ', ', settlement(c.pending_ruling)),
     c.contradiction && el('div', badge('contradicted', 'bad'), word(c.contradiction.state), ', ', settlement(c.contradiction)),
     c.handler_failure && el('div', badge('handler failed', 'bad'), said(c.handler_failure)),

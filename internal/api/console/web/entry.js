@@ -15,7 +15,8 @@ function change(c) {
   if (c.fresh_key) return ['never ran, and goes on under the key ', el('code', said(c.fresh_key.new_key)), ': ', said(c.fresh_key.reason)];
   if (c.key_granted) return 'was granted its key';
   if (c.release) return 'released to this host';
-  if (c.hand_back) return 'handed back unstarted';
+  if (c.hand_back) return ['handed back unstarted', c.failure && [': ', said(c.failure)]];
+  if (c.setback) return ['was tried in vain: ', said(c.failure)];
   return c.cancel_requested ? ['asked to cancel', c.by && [' by ', said(c.by)]] : 'changed';
 }
 

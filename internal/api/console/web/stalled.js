@@ -71,15 +71,24 @@ export const reporting = (status, count, example) =>
 export const exampleTable = reports =>
   table(['Host', 'How many', 'For example'], reports.map(r => row(r.host, said(r.host), number(r.count), said(r.example))));
 
-/** The actions that any host holds back, each with the breakers of all the hosts that do. */
+const troubleKey = b => JSON.stringify([b.kind, b.action, b.destination, b.trouble]);
+
+/** What each sort of trouble is called, and the state of its commitments. */
+const troubles = {
+  CALLS_FAIL: ['some calls keep failing', 'OPEN'], CHECKS_FAIL: ['some checks keep failing', 'IN_DOUBT'],
+  CANCELS: ['many were refused for good', 'CANCELLED'], SLOW: ['slow', 'OPEN'],
+};
+
+/** The destinations that any host has trouble with, each with the reports of all the hosts that do. */
 export const failingActions = status =>
-  [...Map.groupBy((status.hosts ?? []).flatMap(h => (h.breakers ?? []).map(b => ({ ...b, host: h.name }))), b => `${b.kind}/${b.action}`).values()];
+  [...Map.groupBy((status.hosts ?? []).flatMap(h => (h.breakers ?? []).map(b => ({ ...b, host: h.name }))), troubleKey).values()];
 
 export const breakerTable = site => actions =>
-  table(['Action', 'Held back on', 'Its last call'], actions.map(([b, ...others]) => row(`breaker ${b.kind}/${b.action}`,
-    [link('commitments', { site, states: 'OPEN', kind: b.kind, action: b.action }, said(b.action)), ' ', soft('of ', said(b.kind))],
+  table(['Action', 'On', 'Its last call'], actions.map(([b, ...others]) => row(`breaker ${troubleKey(b)}`,
+    [link('commitments', { site, states: troubles[b.trouble]?.[1] ?? 'OPEN', kind: b.kind, action: b.action }, said(b.action)), ' ',
+      soft('of ', said(b.kind), b.destination && [', to ', said(b.destination)])],
     said([b, ...others].map(({ host }) => host).join(', ')),
-    [said(b.reason), el('div.soft', 'since ', relative(b.since), `, with ${counted(b.failed_probes, 'failed probe')}`)])));
+    [said(b.reason), el('div.soft', 'since ', relative(b.since), `: ${troubles[b.trouble]?.[0] ?? `held back, with ${counted(b.failed_probes, 'failed probe')}`}`)])));
 
 export function parkedPage({ site, signal }) {
   const card = new Card('Results', 'By shard, not by time.');

@@ -1,0 +1,106 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/host/executor"
+)
+
+// This file is a subject's side of the executor, which says when its commitments may be released or checked.
+
+type hostedKind struct {
+	kind.Kind
+	code     *tesselv1.KindCode
+	actions  map[string]*action
+	slowness slowness
+}
+
+type action struct {
+	kind.Performer
+	repeat        tesselv1.Repeat
+	canCheck      bool
+	calls, checks *executor.Pool
+}
+
+func newHostedKind(hosted kind.Hosted, e *executor.Executor) *hostedKind {
+	k := &hostedKind{Kind: hosted.Kind, code: hosted.Code, actions: map[string]*action{}}
+	for name, performer := range hosted.Performers {
+		calls, checks := e.Add(k.Name(), name, hosted.Limits[name], hosted.CallsAtOnce)
+		k.actions[name] = &action{Performer: performer, repeat: hosted.Repeats[name], canCheck: kind.CanCheck(performer), calls: calls, checks: checks}
+	}
+	return k
+}
+
+// Breakers lists the destinations whose calls or checks keep failing or waiting.
+func (h *Host) Breakers() []*tesselv1.Breaker { return h.executor.Troubles() }
+
+// Offer implements executor.Waiter.
+func (a *incarnation) Offer(offer executor.Offer) {
+	a.tell(func() {
+		a.seats.Accept(offer)
+		a.choresDue = true
+	})
+}
+
+// MayWait implements executor.Waiter. A waiter stays in memory. One that does not wait may leave it, and its shard's leader will wake it again.
+func (a *incarnation) MayWait(behind int) bool {
+	if behind < longQueue || !a.table.host.overBudget() {
+		return true
+	}
+	a.setAlarm(a.uptime() + executor.Backoff.Last)
+	return false
+}
+
+func (a *incarnation) free(call *executor.Call) {
+	if a.seats.Free(call) {
+		a.choresDue = true
+	}
+}
+
+// failedCalls is how often a commitment's calls have failed on this host. The last put it behind all that were opened before a position.
+type failedCalls struct {
+	count  int
+	behind uint64
+}
+
+func (a *incarnation) noteFailedCall(id string) {
+	if a.failed == nil {
+		a.failed = map[string]failedCalls{}
+	}
+	a.failed[id] = failedCalls{a.failed[id].count + 1, a.saved + 1}
+}
+
+// Order implements decide.Host. Otherwise those in front could take all of the subject's turns.
+func (a *incarnation) Order(due []*tesselv1.Commitment) {
+	if len(a.failed) > 0 {
+		place := func(c *tesselv1.Commitment) uint64 { return max(c.OpenedAt, a.failed[c.Id].behind) }
+		slices.SortStableFunc(due, func(x, y *tesselv1.Commitment) int { return cmp.Compare(place(x), place(y)) })
+	}
+	a.seats.Order(due, func(c *tesselv1.Commitment) int { return a.failed[c.Id].count })
+}
+
+// forgetTries is for a commitment that is settled, or has left with its subject.
+func (a *incarnation) forgetTries(id string) {
+	if _, tried := a.retries[id]; tried || a.failed[id].count > 0 {
+		a.table.host.executor.Forget(id)
+		delete(a.retries, id)
+		delete(a.failed, id)
+	}
+}
+
+func (a *incarnation) forgetAllTries() {
+	for id := range a.retries {
+		a.forgetTries(id)
+	}
+	for id := range a.failed {
+		a.forgetTries(id)
+	}
+	a.retries, a.failed, a.unsavedSetbacks = nil, nil, nil
+}
+
+func without[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(list, func(other T) bool { return other == item })
+}

@@ -1,0 +1,64 @@
+package executor
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+)
+
+// A tractor's releases are saved ahead, and each has a goroutine that waits for its lease, for its target and for room.
+
+// board is a destination's part of that.
+type board struct {
+	// entering is closed when a call may fit. It is nil while none waits.
+	entering chan struct{}
+}
+
+func (b *board) admit() {
+	if b.entering != nil {
+		close(b.entering)
+		b.entering = nil
+	}
+}
+
+// Enter returns nil if the call may begin now, and then Do or Leave must follow. Otherwise the channel is closed when to try again.
+func (c *Call) Enter() <-chan struct{} {
+	d := c.seat.at
+	d.lock()
+	defer d.unlock()
+	if d.running < d.calls() {
+		d.begin()
+		c.beside = d.running
+		return nil
+	}
+	if d.entering == nil {
+		d.entering = make(chan struct{})
+	}
+	return d.entering
+}
+
+// Leave undoes Enter.
+func (c *Call) Leave() {
+	d := c.seat.at
+	d.lock()
+	defer d.unlock()
+	d.running--
+	d.admit()
+}
+
+// AwaitTarget sits out the wait that the destination has asked for, however that is lengthened meanwhile. It does not
+// heed one that begins after that, or a call that is put off time after time would keep all others from their turn.
+func (c *Call) AwaitTarget(ctx context.Context) (waited bool) {
+	d := c.seat.at
+	look := func() (since, left time.Duration) {
+		d.pool.mu.Lock()
+		defer d.pool.mu.Unlock()
+		return d.hold.since, d.hold.until - d.pool.executor.now()
+	}
+	first, left := look()
+	for since := first; since == first && left > 0 && syncx.Sleep(ctx, left); since, left = look() {
+		waited = true
+	}
+	return waited
+}

@@ -1,0 +1,94 @@
+package executor
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// strikesToOpen is how many commitments must fail in a row.
+const strikesToOpen = 3
+
+// breaker is closed, or open with one probe at a time. See journal/breakers.md.
+type breaker struct {
+	open bool
+	// era changes as it opens or closes, so that calls from before say nothing.
+	era                   int
+	strikes, failedProbes int
+	since, probeAt        time.Duration
+	reason                string
+	// These say whether the last probe went out of turn, and whether an untried commitment waited then.
+	outOfTurn, untried bool
+}
+
+// failed counts a call that its target did not answer for good.
+func (b *breaker) failed(c *Call, result kind.Result, now time.Duration) (opened bool) {
+	switch {
+	case c.era != b.era:
+		return false
+	case b.open:
+		b.failedProbes++
+	default:
+		// One that has failed before may be at fault itself, and has its own back-off.
+		if !c.retried {
+			b.strikes++
+		}
+		if b.strikes < strikesToOpen && result.RetryAfter <= 0 {
+			return false
+		}
+		opened, *b = true, breaker{open: true, era: b.era + 1, since: now}
+	}
+	b.probeAt = now + max(Backoff.After(b.failedProbes+1), result.RetryAfter)
+	b.reason = Reason(result)
+	return opened
+}
+
+func (b *breaker) close() { *b = breaker{era: b.era + 1} }
+
+// probesOutOfTurn reports whether a probe goes to the most promising commitment. Every other one does, and the first untried one need not wait for that.
+func (b *breaker) probesOutOfTurn(untried bool) bool {
+	b.outOfTurn = !b.outOfTurn || untried && !b.untried
+	b.untried = untried
+	return b.outOfTurn
+}
+
+// Reason says why a call or a check failed.
+func Reason(result kind.Result) string {
+	if result.Ending == kind.NotSent {
+		return cmp.Or(refusal.Clip(result.Reason), "the call was not sent")
+	}
+	return cmp.Or(refusal.Clip(result.Reason), "the outcome is unknown")
+}
+
+// logChange is silent about an opening, since a target that limits its rate causes one every second.
+func (d *destination) logChange(before, after breaker) {
+	if after.failedProbes == 1 && before.failedProbes == 0 {
+		d.log().Warn("an action's calls fail, so this host holds them back and probes with one at a time", "reason", after.reason)
+	} else if !after.open && before.failedProbes > 0 {
+		d.log().Info("an action's calls succeed again", "failed_probes", before.failedProbes)
+	}
+}
+
+// hold is a target's wish for no calls. It outlasts whatever the breaker does meanwhile.
+type hold struct {
+	since, until time.Duration
+	reason       string
+}
+
+func (h *hold) extend(result kind.Result, now time.Duration) {
+	if now >= h.until {
+		h.since = now
+	}
+	if until := now + result.RetryAfter; until > h.until {
+		h.until, h.reason = until, cmp.Or(result.Reason, "its target asked for a wait")
+	}
+}
+
+func (d *destination) isHeld() bool {
+	if d.hold.until != 0 && d.pool.executor.now() >= d.hold.until {
+		d.hold = hold{}
+	}
+	return d.hold.until != 0
+}

@@ -1,0 +1,147 @@
+package executor
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+)
+
+// Call is a slot, and the call or check that is made in it.
+type Call struct {
+	seat *Seat
+	// era is its breaker's, when it took the slot.
+	era            int
+	probe, retried bool
+	// While it is unsaved, watches is as in saving.
+	unsaved bool
+	watches uint32
+
+	// savedAt is when it was started, and saveTook is how long its release took before that.
+	savedAt, saveTook time.Duration
+	// beside is how many calls were under way as it began, with itself.
+	beside int
+	// given means that its slot is given back, and kept that this was offered to its own subject.
+	given, kept bool
+	heldBack    bool
+}
+
+// Ended reports whether Do has given the slot back.
+func (c *Call) Ended() bool { return c.given }
+
+// Kept reports whether the step that records its outcome can release another of the subject's commitments in its place.
+func (c *Call) Kept() bool { return c.kept }
+
+// HeldBack reports whether it left its breaker open, which then spaces the tries.
+func (c *Call) HeldBack() bool { return c.heldBack }
+
+// Allowed reports whether a call may begin, though the breaker may have opened since its release.
+func (c *Call) Allowed() bool {
+	d := c.seat.at
+	d.pool.mu.Lock()
+	defer d.pool.mu.Unlock()
+	return !d.isHeld() && (!d.breaker.open || c.era == d.breaker.era)
+}
+
+// Performance is one call of a performer.
+type Performance struct {
+	Commitment *tesselv1.Commitment
+	Call       func(context.Context, *tesselv1.Commitment) kind.Result
+	// Excused, if set, reports afterwards whether the host itself kept the call from being sent.
+	Excused func() bool
+}
+
+// Do calls a performer, learns from the result, and then calls done. If it panics or ends its goroutine, nothing is known of the action.
+// The slot is given back at once, since the subject may be busy. On board, that of a call which was not sent stays until Seats.Free.
+func (c *Call) Do(ctx context.Context, p Performance, done func(kind.Result)) {
+	e := c.seat.at.pool.executor
+	result, began := kind.Result{Reason: "the performer ended its goroutine"}, e.now()
+	defer func() {
+		if cause := recover(); cause != nil {
+			result = kind.Result{Reason: fmt.Sprintf("panic: %v", cause)}
+		}
+		result.RetryAfter = min(result.RetryAfter, LongestWait)
+		excused := result.Ending == kind.NotSent && (result.Unreadable || p.Excused != nil && p.Excused())
+		c.end(p.Commitment, result, excused, began)
+		done(result)
+	}()
+	result = p.Call(ctx, p.Commitment)
+}
+
+func answered(result kind.Result) bool {
+	return result.Ending == kind.Done || result.Ending == kind.Failed
+}
+
+func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool, began time.Duration) {
+	d, e := c.seat.at, c.seat.at.pool.executor
+	now := e.now()
+	if !excused {
+		e.failures.note(d, of, result, now)
+	}
+	d.lock()
+	if d.pool.checks {
+		d.give(c)
+		d.unlock()
+		return
+	}
+	d.limit.heardAt = now
+	if e.OnBoard {
+		d.running--
+		d.admit()
+	}
+	if result.RetryAfter > 0 && !e.Unguarded {
+		d.hold.extend(result, now)
+	}
+	// A tractor's breaker does not hear of a call that is put off. It would hold back the releases that are needed offline.
+	if excused || e.OnBoard && result.Ending == kind.NotSent {
+		d.unlock()
+		return
+	}
+	before := d.breaker
+	d.give(c)
+	d.catchUp.saves.Add(c.saveTook, d.catchUp.on && !d.breaker.open)
+	if answered(result) {
+		d.answered(c, now-began, now)
+		d.countCancels(of, result, now)
+	} else if !e.Unguarded {
+		d.failed(c, result, now-began, now)
+	}
+	after := d.breaker
+	c.heldBack = after.open
+	d.unlock()
+	d.logChange(before, after)
+}
+
+func (d *destination) answered(c *Call, took, now time.Duration) {
+	switch {
+	case c.era != d.breaker.era:
+	case d.breaker.open:
+		d.breaker.close()
+		d.limit.startOver()
+		d.catchUp.begin(d.queue.Len(), now)
+	default:
+		d.breaker.strikes = 0
+		d.catchUp.count(d.queue.Len(), d.limit.most, now)
+	}
+	if !c.probe {
+		d.limit.add(took, c.beside)
+	}
+	if !d.breaker.open && d.queue.Len()+d.offered == 0 {
+		d.catchUp.on = false
+	}
+	d.earn(c, now)
+	// The step that settles one commitment can then release the next, which saves an entry. That is nothing beside a slow call.
+	if seat := c.seat; seat.queued && seat.streak < longestStreak && took < slack && !d.breaker.open && d.hasRoom(d.offered) {
+		c.kept, seat.streak, d.offered = true, seat.streak+1, d.offered+1
+	}
+}
+
+func (d *destination) failed(c *Call, result kind.Result, took, now time.Duration) {
+	d.limit.failed(took)
+	if opened := d.breaker.failed(c, result, now); opened && !d.pool.executor.OnBoard {
+		d.catchUp.halt(d.limit.most)
+		d.ahead = 0
+	}
+}

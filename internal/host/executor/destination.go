@@ -1,0 +1,195 @@
+package executor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/platform/fifo"
+)
+
+// watchEvery is how often a destination is looked at while work waits for it.
+const watchEvery = 100 * time.Millisecond
+
+// destination is one outside system, as one host sees it. Its pool's lock guards it.
+type destination struct {
+	pool *Pool
+	name string
+	// seats counts the subjects that have a slot or wait for one, unless it has no name.
+	seats int
+
+	queue fifo.Queue[*Seat]
+	// used counts the slots, and offered those that are kept for subjects which are yet to take them.
+	used, offered int
+	// load is the part of used that can be calls.
+	load   int
+	saving saving
+	// moved says that a slot was taken or given back since the last watch.
+	moved bool
+
+	limit   limit
+	breaker breaker
+	hold    hold
+	catchUp catchUp
+	cancels cancelRun
+	runner
+	board
+
+	// The timer runs watch at timerAt, unless that is zero. While it dozes, it waits for a probe or the end of a hold.
+	timer   *time.Timer
+	timerAt time.Duration
+	dozes   bool
+}
+
+// saving counts, by age, the slots whose releases are not yet saved. One that stays so, as for a shard
+// with no leader or a subject whose handler hangs, must not keep the destination from all others.
+type saving struct {
+	watches               uint32
+	young, older, overdue int
+}
+
+func (s *saving) age() {
+	s.watches, s.young, s.older, s.overdue = s.watches+1, 0, s.young, s.overdue+s.older
+}
+
+func (s *saving) remove(c *Call) {
+	switch unsaved := c.unsaved; {
+	case !unsaved:
+	case c.watches == s.watches:
+		s.young--
+	case c.watches == s.watches-1:
+		s.older--
+	default:
+		s.overdue--
+	}
+	c.unsaved = false
+}
+
+func (d *destination) lock() { d.pool.mu.Lock() }
+
+// unlock first offers any room to the next in the queue. That one passes on what it leaves.
+func (d *destination) unlock() {
+	p, load := d.pool, min(d.used, max(d.limit.calls, d.running))
+	p.load, d.load = p.load+load-d.load, load
+	next, promising := d.next()
+	if d.queue.Len() > 0 || d.entering != nil {
+		d.watchLater()
+	}
+	p.mu.Unlock()
+	if next != nil {
+		next.waiter.Offer(Offer{next, promising})
+	}
+}
+
+func (d *destination) next() (next *Seat, promising bool) {
+	if d.queue.Len() == 0 || !d.hasRoom(d.offered+d.gathered()) {
+		return nil, false
+	}
+	// Some commitments fail by their own fault, and must not take every probe.
+	if d.breaker.open {
+		next = slices.MinFunc(d.queue.Items(), byPromise)
+		promising = d.breaker.probesOutOfTurn(next.fewest.Load() == 0)
+	}
+	if promising {
+		d.queue.DeleteFunc(func(s *Seat) bool { return s == next })
+	} else {
+		next = d.queue.Pop()
+	}
+	next.queued, next.streak, d.offered = false, 0, d.offered+1
+	return next, promising
+}
+
+// gathered is how many free slots wait for one more before a subject of a backlog is called.
+// Each call costs an entry, which then releases several commitments.
+func (d *destination) gathered() int {
+	if !d.catchUp.on || d.breaker.open {
+		return 0
+	}
+	return min(d.calls()/8, d.used/2)
+}
+
+// hasRoom reports whether a slot may be taken, besides some that are spoken for.
+func (d *destination) hasRoom(reserved int) bool {
+	e := d.pool.executor
+	switch {
+	case !d.pool.allows(d), !e.OnBoard && d.isHeld():
+		return false
+	case d.breaker.open:
+		return reserved == 0 && d.running < d.limit.most && e.now() >= d.breaker.probeAt
+	case e.OnBoard && !d.pool.checks:
+		return d.used+reserved < d.pool.each
+	}
+	return d.used+reserved-min(d.saving.overdue, d.pool.each) < d.calls()+d.ahead
+}
+
+// calls is how many may be under way.
+func (d *destination) calls() int {
+	if d.breaker.open {
+		return d.limit.most // Only probes get slots, and they must not wait for calls that hang.
+	}
+	if d.running > d.limit.first && !d.limit.fixed {
+		d.limit.heedSilence(d.running, d.pool.executor.now())
+	}
+	return d.catchUp.within(d.limit.calls)
+}
+
+func (d *destination) take(c *Call) {
+	d.used, d.moved = d.used+1, true
+	if !d.pool.checks {
+		c.unsaved, c.watches = true, d.saving.watches
+		d.saving.young++
+	}
+	if c.era, c.probe = d.breaker.era, d.breaker.open; c.probe {
+		d.breaker.probeAt = d.pool.executor.now() + Backoff.Last // In case it never ends.
+	}
+}
+
+func (d *destination) give(c *Call) {
+	d.saving.remove(c)
+	d.used, d.moved, c.given = d.used-1, true, true
+}
+
+// watchLater sets the timer for the next change that only time brings.
+func (d *destination) watchLater() {
+	if d.timerAt != 0 && !d.breaker.open && d.hold.until == 0 && !d.dozes {
+		return
+	}
+	now := d.pool.executor.now()
+	at := now + watchEvery
+	var until time.Duration
+	if d.breaker.open {
+		until = d.breaker.probeAt
+	}
+	if !d.pool.executor.OnBoard {
+		until = max(until, d.hold.until)
+	}
+	dozes := until > now && d.entering == nil
+	if dozes {
+		at = until
+	}
+	if d.timerAt != 0 && d.timerAt <= at {
+		return
+	}
+	if d.timerAt, d.dozes = at, dozes; d.timer == nil {
+		d.timer = time.AfterFunc(at-now, d.watch)
+	} else {
+		d.timer.Reset(at - now)
+	}
+}
+
+func (d *destination) watch() {
+	d.lock()
+	defer d.unlock()
+	if d.pool.executor.closed.Load() {
+		return // The timer stays set, so it is not set again.
+	}
+	if !d.moved {
+		d.offered = 0 // Those subjects are busy.
+	}
+	d.timerAt, d.moved = 0, false
+	d.saving.age()
+	if d.running >= d.calls() && d.limit.widenIfStalled(d.pool.executor.now()) {
+		d.catchUp.widen(d.limit.step)
+		d.staff()
+		d.admit()
+	}
+}

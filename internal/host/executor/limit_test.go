@@ -1,0 +1,130 @@
+package executor_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/core/kind"
+)
+
+var timed = kind.Limits{Timeout: 10 * time.Second}
+
+// drain has some hosts, which begin so far apart, work off a backlog each. It returns how long that took.
+func drain(t *testing.T, to *target, limits kind.Limits, hosts, each int, apart time.Duration) time.Duration {
+	began := time.Now()
+	var all []*host
+	for i := range hosts {
+		if all = append(all, newHost(t, to, limits)); i > 0 {
+			time.Sleep(apart)
+		}
+		all[i].owe(each/20, 20)
+	}
+	for _, h := range all {
+		h.owed.Wait()
+	}
+	t.Logf("%v in all, %d at once, and the longest call took %v", time.Since(began), to.most, to.longest)
+	return time.Since(began)
+}
+
+func TestHostsThatShareATargetKeepItBusyAndItsQueueShort(t *testing.T) {
+	for name, c := range map[string]struct {
+		limits               kind.Limits
+		hosts, each, workers int
+		takes, apart, most   time.Duration
+	}{
+		"quick":              {timed, 3, 3000, 8, 100 * time.Millisecond, 0, 2 * time.Second},
+		"latecomers":         {timed, 5, 3000, 8, 100 * time.Millisecond, 10 * time.Second, 3 * time.Second},
+		"many hosts":         {timed, 20, 500, 8, 100 * time.Millisecond, time.Second, 6 * time.Second},
+		"slow":               {timed, 3, 1000, 8, time.Second, 0, 7 * time.Second},
+		"one worker":         {timed, 3, 200, 1, 500 * time.Millisecond, 0, 9 * time.Second},
+		"no timeout":         {kind.Limits{}, 3, 3000, 8, 100 * time.Millisecond, 10 * time.Second, 4 * time.Second},
+		"slow with no limit": {kind.Limits{}, 3, 3000, 50, time.Second, 10 * time.Second, 8 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				to := newTarget(c.workers, always(c.takes))
+				took := drain(t, to, c.limits, c.hosts, c.each, c.apart)
+				require.Less(t, to.longest, c.most)
+				require.Less(t, took, c.takes*time.Duration(c.hosts*c.each/c.workers)*5/4)
+			})
+		})
+	}
+}
+
+func TestATargetThatKeepsItsPaceGetsManyCallsAtOnce(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for name, c := range map[string]struct {
+		limits kind.Limits
+		takes  func() time.Duration
+		within time.Duration
+	}{
+		"quick":            {timed, always(20 * time.Millisecond), time.Second},
+		"slow":             {timed, always(2 * time.Second), time.Minute},
+		"near its timeout": {timed, always(7 * time.Second), 10 * time.Minute},
+		"cranes":           {kind.Limits{}, func() time.Duration { return time.Second + time.Duration(random.Int64N(int64(time.Minute))) }, 10 * time.Minute},
+		"a long tail":      {kind.Limits{}, func() time.Duration { return time.Duration(random.ExpFloat64() * float64(time.Second)) }, 2 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				require.Less(t, drain(t, newTarget(5000, c.takes), c.limits, 1, 5000, 0), c.within)
+			})
+		})
+	}
+}
+
+func TestATargetThatBecomesSlowerGetsItsCallsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slows := time.Now().Add(200 * time.Millisecond)
+		to := newTarget(5000, func() time.Duration {
+			if time.Now().Before(slows) {
+				return 20 * time.Millisecond
+			}
+			return 2 * time.Second
+		})
+		require.Less(t, drain(t, to, timed, 1, 10_000, 0), 2*time.Minute)
+	})
+}
+
+func TestMaxCallsCapsAQuickTarget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		to := newTarget(5000, always(100*time.Microsecond))
+		drain(t, to, kind.Limits{MaxCalls: 3}, 1, 2000, 0)
+		require.Equal(t, 3, to.most)
+	})
+}
+
+func TestATargetThatHangsGetsFewMoreCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hangs := time.Now().Add(10 * time.Second)
+		to := newTarget(5000, func() time.Duration {
+			if time.Now().Before(hangs) {
+				return time.Millisecond
+			}
+			return max(time.Until(hangs.Add(timed.Timeout)), time.Millisecond)
+		})
+		h := newHost(t, to, timed)
+		for range 1900 {
+			h.owe(1, 1)
+			time.Sleep(10 * time.Millisecond)
+		}
+		to.mu.Lock()
+		most := to.most
+		to.mu.Unlock()
+		h.owed.Wait()
+		require.Less(t, most, 60, "of the 900 that were opened meanwhile")
+	})
+}
+
+func TestReleasesThatAreNeverSavedHoldUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, began := newHost(t, newTarget(8, always(time.Millisecond)), timed), time.Now()
+		(&subject{host: h, left: 4}).turn(func() {})
+		h.owe(1, 1)
+		h.owed.Wait()
+		require.Less(t, time.Since(began), 250*time.Millisecond)
+	})
+}

@@ -1,0 +1,89 @@
+package executor
+
+import (
+	"cmp"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/kind"
+)
+
+// tidyEvery spaces the searches of a full pool for destinations to forget.
+const tidyEvery = 100 * time.Millisecond
+
+// Pool has the destinations of one action's calls, or of its checks.
+type Pool struct {
+	executor     *Executor
+	kind, action string
+	checks       bool
+	limits       kind.Limits
+	// most bounds the calls of all its destinations together, and each those of any one.
+	most, each int
+	unnamed    *destination
+
+	mu    sync.Mutex
+	named map[string]*destination
+	// load adds up the destinations' own.
+	load     int
+	tidiedAt time.Duration
+	cancels  cancelRun
+}
+
+func (p *Pool) newDestination(name string) *destination {
+	most := min(p.each, cmp.Or(p.limits.MaxCalls, p.each))
+	return &destination{pool: p, name: name, limit: newLimit(most, p.limits.Timeout, p.checks || p.executor.Unguarded)}
+}
+
+// enter returns a destination, which is not forgotten until it is left.
+func (p *Pool) enter(name string) *destination {
+	if name == "" {
+		return p.unnamed
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	d := p.named[name]
+	if d == nil {
+		if !p.makeRoom() {
+			return p.unnamed
+		}
+		d = p.newDestination(name)
+		p.named[name] = d
+	}
+	d.seats++
+	return d
+}
+
+func (d *destination) leave() {
+	if p := d.pool; d != p.unnamed {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		d.seats--
+	}
+}
+
+// makeRoom forgets, if it must, the destinations that nothing waits for. They only have their pace and their breaker to lose.
+func (p *Pool) makeRoom() bool {
+	if p.named == nil {
+		p.named = map[string]*destination{}
+	}
+	if now := p.executor.now(); len(p.named) >= mostDestinations && now-p.tidiedAt >= tidyEvery {
+		maps.DeleteFunc(p.named, func(_ string, d *destination) bool { return d.seats == 0 && now >= d.hold.until })
+		if len(p.named) > mostDestinations/2 {
+			p.tidiedAt = now
+		}
+	}
+	return len(p.named) < mostDestinations
+}
+
+// allows reports whether a destination may add to its load. Beside others it leaves as much free as it uses, and
+// a quarter is kept for those that have no call yet. So destinations that hang cannot take all.
+func (p *Pool) allows(d *destination) bool {
+	switch d.load {
+	case p.load:
+		return true
+	case 0:
+		return p.load < p.most
+	}
+	return d.load < p.most-p.most/4-p.load
+}

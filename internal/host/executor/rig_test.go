@@ -1,0 +1,122 @@
+package executor_test
+
+import (
+	"context"
+	"log/slog"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/host/executor"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+)
+
+const saveTakes = 2 * time.Millisecond
+
+// target has some workers, and queues the calls that find none free.
+type target struct {
+	workers chan struct{}
+	takes   func() time.Duration
+
+	mu                   sync.Mutex
+	underWay, most, done int
+	longest              time.Duration
+}
+
+func newTarget(workers int, takes func() time.Duration) *target {
+	return &target{workers: make(chan struct{}, workers), takes: takes}
+}
+
+func always(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
+
+func (to *target) do(context.Context, *tesselv1.Commitment) kind.Result {
+	began := time.Now()
+	to.mu.Lock()
+	to.underWay++
+	to.most = max(to.most, to.underWay)
+	takes := to.takes()
+	to.mu.Unlock()
+	to.workers <- struct{}{}
+	time.Sleep(takes)
+	<-to.workers
+	to.mu.Lock()
+	defer to.mu.Unlock()
+	to.underWay, to.done, to.longest = to.underWay-1, to.done+1, max(to.longest, time.Since(began))
+	return kind.Result{Ending: kind.Done}
+}
+
+// host is an executor with one action, whose subjects only owe.
+type host struct {
+	pool *executor.Pool
+	to   *target
+	owed sync.WaitGroup
+}
+
+func newHost(t *testing.T, to *target, limits kind.Limits) *host {
+	e := executor.New(executor.Config{Clock: env.Real().Clock, Log: slog.New(slog.DiscardHandler), Go: func(f func()) { go f() }})
+	t.Cleanup(e.Close)
+	h := &host{to: to}
+	h.pool, _ = e.Add("kind", "lift", limits, 0)
+	return h
+}
+
+// owe has new subjects owe some commitments each.
+func (h *host) owe(subjects, each int) {
+	h.owed.Add(subjects * each)
+	for range subjects {
+		(&subject{host: h, left: each, saves: true}).turn(func() {})
+	}
+}
+
+type subject struct {
+	*host
+	mu    sync.Mutex
+	seats executor.Seats
+	left  int
+	saves bool
+}
+
+func (s *subject) Offer(offer executor.Offer) { go s.turn(func() { s.seats.Accept(offer) }) }
+func (*subject) MayWait(int) bool             { return true }
+
+func (s *subject) turn(first func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.seats.EndTurn()
+	first()
+	for ; s.left > 0; s.left-- {
+		c := &tesselv1.Commitment{Id: strconv.Itoa(s.left), Promise: &tesselv1.Promise{Action: "lift"}}
+		call, taken := s.seats.Take(s.pool, s, c, 0)
+		if !taken {
+			return
+		}
+		if s.saves {
+			time.AfterFunc(saveTakes, func() { executor.Start([]*job{{s, c, call}}) })
+		}
+	}
+}
+
+type job struct {
+	*subject
+	commitment *tesselv1.Commitment
+	call       executor.Call
+}
+
+func (j *job) Slot() (*executor.Call, time.Duration) { return &j.call, saveTakes }
+
+func (j *job) Withdraw() {
+	go j.turn(func() {
+		j.seats.Free(&j.call)
+		j.left++
+	})
+}
+
+func (j *job) Perform() {
+	j.call.Do(context.Background(), executor.Performance{Commitment: j.commitment, Call: j.to.do}, func(kind.Result) {
+		j.turn(func() { j.seats.Free(&j.call) })
+		j.owed.Done()
+	})
+}

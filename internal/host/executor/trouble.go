@@ -1,0 +1,248 @@
+package executor
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+const (
+	// A commitment keeps failing once it has done so failuresShown times, over at least shownAfter.
+	failuresShown = 3
+	shownAfter    = 10 * time.Second
+	// failureLife is longer than the gap between two tries, so a failure that old is of a commitment that has left.
+	failureLife = 2 * time.Minute
+	// mostFailures bounds the commitments that are followed.
+	mostFailures = 100_000
+	// A run of cancelsShown is shown for cancelsLife, since it may be over before anyone looks.
+	cancelsShown = 10
+	cancelsLife  = 10 * time.Minute
+	// slowAfter is how long a subject may wait for a slot before that is shown.
+	slowAfter = time.Minute
+	// mostListed bounds the destinations that are named, for each action and sort of trouble.
+	mostListed = 16
+	// logEvery spaces the lines about commitments that keep failing.
+	logEvery = time.Minute
+)
+
+// failures follows the commitments whose last call or check failed.
+type failures struct {
+	count atomic.Int32
+
+	mu       sync.Mutex
+	latest   map[failureKey]*failure
+	loggedAt map[*Pool]time.Duration
+}
+
+type failureKey struct {
+	commitment string
+	check      bool
+}
+
+type failure struct {
+	at                 *destination
+	subject, reason    string
+	times              int
+	since, last, until time.Duration
+}
+
+func (f *failure) shown(now time.Duration) bool {
+	return f.times >= failuresShown && now-f.since >= shownAfter
+}
+
+func (f *failures) note(d *destination, c *tesselv1.Commitment, result kind.Result, now time.Duration) {
+	key := failureKey{c.Id, d.pool.checks}
+	if answered(result) {
+		f.forget(key)
+		return
+	}
+	f.mu.Lock()
+	if f.latest == nil {
+		f.latest, f.loggedAt = map[failureKey]*failure{}, map[*Pool]time.Duration{}
+	}
+	failed := f.latest[key]
+	if failed == nil {
+		if failed = (&failure{at: d, subject: c.Subject, since: now}); len(f.latest) < mostFailures {
+			f.latest[key] = failed
+			f.count.Add(1)
+		}
+	}
+	failed.times, failed.reason, failed.last, failed.until = failed.times+1, Reason(result), now, now+result.RetryAfter+failureLife
+	last := f.loggedAt[d.pool]
+	logs := failed.shown(now) && (last == 0 || now-last >= logEvery)
+	if logs {
+		f.loggedAt[d.pool] = now
+	}
+	f.mu.Unlock()
+	if logs {
+		d.log().Warn("a commitment keeps failing", "check", key.check, "subject", c.Subject, "commitment", c.Id, "reason", Reason(result))
+	}
+}
+
+func (f *failures) forget(keys ...failureKey) {
+	if f.count.Load() == 0 {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, key := range keys {
+		delete(f.latest, key)
+	}
+	f.count.Store(int32(len(f.latest)))
+}
+
+// Forget is for a commitment that is settled, or has left the host.
+func (e *Executor) Forget(commitment string) {
+	e.failures.forget(failureKey{commitment, false}, failureKey{commitment, true})
+}
+
+// byDestination has, for each, the commitments that keep failing.
+func (f *failures) byDestination(now time.Duration) map[*destination]*tesselv1.Breaker {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.latest, func(_ failureKey, failed *failure) bool { return now > failed.until })
+	f.count.Store(int32(len(f.latest)))
+	found, last := map[*destination]*tesselv1.Breaker{}, map[*destination]time.Duration{}
+	for key, failed := range f.latest {
+		d := failed.at
+		if !failed.shown(now) {
+			continue
+		}
+		if found[d] == nil {
+			found[d] = d.trouble(tesselv1.Breaker_CALLS_FAIL, "", failed.since)
+		}
+		b := found[d]
+		if b.Commitments++; failed.last > last[d] {
+			b.Subject, b.Commitment, b.Reason, last[d] = failed.subject, key.commitment, failed.reason, failed.last
+		}
+		if since := d.pool.executor.wallTime(failed.since); since.AsTime().Before(b.Since.AsTime()) {
+			b.Since = since
+		}
+		if key.check {
+			b.Trouble = tesselv1.Breaker_CHECKS_FAIL
+		}
+	}
+	return found
+}
+
+// cancelRun counts the calls in a row that were refused for good.
+type cancelRun struct {
+	length int
+	since  time.Duration
+	// shown is the latest long one, until a time.
+	shown *tesselv1.Breaker
+	until time.Duration
+}
+
+// countCancels counts for the whole action too, whose commitments may each have a destination of their own.
+func (d *destination) countCancels(c *tesselv1.Commitment, result kind.Result, now time.Duration) {
+	if c.Promise.LooksUp != "" {
+		return // Its refusal is an answer.
+	}
+	for _, run := range [...]*cancelRun{&d.cancels, &d.pool.cancels} {
+		if result.Ending == kind.Done {
+			run.length = 0
+			continue
+		}
+		if run.length++; run.length == 1 {
+			run.since = now
+		}
+		if run.length >= cancelsShown {
+			run.shown, run.until = d.trouble(tesselv1.Breaker_CANCELS, result.Reason, run.since), now+cancelsLife
+			run.shown.Commitments, run.shown.Subject, run.shown.Commitment = uint32(run.length), c.Subject, c.Id
+		}
+	}
+}
+
+func (d *destination) trouble(sort tesselv1.Breaker_Trouble, reason string, since time.Duration) *tesselv1.Breaker {
+	p := d.pool
+	return &tesselv1.Breaker{Kind: p.kind, Action: p.action, Destination: d.name, Trouble: sort, Reason: refusal.Clip(reason), Since: p.executor.wallTime(since)}
+}
+
+func (e *Executor) wallTime(at time.Duration) *timestamppb.Timestamp {
+	return timestamppb.New(e.Clock.Now().Add(at - e.now()))
+}
+
+func (d *destination) log() *slog.Logger {
+	log := d.pool.executor.Log.With("kind", d.pool.kind, "action", d.pool.action)
+	if d.name != "" {
+		return log.With("destination", d.name)
+	}
+	return log
+}
+
+// Troubles lists what keeps failing or waiting, in order of kind, action, sort and destination.
+func (e *Executor) Troubles() (all []*tesselv1.Breaker) {
+	now := e.now()
+	failing := e.failures.byDestination(now)
+	for _, p := range e.pools {
+		all = append(all, p.troubles(failing, now)...)
+	}
+	all = slices.AppendSeq(all, maps.Values(failing))
+	sameSort := func(a, b *tesselv1.Breaker) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Action, b.Action), cmp.Compare(a.Trouble, b.Trouble))
+	}
+	slices.SortFunc(all, func(a, b *tesselv1.Breaker) int {
+		return cmp.Or(sameSort(a, b), cmp.Compare(a.Destination, b.Destination))
+	})
+	var listed []*tesselv1.Breaker
+	for _, b := range all {
+		if count := len(listed); count < mostListed || sameSort(listed[count-mostListed], b) != 0 {
+			listed = append(listed, b)
+		} else {
+			listed[count-1].Unlisted++
+			listed[count-1].Commitments += b.Commitments
+		}
+	}
+	return listed
+}
+
+// troubles takes out of failing the destinations that are held back, which says more.
+func (p *Pool) troubles(failing map[*destination]*tesselv1.Breaker, now time.Duration) (found []*tesselv1.Breaker) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	cancels := false
+	for _, d := range append(slices.Collect(maps.Values(p.named)), p.unnamed) {
+		if held := d.heldBack(now); held != nil {
+			found = append(found, held)
+			delete(failing, d)
+		} else if d.queue.Len() > 0 && now-d.queue.First().queuedAt >= slowAfter && !p.checks {
+			found = append(found, d.trouble(tesselv1.Breaker_SLOW, d.slowness(), d.queue.First().queuedAt))
+		}
+		if now < d.cancels.until {
+			found, cancels = append(found, d.cancels.shown.CloneVT()), true
+		}
+	}
+	if now < p.cancels.until && !cancels {
+		found = append(found, p.cancels.shown.CloneVT())
+	}
+	return found
+}
+
+// heldBack is nil for a breaker whose probe nothing wants, and for a tractor's brief wait, which may be how it keeps time.
+func (d *destination) heldBack(now time.Duration) *tesselv1.Breaker {
+	if b := &d.breaker; b.open && (now < b.probeAt || d.queue.Len()+d.offered > 0) {
+		held := d.trouble(tesselv1.Breaker_HELD_BACK, b.reason, b.since)
+		held.FailedProbes = uint32(b.failedProbes)
+		return held
+	}
+	if h := &d.hold; now < h.until && (!d.pool.executor.OnBoard || h.until-h.since >= shownAfter) {
+		return d.trouble(tesselv1.Breaker_HELD_BACK, h.reason, h.since)
+	}
+	return nil
+}
+
+func (d *destination) slowness() string {
+	return fmt.Sprintf("%d calls are under way, and %d subjects wait for their turns", d.running, d.queue.Len())
+}

@@ -1,0 +1,82 @@
+package host
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host/executor"
+)
+
+// A hand-back or a doubt says why its call failed, and what wait was asked for. A check that decides nothing, and a call whose
+// release a tractor keeps, change no phase. So they are saved as setbacks, for operators and for the subject's next host.
+
+// setback is one that is yet to be saved.
+type setback struct {
+	failure   string
+	notBefore *timestamppb.Timestamp
+}
+
+// failureOf is empty until the site's format has room for it.
+func (h *Host) failureOf(result kind.Result) string {
+	if h.Format() < commitment.NotesFailures {
+		return ""
+	}
+	return refusal.Shorten(executor.Reason(result), limits.FailureBytes)
+}
+
+func (a *incarnation) noteSetback(id string, news setback) {
+	if news.failure == "" {
+		return
+	}
+	if a.unsavedSetbacks == nil {
+		a.unsavedSetbacks = map[string]setback{}
+	}
+	a.unsavedSetbacks[id], a.choresDue = news, true
+}
+
+// draftSetbacks leaves them in memory while a tractor is offline, where they would only fill its disk.
+func (a *incarnation) draftSetbacks() {
+	if p := a.table.host.provisional; a.unsavedSetbacks == nil || p != nil && !p.MayRelease() {
+		return
+	}
+	for _, c := range a.view.Owed((commitment.Released | commitment.InDoubt).Has) {
+		if len(a.draft.Step().Entry.Commitments) >= stepReleases {
+			return
+		}
+		if news, found := a.unsavedSetbacks[c.Id]; found && news.addsTo(c) {
+			a.draft.Setback(c.Id, news.failure, news.notBefore)
+		}
+	}
+	a.unsavedSetbacks = nil
+}
+
+func (s setback) addsTo(c *tesselv1.Commitment) bool {
+	later := s.notBefore != nil && (c.NotBefore == nil || s.notBefore.AsTime().Sub(c.NotBefore.AsTime()) > briefWait)
+	return later || s.failure != c.LastFailure
+}
+
+// askedToWait reports whether a commitment's target has asked this host or an earlier one for no call yet, and if so arranges to look again.
+func (a *incarnation) askedToWait(c *tesselv1.Commitment) bool {
+	if c.NotBefore == nil {
+		return false
+	}
+	left := leftOfWait(c.NotBefore.AsTime(), a.SiteTime(a.table.host.clock.Now()))
+	if left > 0 {
+		a.setAlarm(a.uptime() + left)
+	}
+	return left > 0
+}
+
+func leftOfWait(until, now time.Time) time.Duration {
+	// No target can ask for so long: that time is by a clock that was wrong.
+	if left := until.Sub(now); left <= 2*executor.LongestWait {
+		return left
+	}
+	return 0
+}

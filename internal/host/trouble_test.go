@@ -1,0 +1,106 @@
+package host_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+)
+
+func TestACommitmentThatIsRefusedAgainAndAgainShowsWhileOthersSucceed(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a, _ := s.startWith(func(c *tesselv1.Commitment) kind.Result {
+			if c.Subject == box {
+				return kind.Result{Ending: kind.NotSent, Reason: "HTTP 403"}
+			}
+			return kind.Result{Ending: kind.Done}
+		})
+		id := a.owe()
+		for range 600 {
+			a.save(other, lift)
+			pass(time.Second)
+		}
+		require.Equal(t, "HTTP 403", s.commitment(box, id).LastFailure)
+		require.Len(t, a.Breakers(), 1)
+		b := a.Breakers()[0]
+		require.Equal(t, []any{tesselv1.Breaker_CALLS_FAIL, "HTTP 403", box, id}, []any{b.Trouble, b.Reason, b.Subject, b.Commitment})
+
+		s.post(&tesselv1.InboxItem{Item: &tesselv1.InboxItem_Cancel{Cancel: &tesselv1.CancelWish{Commitment: id, By: "ann"}}})
+		pass(time.Second)
+		require.Empty(t, s.commitment(box, id).LastFailure)
+		require.Empty(t, a.Breakers())
+	})
+}
+
+func TestACheckThatKeepsFailingShowsAndCostsOneEntry(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.crane.ends(kind.Unknown)
+		a := s.start("a")
+		id := a.owe()
+		pass(10 * time.Minute)
+		require.Contains(t, s.commitment(box, id).LastFailure, "its check")
+		require.Len(t, s.journal(box), 3)
+		require.Equal(t, tesselv1.Breaker_CHECKS_FAIL, a.Breakers()[0].Trouble)
+		s.crane.finds(kind.Done)
+		pass(time.Minute)
+		require.Empty(t, a.Breakers())
+	})
+}
+
+func TestARunOfCancellationsShowsThoughItIsOver(t *testing.T) {
+	for name, destination := range map[string]func(int) string{"one": func(int) string { return "crane 7" }, "many": func(i int) string { return fmt.Sprint(i) }} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				a, _ := s.startWith(func(c *tesselv1.Commitment) kind.Result {
+					if c.Promise.Destination != "" {
+						return kind.Result{Ending: kind.Failed, Reason: "HTTP 413"}
+					}
+					return kind.Result{Ending: kind.Done}
+				})
+				for i := range 20 {
+					require.Equal(t, i >= 10, len(a.Breakers()) == 1)
+					a.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Destination: destination(i)}}})
+					pass(time.Second)
+				}
+				a.owe()
+				pass(9 * time.Minute)
+				b := a.Breakers()[0]
+				require.Equal(t, []any{tesselv1.Breaker_CANCELS, "HTTP 413", uint32(20)}, []any{b.Trouble, b.Reason, b.Commitments})
+				pass(time.Minute)
+				require.Empty(t, a.Breakers())
+			})
+		})
+	}
+}
+
+func TestMoreDestinationsThanAHostKeepsAreServedAndFewAreListed(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		const count = 5000
+		back := time.Now().Add(20 * time.Second)
+		a, to := s.startWith(func(*tesselv1.Commitment) kind.Result {
+			if wait := time.Until(back); wait > 0 {
+				return tryLater(wait)
+			}
+			return kind.Result{Ending: kind.Done}
+		})
+		opens := make([]*tesselv1.Promise, count)
+		for i := range opens {
+			opens[i] = &tesselv1.Promise{Action: "lift", Destination: fmt.Sprint(i)}
+		}
+		for i, some := range slices.Collect(slices.Chunk(opens, 10)) {
+			a.save(fmt.Sprint(box, i), script{Opens: some})
+		}
+		pass(time.Second)
+		listed := a.Breakers()
+		require.Len(t, listed, 16)
+		require.EqualValues(t, 4096+1-16, listed[15].Unlisted, "the rest share one")
+		pass(time.Minute)
+		_, done, _ := to.record()
+		require.Equal(t, count, done)
+	})
+}
