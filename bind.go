@@ -24,7 +24,7 @@ type Hosted = kind.Hosted
 type Binding[S any] struct {
 	action    actionHandlers[S]
 	performer kind.Performer // nil if there is no Do
-	maxCalls  int
+	limits    kind.Limits
 }
 
 // With pairs the action with a performer, for [Kind.Bind].
@@ -37,7 +37,7 @@ func (a *ActionType[S, A]) With(performer Performer[A]) Binding[S] {
 	if performer.Do == nil {
 		return Binding[S]{action: a}
 	}
-	return Binding[S]{a, boundPerformer[A]{performer, a.Decode}, performer.MaxCalls}
+	return Binding[S]{a, boundPerformer[A]{performer, a.Decode}, kind.Limits{MinCalls: performer.MinCalls, MaxCalls: performer.MaxCalls}}
 }
 
 // Bind gives each of the kind's actions a performer. It leaves the kind as it
@@ -52,8 +52,8 @@ func (k *Kind[S]) Bind(bindings ...Binding[S]) (Hostable, error) {
 			return nil, fmt.Errorf("tessel: kind %q is given a binding that is for none of its actions", k.name)
 		case b.performer == nil:
 			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q has no Do, or is a lookup with no Check", k.name, b.action.Name())
-		case b.maxCalls < 0:
-			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q has a negative MaxCalls", k.name, b.action.Name())
+		case !b.limits.Valid():
+			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q has a negative bound on its calls, or MinCalls above MaxCalls", k.name, b.action.Name())
 		case performers[b.action.Name()].performer != nil:
 			return nil, fmt.Errorf("tessel: kind %q: action %q is bound twice", k.name, b.action.Name())
 		}
@@ -61,7 +61,7 @@ func (k *Kind[S]) Bind(bindings ...Binding[S]) (Hostable, error) {
 	}
 	for _, stored := range slices.Sorted(maps.Keys(k.actions)) {
 		name := k.actions[stored].Name()
-		hosted.Performers[stored], hosted.Limits[stored] = performers[name].performer, kind.Limits{MaxCalls: performers[name].maxCalls}
+		hosted.Performers[stored], hosted.Limits[stored] = performers[name].performer, performers[name].limits
 		if performers[name].performer == nil {
 			return nil, fmt.Errorf("tessel: kind %q: action %q has no performer; give it one with Bind", k.name, name)
 		}

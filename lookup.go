@@ -61,7 +61,7 @@ func (l *LookupType[S, A]) With(check func(ctx context.Context, call Call[A]) (a
 	if check == nil {
 		return Binding[S]{action: l.action}
 	}
-	return Binding[S]{l.action, lookupPerformer[A]{check, l.action.Decode}, 0}
+	return Binding[S]{action: l.action, performer: lookupPerformer[A]{check, l.action.Decode}}
 }
 
 // A lookup that gets no decision, as while a crane is still lifting, is asked

@@ -24,9 +24,9 @@ type Performer[A any] struct {
 	// commitment then goes on under a fresh key, or is cancelled if it has a [Key].
 	// Any other error decides nothing. Check may be nil.
 	Check func(ctx context.Context, call Call[A]) (answer []byte, err error)
-	// MaxCalls caps each host's calls at once to each [Destination], and its checks likewise. Within
-	// that, and if it is 0, a host makes more calls at once only while they take no longer.
-	MaxCalls int
+	// A host begins with 16 calls at once to each [Destination], or MinCalls if that is more, and makes
+	// more only while they take no longer. MaxCalls caps them, and its checks likewise. Either may be 0.
+	MinCalls, MaxCalls int
 }
 
 // Call is what a performer is given.

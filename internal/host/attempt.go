@@ -56,7 +56,7 @@ func (at *attempt) Withdraw() { at.of.tell(func() { at.of.withdraw(at) }) }
 func (at *attempt) Perform() {
 	a, ctx := at.of, at.of.table.host.ctx
 	trial := at.takeTrial(ctx)
-	if holds, denied := a.awaitLease(ctx, at); !holds || !at.call.Allowed() {
+	if holds, denied := a.awaitLease(ctx, at); !holds || !at.call.Begin() {
 		trial.end(false)
 		a.tell(func() { a.leaseDenied(at, denied) })
 		return
@@ -72,11 +72,12 @@ func (at *attempt) takeTrial(ctx context.Context) *callTrial {
 	return trial
 }
 
-// call reports whether it came before any withdrawal.
-func (a *incarnation) call(at *attempt, trial *callTrial) (made bool) {
+// call calls the performer, unless a withdrawal has come first.
+func (a *incarnation) call(at *attempt, trial *callTrial) {
 	if at.claimed.Swap(true) {
 		trial.end(false)
-		return false
+		at.call.Leave()
+		return
 	}
 	h := a.table.host
 	h.actions.Add(1)
@@ -90,7 +91,6 @@ func (a *incarnation) call(at *attempt, trial *callTrial) (made bool) {
 		}
 		a.tell(func() { a.end(at, result) })
 	})
-	return true
 }
 
 // await returns the zero value if ctx ends first.

@@ -60,9 +60,9 @@ func (a *incarnation) performOnBoard(at *attempt, pause time.Duration) {
 	if holds, denied := a.awaitLeave(at.wanted, at); !holds {
 		trial.end(false)
 		a.tell(func() { a.leaseDenied(at, denied) })
-	} else if !a.call(at, trial) {
-		at.call.Leave()
+		return
 	}
+	a.call(at, trial)
 }
 
 // awaitLeave waits until a try has both its lease and room for its call. If either took a while, its target may have asked for a wait meanwhile.

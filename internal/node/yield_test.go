@@ -37,7 +37,7 @@ func TestASlowServerLeavesItsActionsRunningAndItsSubjectsDoNotWaitForThem(t *tes
 				crane := &timedCrane{starts: map[string][]time.Time{}}
 				s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
 				s.Adjust = func(cfg *node.Config) {
-					hosted := builtin.Log(map[string]builtin.Target{"crane": {}}).Hosted()
+					hosted := builtin.Log(map[string]builtin.Target{"crane": {MinCalls: 1024}}).Hosted()
 					hosted.Performers = map[string]kind.Performer{"crane": crane}
 					cfg.Kinds = []kind.Hosted{hosted}
 				}

@@ -24,8 +24,13 @@ func ShareCalls(kinds []Hosted, calls int) []Hosted {
 
 // Limits bounds one action's calls.
 type Limits struct {
-	// MaxCalls caps a host's calls at once to each destination. Zero leaves that to the host.
-	MaxCalls int
+	// A host's limit on calls at once to each destination stays between these. Zero leaves either to the host.
+	MinCalls, MaxCalls int
 	// Timeout is how long a call can last, or zero if that is not known.
 	Timeout time.Duration
+}
+
+// Valid reports whether the bounds on calls can both hold.
+func (l Limits) Valid() bool {
+	return l.MinCalls >= 0 && l.MaxCalls >= 0 && (l.MaxCalls == 0 || l.MinCalls <= l.MaxCalls)
 }

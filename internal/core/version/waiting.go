@@ -4,6 +4,9 @@ package version
 // `tessel upgrade status` shows each as it is written here.
 var Waiting = []string{
 	// Commitments and their actions.
+	"A commitment can name a destination, so that a dead crane holds up no other of its action.",
+	"A commitment shows why its last call or check failed.",
+	"A wait that a target asks of a linked tractor outlasts a takeover or a lapse.",
 
 	// Requests, messages and hosts.
 	"An outcome or overdue handler that hangs gets its one more try, even if a move had cut it short before.",

@@ -19,14 +19,14 @@ const defaultTimeout = 30 * time.Second
 type Target struct {
 	// URL is sent each commitment's body, by POST.
 	URL string
-	// Counts makes the target a Counter, and the rest but Repeat and MaxCalls is then ignored.
+	// Counts makes the target a Counter, and the rest but Repeat and the bounds on calls is then ignored.
 	Counts bool
 	// CheckURL, if set, is asked about commitments in doubt.
 	CheckURL string
 	// Timeout bounds a call or a check, connecting included. 0 means 30 seconds.
 	Timeout time.Duration
-	// MaxCalls caps a host's calls at once to each destination. 0 leaves that to the host.
-	MaxCalls int
+	// MinCalls and MaxCalls are as in kind.Limits.
+	MinCalls, MaxCalls int
 	// QuoteKey sends Idempotency-Key as the IETF's draft has it, for a target that insists. It is off because
 	// a target that has seen a key bare would take the quoted one for another (journal/idempotency-key.md).
 	QuoteKey bool

@@ -26,7 +26,7 @@ func Log(targets map[string]Target) tessel.Hostable {
 	l := &logKind{targets: map[string]kind.Performer{}, repeats: map[string]tesselv1.Repeat{}, limits: map[string]kind.Limits{}}
 	for name, target := range targets {
 		l.targets[name], l.repeats[name] = newCaller(target), target.Repeat
-		l.limits[name] = kind.Limits{MaxCalls: target.MaxCalls, Timeout: cmp.Or(target.Timeout, defaultTimeout)}
+		l.limits[name] = kind.Limits{MinCalls: target.MinCalls, MaxCalls: target.MaxCalls, Timeout: cmp.Or(target.Timeout, defaultTimeout)}
 		if target.Counts {
 			l.targets[name] = new(Counter)
 		}

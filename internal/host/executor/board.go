@@ -28,23 +28,14 @@ func (c *Call) Enter() <-chan struct{} {
 	d.lock()
 	defer d.unlock()
 	if d.running < d.calls() {
-		d.begin()
-		c.beside = d.running
+		d.running++
+		d.join(c)
 		return nil
 	}
 	if d.entering == nil {
 		d.entering = make(chan struct{})
 	}
 	return d.entering
-}
-
-// Leave undoes Enter.
-func (c *Call) Leave() {
-	d := c.seat.at
-	d.lock()
-	defer d.unlock()
-	d.running--
-	d.admit()
 }
 
 // AwaitTarget sits out the wait that the destination has asked for, however that is lengthened meanwhile. It does not

@@ -21,8 +21,8 @@ type Call struct {
 
 	// savedAt is when it was started, and saveTook is how long its release took before that.
 	savedAt, saveTook time.Duration
-	// beside is how many calls were under way as it began, with itself.
-	beside int
+	// crowdBefore is its crowd's total as it began.
+	beganAt, crowdBefore time.Duration
 	// given means that its slot is given back, and kept that this was offered to its own subject.
 	given, kept bool
 	heldBack    bool
@@ -37,12 +37,40 @@ func (c *Call) Kept() bool { return c.kept }
 // HeldBack reports whether it left its breaker open, which then spaces the tries.
 func (c *Call) HeldBack() bool { return c.heldBack }
 
-// Allowed reports whether a call may begin, though the breaker may have opened since its release.
-func (c *Call) Allowed() bool {
+// Begin comes just before a call, and then Do or Leave must follow. It refuses if the breaker has opened, or a wait has begun, since the release.
+func (c *Call) Begin() bool {
 	d := c.seat.at
 	d.pool.mu.Lock()
 	defer d.pool.mu.Unlock()
-	return !d.isHeld() && (!d.breaker.open || c.era == d.breaker.era)
+	if d.isHeld() || d.breaker.open && c.era != d.breaker.era {
+		return false
+	}
+	d.join(c)
+	return true
+}
+
+func (d *destination) join(c *Call) {
+	c.beganAt = d.pool.executor.now()
+	if c.crowdBefore = d.crowd.add(1, c.beganAt); d.crowd.calls == 1 {
+		d.limit.heardAt = c.beganAt
+	}
+}
+
+// Leave undoes Begin or Enter.
+func (c *Call) Leave() {
+	d := c.seat.at
+	d.lock()
+	defer d.unlock()
+	d.part(c, d.pool.executor.now())
+}
+
+// part returns how many calls were under way on average.
+func (d *destination) part(c *Call, now time.Duration) (beside float64) {
+	if d.pool.executor.OnBoard {
+		d.running--
+		d.admit()
+	}
+	return max(float64(d.crowd.add(-1, now)-c.crowdBefore)/float64(max(now-c.beganAt, 1)), 1)
 }
 
 // Performance is one call of a performer.
@@ -56,15 +84,14 @@ type Performance struct {
 // Do calls a performer, learns from the result, and then calls done. If it panics or ends its goroutine, nothing is known of the action.
 // The slot is given back at once, since the subject may be busy. On board, that of a call which was not sent stays until Seats.Free.
 func (c *Call) Do(ctx context.Context, p Performance, done func(kind.Result)) {
-	e := c.seat.at.pool.executor
-	result, began := kind.Result{Reason: "the performer ended its goroutine"}, e.now()
+	result := kind.Result{Reason: "the performer ended its goroutine"}
 	defer func() {
 		if cause := recover(); cause != nil {
 			result = kind.Result{Reason: fmt.Sprintf("panic: %v", cause)}
 		}
 		result.RetryAfter = min(result.RetryAfter, LongestWait)
 		excused := result.Ending == kind.NotSent && (result.Unreadable || p.Excused != nil && p.Excused())
-		c.end(p.Commitment, result, excused, began)
+		c.end(p.Commitment, result, excused)
 		done(result)
 	}()
 	result = p.Call(ctx, p.Commitment)
@@ -74,7 +101,7 @@ func answered(result kind.Result) bool {
 	return result.Ending == kind.Done || result.Ending == kind.Failed
 }
 
-func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool, began time.Duration) {
+func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {
 	d, e := c.seat.at, c.seat.at.pool.executor
 	now := e.now()
 	if !excused {
@@ -86,11 +113,8 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool, be
 		d.unlock()
 		return
 	}
+	beside := d.part(c, now)
 	d.limit.heardAt = now
-	if e.OnBoard {
-		d.running--
-		d.admit()
-	}
 	if result.RetryAfter > 0 && !e.Unguarded {
 		d.hold.extend(result, now)
 	}
@@ -103,10 +127,10 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool, be
 	d.give(c)
 	d.catchUp.saves.Add(c.saveTook, d.catchUp.on && !d.breaker.open)
 	if answered(result) {
-		d.answered(c, now-began, now)
+		d.answered(c, beside, now)
 		d.countCancels(of, result, now)
 	} else if !e.Unguarded {
-		d.failed(c, result, now-began, now)
+		d.failed(c, result, now)
 	}
 	after := d.breaker
 	c.heldBack = after.open
@@ -114,7 +138,8 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool, be
 	d.logChange(before, after)
 }
 
-func (d *destination) answered(c *Call, took, now time.Duration) {
+func (d *destination) answered(c *Call, beside float64, now time.Duration) {
+	took := now - c.beganAt
 	switch {
 	case c.era != d.breaker.era:
 	case d.breaker.open:
@@ -126,7 +151,7 @@ func (d *destination) answered(c *Call, took, now time.Duration) {
 		d.catchUp.count(d.queue.Len(), d.limit.most, now)
 	}
 	if !c.probe {
-		d.limit.add(took, c.beside)
+		d.limit.add(took, beside)
 	}
 	if !d.breaker.open && d.queue.Len()+d.offered == 0 {
 		d.catchUp.on = false
@@ -138,8 +163,8 @@ func (d *destination) answered(c *Call, took, now time.Duration) {
 	}
 }
 
-func (d *destination) failed(c *Call, result kind.Result, took, now time.Duration) {
-	d.limit.failed(took)
+func (d *destination) failed(c *Call, result kind.Result, now time.Duration) {
+	d.limit.failed(now - c.beganAt)
 	if opened := d.breaker.failed(c, result, now); opened && !d.pool.executor.OnBoard {
 		d.catchUp.halt(d.limit.most)
 		d.ahead = 0

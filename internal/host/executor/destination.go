@@ -27,6 +27,7 @@ type destination struct {
 	moved bool
 
 	limit   limit
+	crowd   crowd
 	breaker breaker
 	hold    hold
 	catchUp catchUp
@@ -126,8 +127,8 @@ func (d *destination) calls() int {
 	if d.breaker.open {
 		return d.limit.most // Only probes get slots, and they must not wait for calls that hang.
 	}
-	if d.running > d.limit.first && !d.limit.fixed {
-		d.limit.heedSilence(d.running, d.pool.executor.now())
+	if d.crowd.calls > d.limit.first && !d.limit.fixed {
+		d.limit.heedSilence(d.crowd.calls, d.pool.executor.now())
 	}
 	return d.catchUp.within(d.limit.calls)
 }

@@ -26,9 +26,11 @@ import (
 )
 
 const (
-	// destinationCalls and destinationChecks bound what one destination has under way, and the next two all of an action's.
-	destinationCalls, destinationChecks = 1024, 64
-	actionCalls, actionChecks           = 2048, 128
+	// These bound what one destination has under way, and all of an action's.
+	destinationCalls  = 1024
+	destinationChecks = 64
+	actionCalls       = 2048
+	actionChecks      = 128
 	// subjectCalls bounds one subject's releases for one destination.
 	subjectCalls = 256
 	// mostDestinations is how many of an action's can be in use at once. More share the one that has no name.

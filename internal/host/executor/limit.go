@@ -1,8 +1,11 @@
 package executor
 
 import (
+	"cmp"
 	"math"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
 const (
@@ -12,6 +15,10 @@ const (
 	firstTimed, firstUntimed = 4, 16
 	// The averages are over at least this many calls.
 	fewestSamples = 8
+	// The usual time is first taken over firstRounds, since the quickest calls end first.
+	firstRounds = 1.5
+	// measuredRounds outlasts another host's rise to a queue and its fall.
+	measuredRounds = 10
 	// While no call ends, more are let go after at least shortestStall, and at most longestStall unless calls are usually slower.
 	shortestStall, longestStall = time.Second, 5 * time.Second
 )
@@ -22,27 +29,39 @@ const (
 // the time allowed, which is twice a call's usual time, or the slack. So it doubles while more calls take no longer, and
 // stops where they queue, whichever host's calls make that queue. See journal/calls-at-once.md.
 type limit struct {
-	calls, first, step, most int
-	fixed                    bool
-	timeout                  time.Duration
+	// It begins at first, and goes below that only for fear of the timeout. A stall adds step.
+	calls, least, first, most, step int
+	fixed                           bool
+	timeout                         time.Duration
 
 	samples int
+	// age counts the first rounds. In a round, each of the calls under way ends once.
+	age float64
 	// recent is the average time of a call, and beside the average number under way.
 	recent time.Duration
 	beside float64
-	// usual is the time of a call that does not queue, and best is the lowest that it has been.
+	// usual is the time of a call that does not queue, or 0 while that is being measured. best is the lowest that recent has been.
 	usual, best time.Duration
+	// Unless usual is confirmed by two measurements, it may hold a wait behind other hosts' calls. doubted is the one before.
+	confirmed bool
+	doubted   time.Duration
+	// A measurement has lasted so many rounds of calls, and lowest is its result so far.
+	rounds float64
+	lowest time.Duration
 	// heardAt is when a call last ended, or the present ones began.
 	heardAt, widenedAt time.Duration
 }
 
-func newLimit(most int, timeout time.Duration, fixed bool) limit {
-	l := limit{first: min(firstUntimed, most), step: firstUntimed, most: most, fixed: fixed, timeout: timeout}
+// newLimit keeps within most too. A fixed one stays at its highest.
+func newLimit(given kind.Limits, most int, fixed bool) limit {
+	l := limit{first: firstUntimed, step: firstUntimed, most: min(most, cmp.Or(given.MaxCalls, most)), fixed: fixed, timeout: given.Timeout}
 	if fixed {
-		l.first = most
-	} else if timeout > 0 {
-		l.first, l.step = min(firstTimed, most), 1
+		l.first = l.most
+	} else if l.timeout > 0 {
+		l.first, l.step = firstTimed, 1
 	}
+	l.least = min(max(given.MinCalls, 1), l.most)
+	l.first = min(max(l.first, l.least), l.most)
 	l.calls = l.first
 	return l
 }
@@ -50,37 +69,34 @@ func newLimit(most int, timeout time.Duration, fixed bool) limit {
 // startOver is for a destination that is back from an outage.
 func (l *limit) startOver() { l.calls = min(l.calls, l.first) }
 
-func (l *limit) allowed() time.Duration {
-	allowed := max(slack, 2*l.usual)
-	if l.timeout > 0 {
-		return min(allowed, (l.best+l.timeout)/2)
+func (l *limit) allowed() time.Duration { return min(max(slack, 2*l.usual), l.ceiling()) }
+
+// ceiling keeps calls well within their timeout.
+func (l *limit) ceiling() time.Duration {
+	if l.timeout == 0 {
+		return math.MaxInt64
 	}
-	return allowed
+	return (l.best + l.timeout) / 2
 }
 
-// add counts a call that was answered, and had so many under way as it began.
-func (l *limit) add(took time.Duration, beside int) {
+// add counts a call that was answered, and had so many under way on average.
+func (l *limit) add(took time.Duration, beside float64) {
 	if l.fixed {
 		return
 	}
 	l.samples++
-	weight := min(l.samples, max(fewestSamples, beside))
-	l.recent += (took - l.recent) / time.Duration(weight)
-	l.beside += (float64(beside) - l.beside) / float64(weight)
-	if l.samples <= fewestSamples || l.recent < l.best {
-		l.best = l.recent
-	}
-	switch {
-	case beside <= l.first:
-		l.usual = l.recent // The target may have become slower.
-	case l.recent > l.usual*7/4:
-		l.usual = l.best // Or it was only busy with another host's calls, whose queue this one must not outbid.
-	}
+	weight := min(float64(l.samples), max(fewestSamples, beside))
+	l.recent += time.Duration(float64(took-l.recent) / weight)
+	l.beside += (beside - l.beside) / weight
+	l.learn(beside)
 	allowed := l.allowed()
 	fits := int(min(math.Ceil(l.beside*float64(allowed)/float64(max(l.recent, 1))), float64(l.most)))
 	switch {
+	case l.recent > l.ceiling():
+		l.calls = max(min(l.calls, fits-1), l.least)
 	case l.recent > allowed:
-		l.calls = max(min(l.calls, fits-1), 1)
+		l.calls = min(l.calls, max(fits-1, l.first))
+	case l.age < firstRounds && l.recent > slack/2:
 	case fits > l.calls:
 		l.calls++
 	default:
@@ -88,25 +104,60 @@ func (l *limit) add(took time.Duration, beside int) {
 	}
 }
 
+// learn keeps the usual time. Calls that take longer bring the limit down to the first. If they then stay slow, the target has become so.
+// A host that took others' queue for the usual time would outbid them, and they it. So one that then meets a queue measures again.
+func (l *limit) learn(beside float64) {
+	if l.best = min(cmp.Or(l.best, l.recent), l.recent); l.age < firstRounds {
+		l.usual, l.lowest, l.age = l.recent, l.recent, l.age+1/beside
+		return
+	}
+	l.usual = min(l.usual, l.recent)
+	if !l.confirmed && l.usual > slack/2 && l.recent > l.usual*7/4 {
+		l.doubted, l.usual = l.usual, 0
+	}
+	if l.recent <= l.allowed() || beside > float64(l.first)+0.5 {
+		l.rounds, l.lowest = 0, math.MaxInt64
+		return
+	}
+	if l.rounds, l.lowest = l.rounds+1/beside, min(l.lowest, l.recent); l.rounds >= measuredRounds {
+		l.usual, l.confirmed, l.doubted = l.lowest, (l.lowest-l.doubted).Abs() < l.doubted/4, 0
+	}
+}
+
 // failed counts a call that was not answered.
 func (l *limit) failed(took time.Duration) {
-	if !l.fixed && took > l.allowed() {
-		l.calls = max(l.calls/2, 1)
+	if !l.fixed && took > min(max(slack, 2*l.recent), l.ceiling()) {
+		l.calls = max(l.calls/2, l.least)
 	}
 }
 
 // heedSilence adds no calls to those that have stopped ending.
 func (l *limit) heedSilence(running int, now time.Duration) {
-	if now-l.heardAt > l.allowed() && l.widenedAt < l.heardAt {
+	if now-l.heardAt > max(slack, 2*l.recent) && l.widenedAt < l.heardAt {
 		l.calls = min(l.calls, running)
 	}
 }
 
 // widenIfStalled lets a few more calls go if none has ended for long. Those under way may be slow by their nature.
 func (l *limit) widenIfStalled(now time.Duration) bool {
-	if l.calls == l.most || now-max(l.heardAt, l.widenedAt) < max(shortestStall, min(l.timeout/4, longestStall), l.allowed()) {
+	if l.calls == l.most || now-max(l.heardAt, l.widenedAt) < max(shortestStall, min(l.timeout/4, longestStall), 2*l.recent) {
 		return false
 	}
 	l.calls, l.widenedAt = min(l.calls+l.step, l.most), now
 	return true
+}
+
+// crowd follows how many calls are under way, so that each can tell the average during its own time.
+type crowd struct {
+	calls int
+	// total adds up their times until at. It may wrap around, since only differences count.
+	total, at time.Duration
+}
+
+func (c *crowd) add(calls int, now time.Duration) (total time.Duration) {
+	if now > c.at {
+		c.total, c.at = c.total+time.Duration(c.calls)*(now-c.at), now
+	}
+	c.calls += calls
+	return c.total
 }

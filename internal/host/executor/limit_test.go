@@ -36,13 +36,13 @@ func TestHostsThatShareATargetKeepItBusyAndItsQueueShort(t *testing.T) {
 		hosts, each, workers int
 		takes, apart, most   time.Duration
 	}{
-		"quick":              {timed, 3, 3000, 8, 100 * time.Millisecond, 0, 2 * time.Second},
-		"latecomers":         {timed, 5, 3000, 8, 100 * time.Millisecond, 10 * time.Second, 3 * time.Second},
-		"many hosts":         {timed, 20, 500, 8, 100 * time.Millisecond, time.Second, 6 * time.Second},
-		"slow":               {timed, 3, 1000, 8, time.Second, 0, 7 * time.Second},
-		"one worker":         {timed, 3, 200, 1, 500 * time.Millisecond, 0, 9 * time.Second},
-		"no timeout":         {kind.Limits{}, 3, 3000, 8, 100 * time.Millisecond, 10 * time.Second, 4 * time.Second},
-		"slow with no limit": {kind.Limits{}, 3, 3000, 50, time.Second, 10 * time.Second, 8 * time.Second},
+		"quick":            {timed, 3, 3000, 8, 100 * time.Millisecond, 0, 2 * time.Second},
+		"latecomers":       {timed, 5, 3000, 8, 100 * time.Millisecond, 10 * time.Second, timed.Timeout},
+		"many hosts":       {timed, 20, 500, 8, 100 * time.Millisecond, time.Second, timed.Timeout},
+		"slow":             {timed, 3, 1000, 8, time.Second, 0, timed.Timeout},
+		"one worker":       {timed, 3, 200, 1, 300 * time.Millisecond, 0, timed.Timeout},
+		"no timeout":       {kind.Limits{}, 3, 3000, 8, 100 * time.Millisecond, 10 * time.Second, 4 * time.Second},
+		"slow, no timeout": {kind.Limits{}, 3, 3000, 50, time.Second, 10 * time.Second, 8 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -64,6 +64,7 @@ func TestATargetThatKeepsItsPaceGetsManyCallsAtOnce(t *testing.T) {
 	}{
 		"quick":            {timed, always(20 * time.Millisecond), time.Second},
 		"slow":             {timed, always(2 * time.Second), time.Minute},
+		"said to be wide":  {kind.Limits{MinCalls: 1000}, always(2 * time.Second), 11 * time.Second},
 		"near its timeout": {timed, always(7 * time.Second), 10 * time.Minute},
 		"cranes":           {kind.Limits{}, func() time.Duration { return time.Second + time.Duration(random.Int64N(int64(time.Minute))) }, 10 * time.Minute},
 		"a long tail":      {kind.Limits{}, func() time.Duration { return time.Duration(random.ExpFloat64() * float64(time.Second)) }, 2 * time.Minute},

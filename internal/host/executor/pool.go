@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"cmp"
 	"maps"
 	"sync"
 	"time"
@@ -31,8 +30,7 @@ type Pool struct {
 }
 
 func (p *Pool) newDestination(name string) *destination {
-	most := min(p.each, cmp.Or(p.limits.MaxCalls, p.each))
-	return &destination{pool: p, name: name, limit: newLimit(most, p.limits.Timeout, p.checks || p.executor.Unguarded)}
+	return &destination{pool: p, name: name, limit: newLimit(p.limits, p.each, p.checks || p.executor.Unguarded)}
 }
 
 // enter returns a destination, which is not forgotten until it is left.

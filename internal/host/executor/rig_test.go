@@ -115,6 +115,7 @@ func (j *job) Withdraw() {
 }
 
 func (j *job) Perform() {
+	j.call.Begin()
 	j.call.Do(context.Background(), executor.Performance{Commitment: j.commitment, Call: j.to.do}, func(kind.Result) {
 		j.turn(func() { j.seats.Free(&j.call) })
 		j.owed.Done()

@@ -19,7 +19,7 @@ const (
 type Job interface {
 	// Slot returns its call, and how long its release took to save.
 	Slot() (*Call, time.Duration)
-	// Perform checks that the action may still start, and then calls Do.
+	// Perform checks that the action may still start, and then calls Begin and Do.
 	Perform()
 	// Withdraw comes in place of Perform, and must not block.
 	Withdraw()
@@ -79,18 +79,11 @@ func (d *destination) staff() {
 	switch {
 	case d.ready.Len() == 0 || d.starting:
 	case d.running < d.calls():
-		d.begin()
-		d.starting = true
+		d.running, d.starting = d.running+1, true
 		d.pool.executor.Go(d.run)
 	case !d.expiring:
 		d.expiring = true
 		time.AfterFunc(longestQueue, d.withdrawStale)
-	}
-}
-
-func (d *destination) begin() {
-	if d.running++; d.running == 1 {
-		d.limit.heardAt = d.pool.executor.now()
 	}
 }
 
@@ -117,8 +110,6 @@ func (d *destination) nextJob(first bool) Job {
 	var job Job
 	if d.ready.Len() > 0 && d.running <= d.calls() {
 		job = d.ready.Pop()
-		c, _ := job.Slot()
-		c.beside = d.running
 	} else {
 		d.running--
 	}

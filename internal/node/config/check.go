@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/pki"
@@ -164,8 +165,8 @@ func (t Target) check(name string) error {
 	if t.Timeout < 0 {
 		mistakes = append(mistakes, fmt.Errorf("the timeout of target %q is negative", name))
 	}
-	if t.MaxCalls < 0 {
-		mistakes = append(mistakes, fmt.Errorf("the max_calls of target %q is negative", name))
+	if !(kind.Limits{MinCalls: t.MinCalls, MaxCalls: t.MaxCalls}).Valid() {
+		mistakes = append(mistakes, fmt.Errorf("the min_calls and max_calls of target %q must not be negative, nor the first above the second", name))
 	}
 	if slices.ContainsFunc(t.TryLater, func(status int) bool { return status < 400 || status > 599 }) {
 		mistakes = append(mistakes, fmt.Errorf("the try_later of target %q takes only statuses from 400 to 599", name))

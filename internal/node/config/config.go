@@ -104,6 +104,8 @@ type Target struct {
 	// Timeout is how long a call may go unanswered before it is in doubt.
 	// It defaults to DefaultTimeout.
 	Timeout time.Duration `yaml:"timeout,omitempty"`
+	// MinCalls is how many calls at once each of its destinations can surely take from each host.
+	MinCalls int `yaml:"min_calls,omitempty"`
 	// MaxCalls caps each host's calls at once to each of the target's destinations.
 	MaxCalls int `yaml:"max_calls,omitempty"`
 	// QuoteKey sends Idempotency-Key as a quoted string.

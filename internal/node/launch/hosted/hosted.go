@@ -14,7 +14,7 @@ func WithLog(listed map[string]config.Target, kinds []tessel.Hostable) []tessel.
 	for name, target := range listed {
 		targets[name] = builtin.Target{
 			URL: target.URL, CheckURL: target.CheckURL, Timeout: target.Timeout, QuoteKey: target.QuoteKey, ReuseConnections: target.ReuseConnections,
-			MaxCalls: target.MaxCalls, TryLater: target.TryLater, CancelOn: target.CancelOn, Repeat: config.Repeats[target.Repeat], Counts: target.URL == config.CounterURL,
+			MinCalls: target.MinCalls, MaxCalls: target.MaxCalls, TryLater: target.TryLater, CancelOn: target.CancelOn, Repeat: config.Repeats[target.Repeat], Counts: target.URL == config.CounterURL,
 		}
 	}
 	return append([]tessel.Hostable{builtin.Log(targets)}, kinds...)
