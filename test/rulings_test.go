@@ -144,7 +144,7 @@ func TestAFileThatRulesOnAReusedKeyCanBeRunAgain(t *testing.T) {
 		w.WriteHeader(status)
 	}))
 	defer target.Close()
-	s := startSiteWith(t, map[string]config.Target{"crane": {URL: target.URL}})
+	s := startSiteWith(t, map[string]config.Target{"crane": {URL: target.URL, CancelOn: []int{400}}})
 	for _, call := range []struct {
 		status int
 		ends   func(tesselv1.CommitmentState) bool
