@@ -41,7 +41,7 @@ const evictionSample = 6
 // trim ends a batch, and drops rows that have not been set lately.
 func (c *cache[V]) trim(bytes int) {
 	c.now++
-	for c.rows.Len() > bytes/c.rows.BytesPerKey() {
+	for c.rows.Len() > max(bytes, 0)/c.rows.BytesPerKey() {
 		c.rows.Delete(c.stalest())
 	}
 }

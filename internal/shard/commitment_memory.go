@@ -7,9 +7,10 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
-// mostOpenBytes holds some 3,000 commitments, which is far more than a busy shard has under way. A backlog is left to the tables.
+// mostOpenBytes holds some 2,500 commitments, which is far more than a busy shard has under way. A backlog is left to the tables.
 const mostOpenBytes = 2 << 20
 
 // mostHeldBytes is the largest row that is held, so that one large promise does not put many others out.
@@ -17,6 +18,7 @@ const mostHeldBytes = 4 << 10
 
 // openCommitments is a bounded table of the unsettled commitments that were changed last. A nil one holds nothing.
 type openCommitments struct {
+	// held is by id. Only a faulty host gives two subjects the same, and then one puts the other out.
 	held        cache[*heldRecord]
 	bytes, room int
 	// retired have left the table, but a draft may still point into them.
@@ -27,39 +29,55 @@ type openCommitments struct {
 type heldRecord struct {
 	recordParts
 	encoded []byte
+	// room takes a usual encoding, so that one prefetch brings the whole record.
+	room [heldRoom]byte
 }
 
-func (r *heldRecord) bytes() int { return int(unsafe.Sizeof(*r)) + cap(r.encoded) }
+const heldRoom = 256
+
+func (r *heldRecord) bytes() int {
+	if len(r.encoded) > heldRoom {
+		return int(unsafe.Sizeof(*r)) + cap(r.encoded)
+	}
+	return int(unsafe.Sizeof(*r))
+}
 
 var heldRecords = sync.Pool{New: func() any { return new(heldRecord) }}
 
-// get returns nil unless the row with this key is held.
-func (t *openCommitments) get(key rowKey) *heldRecord {
+// get returns nil unless the commitment is held.
+func (t *openCommitments) get(subject, id string) *heldRecord {
 	if t == nil || t.bytes == 0 {
 		return nil
 	}
-	if held := t.held.get(hashmap.Of(key)); held != nil {
+	if held := t.held.get(hashmap.OfString(id)); held != nil && (*held).commitment.Subject == subject {
 		return *held
 	}
 	return nil
 }
 
+// prefetch starts to fetch a record, which has mostly left the processor's cache by the time that its call ends.
+func (t *openCommitments) prefetch(id hashmap.Print) {
+	if held := t.held.get(id); held != nil {
+		prefetch.Value(*held)
+	}
+}
+
 // keep holds a copy of a row that has just been written, if it fits.
-func (t *openCommitments) keep(key rowKey, encoded []byte) {
-	name := hashmap.Of(key)
+func (t *openCommitments) keep(id string, encoded []byte) {
+	name := hashmap.OfString(id)
 	t.retire(name)
 	if len(encoded) > min(t.room, mostHeldBytes) {
 		return
 	}
 	r := heldRecords.Get().(*heldRecord)
-	r.recordParts, r.encoded = recordParts{}, append(r.encoded[:0], encoded...)
+	r.recordParts, r.encoded = recordParts{}, append(r.room[:0], encoded...)
 	r.decode(r.encoded)
 	t.held.set(name, r)
 	t.bytes += r.bytes()
 	t.evict()
 }
 
-func (t *openCommitments) drop(key rowKey) { t.retire(hashmap.Of(key)) }
+func (t *openCommitments) drop(id string) { t.retire(hashmap.OfString(id)) }
 
 func (t *openCommitments) retire(name hashmap.Print) {
 	if held := t.held.get(name); held != nil {

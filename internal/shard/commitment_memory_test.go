@@ -125,12 +125,24 @@ func TestTheCommitmentsInMemoryAreBounded(t *testing.T) {
 	for n := range 10 {
 		var opens changes
 		for i := range 500 {
-			opens = append(opens, plain(fmt.Sprint("c", i)))
+			opens = append(opens, plain(fmt.Sprint("c", n, "-", i)))
 		}
 		r.ok(r.begin(fmt.Sprint("site/job/many", n), runA, opens...))
 	}
-	require.InDelta(t, 3000, inMemory(), 1000)
+	require.InDelta(t, 2500, inMemory(), 1000)
 	r.cacheBytes = 0
 	r.tick()
 	require.Zero(t, inMemory())
+}
+
+func TestTwoSubjectsCommitmentsMayShareAnID(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA, plain("c")))
+	r.ok(r.begin(other, runA, plain("c"), st.Release("c")))
+	r.ok(r.change(job, st.Release("c")))
+	r.ok(r.change(other, st.Settle("c", fulfilled, byReport)))
+	for subject, want := range map[string]tesselv1.CommitmentState{job: open, other: fulfilled} {
+		answer, _ := r.ask(askCommitment(subject, "c"))
+		require.Equal(t, want, answer.GetCommitment().State)
+	}
 }

@@ -15,11 +15,10 @@ type commitmentReader struct {
 
 // find returns nil if there is no such commitment.
 func (r commitmentReader) find(subject, id string) *commitment.Record {
-	key := keyRoom().commitment(subject, id)
-	if held := r.open.get(key); held != nil {
+	if held := r.open.get(subject, id); held != nil {
 		return decode[commitment.Record](held.encoded)
 	}
-	return readRow[commitment.Record](r.rows, key)
+	return readRow[commitment.Record](r.rows, keyRoom().commitment(subject, id))
 }
 
 // named returns a commitment that an index or an inbox item names.

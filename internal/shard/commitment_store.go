@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // commitmentStore makes every write of commitments and their indexes. It keeps the open ones in memory too, and writes
@@ -19,18 +20,20 @@ type commitmentStore struct {
 	retries *retryIndex
 }
 
-// expect is a hint that a commitment will be changed shortly.
-func (s *commitmentStore) expect(subject, id string) {
+// expect is a hint that a commitment will be changed shortly. It returns what openCommitments.prefetch needs, a little later.
+func (s *commitmentStore) expect(subject, id string) hashmap.Print {
 	s.out.out.Expect(s.out.lendKey(keyRoom().commitment(subject, id)))
+	name := hashmap.OfString(id)
+	s.open.held.rows.Expect(name)
+	return name
 }
 
 // borrow is find without a copy. The record must not be changed, and is good until the next draft.
 func (s *commitmentStore) borrow(subject, id string, room *recordRoom) *commitment.Record {
-	key := keyRoom().commitment(subject, id)
-	if held := s.open.get(key); held != nil {
+	if held := s.open.get(subject, id); held != nil {
 		return &held.record
 	}
-	if encoded, found := s.rows.get(key); found {
+	if encoded, found := s.rows.get(keyRoom().commitment(subject, id)); found {
 		return room.records.take().decode(encoded)
 	}
 	return nil
@@ -64,9 +67,9 @@ func (s *commitmentStore) store(h *head, before, after *commitment.Record) {
 	c := after.Commitment
 	key, id := keyRoom().commitment(h.subject, c.Id), []byte(c.Id)
 	if encoded := s.out.write(key, after); isUnsettled(after) {
-		s.open.keep(key, encoded)
+		s.open.keep(c.Id, encoded)
 	} else {
-		s.open.drop(key)
+		s.open.drop(c.Id)
 		s.applied.Settled = append(s.applied.Settled, subject.HashOf(c.Id))
 	}
 	if before == nil {
@@ -85,9 +88,8 @@ func (s *commitmentStore) store(h *head, before, after *commitment.Record) {
 
 // amend stores a record whose change no index shows. It leaves memory, since a sweep may amend any number.
 func (s *commitmentStore) amend(row *commitment.Record) {
-	key := keyRoom().commitment(row.Commitment.Subject, row.Commitment.Id)
-	s.out.write(key, row)
-	s.open.drop(key)
+	s.out.write(keyRoom().commitment(row.Commitment.Subject, row.Commitment.Id), row)
+	s.open.drop(row.Commitment.Id)
 }
 
 // amendUnsettled amends each of a subject's unsettled commitments that change reports to have changed.

@@ -37,6 +37,8 @@ type preparedStep struct {
 	hash        chain.Hash
 	entry       *tesselv1.Entry
 	undecodable error
+	// changed is the print of the first commitment that it changes, or zero.
+	changed hashmap.Print
 }
 
 func (s *preparedStep) hashable() bool        { return len(s.PreviousHash) == len(s.hash) }
@@ -57,6 +59,9 @@ func (m *Machine) decodeAhead(commands [][]byte) []*decoded {
 	for i, next := range list {
 		if i+windowCommands < len(commands) {
 			prefetch.Bytes(commands[i+windowCommands])
+		}
+		if changed := next.prepared.changed; changed != (hashmap.Print{}) {
+			m.commitments.open.prefetch(changed)
 		}
 		switch s := &next.prepared; {
 		case s.Step == nil || !s.hashable():
@@ -106,6 +111,6 @@ func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *entryDecoder)
 		m.lanes.rows.Expect(hashmap.OfString(id.Name))
 	}
 	if changes := s.entry.Commitments; len(changes) > 0 {
-		m.commitments.expect(step.Subject, changes[0].Id)
+		s.changed = m.commitments.expect(step.Subject, changes[0].Id)
 	}
 }
