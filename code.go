@@ -2,6 +2,8 @@ package tessel
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/limits"
@@ -9,6 +11,14 @@ import (
 
 // code is what a host of the kind tells its site, so that it is given only subjects that it can read.
 func (k *Kind[S]) code() *tesselv1.KindCode {
+	code := k.forms()
+	if code.Commands = slices.Sorted(maps.Keys(k.commands)); code.SizeVT() > limits.DefinitionBytes {
+		code.Commands = nil
+	}
+	return code
+}
+
+func (k *Kind[S]) forms() *tesselv1.KindCode {
 	return &tesselv1.KindCode{Name: k.name, Reads: k.reads, Writes: k.writes}
 }
 
@@ -19,7 +29,7 @@ func declare[S, T any](k *Kind[S], s *schema[T]) {
 	for _, name := range s.names {
 		k.reads.Add(action, name, s.newest())
 	}
-	if k.code().SizeVT() > limits.DefinitionBytes {
+	if k.forms().SizeVT() > limits.DefinitionBytes {
 		k.must(fmt.Errorf("with %s, the names of its events and actions take over %d bytes", s, limits.DefinitionBytes))
 	}
 }

@@ -43,6 +43,14 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The clock of {{ $labels.instance }} is far from its site's"}
+      - alert: TesselCredentialExpiring
+        expr: min by (site) (tessel_credential_expiry_seconds) < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A credential in {{ $labels.site }} ends within 30 days"}
+      - alert: TesselCredentialAboutToExpire
+        expr: min by (site) (tessel_credential_expiry_seconds) < 3 * 86400
+        labels: {severity: page}
+        annotations: {summary: "A credential in {{ $labels.site }} ends within 3 days"}
       - alert: TesselDiskTrouble
         expr: tessel_disk_trouble > 0
         for: 1m

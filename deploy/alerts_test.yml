@@ -49,6 +49,18 @@ tests:
         exp_alerts:
           - exp_labels: {site: east, kind: log, action: lamp, severity: ticket}
             exp_annotations: {summary: Calls or checks of log/lamp fail on tractors of east}
+  - name: a credential has ten days left
+    interval: 1m
+    input_series:
+      - {series: 'tessel_credential_expiry_seconds{site="east", instance="s1"}', values: 864000-60x10}
+      - {series: 'tessel_credential_expiry_seconds{site="west", instance="w1"}', values: 8640000-60x10}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: TesselCredentialAboutToExpire}
+      - eval_time: 5m
+        alertname: TesselCredentialExpiring
+        exp_alerts:
+          - exp_labels: {site: east, severity: ticket}
+            exp_annotations: {summary: A credential in east ends within 30 days}
   - name: the only server that runs has an empty disk, and so has one of a sound site
     interval: 1m
     input_series:

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"io"
 	"os"
 	"os/exec"
@@ -40,7 +41,9 @@ func TestNoFaultOfTheLogsReaderStallsOrEndsAServer(t *testing.T) {
 			for _, server := range s.Servers {
 				require.NoError(t, server.Start())
 			}
-			require.NoError(t, s.AwaitReady(t.Context()))
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			require.NoError(t, s.AwaitReady(ctx))
 			require.NoError(t, s.sendOne(binaryAppend(1, eventOf(10))))
 		})
 	}

@@ -94,7 +94,9 @@ type KindCode struct {
 	// The newest version that it reads of each event and action, under each of their names. It reads all earlier ones.
 	Reads []*Form `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
 	// The version that it writes of each.
-	Writes        []*Form `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	Writes []*Form `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	// Its commands, under each of their names, in order. Empty if the host does not say.
+	Commands      []string `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *KindCode) GetReads() []*Form {
 func (x *KindCode) GetWrites() []*Form {
 	if x != nil {
 		return x.Writes
+	}
+	return nil
+}
+
+func (x *KindCode) GetCommands() []string {
+	if x != nil {
+		return x.Commands
 	}
 	return nil
 }
@@ -372,16 +381,17 @@ var File_tessel_v1_code_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_code_proto_rawDesc = "" +
 	"\n" +
-	"\x14tessel/v1/code.proto\x12\ttessel.v1\"a\n" +
+	"\x14tessel/v1/code.proto\x12\ttessel.v1\x1a\x15tessel/v1/since.proto\"a\n" +
 	"\x04Code\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12)\n" +
-	"\x05kinds\x18\x03 \x03(\v2\x13.tessel.v1.KindCodeR\x05kinds\"\x8b\x01\n" +
+	"\x05kinds\x18\x03 \x03(\v2\x13.tessel.v1.KindCodeR\x05kinds\"\xb1\x01\n" +
 	"\bKindCode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\treads_all\x18\x02 \x01(\bR\breadsAll\x12%\n" +
 	"\x05reads\x18\x03 \x03(\v2\x0f.tessel.v1.FormR\x05reads\x12'\n" +
-	"\x06writes\x18\x04 \x03(\v2\x0f.tessel.v1.FormR\x06writes\"L\n" +
+	"\x06writes\x18\x04 \x03(\v2\x0f.tessel.v1.FormR\x06writes\x12$\n" +
+	"\bcommands\x18\x05 \x03(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\bcommands\"L\n" +
 	"\x04Form\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x16\n" +
@@ -436,6 +446,7 @@ func file_tessel_v1_code_proto_init() {
 	if File_tessel_v1_code_proto != nil {
 		return
 	}
+	file_tessel_v1_since_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

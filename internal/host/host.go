@@ -43,6 +43,8 @@ type Config struct {
 	Memory  Memory
 	// Format returns the newest that the site accepts. It must be quick. Nil means this version's.
 	Format func() uint32
+	// HostOfCommand names a host of the site that has a kind's command, or returns "". It may be nil.
+	HostOfCommand func(kind, command string) string
 	// Cores may be nil.
 	Cores env.Cores
 	// Build names the program, so that a subject which killed one is tried on another.
@@ -87,9 +89,10 @@ type Stats struct {
 
 // Host runs subjects. It is safe for concurrent use.
 type Host struct {
-	self    *tesselv1.Host
-	cluster Cluster
-	format  func() uint32
+	self          *tesselv1.Host
+	cluster       Cluster
+	format        func() uint32
+	hostOfCommand func(kind, command string) string
 	// provisional is nil unless the cluster is one.
 	provisional Provisional
 	clock       env.Clock
@@ -149,7 +152,7 @@ type Host struct {
 // New starts a host.
 func New(config Config) *Host {
 	h := &Host{
-		self: config.Self, cluster: config.Cluster, format: config.Format, clock: config.Clock,
+		self: config.Self, cluster: config.Cluster, format: config.Format, hostOfCommand: config.HostOfCommand, clock: config.Clock,
 		log:   cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		kinds: map[string]*hostedKind{},
 		memory: Memory{

@@ -153,6 +153,10 @@ func (a *incarnation) stepRequest() bool {
 }
 
 func (a *incarnation) decideRequest(r *request, place *corePlace) {
+	if refused := a.belongsElsewhere(r.send.Command); refused != nil {
+		a.refuse(r, refused)
+		return
+	}
 	f := a.draftStep(r)
 	f.request = r
 	place.setComputing(true)

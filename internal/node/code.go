@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -88,6 +89,27 @@ func codeWarnings(view *membership.View, tractors []*tesselv1.TractorStatus) (wa
 		first := behind[0]
 		warnings = append(warnings, fmt.Sprintf("%d tractors cannot run their subjects until they get newer code, such as %s (%s): %s",
 			len(behind), first.Name, cmp.Or(first.Subject, "no subject"), first.CannotRead))
+	}
+	return warnings
+}
+
+// commandWarnings names, for each kind, a host that lacks a command which another has.
+func commandWarnings(view *membership.View) (warnings []string) {
+	hosts, warned := slices.Sorted(maps.Keys(view.Heard)), map[string]bool{}
+	for _, having := range hosts {
+		for _, code := range view.Heard[having].GetCode().GetKinds() {
+			for _, other := range hosts {
+				if warned[code.Name] || !view.Mixed(code.Name) {
+					break
+				}
+				its := view.Heard[other].GetCode().Kind(code.Name)
+				if i := slices.IndexFunc(code.Commands, func(command string) bool { return kind.LacksCommand(its, command) }); i >= 0 {
+					warned[code.Name] = true
+					warnings = append(warnings, fmt.Sprintf("the hosts of the kind %s differ: %s lacks the command %q, which %s has; finish the deployment, or rename one of the kinds",
+						code.Name, other, code.Commands[i], having))
+				}
+			}
+		}
 	}
 	return warnings
 }

@@ -25,7 +25,7 @@ func TestAServerThatStopsGivesWaitingCallersTheirReceipts(t *testing.T) {
 		slow, answered := []errand{{Name: "slow", Takes: 20 * time.Second}}, make(chan struct{})
 		go func() {
 			defer close(answered)
-			receipt, err := site.Direct("s1").Send(t.Context(), &tesselv1.SendRequest{
+			receipt, err := site.Direct("s1").Send(within(t, 2*time.Minute), &tesselv1.SendRequest{
 				Subject: "s/errand/a", Command: "ask", Data: []byte(`[{"Takes":20000000000}]`), AwaitSettlementMs: 60_000,
 			})
 			if assert.NoError(t, err) && assert.Len(t, receipt.Settlements, 1) {

@@ -133,6 +133,10 @@ func (n *lifetime) run(replicas reconciler.Replicas) {
 	n.parts.AddStop(n.upkeep.Close)
 	n.spawn(n.followRoom)
 	n.spawn(n.announceUnreadable)
+	n.spawn(n.announceExpiry)
+	if n.cfg.isServer() {
+		n.spawn(n.roster.RelayCommands)
+	}
 	n.spawn(n.clock.Run)
 	n.mesh.Start()
 }
@@ -189,7 +193,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.inquiries = &inquiries{node: n}
 	n.host = host.New(host.Config{
 		Inquire: n.inquiries.ask, Build: kind.Describe(nil).Build, MarkTrial: markTrial, Replicas: replicas, Cores: cfg.Env.Cores,
-		Format: n.roster.Format,
+		Format: n.roster.Format, HostOfCommand: func(kind, command string) string { return n.roster.View().HostOfCommand(kind, command) },
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
 	})

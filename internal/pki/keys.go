@@ -20,8 +20,8 @@ import (
 
 const (
 	reloadEvery = 2 * time.Second
-	// warnBefore is how long before its credential expires a process says so, once a day.
-	warnBefore   = 30 * 24 * time.Hour
+	// WarnBefore is how long before its credential expires a process says so, once a day.
+	WarnBefore   = 30 * 24 * time.Hour
 	maxFileBytes = 16 << 20
 )
 
@@ -175,7 +175,7 @@ func (k *Keys) Follow(ctx context.Context, log *slog.Logger) {
 			log.Error("keeping the earlier credential or revocations", "error", err)
 		}
 		now, expiry := k.env.Clock.Now(), k.current.Load().own.Leaf.NotAfter
-		if expiry.Sub(now) < warnBefore && now.Sub(warned) > 24*time.Hour {
+		if expiry.Sub(now) < WarnBefore && now.Sub(warned) > 24*time.Hour {
 			warned = now
 			log.Warn("this process's credential must be replaced", "expires", expiry)
 		}

@@ -29,7 +29,7 @@ func (m Member) Role() string {
 	return strings.ToLower(m.Class.String())
 }
 
-// Mixed reports whether the hosts of a kind differ in what they read. Only then do a subject's needs decide where it runs.
+// Mixed reports whether the hosts of a kind differ in what they read, or in their commands. Only then does that decide where a subject runs.
 func (v *View) Mixed(kindName string) bool { return v.mixedKinds != nil && v.mixedKinds()[kindName] }
 
 func (v *View) findMixedKinds() map[string]bool {
@@ -38,7 +38,7 @@ func (v *View) findMixedKinds() map[string]bool {
 		for _, code := range member.GetCode().GetKinds() {
 			if other := first[code.Name]; other == nil {
 				first[code.Name] = code
-			} else if other.ReadsAll != code.ReadsAll || !slices.EqualFunc(other.Reads, code.Reads, sameForm) {
+			} else if other.ReadsAll != code.ReadsAll || !slices.EqualFunc(other.Reads, code.Reads, sameForm) || !slices.Equal(other.Commands, code.Commands) {
 				mixed[code.Name] = true
 			}
 		}
@@ -57,10 +57,14 @@ func (m Member) CannotRead(kindName string, needs kind.Forms) string {
 
 // Readers is the view without the hosts that cannot read a subject, for choosing where it runs.
 func (v *View) Readers(kindName string, needs kind.Forms) *View {
-	readers := *v
-	readers.Heard = maps.Clone(v.Heard)
-	maps.DeleteFunc(readers.Heard, func(_ string, member Member) bool { return member.CannotRead(kindName, needs) != "" })
-	return &readers
+	return v.without(func(m Member) bool { return m.CannotRead(kindName, needs) != "" })
+}
+
+func (v *View) without(unfit func(Member) bool) *View {
+	rest := *v
+	rest.Heard = maps.Clone(v.Heard)
+	maps.DeleteFunc(rest.Heard, func(_ string, member Member) bool { return unfit(member) })
+	return &rest
 }
 
 // For narrows the view to the hosts that can read a subject. It calls ask, which is given a query for the subject's shard,

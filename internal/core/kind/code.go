@@ -25,6 +25,12 @@ func Describe(kinds []Hosted) *tesselv1.Code {
 	return code
 }
 
+// LacksCommand reports whether code is known not to have a command.
+func LacksCommand(code *tesselv1.KindCode, command string) bool {
+	_, has := slices.BinarySearch(code.GetCommands(), command)
+	return !has && len(code.GetCommands()) > 0
+}
+
 // build names the executable. A commit alone would not tell apart builds of a changed tree, or outside a repository.
 var build = sync.OnceValue(func() string {
 	name := "unknown"

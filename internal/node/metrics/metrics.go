@@ -30,7 +30,9 @@ type Server struct {
 	Skew     func() time.Duration
 	// Unreadable counts the subjects that no host can read.
 	Unreadable func() int64
-	Status     func(context.Context) *tesselv1.SiteStatus
+	// Expiry is the first end of a credential in the site. It has no holder without TLS.
+	Expiry func() (holder string, ends time.Time)
+	Status func(context.Context) *tesselv1.SiteStatus
 	// Owed counts nothing for a shard that the server does not lead.
 	Owed func(shard uint32) shard.Owed
 	// OnBoard lists the troubles of linked tractors' actions.
@@ -69,6 +71,9 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 		unknown = 1
 	}
 	out.gauge("site_unknown", "1 while this server has no map of its site.", unknown)
+	if holder, ends := s.Expiry(); holder != "" {
+		out.gauge("credential_expiry_seconds", "How long until the first credential of the site's processes and connected callers ends.", int64((time.Until(ends) + s.Skew()).Seconds()))
+	}
 	s.shards(out, status)
 	s.hosts(out, status)
 	s.breakers(out, status)

@@ -10,6 +10,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -75,7 +76,9 @@ type Dispatcher struct {
 	patrolled atomic.Int64
 	readings  readings
 	unhosted  refusal.Recent
-	lookups   lookups
+	// kinds is the set of those that any host has had since this process started.
+	kinds   sync.Map
+	lookups lookups
 }
 
 // New starts a dispatcher.
@@ -130,8 +133,7 @@ func (d *Dispatcher) Wake(id string) {
 	}
 	// If there is no room, the leader's sweep makes up for it.
 	d.lookups.add(id, func() {
-		at, refused := d.place(id)
-		d.notePlacing(id, refused)
+		at, _ := d.place(id, "")
 		d.signal(id, at, membership.WakeChannel, d.Host.Wake)
 	})
 }
@@ -161,6 +163,7 @@ func (d *Dispatcher) watch(ctx context.Context) {
 	defer patrol.Stop()
 	var retry <-chan time.Time
 	_, changed := d.Roster.Watch()
+	d.noteKinds()
 	for {
 		select {
 		case <-ctx.Done():
@@ -177,6 +180,7 @@ func (d *Dispatcher) watch(ctx context.Context) {
 		case <-changed:
 			_, changed = d.Roster.Watch()
 			d.readings.forgetSilent(d.Roster.View())
+			d.noteKinds()
 		}
 		for _, desk := range d.desks {
 			desk.review()
@@ -227,7 +231,7 @@ func (d *Dispatcher) lookUp(v visit) {
 	queued := d.lookups.add(v.req.Subject, func() {
 		at, refused := spot{}, errSlowLookups
 		if d.Clock.Uptime()-arrived < workTime {
-			at, refused = d.place(v.req.Subject)
+			at, refused = d.place(v.req.Subject, v.req.Command)
 		}
 		d.goTo(at, refused, v)
 	})

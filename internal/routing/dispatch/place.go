@@ -30,8 +30,19 @@ func (d *Dispatcher) cachedHolder(id string) *tesselv1.Host {
 }
 
 // place may read the disk. It is the leader's answer to where a subject runs.
-// A wrong answer costs an attempt: the shard lets only one host write.
-func (d *Dispatcher) place(id string) (spot, *tesselv1.Refusal) {
+// A wrong answer costs an attempt: the shard lets only one host write. A wake has no command.
+func (d *Dispatcher) place(id, command string) (at spot, refused *tesselv1.Refusal) {
+	at, refused = d.choosePlace(id, command)
+	// A caller's mistake in the name of a kind is only the caller's business.
+	if !refusal.Is(refused, refusal.NoHost) {
+		d.unhosted.Forget(id)
+	} else if command == "" || d.wasInUse(id) {
+		d.unhosted.Note(id, refused.Reason, d.Clock.Uptime())
+	}
+	return at, refused
+}
+
+func (d *Dispatcher) choosePlace(id, command string) (spot, *tesselv1.Refusal) {
 	shard := subject.Shard(id, len(d.desks))
 	authority, err := d.Leader.Authority(shard, id)
 	if err != nil {
@@ -66,6 +77,7 @@ func (d *Dispatcher) place(id string) (spot, *tesselv1.Refusal) {
 		d.Leader.Propose(shard, [][]byte{pb.Encode(&pb.Command{Command: &pb.Command_Takeover{Takeover: unpin}})}, func([]*pb.Result) {})
 		return spot{}, refusal.New(refusal.Moving, "%s", unpin.Reason)
 	}
+	view = view.Handlers(id, parsed.Kind, command)
 	// Running on the leader saves each step a hop.
 	if view.Takes(d.Roster.Name(), parsed.Kind) {
 		return spot{host: d.Roster.Name()}, nil

@@ -2,19 +2,28 @@ package dispatch
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
-// notePlacing takes the refusal, which may be nil, for a subject that has work pending.
-func (d *Dispatcher) notePlacing(id string, refused *tesselv1.Refusal) {
-	if refusal.Is(refused, refusal.NoHost) {
-		d.unhosted.Note(id, refused.Reason, d.Clock.Uptime())
-	} else {
-		d.unhosted.Forget(id)
+func (d *Dispatcher) noteKinds() {
+	for _, member := range d.Roster.View().Heard {
+		for _, kind := range member.GetKinds() {
+			d.kinds.LoadOrStore(kind, nil)
+		}
 	}
 }
 
-// Stalled counts the subjects that have work pending, and no host for their kind.
+// wasInUse reports whether a subject has a journal, or its kind has had a host.
+func (d *Dispatcher) wasInUse(id string) bool {
+	parsed, _ := subject.Parse(id)
+	if _, hosted := d.kinds.Load(parsed.Kind); hosted {
+		return true
+	}
+	authority, _ := d.Leader.Authority(subject.Shard(id, len(d.desks)), id)
+	return authority.GetEpoch() > 0
+}
+
+// Stalled counts the subjects that were wanted lately, and have no host for their kind.
 func (d *Dispatcher) Stalled() *tesselv1.Stalled {
 	stalled := new(tesselv1.Stalled)
 	stalled.NotRunning, stalled.NotRunningExample = d.unhosted.Summary(d.Clock.Uptime())
