@@ -104,9 +104,12 @@ type Presence struct {
 	History    *HistoryReport         `protobuf:"bytes,160,opt,name=history,proto3" json:"history,omitempty"`
 	Unreadable []*tesselv1.Unreadable `protobuf:"bytes,78,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// Of the shards that it leads, its own disk, and the continuous backup if it takes that.
-	Archive       *tesselv1.ArchiveStatus `protobuf:"bytes,170,opt,name=archive,proto3" json:"archive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Archive *tesselv1.ArchiveStatus `protobuf:"bytes,170,opt,name=archive,proto3" json:"archive,omitempty"`
+	// From a server, since workers do not hear each other.
+	WorkerCommands []*WorkerCommands `protobuf:"bytes,80,rep,name=worker_commands,json=workerCommands,proto3" json:"worker_commands,omitempty"`
+	Expiry         *Expiry           `protobuf:"bytes,79,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Presence) Reset() {
@@ -454,6 +457,134 @@ func (x *Presence) GetArchive() *tesselv1.ArchiveStatus {
 	return nil
 }
 
+func (x *Presence) GetWorkerCommands() []*WorkerCommands {
+	if x != nil {
+		return x.WorkerCommands
+	}
+	return nil
+}
+
+func (x *Presence) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+// WorkerCommands is a kind's commands, and one of the workers that have just those.
+type WorkerCommands struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Kind          string                 `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Commands      []string               `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerCommands) Reset() {
+	*x = WorkerCommands{}
+	mi := &file_tessel_cluster_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerCommands) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerCommands) ProtoMessage() {}
+
+func (x *WorkerCommands) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerCommands.ProtoReflect.Descriptor instead.
+func (*WorkerCommands) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WorkerCommands) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *WorkerCommands) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *WorkerCommands) GetCommands() []string {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
+// Expiry is the first end of a credential that a process knows of.
+type Expiry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	UnixSeconds   int64                  `protobuf:"varint,2,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_tessel_cluster_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Expiry) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Expiry) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
+}
+
 type ShardUpgrade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest that the shard has applied.
@@ -466,7 +597,7 @@ type ShardUpgrade struct {
 
 func (x *ShardUpgrade) Reset() {
 	*x = ShardUpgrade{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[1]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +609,7 @@ func (x *ShardUpgrade) String() string {
 func (*ShardUpgrade) ProtoMessage() {}
 
 func (x *ShardUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[1]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +622,7 @@ func (x *ShardUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUpgrade.ProtoReflect.Descriptor instead.
 func (*ShardUpgrade) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{1}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardUpgrade) GetFormat() uint32 {
@@ -521,7 +652,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[2]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +664,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[2]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +677,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ask) GetTicket() *Ticket {
@@ -584,7 +715,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[3]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +727,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[3]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +740,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{3}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ticket) GetShard() uint32 {
@@ -645,7 +776,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[4]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +788,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[4]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +801,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetTicket() *Ticket {
@@ -709,7 +840,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +852,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +865,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Forward) GetTicket() *Ticket {
@@ -781,7 +912,7 @@ type Return struct {
 
 func (x *Return) Reset() {
 	*x = Return{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +924,7 @@ func (x *Return) String() string {
 func (*Return) ProtoMessage() {}
 
 func (x *Return) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +937,7 @@ func (x *Return) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Return.ProtoReflect.Descriptor instead.
 func (*Return) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Return) GetTicket() *Ticket {
@@ -868,7 +999,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1011,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1024,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Rescue) GetNonce() uint64 {
@@ -970,7 +1101,7 @@ type Stranger struct {
 
 func (x *Stranger) Reset() {
 	*x = Stranger{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1113,7 @@ func (x *Stranger) String() string {
 func (*Stranger) ProtoMessage() {}
 
 func (x *Stranger) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1126,7 @@ func (x *Stranger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stranger.ProtoReflect.Descriptor instead.
 func (*Stranger) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stranger) GetName() string {
@@ -1022,7 +1153,7 @@ type Abandonments struct {
 
 func (x *Abandonments) Reset() {
 	*x = Abandonments{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1165,7 @@ func (x *Abandonments) String() string {
 func (*Abandonments) ProtoMessage() {}
 
 func (x *Abandonments) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1178,7 @@ func (x *Abandonments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonments.ProtoReflect.Descriptor instead.
 func (*Abandonments) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Abandonments) GetUnixMs() []int64 {
@@ -1071,7 +1202,7 @@ type RescueReport struct {
 
 func (x *RescueReport) Reset() {
 	*x = RescueReport{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1214,7 @@ func (x *RescueReport) String() string {
 func (*RescueReport) ProtoMessage() {}
 
 func (x *RescueReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1227,7 @@ func (x *RescueReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueReport.ProtoReflect.Descriptor instead.
 func (*RescueReport) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RescueReport) GetNonce() uint64 {
@@ -1148,7 +1279,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1291,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1304,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Inquiry) GetNonce() uint64 {
@@ -1255,7 +1386,7 @@ type Lifetimes struct {
 
 func (x *Lifetimes) Reset() {
 	*x = Lifetimes{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[12]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1398,7 @@ func (x *Lifetimes) String() string {
 func (*Lifetimes) ProtoMessage() {}
 
 func (x *Lifetimes) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[12]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1411,7 @@ func (x *Lifetimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifetimes.ProtoReflect.Descriptor instead.
 func (*Lifetimes) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lifetimes) GetOwn() []uint64 {
@@ -1322,7 +1453,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xb0\x10\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xbd\x11\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1379,7 +1510,9 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18N \x03(\v2\x15.tessel.v1.UnreadableR\n" +
 	"unreadable\x123\n" +
-	"\aarchive\x18\xaa\x01 \x01(\v2\x18.tessel.v1.ArchiveStatusR\aarchive\x1a8\n" +
+	"\aarchive\x18\xaa\x01 \x01(\v2\x18.tessel.v1.ArchiveStatusR\aarchive\x12Q\n" +
+	"\x0fworker_commands\x18P \x03(\v2\x1e.tessel.cluster.WorkerCommandsB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x0eworkerCommands\x128\n" +
+	"\x06expiry\x18O \x01(\v2\x16.tessel.cluster.ExpiryB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x06expiry\x1a8\n" +
 	"\n" +
 	"LeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -1396,7 +1529,14 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
 	"BootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"M\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"^\n" +
+	"\x0eWorkerCommands\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
+	"\bcommands\x18\x03 \x03(\tR\bcommands:\x04\x88\xb5\x18\x05\"I\n" +
+	"\x06Expiry\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12!\n" +
+	"\funix_seconds\x18\x02 \x01(\x03R\vunixSeconds:\x04\x88\xb5\x18\x05\"M\n" +
 	"\fShardUpgrade\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1f\n" +
 	"\vold_tractor\x18\x02 \x01(\tR\n" +
@@ -1483,78 +1623,82 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),               // 0: tessel.cluster.Presence
-	(*ShardUpgrade)(nil),           // 1: tessel.cluster.ShardUpgrade
-	(*Ask)(nil),                    // 2: tessel.cluster.Ask
-	(*Ticket)(nil),                 // 3: tessel.cluster.Ticket
-	(*Reply)(nil),                  // 4: tessel.cluster.Reply
-	(*Forward)(nil),                // 5: tessel.cluster.Forward
-	(*Return)(nil),                 // 6: tessel.cluster.Return
-	(*Rescue)(nil),                 // 7: tessel.cluster.Rescue
-	(*Stranger)(nil),               // 8: tessel.cluster.Stranger
-	(*Abandonments)(nil),           // 9: tessel.cluster.Abandonments
-	(*RescueReport)(nil),           // 10: tessel.cluster.RescueReport
-	(*Inquiry)(nil),                // 11: tessel.cluster.Inquiry
-	(*Lifetimes)(nil),              // 12: tessel.cluster.Lifetimes
-	nil,                            // 13: tessel.cluster.Presence.LeadsEntry
-	nil,                            // 14: tessel.cluster.Presence.UpgradesEntry
-	nil,                            // 15: tessel.cluster.Presence.GroupsEntry
-	nil,                            // 16: tessel.cluster.Presence.FindingsEntry
-	nil,                            // 17: tessel.cluster.Presence.BootsEntry
-	nil,                            // 18: tessel.cluster.Lifetimes.LatestEntry
-	nil,                            // 19: tessel.cluster.Lifetimes.RivalsEntry
-	(tesselv1.HostClass)(0),        // 20: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),    // 21: tessel.v1.HostStatus
-	(*Lineage)(nil),                // 22: tessel.cluster.Lineage
-	(*tesselv1.Code)(nil),          // 23: tessel.v1.Code
-	(*HistoryReport)(nil),          // 24: tessel.cluster.HistoryReport
-	(*tesselv1.Unreadable)(nil),    // 25: tessel.v1.Unreadable
-	(*tesselv1.ArchiveStatus)(nil), // 26: tessel.v1.ArchiveStatus
-	(*Query)(nil),                  // 27: tessel.cluster.Query
-	(*Result)(nil),                 // 28: tessel.cluster.Result
-	(*Answer)(nil),                 // 29: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil),   // 30: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),       // 31: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),     // 32: tessel.v1.ShardLoss
-	(*GroupReport)(nil),            // 33: tessel.cluster.GroupReport
+	(*WorkerCommands)(nil),         // 1: tessel.cluster.WorkerCommands
+	(*Expiry)(nil),                 // 2: tessel.cluster.Expiry
+	(*ShardUpgrade)(nil),           // 3: tessel.cluster.ShardUpgrade
+	(*Ask)(nil),                    // 4: tessel.cluster.Ask
+	(*Ticket)(nil),                 // 5: tessel.cluster.Ticket
+	(*Reply)(nil),                  // 6: tessel.cluster.Reply
+	(*Forward)(nil),                // 7: tessel.cluster.Forward
+	(*Return)(nil),                 // 8: tessel.cluster.Return
+	(*Rescue)(nil),                 // 9: tessel.cluster.Rescue
+	(*Stranger)(nil),               // 10: tessel.cluster.Stranger
+	(*Abandonments)(nil),           // 11: tessel.cluster.Abandonments
+	(*RescueReport)(nil),           // 12: tessel.cluster.RescueReport
+	(*Inquiry)(nil),                // 13: tessel.cluster.Inquiry
+	(*Lifetimes)(nil),              // 14: tessel.cluster.Lifetimes
+	nil,                            // 15: tessel.cluster.Presence.LeadsEntry
+	nil,                            // 16: tessel.cluster.Presence.UpgradesEntry
+	nil,                            // 17: tessel.cluster.Presence.GroupsEntry
+	nil,                            // 18: tessel.cluster.Presence.FindingsEntry
+	nil,                            // 19: tessel.cluster.Presence.BootsEntry
+	nil,                            // 20: tessel.cluster.Lifetimes.LatestEntry
+	nil,                            // 21: tessel.cluster.Lifetimes.RivalsEntry
+	(tesselv1.HostClass)(0),        // 22: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),    // 23: tessel.v1.HostStatus
+	(*Lineage)(nil),                // 24: tessel.cluster.Lineage
+	(*tesselv1.Code)(nil),          // 25: tessel.v1.Code
+	(*HistoryReport)(nil),          // 26: tessel.cluster.HistoryReport
+	(*tesselv1.Unreadable)(nil),    // 27: tessel.v1.Unreadable
+	(*tesselv1.ArchiveStatus)(nil), // 28: tessel.v1.ArchiveStatus
+	(*Query)(nil),                  // 29: tessel.cluster.Query
+	(*Result)(nil),                 // 30: tessel.cluster.Result
+	(*Answer)(nil),                 // 31: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil),   // 32: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),       // 33: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),     // 34: tessel.v1.ShardLoss
+	(*GroupReport)(nil),            // 35: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	20, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
-	13, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
-	14, // 2: tessel.cluster.Presence.upgrades:type_name -> tessel.cluster.Presence.UpgradesEntry
-	15, // 3: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
-	21, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
-	16, // 5: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
-	17, // 6: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
-	22, // 7: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
-	9,  // 8: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
-	23, // 9: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
-	24, // 10: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
-	25, // 11: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
-	26, // 12: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
-	3,  // 13: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	27, // 14: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	3,  // 15: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	28, // 16: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
-	29, // 17: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	3,  // 18: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	30, // 19: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	3,  // 20: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	31, // 21: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	9,  // 22: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
-	0,  // 23: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
-	32, // 24: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	18, // 25: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
-	19, // 26: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
-	1,  // 27: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
-	33, // 28: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	22, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	15, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
+	16, // 2: tessel.cluster.Presence.upgrades:type_name -> tessel.cluster.Presence.UpgradesEntry
+	17, // 3: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
+	23, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	18, // 5: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
+	19, // 6: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
+	24, // 7: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
+	11, // 8: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
+	25, // 9: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
+	26, // 10: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
+	27, // 11: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
+	28, // 12: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
+	1,  // 13: tessel.cluster.Presence.worker_commands:type_name -> tessel.cluster.WorkerCommands
+	2,  // 14: tessel.cluster.Presence.expiry:type_name -> tessel.cluster.Expiry
+	5,  // 15: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	29, // 16: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	5,  // 17: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	30, // 18: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
+	31, // 19: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	5,  // 20: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	32, // 21: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	5,  // 22: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	33, // 23: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	11, // 24: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
+	0,  // 25: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
+	34, // 26: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	20, // 27: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
+	21, // 28: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
+	3,  // 29: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
+	35, // 30: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -1572,7 +1716,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
