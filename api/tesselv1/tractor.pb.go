@@ -31,6 +31,8 @@ type TractorStatus struct {
 	// The server that has its link. Empty while it is silent.
 	Server      string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
 	SilentSince *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=silent_since,json=silentSince,proto3" json:"silent_since,omitempty"`
+	// The server that answers has not heard it since that started, which is then silent_since. The silence may be much older.
+	SilentSinceStart bool `protobuf:"varint,11,opt,name=silent_since_start,json=silentSinceStart,proto3" json:"silent_since_start,omitempty"`
 	// It runs its subject, as far as it knows.
 	Holds bool `protobuf:"varint,5,opt,name=holds,proto3" json:"holds,omitempty"`
 	// What it has recorded and not yet synced.
@@ -106,6 +108,13 @@ func (x *TractorStatus) GetSilentSince() *timestamppb.Timestamp {
 		return x.SilentSince
 	}
 	return nil
+}
+
+func (x *TractorStatus) GetSilentSinceStart() bool {
+	if x != nil {
+		return x.SilentSinceStart
+	}
+	return false
 }
 
 func (x *TractorStatus) GetHolds() bool {
@@ -230,12 +239,13 @@ var File_tessel_v1_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_tractor_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/tractor.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\"\xbb\x03\n" +
+	"\x17tessel/v1/tractor.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xf3\x03\n" +
 	"\rTractorStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12=\n" +
-	"\fsilent_since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x12\x14\n" +
+	"\fsilent_since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x126\n" +
+	"\x12silent_since_start\x18\v \x01(\bB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x10silentSinceStart\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\bR\x05holds\x12#\n" +
 	"\rbacklog_steps\x18\x06 \x01(\x04R\fbacklogSteps\x12#\n" +
 	"\rbacklog_bytes\x18\a \x01(\x04R\fbacklogBytes\x12H\n" +
@@ -287,6 +297,7 @@ func file_tessel_v1_tractor_proto_init() {
 		return
 	}
 	file_tessel_v1_journal_proto_init()
+	file_tessel_v1_since_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

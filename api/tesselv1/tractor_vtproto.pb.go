@@ -31,6 +31,7 @@ func (m *TractorStatus) CloneVT() *TractorStatus {
 	r.Subject = m.Subject
 	r.Server = m.Server
 	r.SilentSince = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.SilentSince).CloneVT())
+	r.SilentSinceStart = m.SilentSinceStart
 	r.Holds = m.Holds
 	r.BacklogSteps = m.BacklogSteps
 	r.BacklogBytes = m.BacklogBytes
@@ -118,6 +119,16 @@ func (m *TractorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xe8
+	}
+	if m.SilentSinceStart {
+		i--
+		if m.SilentSinceStart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.DiskFull {
 		i--
@@ -294,6 +305,9 @@ func (m *TractorStatus) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HungHandlers))
 	}
 	if m.DiskFull {
+		n += 2
+	}
+	if m.SilentSinceStart {
 		n += 2
 	}
 	if m.Version != 0 {
@@ -623,6 +637,26 @@ func (m *TractorStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskFull = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentSinceStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SilentSinceStart = bool(v != 0)
 		case 77:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -1155,6 +1189,26 @@ func (m *TractorStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DiskFull = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentSinceStart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SilentSinceStart = bool(v != 0)
 		case 77:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)

@@ -33,6 +33,9 @@ func link(t *tesselv1.TractorStatus) string {
 	if t.Server == "" && version.TooOld(t.Version) {
 		return fmt.Sprintf("refused until it is upgraded from version %d", t.Version)
 	}
+	if t.SilentSinceStart {
+		return "silent since before " + moment(t.SilentSince)
+	}
 	if t.Server == "" {
 		return "silent since " + moment(t.SilentSince)
 	}

@@ -133,7 +133,7 @@ func hostStatuses(m *pb.SiteMap, view *membership.View) []*tesselv1.HostStatus {
 	}
 	for i, server := range m.GetServers() {
 		host := cmp.Or(hosts[server.Name], &tesselv1.HostStatus{Name: server.Name, Class: tesselv1.HostClass_SERVER})
-		host.State, host.Rack = server.State, server.Rack
+		host.State, host.Rack, host.PeerAddress = server.State, server.Rack, server.Address
 		if since, known := view.SilentSince[server.Name]; known {
 			host.SilentSince = timestamppb.New(since)
 		}

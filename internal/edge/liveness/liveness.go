@@ -295,6 +295,7 @@ func (f *Fleet) status(r *record) *tesselv1.TractorStatus {
 	}
 	if now := f.clock.Uptime(); !r.linked(now) {
 		status.Server, status.HungHandlers, status.SilentSince = "", 0, timestamppb.New(f.clock.Now().Add(r.heardAt-now))
+		status.SilentSinceStart = r.server == ""
 	} else if r.QuietMs > 0 {
 		status.ActionsWaitUntil = timestamppb.New(f.clock.Now().Add(r.heardAt - now + time.Duration(r.QuietMs)*time.Millisecond))
 	}

@@ -1,5 +1,5 @@
 // Commitments in a table, and the page that searches them.
-import { list } from './api.js';
+import { get, list } from './api.js';
 import { badge, button, el, empty, heading, row, said, soft, table } from './dom.js';
 import { Card, field, filters, paged, tick } from './panel.js';
 import { askForRuling } from './ruling.js';
@@ -16,7 +16,7 @@ function standing(c) {
   const late = !c.settlement && (c.overdue ? badge('overdue', 'warn') : deadline && overdueAfter(deadline));
   const waits = c.wait?.reason ?? (c.awaiting_key ? 'waits for its key' : c.release ? 'released to its host' : 'not yet released');
   return [
-    stateBadge(c.state), late, !c.settlement && c.cancel_requested && badge('cancel requested'),
+    stateBadge(c.state), c.provisional && badge('provisional', 'warn'), late, !c.settlement && c.cancel_requested && badge('cancel requested'),
     el('div', c.settlement ? settlement(c.settlement) : soft(said(c.state === 'IN_DOUBT' ? c.doubt : waits))),
     c.promise?.destination && el('div', soft('to ', said(c.promise.destination))),
     c.last_failure && el('div', badge('last try', 'warn'), said(c.last_failure)),
@@ -26,14 +26,14 @@ function standing(c) {
   ];
 }
 
-export function commitmentTable(commitments, { withSubject = true } = {}) {
+export function commitmentTable(commitments, { withSubject = true, mayRule = true } = {}) {
   const skipped = withSubject ? 0 : 1;
   const cells = c => [
     subjectLink(c.subject),
     [named(c.promise?.action, c.promise), el('div.soft', el('code', said(c.idempotency_key))), el('div.soft', 'id ', el('code', said(c.id)))],
     standing(c),
     relative(c.promise?.deadline) ?? soft('none'),
-    c.state === 'IN_DOUBT' && !c.pending_ruling && button('Resolve…', () => askForRuling(c)),
+    mayRule && c.state === 'IN_DOUBT' && !c.pending_ruling && button('Resolve…', () => askForRuling(c)),
   ];
   const titles = ['Subject', 'Action and key', 'State', 'Deadline', ''];
   return table(titles.slice(skipped), commitments.map(c => row(c.id, ...cells(c).slice(skipped))));
@@ -47,16 +47,27 @@ function decoded(key) {
   }
 }
 
-/**
- * A key may end in a space, but a pasted one more often has one too many. One from a target's log is percent-encoded,
- * and may also be another commitment's as it stands, so the first page has both.
- */
-async function search(filter, token) {
-  const find = key => list('v1/commitments', 'commitments', { ...filter, key }, 50, token);
-  let found = await find(filter.key);
-  const trimmed = filter.key?.trim();
-  if (!found.items.length && trimmed !== filter.key) found = await find(trimmed);
-  if (trimmed && !token && decoded(trimmed) !== trimmed) found.items.push(...(await find(decoded(trimmed))).items);
+/** The key as it stands comes first. It may end in a space, but a pasted one more often has one too many. It may also be an id, or another site's. */
+async function* readings(filter) {
+  yield filter;
+  const [key, subject] = [filter.key?.trim(), filter.subject?.trim()];
+  if (key !== filter.key || subject !== filter.subject) yield { ...filter, key, subject };
+  if (!key) return;
+  const { site, other_sites: others = [] } = await get('v1/site', { site: filter.site ?? subject?.split('/')[0] });
+  const [, itsSite] = decoded(key).match(/^([^/]+)\/[ck]\//) ?? [];
+  if (!itsSite) yield { ...filter, subject, key: `${site}/c/${key}` };
+  else if (others.includes(itsSite) && !subject) yield { ...filter, site: itsSite, key };
+}
+
+/** A key from a target's log is percent-encoded, and may also be another commitment's as it stands, so the first page has both. */
+async function search(asked, token) {
+  const find = filter => list('v1/commitments', 'commitments', filter, 50, token);
+  let found;
+  for await (const filter of readings(asked)) {
+    found = await find(filter);
+    if (filter.key && !token && decoded(filter.key) !== filter.key) found.items.push(...(await find({ ...filter, key: decoded(filter.key) })).items);
+    if (found.items.length > 0) break;
+  }
   return found;
 }
 
@@ -69,7 +80,7 @@ export function commitmentsPage({ query, site, signal, go }) {
   return [
     heading('Commitments', 'What subjects owe the outside world, or owed.'),
     filters(go, el('label', 'State', el('select', { name: 'states' }, ['', ...Object.keys(tones)].map(option))),
-      field('Key', 'key', query, 'idempotency key'), field('Subject', 'subject', query, 'site/kind/name'),
+      field('Key', 'key', query, 'idempotency key, or id'), field('Subject', 'subject', query, 'site/kind/name'),
       kind && field('Kind', 'kind', query), field('Action', 'action', query, 'any'), tick('Overdue', 'overdue', query)),
     card.node,
   ];

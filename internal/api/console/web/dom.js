@@ -15,13 +15,28 @@ const present = children => children.flat(Infinity).filter(child => child != nul
 const focusable = 'a, button, summary';
 const identity = node => `${node.closest('tr')?.id} ${node.href} ${node.textContent}`;
 
-/** Replaces an element's content, keeping the keyboard's place and what was unfolded. */
+/** Returns a function that selects again what is selected in a row of a node, if the row's successor has the same text there. */
+function keepSelection(node) {
+  const selection = getSelection();
+  const { anchorNode, anchorOffset, focusNode, focusOffset } = selection;
+  const old = [...node.querySelectorAll('tr[id]')].find(tr => !selection.isCollapsed && tr.contains(anchorNode) && tr.contains(focusNode));
+  const twin = (part, tr) => (part === old ? tr : twin(part.parentNode, tr)?.childNodes[[...part.parentNode.childNodes].indexOf(part)]);
+  return () => {
+    const tr = old && [...node.querySelectorAll('tr[id]')].find(({ id }) => id === old.id);
+    const [from, to] = tr ? [twin(anchorNode, tr), twin(focusNode, tr)] : [];
+    if (from?.isEqualNode(anchorNode) && to?.isEqualNode(focusNode)) selection.setBaseAndExtent(from, anchorOffset, to, focusOffset);
+  };
+}
+
+/** Replaces an element's content, keeping the keyboard's place, the selection and what was unfolded. */
 export function fill(node, ...children) {
   const focused = node.contains(document.activeElement) && identity(document.activeElement);
   const unfolded = new Set([...node.querySelectorAll('details[open] > summary')].map(identity));
   const content = present(children);
   if (content.length === node.childNodes.length && content.every((child, i) => child === node.childNodes[i])) return;
+  const reselect = keepSelection(node);
   node.replaceChildren(...content);
+  reselect();
   for (const control of node.querySelectorAll(focusable)) {
     if (control.matches('summary') && unfolded.has(identity(control))) control.parentNode.open = true;
     if (identity(control) === focused) control.focus({ preventScroll: true });

@@ -35,7 +35,7 @@ function hostState(h) {
 const hostTable = (hosts, site) =>
   table(['Name', 'State', 'Address', 'Rack', 'Replicas', 'Leads', 'Fenced writes'], hosts.map(h => row(h.name,
     [link('subjects', { site, host: h.name }, said(h.name), ' ', soft(word(h.class)))], hostState(h),
-    said(h.api_address), said(h.rack), number(h.replicas), number(h.leads), number(h.fenced_writes))));
+    h.api_address ? said(h.api_address) : h.peer_address && soft('peer port ', said(h.peer_address)), said(h.rack), number(h.replicas), number(h.leads), number(h.fenced_writes))));
 
 const saves = group => group.leader && group.copies > copies / 2;
 
@@ -60,7 +60,7 @@ function shardTable({ shards = [], control }) {
 }
 
 export const tractorLink = t =>
-  (t.server ? [badge('linked', 'good'), soft('to ', said(t.server))] : [badge('silent', 'warn'), soft('last heard ', relative(t.silent_since))]);
+  (t.server ? [badge('linked', 'good'), soft('to ', said(t.server))] : [badge('silent', 'warn'), soft(t.silent_since_start ? 'not heard since this server started, ' : 'last heard ', relative(t.silent_since))]);
 
 export const tractorTable = tractors =>
   table(['Tractor', 'Subject', 'Link', 'Not yet synced, when last heard'], tractors.map(t => row(t.name,
@@ -78,22 +78,25 @@ export function fleetPage({ site, signal }) {
   const tractors = new Card('Tractors', 'Silent ones first, and then by backlog.');
   const cards = [sites, hosts, shards, tractors];
   const known = new Map();
-  let fleet, redrawFleet;
+  /** lost is why the server of this page last failed to answer, until it answers again. */
+  let fleet, redrawFleet, lost;
 
   const showSite = status => {
     known.set(status.site, status);
     sites.show(table(['Site', 'Health', 'Hosts heard', 'Tractors linked', 'Sync backlog'], [...known.keys()].sort().map(name => siteRow(known.get(name)))));
+    if (lost) sites.fail(lost);
   };
   const watched = new Set();
   const watchSite = name => {
     watched.add(name);
-    poll(signal, () => get('v1/site', { site: name }), showSite, error => showSite({ site: name, failure: error.message }));
+    poll(signal, () => get('v1/site', { site: name }), showSite, error => (error.code === 'unreachable' ? sites.fail(error) : showSite({ site: name, failure: error.message })));
   };
   const pageOfFleet = token => {
     const [from, to] = [Number(token), Number(token) + tractorsShown];
     return { items: fleet.slice(from, to), next: to < fleet.length ? String(to) : undefined };
   };
   poll(signal, () => get('v1/site', { site }), status => {
+    lost = undefined;
     showSite(status);
     status.other_sites?.filter(name => name !== status.site && !watched.has(name)).forEach(watchSite);
     hosts.show(hostTable(status.hosts ?? [], site));
@@ -101,7 +104,10 @@ export function fleetPage({ site, signal }) {
     fleet = (status.tractors ?? []).toSorted(byNeed);
     if (redrawFleet) redrawFleet();
     else redrawFleet = paged(tractors, pageOfFleet, some => (some.length ? tractorTable(some) : empty('No tractor has linked to this site. Start one with ', el('code', 'tessel edge'), '.')));
-  }, error => cards.forEach(card => card.fail(error)));
+  }, error => {
+    lost = error;
+    cards.forEach(card => card.fail(error));
+  });
 
   return [heading('Fleet', 'Sites, servers, drains and sync backlog.'), cards.map(card => card.node)];
 }

@@ -20,6 +20,8 @@ export class Journal {
   #status = el('span');
   #toggle = button('Pause', () => (this.#paused ? this.#resume() : this.#pause()));
   #paused = false;
+  #live = false;
+  #offline = false;
   /** What is wanted while paused, as [after, limit], and whether it may have changed unseen. */
   #page;
   #failed = false;
@@ -51,17 +53,20 @@ export class Journal {
     document.addEventListener('visibilitychange', () => this.#stream.abort(), { signal });
   }
 
-  /** Takes the news of where the journal ends, and begins to follow the first time. */
-  async reaches(end, provisionalCount) {
+  /** Takes the news of where the journal ends, and of whether its tractor is offline, and begins to follow the first time. */
+  async reaches(end, provisionalCount, offline) {
+    this.#offline = offline;
+    if (this.#live) this.#showLive();
     [this.#head, this.#end] = [Math.max(this.#head, end - provisionalCount), end];
     if (this.#started) {
-      if (this.#paused) this.#drawPager();
+      this.#drawPager();
       // Saved entries never change, but provisional ones are saved or withdrawn.
       if (this.#paused && this.#page && (this.#failed || this.#provisional.length > 0)) this.#load().catch(error => this.fail(error));
       return;
     }
     this.#started = true;
-    if (this.#openAt > 0) this.#goTo(this.#openAt);
+    if (/^[1-9]\d*$/.test(this.#openAt)) this.#goTo(Number(this.#openAt));
+    else if (this.#openAt) announce(`There is no entry “${this.#openAt}”, so the newest are shown.`);
     while (!this.#signal.aborted) {
       if (this.#paused || document.hidden) await rest(drawMS);
       else await this.#follow();
@@ -87,7 +92,7 @@ export class Journal {
         if (stream.signal.aborted) return;
         if (first) {
           [this.#saved, this.#provisional] = [goesOn ? this.#saved : [], []];
-          fill(this.#status, badge('live', 'good'));
+          this.#showLive();
         }
         if (this.#take(page) || first) this.#drawTimer ??= setTimeout(() => this.#draw(), first ? 0 : drawMS);
         if (page.entries && this.#head - positionOf(page.entries.at(-1)) > maxLag) stream.abort();
@@ -102,10 +107,16 @@ export class Journal {
         [this.#head, this.#saved, this.#provisional] = [0, [], []];
         this.#draw();
       }
+      this.#live = false;
       fill(this.#status, badge('reconnecting', 'warn'));
       this.card.fail(error);
       await rest(1000);
     }
+  }
+
+  #showLive() {
+    this.#live = true;
+    fill(this.#status, this.#offline ? badge('live, on board only', 'warn') : badge('live', 'good'));
   }
 
   /** Reports whether a page changed anything. */
@@ -124,7 +135,7 @@ export class Journal {
   #pause() {
     const entries = this.#visible();
     this.#page = entries.length > 0 && [positionOf(entries[0]) - 1, entries.length];
-    this.#paused = true;
+    [this.#paused, this.#live] = [true, false];
     this.#stream.abort();
     this.#toggle.textContent = 'Follow';
     fill(this.#status, badge('paused'));
@@ -142,8 +153,24 @@ export class Journal {
     return this.#turnTo(Math.max(0, last - shown), Math.min(last, shown));
   }
 
-  /** Reads the entries that follow a position, saved or not. */
+  /** Reads the entries that follow a position, saved or not. Large ones make the API's pages short. */
   async #read(after, limit) {
+    const all = { head: 0, entries: [], provisional: [] };
+    for (let from = after; from < after + limit;) {
+      const { head = 0, entries = [], provisional = [] } = await this.#readPage(from, after + limit - from);
+      // The provisional ones so far have been saved or withdrawn meanwhile.
+      if (entries.length > 0 && all.provisional.length > 0) return this.#read(after, limit);
+      all.head = head;
+      all.entries.push(...entries);
+      all.provisional.push(...provisional.filter(p => positionOf(p) > from));
+      const last = provisional.at(-1) ?? entries.at(-1);
+      if (!last || positionOf(last) <= from) break;
+      from = positionOf(last);
+    }
+    return all;
+  }
+
+  async #readPage(after, limit) {
     const ask = cursor => get(about('journal', this.#subject), { ...cursor, limit, provisional: true });
     const unsaved = () => ask({ from_head: true, provisional_after: after });
     if (after >= this.#head) {
@@ -161,6 +188,7 @@ export class Journal {
     this.#page = [after, limit];
     try {
       await this.#load();
+      this.card.reveal();
     } catch (error) {
       // The card's own message may be a screen away from the button.
       announce(`Those entries cannot be shown: ${error.message}.`);

@@ -59,6 +59,11 @@ export class Card {
     fill(this.#body, content);
   }
 
+  /** Brings the top of a new page into view, since its button is at the bottom. */
+  reveal() {
+    if (this.node.getBoundingClientRect().top < 0) this.node.scrollIntoView();
+  }
+
   setHidden(hidden) {
     const focused = this.node.contains(document.activeElement);
     this.node.hidden = hidden;
@@ -90,7 +95,7 @@ export function paged(card, load, draw, signal) {
     const goTo = number => () => {
       tokens.splice(0, Infinity, ...[...trail, next].slice(0, number));
       history.replaceState({ ...history.state, [name]: tokens }, '');
-      turn();
+      turn().then(() => card.reveal());
     };
     const back = trail.length > 1 && button('Previous', goTo(trail.length - 1));
     card.show(draw(items), (back || next) && el('p.more', `Page ${trail.length} `, back, ' ', next && button('Next', goTo(trail.length + 1))));

@@ -14,6 +14,7 @@ const hex = base64 => [...atob(base64 ?? '')].map(c => c.charCodeAt(0).toString(
 const identity = d => facts({
   'Held by': d.holder ? host(d.holder) : soft('No host. Its next request wakes it.'),
   'Pinned to': d.pinned_to && said(d.pinned_to),
+  'Its site': d.offline && [badge('offline', 'warn'), soft('This tractor does not reach it. What only the site knows may be out of date.')],
   Epoch: number(d.epoch),
   Position: [number(d.position), ' ', d.provisional_count && badge(`${number(d.provisional_count)} provisional`, 'warn')],
   'Last hash': el('code', { title: hex(d.hash) }, hex(d.hash).slice(0, 16)),
@@ -51,14 +52,14 @@ function describer(id, onBoard) {
   if (!onBoard) return ask;
   let atSite = {};
   return async () => {
-    const [own, saved] = await Promise.all([ask(true), ask().catch(() => atSite)]);
+    const [own, saved] = await Promise.all([ask(true), ask().catch(() => ({ ...atSite, offline: true }))]);
     atSite = saved;
-    const { rejected_count, parked, parked_count, undelivered, undelivered_count, owes = [] } = saved;
+    const { offline, rejected_count, parked, parked_count, undelivered, undelivered_count, owes = [] } = saved;
     const explained = c => {
       const { wait, pending_ruling } = owes.find(({ id, state }) => id === c.id && state === c.state) ?? {};
-      return { wait, pending_ruling, ...c };
+      return { wait, pending_ruling, provisional: Number(c.opened_at) > own.position - (own.provisional_count ?? 0), ...c };
     };
-    return { rejected_count, parked, parked_count, undelivered, undelivered_count, ...own, owes: own.owes?.map(explained) };
+    return { offline, rejected_count, parked, parked_count, undelivered, undelivered_count, ...own, owes: own.owes?.map(explained) };
   };
 }
 
@@ -70,7 +71,7 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
   const undelivered = new Card('Undelivered messages', 'Saved, and not yet taken by their receivers.');
   const waiting = new Card('What waits for it', 'Its inbox and its timers.');
   const rejected = new Card('Rejected work', 'Recorded on its tractor, and never to be in the journal.');
-  const journal = new Journal(id, signal, Number(at));
+  const journal = new Journal(id, signal, at);
   const hung = new Card('Its handler hangs', '');
   const extras = [hung, parked, undelivered, waiting, rejected];
   extras.forEach(card => card.setHidden(true));
@@ -79,7 +80,7 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
   poll(signal, describer(id, onBoard), d => {
     who.show(d.subject ? identity(d) : empty('There is no such subject yet. It begins with the first request that is sent to it.'));
     [owes, journal.card].forEach(card => card.setHidden(!d.subject));
-    owes.show(d.owes ? [commitmentTable(d.owes, { withSubject: false }), cutShort(d.owes, d.owes_count)] : empty('No commitment is unsettled.'));
+    owes.show(d.owes ? [commitmentTable(d.owes, { withSubject: false, mayRule: !d.offline }), cutShort(d.owes, d.owes_count)] : empty('No commitment is unsettled.'));
     parked.setHidden(!d.parked);
     parked.show(parkedTable(d.parked ?? [], { withSubject: false }), cutShort(d.parked, d.parked_count));
     undelivered.setHidden(!d.undelivered);
@@ -91,7 +92,7 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
       rejected.setHidden(!rejectedCount);
       paged(rejected, token => list(about('rejected', id), 'steps', {}, 20, token), rejectedTable);
     }
-    if (d.subject) journal.reaches(Number(d.position ?? 0), Number(d.provisional_count ?? 0));
+    if (d.subject) journal.reaches(Number(d.position ?? 0), Number(d.provisional_count ?? 0), d.offline);
   }, error => {
     rejectedCount = NaN; // It is loaded again when the server is back.
     [who, owes, parked, undelivered, waiting, rejected, journal].forEach(part => part.fail(error));
