@@ -3,6 +3,7 @@ package metrics
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"time"
 
@@ -71,9 +72,11 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 		unknown = 1
 	}
 	out.gauge("site_unknown", "1 while this server has no map of its site.", unknown)
+	left := time.Duration(math.MaxInt64)
 	if holder, ends := s.Expiry(); holder != "" {
-		out.gauge("credential_expiry_seconds", "How long until the first credential of the site's processes and connected callers ends.", int64((time.Until(ends) + s.Skew()).Seconds()))
+		left = time.Until(ends) + s.Skew()
 	}
+	out.gauge("credential_expiry_seconds", "How long until the first credential of the site's processes and connected callers ends. Centuries without TLS.", int64(left.Seconds()))
 	s.shards(out, status)
 	s.hosts(out, status)
 	s.breakers(out, status)
