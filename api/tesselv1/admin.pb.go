@@ -1196,6 +1196,8 @@ type HostStatus struct {
 	StartedAt *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
 	// When the server that answers last heard it. Absent if it is heard, or has not been since that server started.
 	SilentSince *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=silent_since,json=silentSince,proto3" json:"silent_since,omitempty"`
+	// Where other servers reach a server. Unlike api_address, it is known while that is silent.
+	PeerAddress string `protobuf:"bytes,23,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	// The actions that it holds back because their targets fail.
 	Breakers []*Breaker `protobuf:"bytes,30,rep,name=breakers,proto3" json:"breakers,omitempty"`
 	// Absent unless it lacks some history.
@@ -1353,6 +1355,13 @@ func (x *HostStatus) GetSilentSince() *timestamppb.Timestamp {
 		return x.SilentSince
 	}
 	return nil
+}
+
+func (x *HostStatus) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
 }
 
 func (x *HostStatus) GetBreakers() []*Breaker {
@@ -1903,7 +1912,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"mapVersion\x12\x1e\n" +
 	"\n" +
 	"decided_in\x18\xac\x01 \x01(\x04R\tdecidedIn\x123\n" +
-	"\aupgrade\x18\xf4\x03 \x01(\v2\x12.tessel.v1.UpgradeB\x04\x88\xb5\x18\x05R\aupgrade\"\xd0\x05\n" +
+	"\aupgrade\x18\xf4\x03 \x01(\v2\x12.tessel.v1.UpgradeB\x04\x88\xb5\x18\x05R\aupgrade\"\xfd\x05\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1927,7 +1936,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\tset_aside\x18\x14 \x03(\tR\bsetAside\x129\n" +
 	"\n" +
 	"started_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12=\n" +
-	"\fsilent_since\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x12.\n" +
+	"\fsilent_since\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x12+\n" +
+	"\fpeer_address\x18\x17 \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\vpeerAddress\x12.\n" +
 	"\bbreakers\x18\x1e \x03(\v2\x12.tessel.v1.BreakerR\bbreakers\x12*\n" +
 	"\x06repair\x18\xa0\x01 \x01(\v2\x11.tessel.v1.RepairR\x06repair\x12,\n" +
 	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\"\xac\x01\n" +
