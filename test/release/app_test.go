@@ -56,6 +56,8 @@ type crane struct {
 	going  bool
 	// deaf makes it take no call at all.
 	deaf bool
+	// checked lists the jobs that it was asked about, which were in doubt.
+	checked []string
 }
 
 func newCrane() *crane { return &crane{Starts: map[string]int{}, Keys: map[string]string{}} }
@@ -63,6 +65,9 @@ func newCrane() *crane { return &crane{Starts: map[string]int{}, Keys: map[strin
 func (c *crane) ask(_ context.Context, verb, key, job string) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if verb == "check" {
+		c.checked = append(c.checked, job)
+	}
 	switch {
 	case c.deaf:
 		return "busy"
@@ -107,7 +112,13 @@ type yard struct {
 	crane  *crane
 }
 
-func id(name string) string { return "yard/" + depot.Name + "/" + name }
+// id takes a name in the yard, or SITE:NAME.
+func id(name string) string {
+	if site, name, abroad := strings.Cut(name, ":"); abroad {
+		return site + "/" + depot.Name + "/" + name
+	}
+	return "yard/" + depot.Name + "/" + name
+}
 
 func request(name string, order depot.Order) *tesselv1.SendRequest {
 	data, _ := json.Marshal(order) // It has only plain fields.

@@ -27,7 +27,7 @@ import (
 	"github.com/tessel-freight/tessel/test/release/depot"
 )
 
-const firstRelease = "09dcc66"
+const firstRelease, lastRelease = "09dcc66", "6b0192b"
 
 // TestMain lets the test binary play a host. A file beside the host's config names its build, or another program to become.
 func TestMain(m *testing.M) {
@@ -50,7 +50,7 @@ func TestMain(m *testing.M) {
 }
 
 // release is the programs of an earlier release.
-type release struct{ depot, tessel string }
+type release struct{ depot, tessel, simulator string }
 
 func buildRelease(t *testing.T, commit string) release {
 	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
@@ -60,13 +60,13 @@ func buildRelease(t *testing.T, commit string) release {
 	const script = `set -euo pipefail
 		git -C ../.. archive "$1" | tar -x -C "$2"
 		mkdir -p "$2/test/release" "$2/bin" && cp -r depot "$2/test/release/"
-		go build -C "$2" -trimpath -o bin/ ./cmd/tessel ./test/release/depot/cmd`
+		go build -C "$2" -trimpath -o bin/ ./cmd/tessel ./cmd/tessel-sim ./test/release/depot/cmd`
 	out, err := exec.Command("bash", "-c", script, "build", commit, dir).CombinedOutput()
 	require.NoError(t, err, "%s", out)
-	return release{filepath.Join(dir, "bin", "cmd"), filepath.Join(dir, "bin", "tessel")}
+	return release{filepath.Join(dir, "bin", "cmd"), filepath.Join(dir, "bin", "tessel"), filepath.Join(dir, "bin", "tessel-sim")}
 }
 
-// realSite is three servers and some tractors, each a process.
+// realSite is some servers and tractors, each a process.
 type realSite struct {
 	yard
 	*devcluster.Cluster
@@ -76,7 +76,8 @@ type realSite struct {
 	hosts map[string]*devcluster.Process
 }
 
-func startSite(t *testing.T, build string) *realSite {
+// newSite has only a crane.
+func newSite(t *testing.T) *realSite {
 	s := &realSite{
 		yard:     yard{t: t, crane: newCrane()},
 		tractors: map[string]*devcluster.Tractor{}, onBoard: map[string]*client.Client{}, hosts: map[string]*devcluster.Process{},
@@ -86,13 +87,24 @@ func startSite(t *testing.T, build string) *realSite {
 	}))
 	t.Cleanup(crane.Close)
 	t.Setenv(depot.CraneVariable, crane.URL)
-	dir := t.TempDir()
+	return s
+}
+
+func startSite(t *testing.T, build string) *realSite {
+	s, dir := newSite(t), t.TempDir()
 	for _, name := range servers {
 		install(t, dir, name, build)
 	}
 	var err error
 	s.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{Dir: dir})
 	require.NoError(t, err)
+	s.adoptServers()
+	return s
+}
+
+// adoptServers ends the hosts with the test, and dials the servers.
+func (s *realSite) adoptServers() {
+	t := s.t
 	for _, server := range s.Servers {
 		s.hosts[server.Name] = server.Process
 	}
@@ -107,7 +119,6 @@ func startSite(t *testing.T, build string) *realSite {
 		require.NoError(t, s.Close())
 	})
 	s.client = s.dial(s.Addresses()...)
-	return s
 }
 
 func install(t *testing.T, dir, host, build string) {

@@ -86,7 +86,7 @@ func (t Tractors) add(fleet *runner.Fleet, wires *network, plan *scenario.Plan, 
 			return err
 		}
 		c := &crewProcess{machine: m}
-		m.program, m.listen, fleet.Crews = t.Program, c.hear, append(fleet.Crews, c)
+		m.program, m.listen, fleet.Crews = func() string { return t.Program }, c.hear, append(fleet.Crews, c)
 		for _, tractor := range tractors {
 			fleet.Tractors[tractor] = wires.connect(m, plan.TractorName(tractor))
 		}

@@ -36,8 +36,8 @@ const (
 type machine struct {
 	process *devcluster.Process
 	dir     string
-	// program is empty for the running executable.
-	program string
+	// program is asked at each start. It gives "" for the running executable.
+	program func() string
 	// listen, if set, is given the pipe on which each life reports, and closes it.
 	listen func(life int, reports *os.File)
 	// throttling runs while the process is short of CPU.
@@ -52,7 +52,7 @@ type machine struct {
 }
 
 func newMachine(name, dir, logs string, fixed setup) (*machine, error) {
-	s := &machine{dir: dir, steering: steering{Conditions: map[string]nemesis.Conditions{}}}
+	s := &machine{dir: dir, program: func() string { return "" }, steering: steering{Conditions: map[string]nemesis.Conditions{}}}
 	s.process = &devcluster.Process{Name: name, Args: []string{ChildCommand, dir}, LogPath: filepath.Join(logs, name+".log")}
 	text, err := json.Marshal(fixed)
 	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
@@ -60,6 +60,13 @@ func newMachine(name, dir, logs string, fixed setup) (*machine, error) {
 	}
 	return s, os.WriteFile(s.path(setupFile), text, 0o600)
 }
+
+// ChooseProgram has a machine of a fleet run another build of tessel-sim, which is chosen at each start. It comes before the first.
+func ChooseProgram(of nemesis.Machine, program func() string) {
+	of.(interface{ choose(func() string) }).choose(program)
+}
+
+func (s *machine) choose(program func() string) { s.program = program }
 
 func (s *machine) path(name string) string { return filepath.Join(s.dir, name) }
 
@@ -85,7 +92,7 @@ func (s *machine) Start(disk scenario.Disk) error {
 		extra = append(extra, theirs)
 		go s.listen(s.lives, reports)
 	}
-	s.process.Prepare = func(cmd *exec.Cmd) { cmd.Path, cmd.Stdin, cmd.ExtraFiles = cmp.Or(s.program, cmd.Path), orders, extra }
+	s.process.Prepare = func(cmd *exec.Cmd) { cmd.Path, cmd.Stdin, cmd.ExtraFiles = cmp.Or(s.program(), cmd.Path), orders, extra }
 	if err := s.process.Start(); err != nil {
 		return errors.Join(err, pipe.Close())
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/edge"
 	"github.com/tessel-freight/tessel/server"
+	"github.com/tessel-freight/tessel/worker"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 	CraneVariable = "DEPOT_CRANE"
 )
 
-// Run plays a server or a tractor. Its arguments are: serve|edge --config PATH.
+// Run plays a server, a worker or a tractor. Its arguments are: serve|work|edge --config PATH.
 func (b Build) Run(args []string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
@@ -34,6 +35,14 @@ func (b Build) Run(args []string) error {
 		}
 		cfg.Subject = "yard/" + Name + "/" + cfg.Name
 		return edge.Run(ctx, cfg, kind)
+	}
+	if args[0] == "work" {
+		cfg, err := worker.LoadConfig(args[2])
+		if err = errors.Join(err, kindErr); err != nil {
+			return err
+		}
+		cfg.Shards = Shards
+		return worker.Run(ctx, cfg, kind)
 	}
 	cfg, err := server.LoadConfig(args[2])
 	if err = errors.Join(err, kindErr); err != nil {
