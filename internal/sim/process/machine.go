@@ -92,7 +92,9 @@ func (s *machine) Start(disk scenario.Disk) error {
 		extra = append(extra, theirs)
 		go s.listen(s.lives, reports)
 	}
-	s.process.Prepare = func(cmd *exec.Cmd) { cmd.Path, cmd.Stdin, cmd.ExtraFiles = cmp.Or(s.program(), cmd.Path), orders, extra }
+	s.process.Prepare = func(cmd *exec.Cmd) {
+		cmd.Path, cmd.Stdin, cmd.ExtraFiles = cmp.Or(s.program(), cmd.Path), orders, extra
+	}
 	if err := s.process.Start(); err != nil {
 		return errors.Join(err, pipe.Close())
 	}

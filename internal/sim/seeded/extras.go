@@ -29,6 +29,8 @@ const (
 	RoughFounding Extra = "rough-founding"
 	// Archive gives the sites an archive that misbehaves, and perhaps a limit on local history and a continuous backup.
 	Archive Extra = "archive"
+	// Upgrade founds the sites at the last release's format, and has an operator try to finish them from some moment on.
+	Upgrade Extra = "upgrade"
 	// LostDisks ends the day with a repair, and then the loss of two disks while the third copy is away.
 	LostDisks Extra = "lost-disks"
 	// LostFounders ends the day with every founder on an empty disk, beside servers that joined later.
@@ -36,10 +38,10 @@ const (
 )
 
 // Extras lists them all.
-var Extras = []Extra{Mail, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders}
+var Extras = []Extra{Mail, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade}
 
 // rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
-var rarity = map[Extra]int{Mail: 1, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6}
+var rarity = map[Extra]int{Mail: 1, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4}
 
 // forLuck is the first part of a seed's dice that machines use for extras.
 const forLuck = 1 << 24
@@ -97,5 +99,6 @@ func (a *author) extraFaults() {
 	a.times(LateCalls, 2, func() {
 		a.meddle(LateCall, a.upTo(a.duration-time.Second), 500*time.Millisecond+a.upTo(pick(a.dice, 2*time.Second, 8*time.Second)))
 	})
+	a.times(Upgrade, 1, func() { a.meddle(Finish, a.upTo(a.duration), a.duration) })
 	a.times(BadSectors, 2, func() { a.meddle(BadSector, a.upTo(a.duration), 0) })
 }

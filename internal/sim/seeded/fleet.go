@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour/serving"
@@ -70,6 +71,9 @@ func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
 func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 	cfg.Shards, cfg.LogBudget, cfg.APIListen = f.day.Shards, f.day.LogBudget, cfg.Name+":2"
 	cfg.SegmentBytes, cfg.HistoryWait = f.day.SegmentBytes, f.day.HistoryWait
+	if f.day.has(Upgrade) {
+		cfg.FoundsAt = version.Previous
+	}
 	if !slices.Contains(f.plan.Groups[workers].Servers, number) {
 		cfg.DataDir = dataDir
 		f.giveArchive(&cfg)

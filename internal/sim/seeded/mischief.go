@@ -50,6 +50,8 @@ const (
 	ArchiveTrouble MischiefKind = "archive trouble"
 	// ArchiveLoss deletes or damages one of its objects.
 	ArchiveLoss MischiefKind = "archive loss"
+	// Finish keeps asking to finish each site's upgrade.
+	Finish MischiefKind = "finish"
 	// BadSector restarts a server with a file that cannot be read in one place.
 	BadSector MischiefKind = "bad sector"
 )
@@ -140,9 +142,21 @@ func (m *meddler) strike(day context.Context, mischief Mischief) {
 		m.troubleArchive(ctx, d)
 	case ArchiveLoss:
 		m.loseObject(day, d, one.site)
+	case Finish:
+		say()
+		m.finish(ctx)
 	case BadSector:
 		say("server", from)
 		one.reboot(diskUnreadable)
+	}
+}
+
+func (m *meddler) finish(ctx context.Context) {
+	for _, site := range m.cluster.Sites {
+		for decided := false; !decided && syncx.Sleep(ctx, 200*time.Millisecond); {
+			_, err := site.Client.Admin().FinishUpgrade(ctx, new(tesselv1.FinishUpgradeRequest))
+			decided = err == nil
+		}
 	}
 }
 
