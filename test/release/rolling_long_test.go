@@ -93,7 +93,7 @@ func (s *twoSites) try(args ...string) (output string, succeeded bool) {
 	return out.String(), code == 0
 }
 
-func (s *twoSites) awaitOutput(text string, succeeds bool, args ...string) {
+func (s *twoSites) awaitOutput(text string, args ...string) {
 	s.t.Helper()
 	var out string
 	defer func() {
@@ -103,13 +103,13 @@ func (s *twoSites) awaitOutput(text string, succeeds bool, args ...string) {
 	}()
 	s.await(fmt.Sprintf("%v says %q", args, text), func() (ok bool) {
 		out, ok = s.try(args...)
-		return ok == succeeds && strings.Contains(out, text)
+		return ok && strings.Contains(out, text)
 	})
 }
 
 func (s *twoSites) awaitWhole() {
 	s.t.Helper()
-	s.awaitOutput("", true, "status", "yard", "quay")
+	s.awaitOutput("", "status", "yard", "quay")
 }
 
 func (s *twoSites) awaitProbe(server, path string) {
@@ -142,7 +142,7 @@ func (s *twoSites) replace(build string, hosts ...string) {
 // requireBlocked waits for a blocker to show, and then checks that the finish is refused for it.
 func (s *twoSites) requireBlocked(blocker string) {
 	s.t.Helper()
-	s.awaitOutput(blocker, true, "upgrade", "status")
+	s.awaitOutput(blocker, "upgrade", "status")
 	out, finished := s.try("upgrade", "finish")
 	require.False(s.t, finished, out)
 	require.Contains(s.t, out, "cannot be finished yet")
@@ -199,11 +199,11 @@ func TestSitesWithWorkersGuestsAndTractorsUpgradeAsTheManualSays(t *testing.T) {
 	s.hosts["s5"].Stop()
 	s.requireBlocked("the server s5 is silent")
 	s.start(current, "s5")
-	s.awaitOutput("ready to finish", true, "upgrade", "status")
-	s.awaitOutput("finished: the site uses format 5", true, "upgrade", "finish")
+	s.awaitOutput("ready to finish", "upgrade", "status")
+	s.awaitOutput("finished: the site uses format 5", "upgrade", "finish")
 
 	// The quay can still go back, and exchanges messages meanwhile. Neither its guest nor an old worker gets a subject of the yard's.
-	s.awaitOutput("is not finished", true, "status", "quay")
+	s.awaitOutput("is not finished", "status", "quay")
 	s.replace(old.depot, slices.Concat(quayServers, []string{workers["yard"]})...)
 	for _, host := range []string{"quay.q1", workers["yard"]} {
 		s.awaitProblem(host + " runs version 4, and is given no subjects")
@@ -212,7 +212,7 @@ func TestSitesWithWorkersGuestsAndTractorsUpgradeAsTheManualSays(t *testing.T) {
 	}
 	s.requireCarriedOut([]string{"a", "quay:b"}, s.exchange("a", "quay:b")...)
 	s.replace(current, slices.Concat(quayServers, []string{workers["yard"]})...)
-	s.awaitOutput("finished: the site uses format 5", true, "upgrade", "finish", "--site", "quay")
+	s.awaitOutput("finished: the site uses format 5", "upgrade", "finish", "--site", "quay")
 
 	s.requireKeptOut("s5")
 	offline.end()
