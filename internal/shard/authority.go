@@ -54,7 +54,7 @@ func (m *Machine) overtaken(subject string, seen *pb.Whereabouts) bool {
 func (m *Machine) deny(h *head, run uint64, format string, args ...any) *pb.Result {
 	now := m.authority(h.SubjectRow)
 	result := &pb.Result{Verdict: pb.Verdict_FENCED, Epoch: now.Epoch, Holder: now.Holder.GetHost().GetName()}
-	if m.format >= 4 {
+	if m.follows(denialsSayWhy) {
 		result.Rebooted, result.EpochFloor = m.run(run).GetRebooted(), m.restored.GetEpochFloor()
 	}
 	if m.run(run).GetEnded() {
@@ -129,10 +129,10 @@ func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
 		m.stopAwaiting(h.subject, 0)
 	}
 	h.Epoch, h.Run, h.Ouster, h.AwaitsHost = entry.Epoch, entry.Run, nil, false
-	if h.pin(now.PinnedTo); m.format >= 4 {
+	if h.pin(now.PinnedTo); m.follows(pinsHaveEpochs) {
 		h.PinEpoch = now.PinEpoch // A pin of an earlier format has none yet.
 	}
-	if !m.firstRules && m.heldByFirstRelease(h) {
+	if m.follows(firstTractorsGetNoTries) && m.heldByFirstRelease(h) {
 		m.shelveTries(h)
 	}
 	h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool { return !m.stands(b) })
@@ -147,7 +147,7 @@ func (h *head) pin(to string) {
 }
 
 func (m *Machine) vacate(h *head, pinTo string) {
-	h.Run, h.AwaitsHost = 0, pinTo != "" && m.format >= 4
+	h.Run, h.AwaitsHost = 0, pinTo != "" && m.follows(pinsHaveEpochs)
 	if h.pin(strings.Clone(pinTo)); h.AwaitsHost {
 		h.PinEpoch = m.lastEpoch(h)
 	}
@@ -172,7 +172,7 @@ func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
 	case c.Subject != "" && m.unmarked(m.head(c.Subject).SubjectRow):
 		return m.denyStale(m.head(c.Subject))
 	}
-	if c.Enrols != nil && m.format >= 4 {
+	if c.Enrols != nil && m.follows(runsEnrol) {
 		return refuse(m.enrol(c))
 	}
 	if refused := m.confirmRelease(c); refused != nil {

@@ -40,7 +40,7 @@ func (m *Machine) checkCallersRoom(h *head, item *tesselv1.InboxItem) *tesselv1.
 	}
 	// A caller that has twice what would be left takes no more. So each leaves a third of what it found for the next.
 	left := usage{requestsLimit.items - all.items - weight.items, requestsLimit.bytes - all.bytes - weight.bytes}
-	if m.format >= 4 && (share.items > 2*left.items || share.bytes > 2*left.bytes) {
+	if m.follows(callersLeaveRoom) && (share.items > 2*left.items || share.bytes > 2*left.bytes) {
 		return refusal.New(refusal.InboxFull, "this caller has %d requests, of %d bytes, queued or parked for %s, and the room that is left is kept for others", share.items, share.bytes, h.subject)
 	}
 	return nil

@@ -115,7 +115,7 @@ func (s *commitmentStore) orphan(row *commitment.Record, reason string) {
 
 // openingTime is for the row of a commitment that an entry opens.
 func (s *commitmentStore) openingTime(entry *tesselv1.Entry) int64 {
-	if s.format < 4 {
+	if !s.follows(openingsAreTimed) {
 		return 0
 	}
 	return entry.Time.AsTime().UnixNano()
@@ -156,7 +156,7 @@ func (s *commitmentStore) moveRetry(d *draft, e *edit[commitment.Record]) {
 	}
 	s.alarms.move(retryKey(e.before), nil, 0)
 	switch r := (retry{retryAlarm, d.head.subject, e.name}); {
-	case s.firstRules:
+	case !s.follows(retriesGoByTheShardsClock):
 		s.alarms.move(nil, retryKey(e.after), uint64(failures))
 	case failures == 0:
 		s.retries.clear(r)

@@ -26,7 +26,7 @@ func (s *commitmentStore) draft(d *draft) *tesselv1.Refusal {
 			return wrongState("change %d, to commitment %s, is not allowed: %s", i, change.Id, reason)
 		}
 		commitment.Apply(d.room.editable(e), d.room.releases.take(), d.head.subject, change, d.entry)
-		if s.format < 4 {
+		if !s.follows(handBacksAreNoted) {
 			e.after.Commitment.HandedBack = false
 		}
 		s.draftRetry(d, change, e.after)
@@ -66,7 +66,7 @@ func (s *commitmentStore) draftRetry(d *draft, change *tesselv1.CommitmentChange
 		d.retried = change.Id
 	}
 	switch failures := after.Commitment.HandlerFailures; {
-	case failures == 0, change.HandlerFailure != "" && !s.firstRules:
+	case failures == 0, change.HandlerFailure != "" && s.follows(retriesGoByTheShardsClock):
 		after.RetryUnixMs = 0
 	case change.HandlerFailure != "":
 		after.RetryUnixMs = s.wallUnixMS + backoff(failures, lastRetry).Milliseconds()

@@ -12,7 +12,7 @@ import (
 
 func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 	q := queueOf(front)
-	asks := front.Gap && len(front.Parcels) == 0 && q.kind == toSubject && m.format >= 4
+	asks := front.Gap && len(front.Parcels) == 0 && q.kind == toSubject && m.follows(journalsFillGaps)
 	refused := q.check()
 	if !asks {
 		refused = cmp.Or(refused, checkParcels(q, front.Parcels))
@@ -26,7 +26,7 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 	if front.ToEra != 0 && front.ToEra != m.era() {
 		return refuse(wrongState("the site has been restored, and the sender has yet to hear of that"))
 	}
-	if front.ToForcings != nil && *front.ToForcings != m.forcings && m.format >= 4 {
+	if front.ToForcings != nil && *front.ToForcings != m.forcings && m.follows(forcingsResend) {
 		return refuse(wrongState("servers have been abandoned, and the sender has yet to hear of that"))
 	}
 	if asks {

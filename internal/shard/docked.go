@@ -28,7 +28,7 @@ func (v *view) dockedRuns(h *head) (runs []*pb.Run) {
 
 // dockedToOust picks the docked runs that an operator's takeover covers. One that is heard is left to report.
 func (m *Machine) dockedToOust(h *head, t *pb.Takeover) (covered []*pb.Run, _ *tesselv1.Refusal) {
-	if m.format < 4 {
+	if !m.follows(takeoversCoverDockedRuns) {
 		return nil, nil
 	}
 	for _, run := range m.dockedRuns(h) {
@@ -90,7 +90,7 @@ func (m *Machine) endCall(h *head, report *tesselv1.Report) {
 
 // lastHeld is the latest epoch that a run is known to have held. For one that has handed over, its releases tell.
 func (m *Machine) lastHeld(h *head, run uint64) (epoch uint64) {
-	if h.Run == run || m.format < 4 {
+	if h.Run == run || !m.follows(takeoversCoverDockedRuns) {
 		return h.Epoch
 	}
 	for _, row := range m.commitments.releasedTo(run, h.subject) {

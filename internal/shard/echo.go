@@ -80,13 +80,13 @@ func SetBy(entry *tesselv1.Entry, timer *tesselv1.Timer) *tesselv1.SetTimer {
 
 func (m *Machine) onOlderTractor(h *head) bool {
 	holder := m.live[h.Run].GetHost()
-	return m.format >= 4 && holder.IsTractor() && holder.Version < 4
+	return m.follows(echoesAreDated) && holder.IsTractor() && holder.Version < 4
 }
 
 // undated holds for the echo of an older tractor, and of any host's step that follows from a commitment of one.
 // A mirror has no clock to date it by, and keeps it as the holder has it.
 func (m *Machine) undated(entry *tesselv1.Entry) bool {
-	return m.format >= 4 && !m.mirrors && entry.GetEchoMs() > 0 && entry.EchoUntilUnixMs == 0
+	return m.follows(echoesAreDated) && !m.mirrors && entry.GetEchoMs() > 0 && entry.EchoUntilUnixMs == 0
 }
 
 // echoDate is the date of a step's echo for its timers and messages, which would run out without one.
@@ -125,7 +125,7 @@ func (m *Machine) firedTimer(h *head, name string, setAt uint64) *tesselv1.Inbox
 // fileEcho keeps the index of timers that are echoes. Either may be nil.
 func (m *Machine) fileEcho(subject string, before, after *tesselv1.SetTimer) {
 	key := func(set *tesselv1.SetTimer) rowKey {
-		if set.GetEchoMs() == 0 || m.format < 4 {
+		if set.GetEchoMs() == 0 || !m.follows(echoesAreDated) {
 			return nil
 		}
 		return echoTable.of(subject).last(set.Timer.Name)
@@ -144,7 +144,7 @@ func (e Echo) outlivedAt(unixMS int64) bool {
 
 // noteItemsEcho keeps the date of an echo that comes to a subject. One that has none is from a restore before now.
 func (m *Machine) noteItemsEcho(h *head, item *tesselv1.InboxItem) {
-	if m.format >= 4 && item.EchoMs > 0 {
+	if m.follows(echoesAreDated) && item.EchoMs > 0 {
 		h.LatestEchoUnixMs = max(h.LatestEchoUnixMs, cmp.Or(item.EchoUntilUnixMs, m.wallUnixMS+RestoreSlack.Milliseconds()))
 	}
 }

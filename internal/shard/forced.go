@@ -53,7 +53,7 @@ func (m *Machine) noteForcings(s *pb.Sending) *tesselv1.Refusal {
 // noteCut records where a journal goes on after a forced recovery. A new subject has one too, since its first entries may have been lost.
 func (m *Machine) noteCut(d *draft) {
 	h := d.head
-	if m.format < 4 || m.forcings <= h.Forcings {
+	if !m.follows(forcingsResend) || m.forcings <= h.Forcings {
 		return
 	}
 	cut := &pb.Parcel{Position: d.entry.Position, Era: m.restored.GetEpochFloor(), Leaps: pb.Leaps(m.term)}
@@ -93,7 +93,7 @@ func (r *receiver) mayRepeatLost(parcel *pb.Parcel, cuts []*pb.Parcel) bool {
 
 // echoOfLoss lasts until now, since no shard records when its lost history ended.
 func (m *Machine) echoOfLoss(parcel *pb.Parcel) Echo {
-	if parcel.LostSinceUnixMs == 0 || m.format < 4 {
+	if parcel.LostSinceUnixMs == 0 || !m.follows(forcingsResend) {
 		return Echo{}
 	}
 	until := max(m.wallUnixMS, parcel.LostSinceUnixMs) + RestoreSlack.Milliseconds()

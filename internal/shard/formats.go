@@ -9,10 +9,24 @@ type rule uint32
 
 // follows reports whether the batch that is being applied is judged by a rule. That a command has a newer
 // field is no proof, since an earlier release's leader logs the nested fields that it does not know.
-func (a *applying) follows(r rule) bool { return a.format >= uint32(r) }
+func (a *applying) follows(r rule) bool { return r.isIn(a.format) }
+
+func (r rule) isIn(format uint32) bool { return format >= uint32(r) }
 
 // Commitments and their keys.
 const (
+	// A second ruling is refused, a report is weighed, a refused call frees its key, and a hand-back in doubt needs proof.
+	commitmentsAreStrict rule = 2
+	// A failed handler is tried again by the shard's clock, and not the leader's wall clock.
+	retriesGoByTheShardsClock rule = 2
+	// A commitment says that it was handed back after a doubt.
+	handBacksAreNoted rule = 4
+	// A commitment's row has the time at which it was opened.
+	openingsAreTimed rule = 4
+	// No claim is denied without the word of its holder's shard.
+	denialsAskTheHolder rule = 4
+	// A step's result says that it released a commitment whose cancel waits.
+	releasesHearOfCancels rule = 4
 	// A change may be a setback, or say why a call failed.
 	failuresAreNoted rule = commitment.NotesFailures
 	// A promise's destination is a name.
@@ -21,27 +35,100 @@ const (
 
 // Requests, inboxes and parked work.
 const (
+	// Each sender has its own share of an inbox.
+	inboxesAreShared rule = 2
+	// An id that ran with other content than was queued under it is marked so.
+	idsMayBeContested rule = 2
+	// One caller cannot fill the room for requests.
+	callersLeaveRoom rule = 4
+	// A conflict of ids is not final while a tractor may have unsaved steps.
+	conflictsMayBeUndecided rule = 4
+	// The parked copy of a request that has run is cleared at once.
+	answersHastenParkedCopies rule = 4
+	// An inbox uses no sequence again after a restore or a forced recovery.
+	sequencesLeap rule = 4
+	// An item whose handler hung once is tried again.
+	hungHandlersAreRetried rule = 4
+	// To retry an item by its id rules that it is no repeat.
+	unparkingRulesOnRepeats rule = 4
+	// A discard is refused if its request has run on board, and pending if it may.
+	discardsYieldToTractors rule = 4
 	// A commitment's handler that hangs in a retry has one more try, if it had failed in another way before.
 	onlyASecondHangEndsTries rule = 5
 )
 
 // Messages and timers.
-const ()
+const (
+	// A queue's row has the place of its last parcel too.
+	queuesKnowTheirEnd rule = 3
+	// A step that takes a message has more room in its outbox.
+	answersMayOverfill rule = 4
+	// What has left a queue is recorded, so that its journal can send it again.
+	journalsFillGaps rule = 4
+	// What earlier formats delivered without that record is found by a search.
+	oldDeliveriesAreSought rule = 4
+	// A receiver keeps a mark for each era of a sender in another site.
+	marksGoByEra rule = 4
+)
 
 // Runs, moves and trials.
-const ()
+const (
+	// A command that a replica does not know halts it, since its leader did know it.
+	leadersScreen rule = 2
+	// The result of an epoch's first step says that its subject is pinned.
+	beginningsHearOfPins rule = 2
+	// A run may be live before it holds anything.
+	runsEnrol rule = 4
+	// A pin records its epoch, and a vacant subject that it awaits its host.
+	pinsHaveEpochs rule = 4
+	// A denial says whether a reboot or a restore was the cause.
+	denialsSayWhy rule = 4
+	// A subject that is set aside is moved without a hand-over.
+	setAsideSubjectsMove rule = 4
+	// Each host has its own trial of code that lingers.
+	lingeringIsTriedByHost rule = 4
+	// A trial records when it set its subject aside.
+	settingAsideIsTimed rule = 4
+)
 
 // Tractors.
-const ()
+const (
+	// An upload waits for room in its outbox.
+	uploadsAreHeldBack rule = 2
+	// A tractor of the first release is not given the tries of parked work.
+	firstTractorsGetNoTries rule = 2
+	// The barrier of a tractor's run has the last epoch that it held.
+	barriersNameEpochs rule = 2
+	// An upload waits only behind a step of the tractor that holds the subject.
+	onlyHoldersAreHeldBack rule = 4
+	// A takeover also ends the silent runs that have handed the subject over.
+	takeoversCoverDockedRuns rule = 4
+	// A failure on board does not use up the queued copy of its request.
+	failuresOnBoardSpareCopies rule = 4
+	// An upload's result says what was listed before, and which steps took a queued id.
+	uploadsAreToldMore rule = 4
+	// A rejected hand-back counts only for the release that was saved, and keeps its wait.
+	rejectedHandBacksAreExact rule = 4
+)
 
 // Restores and forced recoveries.
 const (
+	// A shard keeps its earlier restores and the tractors that they await, and learns of one that it has forgotten.
+	restoresAreRemembered rule = 4
+	// An echo has a date and an index, and a ruling can end it.
+	echoesAreDated rule = 4
+	// Parcels go by their shards' forced recoveries, and are sent again after one.
+	forcingsResend rule = 4
 	// Work that is pending at an abandonment is an echo. Only this rule writes an AbandonedRow, so what goes by that row needs no other test.
 	abandonmentsEcho rule = 5
 )
 
 // Snapshots and comparisons.
 const (
+	// A snapshot that cannot differ from the journal is preferred to one that may.
+	exactSnapshotsWin rule = 4
+	// A replica keeps a sum of all that it writes.
+	writesLeaveATrail rule = 4
 	// No timer or retry fires in the batch of a comparison.
 	comparisonsFireNothing rule = 4
 )

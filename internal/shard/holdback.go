@@ -12,7 +12,7 @@ import (
 // mayHoldBack is false while the subject's inbox may be turning a sender away. The steps that make room there
 // may be among the ones that wait, and the outbox may be full only because that sender can take no more.
 func (m *Machine) mayHoldBack(h *head) bool {
-	return !m.firstRules && !usage{h.MailItems, h.MailBytes}.overHalf(senderLimit) && !usage{h.ParkedItems, h.ParkedBytes}.overHalf(behindLimit)
+	return m.follows(uploadsAreHeldBack) && !usage{h.MailItems, h.MailBytes}.overHalf(senderLimit) && !usage{h.ParkedItems, h.ParkedBytes}.overHalf(behindLimit)
 }
 
 func (u usage) overHalf(limit usage) bool { return 2*u.items > limit.items || 2*u.bytes > limit.bytes }
@@ -27,11 +27,11 @@ func (d *draft) holdBack() *pb.Result {
 // behindHeldBack reports whether a denied entry may only have overtaken one that was held back.
 // While it salvages, a tractor of the first release can mark such an upload as anchored.
 func (m *Machine) behindHeldBack(h *head, u *pb.Upload, denied []byte, why pb.Verdict) bool {
-	if u.AnchorsTruly || m.format >= 4 && !m.mayFollowHolder(h, m.listable(denied)) {
+	if u.AnchorsTruly || m.follows(onlyHoldersAreHeldBack) && !m.mayFollowHolder(h, m.listable(denied)) {
 		return false
 	}
 	crowded := usage{h.OutboxItems, h.OutboxBytes}.overHalf(usage{limits.OutboxItems, limits.OutboxBytes})
-	return !m.firstRules && crowded && why != pb.Verdict_RUN_ENDED && m.listable(denied).GetPosition() > h.position+1
+	return m.follows(uploadsAreHeldBack) && crowded && why != pb.Verdict_RUN_ENDED && m.listable(denied).GetPosition() > h.position+1
 }
 
 // mayFollowHolder reports whether an entry can descend from a step of the tractor that holds the subject. No other step is held back.

@@ -90,7 +90,7 @@ const leapSequences = 1 << 30
 const sequencesPerMS = 2_000_000
 
 func (m *Machine) nextSequence(h *head) uint64 {
-	if m.format >= 4 {
+	if m.follows(sequencesLeap) {
 		leaps := pb.Leaps(m.term)
 		// Forced terms may be behind a restore's time, so forced recoveries are counted from it too. Each adds
 		// half a second on that scale and takes longer, which leaves a later restore ahead.
@@ -104,7 +104,7 @@ func (m *Machine) nextSequence(h *head) uint64 {
 // enqueue gives an item its sequence and stores it. The caller saves the head.
 func (m *Machine) enqueue(h *head, item *tesselv1.InboxItem) {
 	item.Sequence = m.nextSequence(h)
-	if h.InboxItems == 0 && m.format >= 4 {
+	if h.InboxItems == 0 && m.follows(sequencesLeap) {
 		h.InboxFloor = item.Sequence - 1 // It must leap too, or it would not follow the items that are taken.
 	}
 	m.write(inboxKey(h.subject, item.Sequence), item)

@@ -52,7 +52,7 @@ func (k *keyRegistry) claim(key, subject, id string, asked *pb.KeyHolder) (*tess
 	case owner == nil:
 		k.write(ownerKey(key), &tesselv1.KeyVerdict{HolderSubject: subject, HolderCommitment: id})
 	case owner.HolderSubject == subject && owner.HolderCommitment == id:
-	case k.format >= 4 && (owner.HolderSubject != asked.GetSubject() || owner.HolderCommitment != asked.GetCommitment()):
+	case k.follows(denialsAskTheHolder) && (owner.HolderSubject != asked.GetSubject() || owner.HolderCommitment != asked.GetCommitment()):
 		return nil, &pb.KeyHolder{Key: strings.Clone(key), Subject: owner.HolderSubject, Commitment: owner.HolderCommitment, Own: owner.HolderSubject == subject}
 	default:
 		owner.Commitment = id

@@ -52,8 +52,6 @@ type applying struct {
 	wallUnixMS     int64
 	term, forcings uint64
 	format         uint32
-	// firstRules says that it must get the first release's verdicts.
-	firstRules bool
 	// applied gathers what this call of Apply has done.
 	applied Applied
 }
@@ -180,7 +178,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	}
 	m.wallUnixMS, m.term, m.forcings = batch.GetWallUnixMs(), batch.GetTerm(), batch.GetForcings()
 	m.beginBatch(batch)
-	if earlierRules < 4 && m.format >= 4 {
+	if !oldDeliveriesAreSought.isIn(earlierRules) && m.follows(oldDeliveriesAreSought) {
 		m.markSentByFirstRelease()
 	}
 	if batch.GetRestore() != nil {

@@ -74,7 +74,7 @@ type receiver struct {
 // receiverOf takes the cuts in the sender's journal.
 func (m *Machine) receiverOf(q queue, cuts []*pb.Parcel) *receiver {
 	r := &receiver{q: q}
-	abroad := q.abroad() && m.format >= 4
+	abroad := q.abroad() && m.follows(marksGoByEra)
 	if abroad {
 		r.marks = read[pb.Marks](m.view, marksTable.of(q.to).last(q.from))
 	}
@@ -84,7 +84,7 @@ func (m *Machine) receiverOf(q queue, cuts []*pb.Parcel) *receiver {
 	if abroad && r.marks == nil {
 		r.marks = marksFrom(r.mark)
 	}
-	if len(cuts) == 0 || m.format < 4 {
+	if len(cuts) == 0 || !m.follows(forcingsResend) {
 		return r
 	}
 	if !abroad {

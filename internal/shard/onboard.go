@@ -43,13 +43,13 @@ func IsFailure(refused *tesselv1.Refusal) bool {
 // A tractor before version 4 would clear the copy all the same, and take its failure for final.
 func (m *Machine) sparesCopy(d *draft) bool {
 	handled := d.entry.Request
-	return m.format >= 4 && d.byTractor && d.taken == nil && IsFailure(handled.Refusal) && d.request.row.GetDigest() == handled.Digest &&
+	return m.follows(failuresOnBoardSpareCopies) && d.byTractor && d.taken == nil && IsFailure(handled.Refusal) && d.request.row.GetDigest() == handled.Digest &&
 		m.live[d.entry.Run].GetHost().GetVersion() >= 4 && m.queuedItem(d.head, handled.Id, d.request.parked) != nil
 }
 
 // wasSpared tells that of a saved entry, by the rows alone, so that a repeated upload is told too.
 func (m *Machine) wasSpared(h *head, entry *tesselv1.Entry) bool {
-	return m.format >= 4 && entry.Takes == 0 && entry.Request.GetId() != nil && !m.decides(h, entry)
+	return m.follows(failuresOnBoardSpareCopies) && entry.Takes == 0 && entry.Request.GetId() != nil && !m.decides(h, entry)
 }
 
 // tookID reports whether a saved entry has the id of other content that was queued.

@@ -100,7 +100,7 @@ func (m *Machine) checkOutboxRoom(d *draft) *tesselv1.Refusal {
 	if d.byTractor {
 		return nil
 	}
-	return d.outboxOverflow(m.format >= 4 && d.taken.GetMessage() != nil)
+	return d.outboxOverflow(m.follows(answersMayOverfill) && d.taken.GetMessage() != nil)
 }
 
 func (d *draft) outboxOverflow(answering bool) *tesselv1.Refusal {
@@ -122,7 +122,7 @@ func (d *draft) outboxOverflow(answering bool) *tesselv1.Refusal {
 func (m *Machine) commitParcels(d *draft) {
 	for _, out := range d.parcels {
 		at := placeOf(out.parcel.Position, out.parcel.Index)
-		if out.parcel.Era = m.restored.GetEpochFloor(); m.format >= 4 && out.queue.kind == toSubject {
+		if out.parcel.Era = m.restored.GetEpochFloor(); m.follows(forcingsResend) && out.queue.kind == toSubject {
 			out.parcel.Leaps = pb.Leaps(m.term)
 		}
 		if out.queue.kind == toSubject && m.follows(abandonmentsEcho) {
@@ -149,7 +149,7 @@ func (m *Machine) extendQueue(h *head, q queue, at place) {
 	} else {
 		m.applied.Outgoing = append(m.applied.Outgoing, q.exported())
 	}
-	if m.format >= 3 {
+	if m.follows(queuesKnowTheirEnd) {
 		m.put(key, slices.Concat(first, at))
 	} else {
 		m.put(key, slices.Clone(first))
@@ -244,7 +244,7 @@ func (m *Machine) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	m.dropParcels(h, q, ends, taken, next)
 	if d.ToEra != 0 {
 		m.keepDelivery(q, taken)
-	} else if q.kind == toSubject && !q.abroad() && m.format >= 4 {
+	} else if q.kind == toSubject && !q.abroad() && m.follows(journalsFillGaps) {
 		m.noteUnkept(q, taken, site)
 	}
 	for _, verdict := range verdicts {

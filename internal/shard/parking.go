@@ -94,7 +94,7 @@ func (m *Machine) park(h *head, item *tesselv1.InboxItem, entry *tesselv1.Entry)
 func (m *Machine) nextTry(row *tesselv1.Parked, hungBefore bool) uint64 {
 	var at uint64
 	switch {
-	case refusal.Is(row.Failure, refusal.HandlerHung) && (hungBefore || m.format < 4):
+	case refusal.Is(row.Failure, refusal.HandlerHung) && (hungBefore || !m.follows(hungHandlersAreRetried)):
 		at = noRetry // Each try would cost its host a goroutine, and perhaps a core.
 	case refusal.Is(row.Failure, refusal.HandlerHung):
 		at = m.clock + uint64(hungRetry.Milliseconds())

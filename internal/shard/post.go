@@ -24,7 +24,7 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	if refused := m.checkInTime(p); refused != nil {
 		return refuse(refused)
 	}
-	if p.Item.GetEndEcho() != nil && m.format >= 4 {
+	if p.Item.GetEndEcho() != nil && m.follows(echoesAreDated) {
 		return m.postEchoEnding(p)
 	}
 	id, refused := checkNote(p.Item)
@@ -38,13 +38,13 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	var news bool
 	switch item := p.Item.Item.(type) {
 	case *tesselv1.InboxItem_Report:
-		if m.endCall(h, item.Report); !m.firstRules {
+		if m.endCall(h, item.Report); m.follows(commitmentsAreStrict) {
 			item.Report = commitment.Weigh(row.Commitment, item.Report)
 		}
 		news, refused = commitment.JudgeReport(row.Commitment, item.Report)
 	case *tesselv1.InboxItem_Ruling:
 		item.Ruling.Settlement.Basis = tesselv1.Basis_RULING
-		news, refused = commitment.JudgeRuling(m.withRuling(h, commitment.Shown(row)), item.Ruling, m.firstRules)
+		news, refused = commitment.JudgeRuling(m.withRuling(h, commitment.Shown(row)), item.Ruling, !m.follows(commitmentsAreStrict))
 	default:
 		news, refused = commitment.JudgeWish(row.Commitment)
 	}
@@ -68,7 +68,7 @@ func (m *Machine) postMove(subject string, item *tesselv1.InboxItem) *tesselv1.R
 		return refusal.New(refusal.Moving, "%s has moved since epoch %d", subject, wish.Epoch)
 	case wish.Epoch > h.Epoch || h.Epoch == 0:
 		return wrongState("%s is under epoch %d, not %d", subject, h.Epoch, wish.Epoch)
-	case to != "" && m.format >= 4 && m.setAside(h) != nil:
+	case to != "" && m.follows(setAsideSubjectsMove) && m.setAside(h) != nil:
 		// No host would take it up to hand it over, and a tractor may well be able to run it.
 		if item := m.waiting(h, aboutMove()); item != nil {
 			m.dequeue(h, item)

@@ -150,7 +150,7 @@ func (m *Machine) repeat(h *head, id *tesselv1.RequestID, digest uint64, known m
 	case known.superseded:
 		refused = refusal.New(refusal.Superseded, "lane %q has gone on from request %d to %d", id.Name, id.Sequence, known.newest)
 	case known.row.Digest != digest:
-		refused = Conflict(&pb.Outcome{Digest: known.row.Digest, Undecided: m.format >= 4 && m.undecided(h, known)}, id.Name, digest)
+		refused = Conflict(&pb.Outcome{Digest: known.row.Digest, Undecided: m.follows(conflictsMayBeUndecided) && m.undecided(h, known)}, id.Name, digest)
 	default:
 		outcome := m.outcome(h, id, known)
 		if !outcome.Refusable {
@@ -208,7 +208,7 @@ func (m *Machine) commitRequest(d *draft) {
 	}
 	id, contested := handled.Id, false
 	if known.row != nil && d.taken == nil {
-		contested = !m.firstRules && known.anothers != known.row && known.row.Digest != handled.Digest
+		contested = m.follows(idsMayBeContested) && known.anothers != known.row && known.row.Digest != handled.Digest
 		m.markAnswered(d.head, id, d.entry.Position)
 	}
 	switch {
@@ -249,7 +249,7 @@ func (m *Machine) markAnswered(h *head, id *tesselv1.RequestID, position uint64)
 	if row := m.parkedRequest(h, id); row != nil && row.Item.AnsweredAt == 0 {
 		row.Item.AnsweredAt = position
 		m.writeParked(h, requestSender(id.Name), row)
-		if m.format >= 4 { // Its next try ends it, and until then it is listed as failing.
+		if m.follows(answersHastenParkedCopies) { // Its next try ends it, and until then it is listed as failing.
 			m.retries.hasten(retry{parkedAlarm, h.subject, string(requestSender(id.Name))}.key(), func(uint64) bool { return true })
 		}
 	}

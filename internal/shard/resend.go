@@ -45,10 +45,10 @@ func OtherSites(tables Reader) (eras map[string]uint64, err error) {
 
 func (m *Machine) sending(s *pb.Sending) *tesselv1.Refusal {
 	q := queue{s.From, toSubject, s.To}
-	if len(s.Forcings) > 0 && m.format >= 4 {
+	if len(s.Forcings) > 0 && m.follows(forcingsResend) {
 		return m.noteForcings(s)
 	}
-	if s.GapClosed && m.format >= 4 && q.check() == nil {
+	if s.GapClosed && m.follows(journalsFillGaps) && q.check() == nil {
 		m.closeGap(q, s)
 		return nil
 	}
@@ -58,7 +58,7 @@ func (m *Machine) sending(s *pb.Sending) *tesselv1.Refusal {
 	if s.To != "" && (q.check() != nil || SiteOf(s.To) != s.Site) {
 		return cmp.Or(q.check(), invalid("%s is not in the site %s", s.To, s.Site))
 	}
-	if s.Search != nil && m.format >= 4 {
+	if s.Search != nil && m.follows(oldDeliveriesAreSought) {
 		return m.noteSearch(s)
 	}
 	// An era goes back if a restore is given up, or this command comes late. Sending again is harmless then too.
@@ -67,7 +67,7 @@ func (m *Machine) sending(s *pb.Sending) *tesselv1.Refusal {
 			m.requeue(read[pb.Parcels](m.view, keptKey(s.Site, row.First)))
 			m.remove(keptKey(s.Site, row.First))
 		}
-		row.Turned = m.format >= 4 && row.Era != 0
+		row.Turned = m.follows(journalsFillGaps) && row.Era != 0
 		row.Era, row.Bytes = s.Era, 0
 		m.write(siteKey(s.Site), row)
 	}
@@ -156,7 +156,7 @@ func (m *Machine) keepDelivery(q queue, parcels []*pb.Parcel) {
 // dropOldestKept leaves the site's row for the caller to write.
 func (m *Machine) dropOldestKept(site string, row *pb.SiteRow) {
 	oldest, _ := m.get(keptKey(site, row.First))
-	if row.Bytes -= uint64(len(oldest)); m.format >= 4 {
+	if row.Bytes -= uint64(len(oldest)); m.follows(journalsFillGaps) {
 		delivery := decode[pb.Parcels](oldest)
 		m.noteUnkept(queueOf(delivery), delivery.Parcels, row)
 	}
@@ -178,7 +178,7 @@ func (m *Machine) resent(parcel *pb.Parcel) bool {
 // the message of which a parcel is the echo, and then have run on for longer than the sender's earlier site did.
 func (m *Machine) echoOfParcel(parcel *pb.Parcel) Echo {
 	resent := m.resent(parcel)
-	if m.format < 4 {
+	if !m.follows(echoesAreDated) {
 		if resent {
 			return Echo{MS: max(parcel.EchoMs, echoOfRestore(m.restored).MS, 1)}
 		}

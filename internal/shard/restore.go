@@ -32,7 +32,7 @@ func (m *Machine) setRestoration(r *pb.Restoration) {
 
 // recallRestoration puts a shard that went on empty back in its site's era. It has no work from the backup to mark.
 func (m *Machine) recallRestoration(batch *pb.Batch) {
-	if era := int64(batch.GetSiteEra()); era > 0 && m.restored == nil && m.format >= 4 {
+	if era := int64(batch.GetSiteEra()); era > 0 && m.restored == nil && m.follows(restoresAreRemembered) {
 		m.setRestoration(&pb.Restoration{
 			EpochFloor: batch.SiteEra, TakenUnixMs: cmp.Or(batch.BackupUnixMs, era), UntilUnixMs: era + RestoreSlack.Milliseconds(),
 		})
@@ -80,10 +80,10 @@ func (r reecho) markTimer(set *tesselv1.SetTimer) {
 // restore ends every run, and marks all pending work as an echo. backupRules is the newest format that the backup had applied.
 func (m *Machine) restore(r *pb.Restoration, backupRules uint32) {
 	again := reecho{echo: Echo{MS: echoOfRestore(r).MS}, sinceUnixMS: r.TakenUnixMs}
-	if r = r.CloneVT(); m.format >= 4 {
+	if r = r.CloneVT(); m.follows(restoresAreRemembered) {
 		again, r.Earlier = reecho{echoOfRestore(r), r.TakenUnixMs, m.restored.GetUntilUnixMs()}, m.restores()
 		r.Awaited = slices.Clone(m.restored.GetAwaited())
-		r.AfterUpgrade = backupRules >= 4 && (m.restored == nil || m.restored.AfterUpgrade)
+		r.AfterUpgrade = journalsFillGaps.isIn(backupRules) && (m.restored == nil || m.restored.AfterUpgrade)
 	}
 	if len(r.Earlier) > mostEarlierRestores {
 		merged := r.Earlier[1].CloneVT()
@@ -116,7 +116,7 @@ func (m *Machine) restore(r *pb.Restoration, backupRules uint32) {
 		m.endRun(run.Id, &pb.RunRow{Host: run.Host, Ended: true}, describeRestoration(r))
 		m.heads.endCommand()
 	}
-	if m.format >= 4 {
+	if m.follows(restoresAreRemembered) {
 		m.setRestoration(r)
 	}
 }
@@ -173,7 +173,7 @@ func (m *Machine) echoOutbox(h *head, again reecho) {
 		switch q := queueAt([]byte(key)); {
 		case !q.abroad():
 			parcel.EchoMs, parcel.EchoUntilUnixMs = again.of(parcel)
-		case m.format >= 4:
+		case m.follows(marksGoByEra):
 			parcel.FirstSentIn = cmp.Or(parcel.FirstSentIn, m.site(SiteOf(q.to)).GetEra(), FirstEra)
 		}
 		h.OutboxBytes += int64(parcel.SizeVT())
@@ -232,7 +232,7 @@ func (v *view) noteRestoration(h *head, image *pb.Image) {
 
 // noteEra records where a journal goes on after a restore. It comes before an entry's parcels, and before the entry begins an epoch.
 func (m *Machine) noteEra(h *head, entry *tesselv1.Entry) {
-	if floor := m.restored.GetEpochFloor(); entry.Begin != nil && h.Epoch < floor && m.format >= 4 {
+	if floor := m.restored.GetEpochFloor(); entry.Begin != nil && h.Epoch < floor && m.follows(marksGoByEra) {
 		h.Eras = append(h.Eras, &pb.EraStart{Floor: floor, After: entry.Position - 1, Leaps: h.Leaps})
 		h.Leaps = 0
 	}

@@ -80,9 +80,9 @@ func (m *Machine) adoptRules(format uint32) {
 	if format > BatchFormat {
 		must(fmt.Errorf("the log holds a batch of format %d, and this version knows only up to %d", format, BatchFormat))
 	}
-	m.format, m.firstRules = format, format == FirstFormat
+	m.format = format
 	if format > m.rules {
-		if m.rules < 4 && format >= 4 && m.upgraded() {
+		if !oldDeliveriesAreSought.isIn(m.rules) && m.follows(oldDeliveriesAreSought) && m.upgraded() {
 			m.put(upgradedTable.key(), nil)
 		}
 		m.rules = format
@@ -93,7 +93,7 @@ func (m *Machine) adoptRules(format uint32) {
 // haltIfUnknown keeps this replica from refusing a command that others may know and apply.
 // The first release's leaders screened nothing, and all its replicas refused what they did not know.
 func (m *Machine) haltIfUnknown(command []byte) {
-	if number := unknownField(command, BatchFormat); number != 0 && !m.firstRules {
+	if number := unknownField(command, BatchFormat); number != 0 && m.follows(leadersScreen) {
 		must(fmt.Errorf("the log holds a command with field %d, which this version does not know", number))
 	}
 }

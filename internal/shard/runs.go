@@ -133,7 +133,7 @@ func (m *Machine) orphanReleases(h *head, id uint64, run *pb.RunRow, reason stri
 	// A restore has set a barrier already, which an operator can lift.
 	if !stopped && !slices.ContainsFunc(h.Barriers, func(b *pb.Barrier) bool { return b.Restored && b.Run == id }) {
 		barrier := &pb.Barrier{Run: id, UntilMs: m.lastLeaseEnd(run)}
-		if run.Host.IsTractor() && !m.firstRules {
+		if run.Host.IsTractor() && m.follows(barriersNameEpochs) {
 			barrier.Epoch = m.lastHeld(h, id)
 		}
 		h.Barriers = append(h.Barriers, barrier)

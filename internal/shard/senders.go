@@ -111,7 +111,7 @@ type intake struct {
 // check says why there is no room for an item.
 func (in *intake) check(item *tesselv1.InboxItem) *tesselv1.Refusal {
 	h, weight := in.h, weighItem(item)
-	if in.m.firstRules {
+	if !in.m.follows(inboxesAreShared) {
 		return checkInboxRoom(h, item)
 	}
 	if full := in.m.checkCallersRoom(h, item); full != nil {

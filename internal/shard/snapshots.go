@@ -40,7 +40,7 @@ func (m *Machine) takeSnapshot(save *pb.SaveSnapshot) *tesselv1.Refusal {
 		return wrongState("the snapshot does not match the journal of %s at %d", h.subject, snapshot.Position)
 	}
 	// An exact snapshot is kept however old it is: it may be the progress of a replay that passed over the newer ones.
-	exact := m.format >= 4 && isExact(snapshot)
+	exact := m.follows(exactSnapshotsWin) && isExact(snapshot)
 	i, present := slices.BinarySearch(h.Snapshots, snapshot.Position)
 	if present {
 		kept := m.soundSnapshot(h, snapshot.Position)
@@ -74,7 +74,7 @@ func isExact(snapshot *tesselv1.Snapshot) bool {
 
 // supersedes compares two snapshots of one entry.
 func (m *Machine) supersedes(snapshot, kept *tesselv1.Snapshot) bool {
-	if m.format >= 4 && isExact(snapshot) != isExact(kept) {
+	if m.follows(exactSnapshotsWin) && isExact(snapshot) != isExact(kept) {
 		return isExact(snapshot)
 	}
 	return snapshot.Version > kept.Version
@@ -84,7 +84,7 @@ func (m *Machine) supersedes(snapshot, kept *tesselv1.Snapshot) bool {
 func (m *Machine) noteExactness(h *head, arriving *tesselv1.Snapshot) {
 	newest := len(h.Snapshots) == 0 || arriving.Position >= slices.Max(h.Snapshots)
 	switch id, _ := subject.Parse(h.subject); {
-	case m.format < 4 || id.Kind == subject.LogKind: // The built-in kind uses every snapshot.
+	case !m.follows(exactSnapshotsWin) || id.Kind == subject.LogKind: // The built-in kind uses every snapshot.
 	case isExact(arriving) && newest:
 		h.ExactSnapshot = nil
 	case isExact(arriving) && h.ExactSnapshot != nil:

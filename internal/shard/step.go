@@ -21,7 +21,7 @@ type draft struct {
 	byTractor bool
 	// stale says that its tractor's chain is from before an abandonment.
 	stale bool
-	// firstRules is as in Machine.
+	// firstRules says that commitmentsAreStrict does not apply.
 	firstRules bool
 	// mayWait says that its writer keeps the step if there is no room for it yet.
 	mayWait bool
@@ -76,7 +76,7 @@ func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
 		return brokenChain("entry %d did not reach the shard of %s in time, or its leader changed", link.Position, h.subject)
 	}
 	d := m.spare.newDraft()
-	d.head, d.entry, d.mayWait, d.live, d.firstRules = h, entry, mayWait, m.live, m.firstRules
+	d.head, d.entry, d.mayWait, d.live, d.firstRules = h, entry, mayWait, m.live, !m.follows(commitmentsAreStrict)
 	d.granted, d.firstSentUnixMS = step.Granted, step.FirstSentUnixMs
 	d.byTractor = m.live[entry.Run].GetHost().IsTractor()
 	if entry.Begin != nil {
@@ -101,7 +101,7 @@ func brokenChain(format string, args ...any) *pb.Result {
 func (m *Machine) accept(h *head, entry *tesselv1.Entry) *pb.Result {
 	quiet, pinned, cancelWaits := uint64(0), false, m.overtakesCancel(h, entry)
 	if entry.Begin != nil {
-		quiet, pinned = m.quiet(h), h.PinnedTo != "" && !m.firstRules
+		quiet, pinned = m.quiet(h), h.PinnedTo != "" && m.follows(beginningsHearOfPins)
 	}
 	if quiet > 0 || pinned || cancelWaits {
 		return &pb.Result{QuietMs: quiet, Pinned: pinned, CancelWaits: cancelWaits}
@@ -111,7 +111,7 @@ func (m *Machine) accept(h *head, entry *tesselv1.Entry) *pb.Result {
 
 // overtakesCancel reports whether a step releases a commitment whose cancel its writer has yet to read. A tractor always asks instead.
 func (m *Machine) overtakesCancel(h *head, entry *tesselv1.Entry) bool {
-	if len(entry.Commitments) == 0 || h.InboxItems == 0 || m.format < 4 || m.live[entry.Run].GetHost().IsTractor() {
+	if len(entry.Commitments) == 0 || h.InboxItems == 0 || !m.follows(releasesHearOfCancels) || m.live[entry.Run].GetHost().IsTractor() {
 		return false
 	}
 	return slices.ContainsFunc(entry.Commitments, func(change *tesselv1.CommitmentChange) bool {

@@ -7,11 +7,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// trailSince is the first format whose batches leave a trail.
-const trailSince = 4
-
 // LeavesTrail reports whether a shard that follows these rules keeps a trail.
-func LeavesTrail(rules uint32) bool { return rules >= trailSince }
+func LeavesTrail(rules uint32) bool { return writesLeaveATrail.isIn(rules) }
 
 // trail passes a machine's writes on, and keeps a sum of all that there have been. So one number shows whether
 // a replica has ever applied its log otherwise than the rest, wherever in the shard that was.

@@ -41,7 +41,7 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 	withdrawn := t.Stage == pb.TrialStage_TRIAL_WITHDRAWN && same && last.Count == t.Count
 	own := len(last.GetHosts()) - 1
 	// Code that a move left behind runs beside its next try, and neither host knows of the other's trial. So these go by host.
-	if t.Input == pb.TrialInput_LINGERING_INPUT && len(t.Hosts) == 1 && m.format >= 4 {
+	if t.Input == pb.TrialInput_LINGERING_INPUT && len(t.Hosts) == 1 && m.follows(lingeringIsTriedByHost) {
 		own = slices.IndexFunc(last.GetHosts(), func(host *tesselv1.Host) bool { return host.GetBoot() == t.Hosts[0].GetBoot() })
 		if withdrawn = t.Stage == pb.TrialStage_TRIAL_WITHDRAWN && own >= 0; own < 0 {
 			t.Count = last.GetCount() + 1
@@ -73,7 +73,7 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 	case t.Stage == pb.TrialStage_TRIAL_SET_ASIDE && same && min(last.Count, t.Deaths()) >= limits.Trials:
 		last.Stage, last.Count, last.Hosts = t.Stage, t.Deaths(), nil
 		last.Marking, last.Alibis = nil, nil
-		if m.format >= 4 {
+		if m.follows(settingAsideIsTimed) {
 			last.SetAsideUnixMs = t.SetAsideUnixMs
 		}
 		m.write(trialKey(t), last)

@@ -25,7 +25,7 @@ func (m *Machine) unpark(u *pb.Unpark) *pb.Result {
 	if h.position == 0 && h.InboxItems == 0 && len(m.trials(h.subject)) == 0 {
 		return refuse(refusal.New(refusal.NotFound, "there is no subject %s", h.subject))
 	}
-	if m.format >= 4 && u.Id != 0 {
+	if m.follows(unparkingRulesOnRepeats) && u.Id != 0 {
 		if refused := m.ruleNew(h, u.Id); refused != nil {
 			return refuse(refused)
 		}
@@ -43,7 +43,7 @@ func (m *Machine) discard(h *head, id uint64, why *tesselv1.Refusal) *pb.Result 
 	row := m.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool {
 		return row.Id == id || id != 0 && row.InboxSequence == id
 	})
-	if at := m.answerTo(h, row, id); at != 0 && m.format >= 4 {
+	if at := m.answerTo(h, row, id); at != 0 && m.follows(discardsYieldToTractors) {
 		return refuse(AnsweredAt(at))
 	}
 	if m.setAside(h) != nil {
@@ -66,7 +66,7 @@ func (m *Machine) discard(h *head, id uint64, why *tesselv1.Refusal) *pb.Result 
 	}
 	m.evict(h, sender, row)
 	var result *pb.Result
-	if m.format >= 4 && row.Item.GetRequest() != nil && m.mayRunOnBoard(h) {
+	if m.follows(discardsYieldToTractors) && row.Item.GetRequest() != nil && m.mayRunOnBoard(h) {
 		result = &pb.Result{QueuedAs: row.Item.Sequence} // A retry on board may come before the discard, or have done.
 	}
 	if next := m.firstParked(h, sender); next == nil || next.Id > row.Id {

@@ -49,7 +49,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 				return answer
 			}
 			answer.Listed = true
-			if m.format >= 4 {
+			if m.follows(uploadsAreToldMore) {
 				_, answer.ListedBefore = m.get(rejectedKey(h.subject, m.listable(entry), chain.Next(previous, entry)))
 			}
 			m.reject(h, previous, u.Entries[i:], answer.Refusal.GetReason())
@@ -65,7 +65,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 			spared = append(spared, saved.Position)
 		}
 		// Most steps are new, under an id that was unknown, and need no second lookup.
-		if m.format >= 4 && (h.position == before || m.spare.draft.request.row != nil) && m.tookID(h, saved) {
+		if m.follows(uploadsAreToldMore) && (h.position == before || m.spare.draft.request.row != nil) && m.tookID(h, saved) {
 			tookIDs = append(tookIDs, saved.Position)
 		}
 		if h.position > before {
@@ -154,13 +154,13 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 		}
 		return
 	}
-	report, passed := commitment.Step{Entry: entry, FirstRules: m.firstRules}.Salvage(row, change)
-	if passed && m.format >= 4 {
+	report, passed := commitment.Step{Entry: entry, FirstRules: !m.follows(commitmentsAreStrict)}.Salvage(row, change)
+	if passed && m.follows(rejectedHandBacksAreExact) {
 		row.PassedRelease = row.Commitment.Release.Position
 		m.commitments.amend(row)
 	}
 	if report != nil {
-		if m.format < 4 {
+		if !m.follows(rejectedHandBacksAreExact) {
 			report.NotBefore = nil
 		}
 		m.report(h.subject, report)
