@@ -18,7 +18,7 @@ func TestEveryTestOfAFormatIsANamedRule(t *testing.T) {
 		if !strings.HasSuffix(name, "_test.go") {
 			text, err := os.ReadFile(name)
 			require.NoError(t, err)
-			assert.Empty(t, regexp.MustCompile(`(?i)(format|rules) [<>=!]=? \d`).FindAllString(string(text), -1), "%s: name the rule in formats.go", name)
+			assert.Empty(t, regexp.MustCompile(`(?i)(format|rules) ([<>]=?|[=!]=) \d`).FindAllString(string(text), -1), "%s: name the rule in formats.go", name)
 		}
 	}
 }
