@@ -8,8 +8,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/core/limits"
-	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host/executor"
 )
 
@@ -27,7 +25,7 @@ func (h *Host) failureOf(result kind.Result) string {
 	if h.Format() < commitment.NotesFailures {
 		return ""
 	}
-	return refusal.Shorten(executor.Reason(result), limits.FailureBytes)
+	return executor.Reason(result)
 }
 
 func (a *incarnation) noteSetback(id string, news setback) {

@@ -72,6 +72,15 @@ func TestCallCarriesTheBodyAndHeaders(t *testing.T) {
 	}
 }
 
+func TestACallNamesItsDestination(t *testing.T) {
+	server, _ := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.WriteString(w, r.Header.Get("Tessel-Destination"))
+	})
+	c := commitment("")
+	c.Promise.Destination = "crane 14\r\n"
+	require.Equal(t, "crane%2014%0D%0A", string(newCaller(Target{URL: server.URL}).Do(t.Context(), c).Data))
+}
+
 func TestAQueryIsEscapedWhereARequestLineCannotCarryIt(t *testing.T) {
 	server, _ := serve(t, func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.RequestURI) })
 	result := newCaller(Target{URL: server.URL + `/a b?crane=Quai é&as="<x>"&kept=%20+[1]:/?,`}).Do(t.Context(), commitment(""))

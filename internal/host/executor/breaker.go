@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
@@ -54,12 +55,13 @@ func (b *breaker) probesOutOfTurn(untried bool) bool {
 	return b.outOfTurn
 }
 
-// Reason says why a call or a check failed.
+// Reason says briefly why a call or a check failed.
 func Reason(result kind.Result) string {
+	unsaid := "the outcome is unknown"
 	if result.Ending == kind.NotSent {
-		return cmp.Or(refusal.Clip(result.Reason), "the call was not sent")
+		unsaid = "the call was not sent"
 	}
-	return cmp.Or(refusal.Clip(result.Reason), "the outcome is unknown")
+	return refusal.Shorten(cmp.Or(result.Reason, unsaid), limits.FailureBytes)
 }
 
 // logChange is silent about an opening, since a target that limits its rate causes one every second.

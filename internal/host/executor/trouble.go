@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
@@ -113,25 +114,31 @@ func (f *failures) byDestination(now time.Duration) map[*destination]*tesselv1.B
 	defer f.mu.Unlock()
 	maps.DeleteFunc(f.latest, func(_ failureKey, failed *failure) bool { return now > failed.until })
 	f.count.Store(int32(len(f.latest)))
-	found, last := map[*destination]*tesselv1.Breaker{}, map[*destination]time.Duration{}
+	type tally struct {
+		count      uint32
+		since      time.Duration
+		commitment string
+		last       *failure
+	}
+	tallies := map[*destination]tally{}
 	for key, failed := range f.latest {
-		d := failed.at
 		if !failed.shown(now) {
 			continue
 		}
-		if found[d] == nil {
-			found[d] = d.trouble(tesselv1.Breaker_CALLS_FAIL, "", failed.since)
+		t := tallies[failed.at]
+		if t.last == nil || failed.last > t.last.last {
+			t.commitment, t.last = key.commitment, failed
 		}
-		b := found[d]
-		if b.Commitments++; failed.last > last[d] {
-			b.Subject, b.Commitment, b.Reason, last[d] = failed.subject, key.commitment, failed.reason, failed.last
-		}
-		if since := d.pool.executor.wallTime(failed.since); since.AsTime().Before(b.Since.AsTime()) {
-			b.Since = since
-		}
-		if key.check {
+		t.count, t.since = t.count+1, min(cmp.Or(t.since, now), failed.since)
+		tallies[failed.at] = t
+	}
+	found := map[*destination]*tesselv1.Breaker{}
+	for d, t := range tallies {
+		b := d.trouble(tesselv1.Breaker_CALLS_FAIL, t.last.reason, t.since)
+		if d.pool.checks {
 			b.Trouble = tesselv1.Breaker_CHECKS_FAIL
 		}
+		b.Commitments, b.Subject, b.Commitment, found[d] = t.count, t.last.subject, t.commitment, b
 	}
 	return found
 }
@@ -167,11 +174,10 @@ func (d *destination) countCancels(c *tesselv1.Commitment, result kind.Result, n
 
 func (d *destination) trouble(sort tesselv1.Breaker_Trouble, reason string, since time.Duration) *tesselv1.Breaker {
 	p := d.pool
-	return &tesselv1.Breaker{Kind: p.kind, Action: p.action, Destination: d.name, Trouble: sort, Reason: refusal.Clip(reason), Since: p.executor.wallTime(since)}
-}
-
-func (e *Executor) wallTime(at time.Duration) *timestamppb.Timestamp {
-	return timestamppb.New(e.Clock.Now().Add(at - e.now()))
+	return &tesselv1.Breaker{
+		Kind: p.kind, Action: p.action, Destination: d.name, Trouble: sort, Reason: refusal.Shorten(reason, limits.FailureBytes),
+		Since: timestamppb.New(p.executor.Clock.Now().Add(since - p.executor.now()).Round(time.Second)),
+	}
 }
 
 func (d *destination) log() *slog.Logger {
