@@ -32,30 +32,30 @@ func (v *view) abandonment() *pb.AbandonedRow {
 	return read[pb.AbandonedRow](v, abandonedKey())
 }
 
-func (m *Machine) setAbandonment(a *pb.AbandonedRow) {
-	m.memo.abandoned = a
-	m.write(abandonedKey(), a)
+func (rc *recovery) setAbandonment(a *pb.AbandonedRow) {
+	rc.memo.abandoned = a
+	rc.write(abandonedKey(), a)
 }
 
 // Marking reports whether the shard has yet to mark some work that was pending at an abandonment. It must be given no command meanwhile.
 func (k Memo) Marking() bool { return k.abandoned.GetMarkFrom() != nil }
 
-func (m *Machine) followAbandonment(batch *pb.Batch) {
+func (rc *recovery) followAbandonment(batch *pb.Batch) {
 	switch {
-	case !m.follows(abandonmentsEcho):
+	case !rc.follows(abandonmentsEcho):
 	case batch.AbandonedUnixMs != 0:
-		m.abandon(batch.AbandonedUnixMs)
+		rc.abandon(batch.AbandonedUnixMs)
 	case batch.Marks:
-		m.markSome()
+		rc.markSome()
 	case batch.WallUnixMs > 0:
-		m.reachedUnixMS = batch.WallUnixMs
+		rc.reachedUnixMS = batch.WallUnixMs
 	}
 }
 
 // abandon begins the marking, even if one is under way: no batch has moved the start of the loss since.
-func (m *Machine) abandon(unixMS int64) {
-	since := cmp.Or(m.reachedUnixMS, unixMS-unknownLoss.Milliseconds())
-	m.setAbandonment(&pb.AbandonedRow{SinceUnixMs: min(since, unixMS), UnixMs: unixMS, MarkFrom: rowKey{0}})
+func (rc *recovery) abandon(unixMS int64) {
+	since := cmp.Or(rc.reachedUnixMS, unixMS-unknownLoss.Milliseconds())
+	rc.setAbandonment(&pb.AbandonedRow{SinceUnixMs: min(since, unixMS), UnixMs: unixMS, MarkFrom: rowKey{0}})
 }
 
 // echoOfAbandonment is that of what was pending then.
@@ -68,48 +68,48 @@ func (v *view) echoOfAbandonment() reecho {
 const abandonedReason = "servers were abandoned, and their steps are lost"
 
 // markSome ends one run, or else marks the work of a few subjects.
-func (m *Machine) markSome() {
-	if !m.memo.Marking() {
+func (rc *recovery) markSome() {
+	if !rc.memo.Marking() {
 		return
 	}
-	a := m.abandonment().CloneVT()
-	a.Forcings = m.forcings
-	switch i := slices.IndexFunc(m.runs, func(run *pb.Run) bool { return !run.Host.IsTractor() }); {
+	a := rc.abandonment().CloneVT()
+	a.Forcings = rc.forcings
+	switch i := slices.IndexFunc(rc.runs.list, func(run *pb.Run) bool { return !run.Host.IsTractor() }); {
 	case i < 0:
-		a.MarkFrom = m.markFrom(a.MarkFrom)
-	case m.live[m.runs[i].Id] == nil:
-		m.endYielded(m.runs[i].Id, abandonedReason)
+		a.MarkFrom = rc.markFrom(a.MarkFrom)
+	case rc.live[rc.runs.list[i].Id] == nil:
+		rc.runs.endYielded(rc.runs.list[i].Id, abandonedReason)
 	default:
-		m.endRun(m.runs[i].Id, &pb.RunRow{Host: m.runs[i].Host, Ended: true, KeepsPins: true}, abandonedReason)
+		rc.runs.endRun(rc.runs.list[i].Id, &pb.RunRow{Host: rc.runs.list[i].Host, Ended: true, KeepsPins: true}, abandonedReason)
 	}
-	m.setAbandonment(a)
+	rc.setAbandonment(a)
 }
 
 // markFrom returns the key to go on from, or nil at the end.
-func (m *Machine) markFrom(from rowKey) rowKey {
-	again, done := m.echoOfAbandonment(), usage{}
+func (rc *recovery) markFrom(from rowKey) rowKey {
+	again, done := rc.echoOfAbandonment(), usage{}
 	// Each index lists the subjects that have some sort of work. They are in the order of their keys.
 	for _, work := range []struct {
 		index rowKey
 		mark  func(*head, reecho)
 	}{
-		{parkedTable.key(), m.echoParked},
-		{retryTable.key().tag(retryAlarm), m.echoRetriesOf},
-		{pendingTable.key(), m.echoPendingAshore},
-		{queueTable.key(), m.echoOutbox},
-		{timerTable.key(), m.echoTimers},
+		{parkedTable.key(), rc.parking.echoParked},
+		{retryTable.key().tag(retryAlarm), rc.echoRetriesOf},
+		{pendingTable.key(), rc.echoPendingAshore},
+		{queueTable.key(), rc.outboxes.echoOutbox},
+		{timerTable.key(), rc.schedule.echoTimers},
 	} {
-		for subject := m.nextSubjectIn(work.index, from); subject != ""; subject = m.nextSubjectIn(work.index, from) {
+		for subject := rc.nextSubjectIn(work.index, from); subject != ""; subject = rc.nextSubjectIn(work.index, from) {
 			if done.items >= markRows || done.bytes >= markBytes {
 				return from
 			}
-			h := m.head(subject)
+			h := rc.head(subject)
 			done.add(usage{
 				1 + h.InboxItems + h.ParkedItems + h.UnsettledItems + h.TimerItems + h.OutboxItems,
 				h.MailBytes + h.ParkedBytes + h.UnsettledBytes + h.TimerBytes + h.OutboxBytes,
 			})
 			work.mark(h, again)
-			m.heads.endCommand()
+			rc.heads.endCommand()
 			from = slices.Clone(work.index).text(subject).end()
 		}
 	}
@@ -129,23 +129,23 @@ func (v *view) nextSubjectIn(prefix, from rowKey) (subject string) {
 }
 
 // echoPendingAshore leaves a tractor's unsettled commitments as it has them, until its chain is over.
-func (m *Machine) echoPendingAshore(h *head, again reecho) {
-	m.echoInbox(h, again)
-	m.echoRetriesOf(h, again)
-	if !m.live[h.Run].GetHost().IsTractor() {
-		m.echoUnsettled(h, again)
+func (rc *recovery) echoPendingAshore(h *head, again reecho) {
+	rc.echoInbox(h, again)
+	rc.echoRetriesOf(h, again)
+	if !rc.live[h.Run].GetHost().IsTractor() {
+		rc.echoUnsettled(h, again)
 	}
 }
 
 // echoOfDelivery is for a message that was on its way at the abandonment. Lost steps may have taken it, and its sender not have heard.
-func (m *Machine) echoOfDelivery(parcel *pb.Parcel) Echo {
-	if parcel.WrittenUnixMs == 0 || parcel.WrittenUnixMs >= m.abandonment().GetUnixMs() {
+func (rc *recovery) echoOfDelivery(parcel *pb.Parcel) Echo {
+	if parcel.WrittenUnixMs == 0 || parcel.WrittenUnixMs >= rc.abandonment().GetUnixMs() {
 		return Echo{}
 	}
-	return m.echoOfAbandonment().echo
+	return rc.echoOfAbandonment().echo
 }
 
 // mayHaveLost answers a request that the shard has no record of, if it was first sent before steps were lost. Otherwise it returns nil.
-func (m *Machine) mayHaveLost(id *tesselv1.RequestID, firstSentUnixMS int64) *tesselv1.Receipt {
-	return ids.Abandoned(m.abandonment().GetUnixMs(), m.era(), id.Name, firstSentUnixMS)
+func (rq *requestStore) mayHaveLost(id *tesselv1.RequestID, firstSentUnixMS int64) *tesselv1.Receipt {
+	return ids.Abandoned(rq.abandonment().GetUnixMs(), rq.era(), id.Name, firstSentUnixMS)
 }

@@ -116,17 +116,17 @@ func (x *alarmIndex) fireDue(wallUnixMS int64, most int, fire func(key rowKey, s
 	}
 }
 
-func (m *Machine) fire(key rowKey, setAt uint64) {
+func (sc *timerStore) fire(key rowKey, setAt uint64) {
 	subject, rest := cutText(key[1+numberBytes:])
 	alarm, name := rest[0], string(rest[1:])
-	h := m.head(subject)
+	h := sc.head(subject)
 	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Overdue{Overdue: name}}
 	switch alarm {
 	case timerAlarm:
-		item = m.firedTimer(h, name, setAt)
+		item = sc.firedTimer(h, name, setAt)
 	case retryAlarm:
 		item = handlerRetry(name, uint32(setAt))
 	}
-	m.enqueue(h, item)
-	m.save(h)
+	sc.inboxes.enqueue(h, item)
+	sc.save(h)
 }

@@ -9,10 +9,10 @@ func (m *Machine) loadArchived() {
 	}
 }
 
-func (m *Machine) setArchived(segments uint64) {
-	if segments != m.archived {
-		m.archived = segments
-		m.put(archivedTable.key(), encodeNumber(segments))
+func (c *common) setArchived(segments uint64) {
+	if segments != c.archived {
+		c.archived = segments
+		c.put(archivedTable.key(), encodeNumber(segments))
 	}
 }
 

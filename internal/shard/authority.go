@@ -123,17 +123,17 @@ func (v *view) oustedTractor(h *head) string {
 func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
 	now := m.authority(h.SubjectRow)
 	if now.Holder != nil {
-		m.endRun(h.Run, &pb.RunRow{Host: now.Holder.Host, Ended: true, Stopped: !entry.Begin.Unvouched, Rebooted: true}, "the tractor started again")
+		m.runs.endRun(h.Run, &pb.RunRow{Host: now.Holder.Host, Ended: true, Stopped: !entry.Begin.Unvouched, Rebooted: true}, "the tractor started again")
 	}
-	if m.register(entry.Run, entry.Begin.Host); entry.Begin.Host.IsTractor() {
-		m.stopAwaiting(h.subject, 0)
+	if m.runs.register(entry.Run, entry.Begin.Host); entry.Begin.Host.IsTractor() {
+		m.recovery.stopAwaiting(h.subject, 0)
 	}
 	h.Epoch, h.Run, h.Ouster, h.AwaitsHost = entry.Epoch, entry.Run, nil, false
 	if h.pin(now.PinnedTo); m.follows(pinsHaveEpochs) {
 		h.PinEpoch = now.PinEpoch // A pin of an earlier format has none yet.
 	}
 	if m.follows(firstTractorsGetNoTries) && m.heldByFirstRelease(h) {
-		m.shelveTries(h)
+		m.parking.shelveTries(h)
 	}
 	h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool { return !m.stands(b) })
 }
@@ -170,7 +170,7 @@ func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
 	case c.Subject != "" && !m.holds(m.head(c.Subject), c.Run):
 		return m.deny(m.head(c.Subject), c.Run, "run %x does not hold %s", c.Run, c.Subject)
 	case c.Subject != "" && m.unmarked(m.head(c.Subject).SubjectRow):
-		return m.denyStale(m.head(c.Subject))
+		return m.recovery.denyStale(m.head(c.Subject))
 	}
 	if c.Enrols != nil && m.follows(runsEnrol) {
 		return refuse(m.enrol(c))
@@ -182,9 +182,9 @@ func (m *Machine) confirm(c *pb.Confirm) *pb.Result {
 		if refused := checkLease(c.LeaseMs); refused != nil {
 			return refuse(refused)
 		}
-		m.extendLease(c.Run, c.LeaseMs)
+		m.runs.extendLease(c.Run, c.LeaseMs)
 	}
-	m.renew(c.Run)
+	m.runs.renew(c.Run)
 	return nil
 }
 
@@ -195,7 +195,7 @@ func (m *Machine) enrol(c *pb.Confirm) *tesselv1.Refusal {
 	}
 	refused := cmp.Or(asInvalid(subject.CheckLabel("host", c.Enrols.Name)), checkSize("the host", c.Enrols.SizeVT(), limits.ReasonBytes))
 	if refused == nil {
-		m.register(c.Run, c.Enrols)
+		m.runs.register(c.Run, c.Enrols)
 	}
 	return refused
 }

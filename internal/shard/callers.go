@@ -26,12 +26,12 @@ func (v *view) requestsOf(h *head, caller uint64) usage {
 }
 
 // checkCallersRoom says why there is no room for a request.
-func (m *Machine) checkCallersRoom(h *head, item *tesselv1.InboxItem) *tesselv1.Refusal {
+func (ib *inboxStore) checkCallersRoom(h *head, item *tesselv1.InboxItem) *tesselv1.Refusal {
 	caller, weight := item.GetRequest().GetCaller(), weighItem(item)
 	if caller == 0 {
 		return nil
 	}
-	share, all := m.requestsOf(h, caller), m.requestsOf(h, allCallers)
+	share, all := ib.requestsOf(h, caller), ib.requestsOf(h, allCallers)
 	if weight.exceeds(share, senderLimit) {
 		return refusal.New(refusal.InboxFull, "this caller has its share of the inbox of %s: %d requests, of %d bytes, are queued or parked", h.subject, share.items, share.bytes)
 	}
@@ -40,29 +40,29 @@ func (m *Machine) checkCallersRoom(h *head, item *tesselv1.InboxItem) *tesselv1.
 	}
 	// A caller that has twice what would be left takes no more. So each leaves a third of what it found for the next.
 	left := usage{requestsLimit.items - all.items - weight.items, requestsLimit.bytes - all.bytes - weight.bytes}
-	if m.follows(callersLeaveRoom) && (share.items > 2*left.items || share.bytes > 2*left.bytes) {
+	if ib.follows(callersLeaveRoom) && (share.items > 2*left.items || share.bytes > 2*left.bytes) {
 		return refusal.New(refusal.InboxFull, "this caller has %d requests, of %d bytes, queued or parked for %s, and the room that is left is kept for others", share.items, share.bytes, h.subject)
 	}
 	return nil
 }
 
 // countInboxRequest notes an item that enters or leaves the inbox. The copy of a parked one is in its caller's share already.
-func (m *Machine) countInboxRequest(h *head, item *tesselv1.InboxItem, change int64) {
-	m.countRequest(h, allCallers, item, change)
+func (ib *inboxStore) countInboxRequest(h *head, item *tesselv1.InboxItem, change int64) {
+	ib.countRequest(h, allCallers, item, change)
 	if item.ParkedId == 0 {
-		m.countRequest(h, item.GetRequest().GetCaller(), item, change)
+		ib.countRequest(h, item.GetRequest().GetCaller(), item, change)
 	}
 }
 
-func (m *Machine) countRequest(h *head, under uint64, item *tesselv1.InboxItem, change int64) {
+func (ib *inboxStore) countRequest(h *head, under uint64, item *tesselv1.InboxItem, change int64) {
 	if item.GetRequest().GetCaller() == 0 {
 		return
 	}
-	count, key := m.requestsOf(h, under), callerKey(h.subject, under)
+	count, key := ib.requestsOf(h, under), callerKey(h.subject, under)
 	count.add(usage{change, change * weighItem(item).bytes})
 	if count.items == 0 {
-		m.remove(key)
+		ib.remove(key)
 	} else {
-		m.put(key, append(encodeNumber(uint64(count.items)), encodeNumber(uint64(count.bytes))...))
+		ib.put(key, append(encodeNumber(uint64(count.items)), encodeNumber(uint64(count.bytes))...))
 	}
 }

@@ -32,7 +32,7 @@ func (m *Machine) dockedToOust(h *head, t *pb.Takeover) (covered []*pb.Run, _ *t
 		return nil, nil
 	}
 	for _, run := range m.dockedRuns(h) {
-		switch epoch := m.lastHeld(h, run.Id); {
+		switch epoch := m.runs.lastHeld(h, run.Id); {
 		case epoch > t.Epoch:
 			return nil, wrongState("epoch %d of %s is over, and the tractor %s has held epoch %d since", t.Epoch, t.Subject, run.Host.Name, epoch)
 		case slices.Contains(t.SilentRuns, run.Id), t.Epoch == h.Epoch && run.Host.Name == m.oustedTractor(h):
@@ -53,7 +53,7 @@ func (m *Machine) oustDocked(h *head, runs []*pb.Run, t *pb.Takeover) {
 			}
 		}
 		earlier := len(h.Barriers)
-		m.orphanReleases(h, run.Id, m.live[run.Id], t.Reason, t.Stopped)
+		m.runs.orphanReleases(h, run.Id, m.live[run.Id], t.Reason, t.Stopped)
 		for _, barrier := range h.Barriers[earlier:] {
 			barrier.Calls = calls
 		}
@@ -89,11 +89,11 @@ func (m *Machine) endCall(h *head, report *tesselv1.Report) {
 }
 
 // lastHeld is the latest epoch that a run is known to have held. For one that has handed over, its releases tell.
-func (m *Machine) lastHeld(h *head, run uint64) (epoch uint64) {
-	if h.Run == run || !m.follows(takeoversCoverDockedRuns) {
+func (rs *runStore) lastHeld(h *head, run uint64) (epoch uint64) {
+	if h.Run == run || !rs.follows(takeoversCoverDockedRuns) {
 		return h.Epoch
 	}
-	for _, row := range m.commitments.releasedTo(run, h.subject) {
+	for _, row := range rs.commitments.releasedTo(run, h.subject) {
 		epoch = max(epoch, row.Commitment.Release.Epoch)
 	}
 	return epoch

@@ -85,52 +85,52 @@ func (m *Machine) onOlderTractor(h *head) bool {
 
 // undated holds for the echo of an older tractor, and of any host's step that follows from a commitment of one.
 // A mirror has no clock to date it by, and keeps it as the holder has it.
-func (m *Machine) undated(entry *tesselv1.Entry) bool {
-	return m.follows(echoesAreDated) && !m.mirrors && entry.GetEchoMs() > 0 && entry.EchoUntilUnixMs == 0
+func (c *common) undated(entry *tesselv1.Entry) bool {
+	return c.follows(echoesAreDated) && !c.mirrors && entry.GetEchoMs() > 0 && entry.EchoUntilUnixMs == 0
 }
 
 // echoDate is the date of a step's echo for its timers and messages, which would run out without one.
 // Its commitments stay as their holder has them, and a ruling brings a date for those.
-func (m *Machine) echoDate(d *draft) int64 {
-	if m.undated(d.entry) {
-		return cmp.Or(d.taken.GetEchoUntilUnixMs(), m.latestEcho(d.head))
+func (c *common) echoDate(d *draft) int64 {
+	if c.undated(d.entry) {
+		return cmp.Or(d.taken.GetEchoUntilUnixMs(), c.latestEcho(d.head))
 	}
 	return d.entry.EchoUntilUnixMs
 }
 
 // latestEcho is the latest date that a subject's echo can have had. If none is known, it is that of a restore just now.
-func (m *Machine) latestEcho(h *head) int64 {
-	return cmp.Or(max(h.LatestEchoUnixMs, m.restored.GetUntilUnixMs()), m.wallUnixMS+RestoreSlack.Milliseconds())
+func (c *common) latestEcho(h *head) int64 {
+	return cmp.Or(max(h.LatestEchoUnixMs, c.restored.GetUntilUnixMs()), c.wallUnixMS+RestoreSlack.Milliseconds())
 }
 
 // setBy is SetBy for the shard's own row.
-func (m *Machine) setBy(d *draft, timer *tesselv1.Timer) *tesselv1.SetTimer {
+func (sc *timerStore) setBy(d *draft, timer *tesselv1.Timer) *tesselv1.SetTimer {
 	entry := d.entry
-	if m.undated(entry) {
-		entry = &tesselv1.Entry{Position: entry.Position, Time: entry.Time, EchoMs: entry.EchoMs, EchoUntilUnixMs: m.echoDate(d)}
+	if sc.undated(entry) {
+		entry = &tesselv1.Entry{Position: entry.Position, Time: entry.Time, EchoMs: entry.EchoMs, EchoUntilUnixMs: sc.echoDate(d)}
 	}
 	return SetBy(entry, timer)
 }
 
 // firedTimer is the inbox item for a timer. It bears the echo of one that an undated step may have set,
 // since the holder's own copy may have none left.
-func (m *Machine) firedTimer(h *head, name string, setAt uint64) *tesselv1.InboxItem {
+func (sc *timerStore) firedTimer(h *head, name string, setAt uint64) *tesselv1.InboxItem {
 	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Timer{Timer: &tesselv1.FiredTimer{Name: name, SetAt: setAt}}}
 	if setAt <= h.OlderEchoAt {
-		item.EchoMs, item.EchoUntilUnixMs = EchoIn(read[tesselv1.SetTimer](m.view, timerKey(h.subject, name))).Fields()
+		item.EchoMs, item.EchoUntilUnixMs = EchoIn(read[tesselv1.SetTimer](sc.view, timerKey(h.subject, name))).Fields()
 	}
 	return item
 }
 
 // fileEcho keeps the index of timers that are echoes. Either may be nil.
-func (m *Machine) fileEcho(subject string, before, after *tesselv1.SetTimer) {
+func (sc *timerStore) fileEcho(subject string, before, after *tesselv1.SetTimer) {
 	key := func(set *tesselv1.SetTimer) rowKey {
-		if set.GetEchoMs() == 0 || !m.follows(echoesAreDated) {
+		if set.GetEchoMs() == 0 || !sc.follows(echoesAreDated) {
 			return nil
 		}
 		return echoTable.of(subject).last(set.Timer.Name)
 	}
-	m.reindex(key(before), key(after), nil)
+	sc.reindex(key(before), key(after), nil)
 }
 
 // RestoreSlack is for how long after a restore the earlier site is taken to have run on, since their clocks may differ.
@@ -143,9 +143,9 @@ func (e Echo) outlivedAt(unixMS int64) bool {
 }
 
 // noteItemsEcho keeps the date of an echo that comes to a subject. One that has none is from a restore before now.
-func (m *Machine) noteItemsEcho(h *head, item *tesselv1.InboxItem) {
-	if m.follows(echoesAreDated) && item.EchoMs > 0 {
-		h.LatestEchoUnixMs = max(h.LatestEchoUnixMs, cmp.Or(item.EchoUntilUnixMs, m.wallUnixMS+RestoreSlack.Milliseconds()))
+func (ib *inboxStore) noteItemsEcho(h *head, item *tesselv1.InboxItem) {
+	if ib.follows(echoesAreDated) && item.EchoMs > 0 {
+		h.LatestEchoUnixMs = max(h.LatestEchoUnixMs, cmp.Or(item.EchoUntilUnixMs, ib.wallUnixMS+RestoreSlack.Milliseconds()))
 	}
 }
 
@@ -202,7 +202,7 @@ const rulingMomentMS = 10_000
 func (m *Machine) endsOnArrival(h *head, parcel *pb.Parcel, echo Echo) bool {
 	since := m.wallUnixMS - h.EchoEndedUnixMs
 	return h.EchoEndedUnixMs != 0 && h.EchoEndedIn == m.era() && 0 <= since && since < rulingMomentMS &&
-		echo.outlivedAt(h.EchoEndedUnixMs) && !m.resent(parcel)
+		echo.outlivedAt(h.EchoEndedUnixMs) && !m.recovery.resent(parcel)
 }
 
 // countEchoes says what a ruling would end, and what not. Inbox items come before it, so it meets what they leave behind.
@@ -255,7 +255,7 @@ func (m *Machine) postEchoEnding(p *pb.Post) *pb.Result {
 		ruling.Through = h.position // They may be spent by the time that the holder takes it.
 	}
 	if result.EchoesEnding > m.endingAlready(h, ruling) {
-		m.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_EndEcho{EndEcho: ruling}})
+		m.inboxes.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_EndEcho{EndEcho: ruling}})
 	}
 	h.EchoEndedUnixMs, h.EchoEndedIn = ruling.UnixMs, m.era()
 	m.save(h)
@@ -279,7 +279,7 @@ func (m *Machine) commitEchoEnding(d *draft) {
 	}
 	for key, set := range rowsUnder[tesselv1.SetTimer](m.view, timerTable.of(d.head.subject)) {
 		if ended := Ended(set, d.entry.EndsEcho); ended != nil {
-			m.fileEcho(d.head.subject, set, ended)
+			m.schedule.fileEcho(d.head.subject, set, ended)
 			m.write(rowKey(key), ended)
 		}
 	}

@@ -34,34 +34,34 @@ func forcingsAt(site *pb.SiteRow, receiver string) uint64 {
 }
 
 // noteForcings first lists the kept deliveries under the counts that they were made in. A late command does no harm, since the receivers refuse its counts.
-func (m *Machine) noteForcings(s *pb.Sending) *tesselv1.Refusal {
+func (ob *outboxStore) noteForcings(s *pb.Sending) *tesselv1.Refusal {
 	if refused := checkName("the site", s.Site); refused != nil || s.Site == "" {
 		return cmp.Or(refused, invalid("a site needs a name"))
 	}
-	row := cmp.Or(m.site(s.Site), new(pb.SiteRow))
+	row := cmp.Or(ob.site(s.Site), new(pb.SiteRow))
 	if slices.Equal(row.Forcings, s.Forcings) {
 		return nil
 	}
 	for row.First < row.Next {
-		m.dropOldestKept(s.Site, row)
+		ob.dropOldestKept(s.Site, row)
 	}
 	row.Forcings = s.Forcings
-	m.write(siteKey(s.Site), row)
+	ob.write(siteKey(s.Site), row)
 	return nil
 }
 
 // noteCut records where a journal goes on after a forced recovery. A new subject has one too, since its first entries may have been lost.
-func (m *Machine) noteCut(d *draft) {
+func (rc *recovery) noteCut(d *draft) {
 	h := d.head
-	if !m.follows(forcingsResend) || m.forcings <= h.Forcings {
+	if !rc.follows(forcingsResend) || rc.forcings <= h.Forcings {
 		return
 	}
-	cut := &pb.Parcel{Position: d.entry.Position, Era: m.restored.GetEpochFloor(), Leaps: pb.Leaps(m.term)}
+	cut := &pb.Parcel{Position: d.entry.Position, Era: rc.restored.GetEpochFloor(), Leaps: pb.Leaps(rc.term)}
 	// After a marking, what may be uploaded again is an echo, and all else is new.
-	cut.Resumed = d.byTractor && (d.entry.Begin == nil || d.rebooted != 0) && !m.unmarked(h.SubjectRow)
-	m.write(cutsKey(h.subject), &pb.Marks{Last: append(m.cuts(h.subject), cut)})
-	if h.Forcings = m.forcings; onlyRecords(d.entry) {
-		m.save(h)
+	cut.Resumed = d.byTractor && (d.entry.Begin == nil || d.rebooted != 0) && !rc.unmarked(h.SubjectRow)
+	rc.write(cutsKey(h.subject), &pb.Marks{Last: append(rc.cuts(h.subject), cut)})
+	if h.Forcings = rc.forcings; onlyRecords(d.entry) {
+		rc.save(h)
 	}
 }
 
@@ -92,10 +92,10 @@ func (r *receiver) mayRepeatLost(parcel *pb.Parcel, cuts []*pb.Parcel) bool {
 }
 
 // echoOfLoss lasts until now, since no shard records when its lost history ended.
-func (m *Machine) echoOfLoss(parcel *pb.Parcel) Echo {
-	if parcel.LostSinceUnixMs == 0 || !m.follows(forcingsResend) {
+func (rc *recovery) echoOfLoss(parcel *pb.Parcel) Echo {
+	if parcel.LostSinceUnixMs == 0 || !rc.follows(forcingsResend) {
 		return Echo{}
 	}
-	until := max(m.wallUnixMS, parcel.LostSinceUnixMs) + RestoreSlack.Milliseconds()
+	until := max(rc.wallUnixMS, parcel.LostSinceUnixMs) + RestoreSlack.Milliseconds()
 	return Echo{uint64(until - parcel.LostSinceUnixMs), until}
 }

@@ -70,36 +70,36 @@ func (v *view) subjectRow(subject string) *pb.SubjectRow {
 func (h *head) pending() bool { return h.InboxItems > 0 || h.UnsettledItems > 0 || h.AwaitsHost }
 
 // save stores a head's row and brings the indexes into line with it.
-func (m *Machine) save(h *head) {
-	row := m.encode(h.SubjectRow)
-	m.put(subjectTable.key().last(h.subject), row)
+func (c *common) save(h *head) {
+	row := c.encode(h.SubjectRow)
+	c.put(subjectTable.key().last(h.subject), row)
 	if h.row.size == 0 && len(row) > 0 {
-		m.put(nameTable.key().last(h.subject), nil)
+		c.put(nameTable.key().last(h.subject), nil)
 	}
 	h.row.set(row)
-	m.heads.keep(h)
+	c.heads.keep(h)
 	moved, pending := h.Run != h.indexedRun, h.pending()
 	if moved && h.indexedRun != 0 {
-		m.remove(heldTable.key().number(h.indexedRun).last(h.subject))
+		c.remove(heldTable.key().number(h.indexedRun).last(h.subject))
 	}
 	if moved && h.Run != 0 {
-		m.put(heldTable.key().number(h.Run).last(h.subject), nil)
+		c.put(heldTable.key().number(h.Run).last(h.subject), nil)
 	}
 	switch {
 	case pending && !h.indexedPending:
-		m.insert(pendingTable.key().last(h.subject), encodeNumber(h.Run))
+		c.insert(pendingTable.key().last(h.subject), encodeNumber(h.Run))
 	case pending && moved:
-		m.put(pendingTable.key().last(h.subject), encodeNumber(h.Run))
+		c.put(pendingTable.key().last(h.subject), encodeNumber(h.Run))
 	case !pending && h.indexedPending:
-		m.remove(pendingTable.key().last(h.subject))
+		c.remove(pendingTable.key().last(h.subject))
 	}
 	h.indexedRun, h.indexedPending = h.Run, pending
 }
 
 // stir tells the caller of Apply that a subject needs its holder, or a new one.
-func (m *Machine) stir(subject string) {
-	if stirred := m.applied.Stirred; len(stirred) == 0 || stirred[len(stirred)-1] != subject {
-		m.applied.Stirred = append(m.applied.Stirred, subject)
+func (c *common) stir(subject string) {
+	if stirred := c.applied.Stirred; len(stirred) == 0 || stirred[len(stirred)-1] != subject {
+		c.applied.Stirred = append(c.applied.Stirred, subject)
 	}
 }
 

@@ -89,12 +89,17 @@ const leapSequences = 1 << 30
 // sequencesPerMS puts a restore's leap on the same scale, since forced terms count 10⁹ a second, and a term is two sequences. An operator may hold an earlier item's id.
 const sequencesPerMS = 2_000_000
 
-func (m *Machine) nextSequence(h *head) uint64 {
-	if m.follows(sequencesLeap) {
-		leaps := pb.Leaps(m.term)
+// inboxStore adds and removes the items that wait for holders, with their indexes and counts.
+type inboxStore struct {
+	*common
+}
+
+func (ib *inboxStore) nextSequence(h *head) uint64 {
+	if ib.follows(sequencesLeap) {
+		leaps := pb.Leaps(ib.term)
 		// Forced terms may be behind a restore's time, so forced recoveries are counted from it too. Each adds
 		// half a second on that scale and takes longer, which leaves a later restore ahead.
-		sinceRestore := m.restored.GetEpochFloor()*sequencesPerMS + m.forcings*leapSequences + leaps
+		sinceRestore := ib.restored.GetEpochFloor()*sequencesPerMS + ib.forcings*leapSequences + leaps
 		h.LastSequence = max(h.LastSequence, leaps*leapSequences, sinceRestore)
 	}
 	h.LastSequence++
@@ -102,47 +107,47 @@ func (m *Machine) nextSequence(h *head) uint64 {
 }
 
 // enqueue gives an item its sequence and stores it. The caller saves the head.
-func (m *Machine) enqueue(h *head, item *tesselv1.InboxItem) {
-	item.Sequence = m.nextSequence(h)
-	if h.InboxItems == 0 && m.follows(sequencesLeap) {
+func (ib *inboxStore) enqueue(h *head, item *tesselv1.InboxItem) {
+	item.Sequence = ib.nextSequence(h)
+	if h.InboxItems == 0 && ib.follows(sequencesLeap) {
 		h.InboxFloor = item.Sequence - 1 // It must leap too, or it would not follow the items that are taken.
 	}
-	m.write(inboxKey(h.subject, item.Sequence), item)
+	ib.write(inboxKey(h.subject, item.Sequence), item)
 	if t := about(item); t != nil {
-		m.put(waitingKey(h.subject, t), encodeNumber(item.Sequence))
+		ib.put(waitingKey(h.subject, t), encodeNumber(item.Sequence))
 	}
 	weight := weighItem(item)
 	h.InboxItems++
 	h.MailItems += weight.items
 	h.MailBytes += weight.bytes
-	m.countInboxRequest(h, item, 1)
-	m.noteItemsEcho(h, item)
-	m.stir(h.subject)
+	ib.countInboxRequest(h, item, 1)
+	ib.noteItemsEcho(h, item)
+	ib.stir(h.subject)
 }
 
 // enqueueOnce is enqueue, unless an item on the same topic is waiting.
-func (m *Machine) enqueueOnce(h *head, item *tesselv1.InboxItem) {
-	if m.waiting(h, about(item)) == nil {
-		m.enqueue(h, item)
+func (ib *inboxStore) enqueueOnce(h *head, item *tesselv1.InboxItem) {
+	if ib.waiting(h, about(item)) == nil {
+		ib.enqueue(h, item)
 	}
 }
 
-func (m *Machine) dequeue(h *head, item *tesselv1.InboxItem) {
-	m.remove(inboxKey(h.subject, item.Sequence))
-	m.unindexSender(h, item)
+func (ib *inboxStore) dequeue(h *head, item *tesselv1.InboxItem) {
+	ib.remove(inboxKey(h.subject, item.Sequence))
+	ib.unindexSender(h, item)
 	if t := about(item); t != nil {
-		m.remove(waitingKey(h.subject, t))
+		ib.remove(waitingKey(h.subject, t))
 	}
 	weight := weighItem(item)
 	h.InboxItems--
 	h.MailItems -= weight.items
 	h.MailBytes -= weight.bytes
-	m.countInboxRequest(h, item, -1)
+	ib.countInboxRequest(h, item, -1)
 	// The floor spares scans the deleted rows of items that were taken.
 	if h.InboxItems == 0 {
 		h.InboxFloor = h.LastSequence
 	} else if item.Sequence == h.InboxFloor+1 {
-		m.scan(inboxKey(h.subject, item.Sequence), inboxTable.of(h.subject).end(), func(key, _ []byte) bool {
+		ib.scan(inboxKey(h.subject, item.Sequence), inboxTable.of(h.subject).end(), func(key, _ []byte) bool {
 			h.InboxFloor = decodeNumber(key[len(key)-numberBytes:]) - 1
 			return false
 		})

@@ -22,18 +22,18 @@ func (d *draft) draftClaim(index int, change *tesselv1.CommitmentChange, c *tess
 
 // commitGrant takes a claim off its queue if the step brought its grant, and recorded it. The claim is
 // first there unless a Delivered has taken it, whose verdict the holder will find that it does not need.
-func (m *Machine) commitGrant(d *draft) {
+func (ob *outboxStore) commitGrant(d *draft) {
 	e := d.commitments.find(d.granted)
 	if d.granted == "" || e == nil || !e.before.GetCommitment().GetAwaitingKey() || e.after.Commitment.AwaitingKey {
 		return
 	}
 	q := queue{d.head.subject, toKey, e.after.Commitment.Promise.Key}
-	ends, found := m.get(q.key(queueTable))
+	ends, found := ob.get(q.key(queueTable))
 	if !found {
 		return
 	}
-	if taken, next := m.upTo(q, ends, span(ends).first()); taken[0].GetClaim() == d.granted {
-		m.dropParcels(d.head, q, ends, taken, next)
+	if taken, next := ob.upTo(q, ends, span(ends).first()); taken[0].GetClaim() == d.granted {
+		ob.dropParcels(d.head, q, ends, taken, next)
 	}
 }
 

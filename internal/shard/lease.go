@@ -14,14 +14,14 @@ func checkLease(ms uint32) *tesselv1.Refusal {
 }
 
 // extendLease logs a lease that is longer than its host's own, so that a successor waits for its end.
-func (m *Machine) extendLease(id uint64, ms uint32) {
+func (rs *runStore) extendLease(id uint64, ms uint32) {
 	if ms == 0 {
 		return
 	}
-	run, until := m.live[id], LeaseEnd(&tesselv1.Host{LeaseMs: ms}, m.clock)
+	run, until := rs.live[id], LeaseEnd(&tesselv1.Host{LeaseMs: ms}, rs.clock)
 	if run != nil && ms > run.Host.GetLeaseMs() && until > run.ExtendedUntilMs {
 		run.ExtendedUntilMs = until
-		m.write(liveRunTable.key().number(id), run)
+		rs.write(liveRunTable.key().number(id), run)
 	}
 }
 

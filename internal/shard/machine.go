@@ -56,21 +56,11 @@ type applying struct {
 	applied Applied
 }
 
-// Machine applies one shard's log. It is not safe for concurrent use.
-type Machine struct {
+// common is what every part of a machine may use: the rows, the heads and the batch.
+type common struct {
 	*view
 	rowWriter
 	applying
-	trail trail
-
-	commitments commitmentStore
-	keys        keyRegistry
-	alarms      alarmIndex
-	retries     retryIndex
-
-	// runs has the live ones, and those in yielded.
-	runs, yielded []*pb.Run
-	rules         uint32
 	// reachedUnixMS is the wall clock of the last batch that had one, or 0 before format 5. Any history that the shard loses comes after it.
 	reachedUnixMS int64
 	// mirrors says that this is a Mirror's machine.
@@ -82,6 +72,27 @@ type Machine struct {
 	restored *pb.Restoration
 }
 
+// Machine applies one shard's log. It is not safe for concurrent use.
+//
+// It judges commands, and has its parts carry them out. A part calls only those above it here, and never the machine.
+type Machine struct {
+	common
+	trail trail
+	rules uint32
+
+	alarms      alarmIndex
+	retries     retryIndex
+	keys        keyRegistry
+	commitments commitmentStore
+	inboxes     inboxStore
+	parking     parkingStore
+	requests    requestStore
+	outboxes    outboxStore
+	schedule    timerStore
+	runs        runStore
+	recovery    recovery
+}
+
 // Open returns the machine for some tables, which are empty for a new shard.
 func Open(tables Reader) (*Machine, error) {
 	m := new(Machine)
@@ -91,7 +102,7 @@ func Open(tables Reader) (*Machine, error) {
 		m.loadReached()
 		m.loadTrail()
 		m.loadArchived()
-		m.loadRuns()
+		m.runs.loadRuns()
 		m.loadSegments()
 		m.restored = m.restoration()
 		m.alarms.tighten()
@@ -110,6 +121,14 @@ func (m *Machine) assemble(v *view) {
 	m.retries = retryIndex{rowStore: rows, clock: &v.clock}
 	m.keys = keyRegistry{rows, &m.applying}
 	m.commitments = commitmentStore{v.commitments, &m.rowWriter, &m.applying, &m.alarms, &m.retries}
+	c := &m.common
+	m.inboxes = inboxStore{common: c}
+	m.parking = parkingStore{common: c, inboxes: &m.inboxes, retries: &m.retries}
+	m.requests = requestStore{common: c, parking: &m.parking, retries: &m.retries}
+	m.outboxes = outboxStore{common: c, commitments: &m.commitments, inboxes: &m.inboxes}
+	m.schedule = timerStore{common: c, alarms: &m.alarms, inboxes: &m.inboxes, parking: &m.parking}
+	m.runs = runStore{common: c, commitments: &m.commitments, inboxes: &m.inboxes, retries: &m.retries}
+	m.recovery = recovery{common: c, commitments: &m.commitments, inboxes: &m.inboxes, outboxes: &m.outboxes, parking: &m.parking, runs: &m.runs, schedule: &m.schedule}
 }
 
 // Apply applies batches to the tables, which must hold what the last call left,
@@ -179,13 +198,13 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	m.wallUnixMS, m.term, m.forcings = batch.GetWallUnixMs(), batch.GetTerm(), batch.GetForcings()
 	m.beginBatch(batch)
 	if !oldDeliveriesAreSought.isIn(earlierRules) && m.follows(oldDeliveriesAreSought) {
-		m.markSentByFirstRelease()
+		m.outboxes.markSentByFirstRelease()
 	}
 	if batch.GetRestore() != nil {
-		m.restore(batch.Restore, earlierRules)
+		m.recovery.restore(batch.Restore, earlierRules)
 	}
-	m.recallRestoration(batch)
-	m.followAbandonment(batch)
+	m.recovery.recallRestoration(batch)
+	m.recovery.followAbandonment(batch)
 	results := make([]*pb.Result, len(batch.GetCommands()))
 	m.applied.Appended = slices.Grow(m.applied.Appended, len(results))
 	for done := 0; done < len(results); {
@@ -200,7 +219,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	}
 	// A comparison bears no term, so what it put in an inbox would miss the leap of sequences.
 	if most := mostAlarms(batch); most > 0 && (batch.GetCompare() == nil || !m.follows(comparisonsFireNothing)) {
-		m.alarms.fireDue(m.wallUnixMS-int64(batch.WallDoubtMs), most, m.fire)
+		m.alarms.fireDue(m.wallUnixMS-int64(batch.WallDoubtMs), most, m.schedule.fire)
 		m.fireRetries()
 	}
 	m.heads.endCommand()
@@ -231,7 +250,7 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 	case *pb.Command_Takeover:
 		return refuse(m.takeover(c.Takeover))
 	case *pb.Command_FireTimer:
-		return refuse(m.fireTimer(c.FireTimer))
+		return refuse(m.schedule.fireTimer(c.FireTimer))
 	case *pb.Command_BeginDecision:
 		return m.beginDecision(c.BeginDecision)
 	case *pb.Command_Deliver:
@@ -241,7 +260,7 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 	case *pb.Command_Trial:
 		return refuse(m.trial(c.Trial))
 	case *pb.Command_Sending:
-		return refuse(m.sending(c.Sending))
+		return refuse(m.outboxes.sending(c.Sending))
 	case *pb.Command_Archived:
 		m.setArchived(max(m.archived, c.Archived)) // A late repeat lowers nothing.
 		return nil
@@ -249,7 +268,7 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 		m.put(markKey(c.ArchiveMarked), encodeNumber(1))
 		return nil
 	case *pb.Command_Delivered:
-		return refuse(m.delivered(c.Delivered))
+		return refuse(m.outboxes.delivered(c.Delivered))
 	default:
 		return refuse(invalid("the command is empty or of an unknown kind"))
 	}

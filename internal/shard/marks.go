@@ -186,7 +186,7 @@ func (in *intake) holdForRuling(item *tesselv1.InboxItem) {
 	sender := SenderOf(item)
 	row := in.m.parked(in.h, sender, item.Sequence)
 	row.Failure, row.Since = errMayRepeat, timestamppb.New(time.UnixMilli(in.m.wallUnixMS))
-	in.m.writeParked(in.h, sender, row)
+	in.m.parking.writeParked(in.h, sender, row)
 }
 
 func awaitsRuling(row *tesselv1.Parked) bool {
@@ -194,18 +194,18 @@ func awaitsRuling(row *tesselv1.Parked) bool {
 }
 
 // ruleNew takes an operator's word that a held message is new.
-func (m *Machine) ruleNew(h *head, id uint64) *tesselv1.Refusal {
-	row := m.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool { return row.Id == id })
+func (pk *parkingStore) ruleNew(h *head, id uint64) *tesselv1.Refusal {
+	row := pk.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool { return row.Id == id })
 	if row == nil {
 		return noSuchItem(h, id)
 	}
 	if sender := SenderOf(row.Item); awaitsRuling(row) {
-		if first := m.firstParked(h, sender); first.Id != id {
+		if first := pk.firstParked(h, sender); first.Id != id {
 			return wrongState("item %d of %s waits behind item %d, from the same sender", id, h.subject, first.Id)
 		}
 		row.Failure = nil
-		m.writeParked(h, sender, row)
-		m.retries.set(retry{parkedAlarm, h.subject, string(sender)}, m.clock, 0)
+		pk.writeParked(h, sender, row)
+		pk.retries.set(retry{parkedAlarm, h.subject, string(sender)}, pk.clock, 0)
 	}
 	return nil
 }

@@ -32,14 +32,14 @@ func (m *Machine) Memo() Memo { return *m.memo }
 // Query is the package's, but reads less.
 func (k Memo) Query(tables Reader, q *pb.Query) (*pb.Answer, error) { return query(tables, &k, q) }
 
-func (m *Machine) loadMemo() {
-	kept := &Memo{trials: new([4096]atomic.Int32), restored: m.restoration(), abandoned: m.abandonment()}
-	m.scanUnder(trialTable.key(), func(rest, _ []byte) bool {
+func (rs *runStore) loadMemo() {
+	kept := &Memo{trials: new([4096]atomic.Int32), restored: rs.restoration(), abandoned: rs.abandonment()}
+	rs.scanUnder(trialTable.key(), func(rest, _ []byte) bool {
 		subject, _ := cutText(rest)
 		kept.trialsOf(subject).Add(1)
 		return true
 	})
-	m.memo = kept
+	rs.memo = kept
 }
 
 func (k *Memo) trialsOf(subject string) *atomic.Int32 {
@@ -77,9 +77,9 @@ func (k *Memo) keepEnded(id uint64, run *pb.RunRow) {
 }
 
 // writeEnded keeps the row, which must not be changed afterwards.
-func (m *Machine) writeEnded(id uint64, run *pb.RunRow) {
-	m.write(endedRunTable.key().number(id), run)
-	m.memo.keepEnded(id, run)
+func (rs *runStore) writeEnded(id uint64, run *pb.RunRow) {
+	rs.write(endedRunTable.key().number(id), run)
+	rs.memo.keepEnded(id, run)
 }
 
 // CachedQuery is Query, if all that it needs is in memory. Otherwise it returns nil.

@@ -28,7 +28,7 @@ func NewMirror(subject string, image *pb.Image, format uint32) *Mirror {
 	h := m.head(subject)
 	h.Epoch, h.PinnedTo = max(image.Authority.GetEpoch(), image.EpochFloor), image.Authority.GetPinnedTo()
 	if holder := image.Authority.GetHolder(); holder != nil {
-		m.register(holder.Id, holder.Host)
+		m.runs.register(holder.Id, holder.Host)
 		h.Run = holder.Id
 	}
 	if image.Position > 0 {
@@ -51,10 +51,10 @@ func (r *Mirror) add(commitments []*tesselv1.Commitment, timers []*tesselv1.SetT
 		}
 	}
 	for _, set := range timers {
-		r.m.editTimer(d, set.Timer.Name).after = set
+		r.m.schedule.editTimer(d, set.Timer.Name).after = set
 	}
 	r.m.commitments.commit(d)
-	r.m.commitTimers(d)
+	r.m.schedule.commitTimers(d)
 }
 
 // Raise has later steps judged by a newer format.
@@ -105,7 +105,7 @@ func (r *Mirror) Stock(stock *pb.Stock) (taken int) {
 			break
 		}
 		r.h.LastSequence = item.Sequence - 1
-		r.m.enqueue(r.h, item)
+		r.m.inboxes.enqueue(r.h, item)
 		taken++
 	}
 	return taken
@@ -118,7 +118,7 @@ func (r *Mirror) Unstock() []*tesselv1.InboxItem {
 		items = items[1:]
 	}
 	for _, item := range items {
-		r.m.dequeue(r.h, item)
+		r.m.inboxes.dequeue(r.h, item)
 	}
 	if len(items) > 0 {
 		r.h.LastSequence = items[0].Sequence - 1

@@ -41,15 +41,15 @@ func IsFailure(refused *tesselv1.Refusal) bool {
 
 // sparesCopy reports whether a step is a failure on board that must not use up a request which was accepted.
 // A tractor before version 4 would clear the copy all the same, and take its failure for final.
-func (m *Machine) sparesCopy(d *draft) bool {
+func (rq *requestStore) sparesCopy(d *draft) bool {
 	handled := d.entry.Request
-	return m.follows(failuresOnBoardSpareCopies) && d.byTractor && d.taken == nil && IsFailure(handled.Refusal) && d.request.row.GetDigest() == handled.Digest &&
-		m.live[d.entry.Run].GetHost().GetVersion() >= 4 && m.queuedItem(d.head, handled.Id, d.request.parked) != nil
+	return rq.follows(failuresOnBoardSpareCopies) && d.byTractor && d.taken == nil && IsFailure(handled.Refusal) && d.request.row.GetDigest() == handled.Digest &&
+		rq.live[d.entry.Run].GetHost().GetVersion() >= 4 && rq.queuedItem(d.head, handled.Id, d.request.parked) != nil
 }
 
 // wasSpared tells that of a saved entry, by the rows alone, so that a repeated upload is told too.
-func (m *Machine) wasSpared(h *head, entry *tesselv1.Entry) bool {
-	return m.follows(failuresOnBoardSpareCopies) && entry.Takes == 0 && entry.Request.GetId() != nil && !m.decides(h, entry)
+func (rq *requestStore) wasSpared(h *head, entry *tesselv1.Entry) bool {
+	return rq.follows(failuresOnBoardSpareCopies) && entry.Takes == 0 && entry.Request.GetId() != nil && !rq.decides(h, entry)
 }
 
 // tookID reports whether a saved entry has the id of other content that was queued.

@@ -88,19 +88,26 @@ func (d *draft) send(kind byte, to string, index int, parcel *pb.Parcel) {
 	d.parcels = append(d.parcels, outgoing{queue{d.head.subject, kind, to}, parcel})
 }
 
-func (m *Machine) draftMessages(d *draft) {
+// outboxStore keeps the messages and claims that are on their way, and those that another site may need again.
+type outboxStore struct {
+	*common
+	commitments *commitmentStore
+	inboxes     *inboxStore
+}
+
+func (ob *outboxStore) draftMessages(d *draft) {
 	for i, message := range d.entry.Messages {
-		d.send(toSubject, message.To, i, &pb.Parcel{Content: &pb.Parcel_Message{Message: message}, EchoMs: d.entry.EchoMs, EchoUntilUnixMs: m.echoDate(d)})
+		d.send(toSubject, message.To, i, &pb.Parcel{Content: &pb.Parcel_Message{Message: message}, EchoMs: d.entry.EchoMs, EchoUntilUnixMs: ob.echoDate(d)})
 	}
 }
 
 // checkOutboxRoom gives a step that takes a message twice the room. Otherwise callers could fill two
 // subjects that answer each other, and neither could take the message that would let the other send.
-func (m *Machine) checkOutboxRoom(d *draft) *tesselv1.Refusal {
+func (ob *outboxStore) checkOutboxRoom(d *draft) *tesselv1.Refusal {
 	if d.byTractor {
 		return nil
 	}
-	return d.outboxOverflow(m.follows(answersMayOverfill) && d.taken.GetMessage() != nil)
+	return d.outboxOverflow(ob.follows(answersMayOverfill) && d.taken.GetMessage() != nil)
 }
 
 func (d *draft) outboxOverflow(answering bool) *tesselv1.Refusal {
@@ -119,40 +126,40 @@ func (d *draft) outboxOverflow(answering bool) *tesselv1.Refusal {
 	return checkRoom("undelivered messages and claims", usage{d.head.OutboxItems, d.head.OutboxBytes}, growth, limit)
 }
 
-func (m *Machine) commitParcels(d *draft) {
+func (ob *outboxStore) commitParcels(d *draft) {
 	for _, out := range d.parcels {
 		at := placeOf(out.parcel.Position, out.parcel.Index)
-		if out.parcel.Era = m.restored.GetEpochFloor(); m.follows(forcingsResend) && out.queue.kind == toSubject {
-			out.parcel.Leaps = pb.Leaps(m.term)
+		if out.parcel.Era = ob.restored.GetEpochFloor(); ob.follows(forcingsResend) && out.queue.kind == toSubject {
+			out.parcel.Leaps = pb.Leaps(ob.term)
 		}
-		if out.queue.kind == toSubject && m.follows(abandonmentsEcho) {
-			out.parcel.WrittenUnixMs = m.reachedUnixMS
+		if out.queue.kind == toSubject && ob.follows(abandonmentsEcho) {
+			out.parcel.WrittenUnixMs = ob.reachedUnixMS
 		}
 		if out.queue.abroad() {
 			d.head.Leaps = out.parcel.Leaps
 		}
-		m.write(out.queue.parcelKey(at), out.parcel)
-		m.extendQueue(d.head, out.queue, at)
+		ob.write(out.queue.parcelKey(at), out.parcel)
+		ob.extendQueue(d.head, out.queue, at)
 		d.head.OutboxItems++
 		d.head.OutboxBytes += int64(out.parcel.SizeVT())
 	}
 }
 
-func (m *Machine) extendQueue(h *head, q queue, at place) {
+func (ob *outboxStore) extendQueue(h *head, q queue, at place) {
 	var ends span
 	key, first := q.key(queueTable), at
 	if h.OutboxItems > 0 { // Only the disk can say that a row is missing.
-		ends, _ = m.get(key)
+		ends, _ = ob.get(key)
 	}
 	if ends != nil {
 		first = ends.first()
 	} else {
-		m.applied.Outgoing = append(m.applied.Outgoing, q.exported())
+		ob.applied.Outgoing = append(ob.applied.Outgoing, q.exported())
 	}
-	if m.follows(queuesKnowTheirEnd) {
-		m.put(key, slices.Concat(first, at))
+	if ob.follows(queuesKnowTheirEnd) {
+		ob.put(key, slices.Concat(first, at))
 	} else {
-		m.put(key, slices.Clone(first))
+		ob.put(key, slices.Clone(first))
 	}
 }
 
@@ -222,37 +229,37 @@ func (v *view) front(q queue, ends span) *pb.Parcels {
 
 // delivered takes parcels off their queue. A verdict is posted as its claim
 // leaves, so it is posted once.
-func (m *Machine) delivered(d *pb.Delivered) *tesselv1.Refusal {
+func (ob *outboxStore) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	q, last := queueOf(d), placeOf(d.Position, d.Index)
 	if refused := q.check(); refused != nil {
 		return refused
 	}
 	var site *pb.SiteRow
 	if q.kind == toSubject {
-		site = m.site(SiteOf(q.to))
+		site = ob.site(SiteOf(q.to))
 	}
-	if _, found := m.get(q.parcelKey(last)); !found || isStale(d, site) {
+	if _, found := ob.get(q.parcelKey(last)); !found || isStale(d, site) {
 		return nil
 	}
-	ends, _ := m.get(q.key(queueTable))
-	taken, next := m.upTo(q, ends, last)
+	ends, _ := ob.get(q.key(queueTable))
+	taken, next := ob.upTo(q, ends, last)
 	verdicts, refused := verdictsOn(taken, d.Verdicts)
 	if refused != nil {
 		return refused
 	}
-	h := m.head(q.from)
-	m.dropParcels(h, q, ends, taken, next)
+	h := ob.head(q.from)
+	ob.dropParcels(h, q, ends, taken, next)
 	if d.ToEra != 0 {
-		m.keepDelivery(q, taken)
-	} else if q.kind == toSubject && !q.abroad() && m.follows(journalsFillGaps) {
-		m.noteUnkept(q, taken, site)
+		ob.keepDelivery(q, taken)
+	} else if q.kind == toSubject && !q.abroad() && ob.follows(journalsFillGaps) {
+		ob.noteUnkept(q, taken, site)
 	}
 	for _, verdict := range verdicts {
-		if isUnsettled(m.commitments.find(q.from, verdict.Commitment)) {
-			m.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Verdict{Verdict: verdict}})
+		if isUnsettled(ob.commitments.find(q.from, verdict.Commitment)) {
+			ob.inboxes.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Verdict{Verdict: verdict}})
 		}
 	}
-	m.save(h)
+	ob.save(h)
 	return nil
 }
 
@@ -275,16 +282,16 @@ func verdictsOn(parcels []*pb.Parcel, given []*tesselv1.KeyVerdict) (verdicts []
 	return verdicts, nil
 }
 
-func (m *Machine) dropParcels(h *head, q queue, ends span, parcels []*pb.Parcel, next place) {
+func (ob *outboxStore) dropParcels(h *head, q queue, ends span, parcels []*pb.Parcel, next place) {
 	rest := slices.Concat(next, ends.last())
 	for _, parcel := range parcels {
-		m.remove(q.parcelKey(placeOf(parcel.Position, parcel.Index)))
+		ob.remove(q.parcelKey(placeOf(parcel.Position, parcel.Index)))
 		h.OutboxItems--
 		h.OutboxBytes -= int64(parcel.SizeVT())
 	}
 	if next == nil {
-		m.remove(q.key(queueTable))
+		ob.remove(q.key(queueTable))
 	} else {
-		m.put(q.key(queueTable), rest)
+		ob.put(q.key(queueTable), rest)
 	}
 }

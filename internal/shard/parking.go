@@ -39,18 +39,25 @@ func (m *Machine) checkParkable(d *draft) *tesselv1.Refusal {
 	if SenderOf(d.taken) == "" {
 		return wrongState("only a message, a timer or a request can be parked")
 	}
-	if fired := d.taken.GetTimer(); fired != nil && m.editTimer(d, fired.Name).before.GetSetAt() != fired.SetAt {
+	if fired := d.taken.GetTimer(); fired != nil && m.schedule.editTimer(d, fired.Name).before.GetSetAt() != fired.SetAt {
 		return wrongState("timer %q was cancelled or replaced", fired.Name)
 	}
 	return nil
 }
 
+// parkingStore keeps the items that handlers failed on, and offers them again.
+type parkingStore struct {
+	*common
+	inboxes *inboxStore
+	retries *retryIndex
+}
+
 // commitTake sees to the item that a step takes.
-func (m *Machine) commitTake(d *draft) {
+func (pk *parkingStore) commitTake(d *draft) {
 	h, item := d.head, d.taken
-	m.dequeue(h, item)
+	pk.inboxes.dequeue(h, item)
 	if d.entry.Parked != nil {
-		m.park(h, item, d.entry)
+		pk.park(h, item, d.entry)
 		return
 	}
 	if item.ParkedId == 0 {
@@ -58,96 +65,96 @@ func (m *Machine) commitTake(d *draft) {
 	}
 	// A timer that was replaced meanwhile has no row.
 	sender := SenderOf(item)
-	if row := m.parked(h, sender, item.ParkedId); row != nil {
-		m.removeParked(h, sender, row)
-		m.offer(h, sender, row.Id, catchUp)
+	if row := pk.parked(h, sender, item.ParkedId); row != nil {
+		pk.removeParked(h, sender, row)
+		pk.offer(h, sender, row.Id, catchUp)
 	}
 }
 
-func (m *Machine) park(h *head, item *tesselv1.InboxItem, entry *tesselv1.Entry) {
-	sender, row := SenderOf(item), m.parkedRow(h, item)
+func (pk *parkingStore) park(h *head, item *tesselv1.InboxItem, entry *tesselv1.Entry) {
+	sender, row := SenderOf(item), pk.parkedRow(h, item)
 	hungBefore := refusal.Is(row.Failure, refusal.HandlerHung)
 	row.Command, row.Failure, row.Failures, row.Since = entry.Parked.Cause.Command, entry.Parked.Failure, row.Failures+1, cmp.Or(row.Since, entry.Time)
 	discarded := row.Item.Discard != nil
 	var later []uint64
 	if WaitsBehind(item) {
-		m.indexSenders(h)
-		m.scanUnder(sender.key(bySenderTable, h.subject), func(sequence, _ []byte) bool {
+		pk.inboxes.indexSenders(h)
+		pk.scanUnder(sender.key(bySenderTable, h.subject), func(sequence, _ []byte) bool {
 			later = append(later, decodeNumber(sequence))
 			return true
 		})
 	}
-	m.shelve(h, sender, row)
+	pk.shelve(h, sender, row)
 	for _, sequence := range later {
-		next := read[tesselv1.InboxItem](m.view, inboxKey(h.subject, sequence))
-		m.dequeue(h, next)
-		m.shelve(h, sender, m.parkedRow(h, next))
+		next := read[tesselv1.InboxItem](pk.view, inboxKey(h.subject, sequence))
+		pk.inboxes.dequeue(h, next)
+		pk.shelve(h, sender, pk.parkedRow(h, next))
 	}
 	if discarded {
-		m.offer(h, sender, row.Id, catchUp)
+		pk.offer(h, sender, row.Id, catchUp)
 	} else {
-		m.retries.set(retry{parkedAlarm, h.subject, string(sender)}, m.nextTry(row, hungBefore), entry.Run)
+		pk.retries.set(retry{parkedAlarm, h.subject, string(sender)}, pk.nextTry(row, hungBefore), entry.Run)
 	}
 }
 
 // nextTry is by the shard's clock.
-func (m *Machine) nextTry(row *tesselv1.Parked, hungBefore bool) uint64 {
+func (pk *parkingStore) nextTry(row *tesselv1.Parked, hungBefore bool) uint64 {
 	var at uint64
 	switch {
-	case refusal.Is(row.Failure, refusal.HandlerHung) && (hungBefore || !m.follows(hungHandlersAreRetried)):
+	case refusal.Is(row.Failure, refusal.HandlerHung) && (hungBefore || !pk.follows(hungHandlersAreRetried)):
 		at = noRetry // Each try would cost its host a goroutine, and perhaps a core.
 	case refusal.Is(row.Failure, refusal.HandlerHung):
-		at = m.clock + uint64(hungRetry.Milliseconds())
+		at = pk.clock + uint64(hungRetry.Milliseconds())
 	case row.Failure.Retryable():
-		at = m.retries.after(row.Failures, lastLimitRetry)
+		at = pk.retries.after(row.Failures, lastLimitRetry)
 	default:
-		at = m.retries.after(row.Failures, lastRetry)
+		at = pk.retries.after(row.Failures, lastRetry)
 	}
 	request := row.Item.GetRequest()
-	if expiry := request.GetQueuedMs() + uint64(request.GetSeconds())*1000 + 1; request != nil && expiry > m.clock {
+	if expiry := request.GetQueuedMs() + uint64(request.GetSeconds())*1000 + 1; request != nil && expiry > pk.clock {
 		at = min(at, expiry)
 	}
 	return at
 }
 
 // shelve stores a row whose item has left the inbox undecided, unless an operator has discarded it meanwhile.
-func (m *Machine) shelve(h *head, sender Sender, row *tesselv1.Parked) {
+func (pk *parkingStore) shelve(h *head, sender Sender, row *tesselv1.Parked) {
 	if row.Item.Discard != nil {
-		m.evict(h, sender, row)
+		pk.evict(h, sender, row)
 		return
 	}
 	row.InboxSequence = 0
-	m.writeParked(h, sender, row)
+	pk.writeParked(h, sender, row)
 }
 
 // evict hands a discarded item to the holder, which records that in the journal.
-func (m *Machine) evict(h *head, sender Sender, row *tesselv1.Parked) {
-	m.removeParked(h, sender, row)
-	m.enqueue(h, row.Item)
+func (pk *parkingStore) evict(h *head, sender Sender, row *tesselv1.Parked) {
+	pk.removeParked(h, sender, row)
+	pk.inboxes.enqueue(h, row.Item)
 }
 
 // offer copies the front of a queue, which is after an id, to the inbox. It does nothing while earlier copies are there.
-func (m *Machine) offer(h *head, sender Sender, after uint64, room page) {
+func (pk *parkingStore) offer(h *head, sender Sender, after uint64, room page) {
 	var rows []*tesselv1.Parked
-	m.scan(sender.key(parkedTable, h.subject).number(after+1), sender.key(parkedTable, h.subject).end(), func(_, value []byte) bool {
+	pk.scan(sender.key(parkedTable, h.subject).number(after+1), sender.key(parkedTable, h.subject).end(), func(_, value []byte) bool {
 		row := decode[tesselv1.Parked](value)
 		return row.InboxSequence == 0 && !awaitsRuling(row) && gather(&room, &rows, row)
 	})
 	for i, row := range rows {
 		if row.Item.Discard != nil {
 			// Its discard had to wait; see shelveTries.
-			m.evict(h, sender, row)
+			pk.evict(h, sender, row)
 			if i == 0 {
-				m.offer(h, sender, row.Id, catchUp)
+				pk.offer(h, sender, row.Id, catchUp)
 				return
 			}
 			continue
 		}
 		item := row.Item.CloneVT()
 		item.ParkedId = row.Id
-		m.enqueue(h, item)
+		pk.inboxes.enqueue(h, item)
 		row.InboxSequence = item.Sequence
-		m.writeParked(h, sender, row)
+		pk.writeParked(h, sender, row)
 	}
 }
 
@@ -156,30 +163,30 @@ func (v *view) parked(h *head, sender Sender, id uint64) *tesselv1.Parked {
 }
 
 // parkedRow returns the row of which an item is a copy, or else counts a new one, which the caller must write.
-func (m *Machine) parkedRow(h *head, item *tesselv1.InboxItem) *tesselv1.Parked {
+func (pk *parkingStore) parkedRow(h *head, item *tesselv1.InboxItem) *tesselv1.Parked {
 	if item.ParkedId != 0 {
-		if row := m.parked(h, SenderOf(item), item.ParkedId); row != nil {
+		if row := pk.parked(h, SenderOf(item), item.ParkedId); row != nil {
 			return row
 		}
 	}
-	m.countParked(h, item, 1)
+	pk.countParked(h, item, 1)
 	return &tesselv1.Parked{Id: item.Sequence, Item: item, Command: cmp.Or(item.GetMessage().GetCommand(), item.GetRequest().GetCommand())}
 }
 
-func (m *Machine) writeParked(h *head, sender Sender, row *tesselv1.Parked) {
-	m.write(sender.key(parkedTable, h.subject).number(row.Id), row)
+func (pk *parkingStore) writeParked(h *head, sender Sender, row *tesselv1.Parked) {
+	pk.write(sender.key(parkedTable, h.subject).number(row.Id), row)
 }
 
-func (m *Machine) removeParked(h *head, sender Sender, row *tesselv1.Parked) {
-	m.remove(sender.key(parkedTable, h.subject).number(row.Id))
-	m.countParked(h, row.Item, -1)
+func (pk *parkingStore) removeParked(h *head, sender Sender, row *tesselv1.Parked) {
+	pk.remove(sender.key(parkedTable, h.subject).number(row.Id))
+	pk.countParked(h, row.Item, -1)
 }
 
-func (m *Machine) countParked(h *head, item *tesselv1.InboxItem, change int64) {
+func (pk *parkingStore) countParked(h *head, item *tesselv1.InboxItem, change int64) {
 	h.ParkedItems += change
 	h.ParkedBytes += change * weighItem(item).bytes
-	m.countRequest(h, item.GetRequest().GetCaller(), item, change)
-	m.put(parkedCountTable.key(), encodeNumber(m.parkedCount()+uint64(change)))
+	pk.inboxes.countRequest(h, item.GetRequest().GetCaller(), item, change)
+	pk.put(parkedCountTable.key(), encodeNumber(pk.parkedCount()+uint64(change)))
 }
 
 func (v *view) parkedCount() uint64 {
@@ -213,11 +220,11 @@ func (v *view) parkedRequest(h *head, id *tesselv1.RequestID) *tesselv1.Parked {
 }
 
 // unparkTimer forgets the failure of a timer that is cancelled or replaced.
-func (m *Machine) unparkTimer(h *head, name string) {
+func (pk *parkingStore) unparkTimer(h *head, name string) {
 	sender := timerSender(name)
-	if row := m.firstParked(h, sender); row != nil {
-		m.removeParked(h, sender, row)
-		m.retries.clear(retry{parkedAlarm, h.subject, string(sender)})
+	if row := pk.firstParked(h, sender); row != nil {
+		pk.removeParked(h, sender, row)
+		pk.retries.clear(retry{parkedAlarm, h.subject, string(sender)})
 	}
 }
 
@@ -228,11 +235,11 @@ func (v *view) heldByFirstRelease(h *head) bool {
 }
 
 // echoParked marks a subject's parked items, as lost steps may have decided them. A timer's echo is in its own row.
-func (m *Machine) echoParked(h *head, again reecho) {
-	for key, row := range rowsUnder[tesselv1.Parked](m.view, parkedTable.of(h.subject)) {
+func (pk *parkingStore) echoParked(h *head, again reecho) {
+	for key, row := range rowsUnder[tesselv1.Parked](pk.view, parkedTable.of(h.subject)) {
 		if row.Item.GetTimer() == nil {
 			row.Item.EchoMs, row.Item.EchoUntilUnixMs = again.of(row.Item)
-			m.write(rowKey(key), row)
+			pk.write(rowKey(key), row)
 		}
 	}
 }

@@ -49,7 +49,7 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 		news, refused = commitment.JudgeWish(row.Commitment)
 	}
 	if news {
-		m.enqueueOnce(h, p.Item)
+		m.inboxes.enqueueOnce(h, p.Item)
 		m.save(h)
 	}
 	return refuse(refused)
@@ -71,7 +71,7 @@ func (m *Machine) postMove(subject string, item *tesselv1.InboxItem) *tesselv1.R
 	case to != "" && m.follows(setAsideSubjectsMove) && m.setAside(h) != nil:
 		// No host would take it up to hand it over, and a tractor may well be able to run it.
 		if item := m.waiting(h, aboutMove()); item != nil {
-			m.dequeue(h, item)
+			m.inboxes.dequeue(h, item)
 		}
 		m.oust(h, &pb.Takeover{To: to, Reason: wish.HandOver.Reason})
 		m.save(h)
@@ -80,7 +80,7 @@ func (m *Machine) postMove(subject string, item *tesselv1.InboxItem) *tesselv1.R
 	case earlier == nil && h.Run == 0 && h.PinnedTo == to:
 		// It has been handed over as wished, so this is a repeat.
 	case earlier == nil:
-		m.enqueue(h, item)
+		m.inboxes.enqueue(h, item)
 		m.save(h)
 	}
 	return nil

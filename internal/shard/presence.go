@@ -68,21 +68,21 @@ func (v *view) nextPresence(from rowKey) (when *tesselv1.TractorPresence) {
 	return when
 }
 
-func (m *Machine) fireTimer(f *pb.FireTimer) *tesselv1.Refusal {
+func (sc *timerStore) fireTimer(f *pb.FireTimer) *tesselv1.Refusal {
 	if refused := cmp.Or(checkSubject(f.Subject), checkName("a timer's name", f.Timer.GetName())); refused != nil {
 		return refused
 	}
-	set := read[tesselv1.SetTimer](m.view, timerKey(f.Subject, f.Timer.GetName()))
+	set := read[tesselv1.SetTimer](sc.view, timerKey(f.Subject, f.Timer.GetName()))
 	key := presenceKey(f.Subject, set.GetTimer())
 	if key == nil || set.SetAt != f.Timer.GetSetAt() {
 		return nil
 	}
-	if _, waits := m.get(key); !waits {
+	if _, waits := sc.get(key); !waits {
 		return nil
 	}
-	m.remove(key)
-	h := m.head(f.Subject)
-	m.enqueue(h, m.firedTimer(h, strings.Clone(f.Timer.Name), set.SetAt))
-	m.save(h)
+	sc.remove(key)
+	h := sc.head(f.Subject)
+	sc.inboxes.enqueue(h, sc.firedTimer(h, strings.Clone(f.Timer.Name), set.SetAt))
+	sc.save(h)
 	return nil
 }

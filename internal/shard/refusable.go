@@ -29,23 +29,23 @@ func (v *view) refusable(item *tesselv1.InboxItem) bool {
 }
 
 // keepQueued ends the time in which a request is refusable, unless it has been refused.
-func (m *Machine) keepQueued(h *head, id *tesselv1.RequestID, parked *tesselv1.Parked) {
-	item := m.queuedItem(h, id, parked)
+func (pk *parkingStore) keepQueued(h *head, id *tesselv1.RequestID, parked *tesselv1.Parked) {
+	item := pk.queuedItem(h, id, parked)
 	if !item.GetRefusable() || item.Discard != nil {
 		return
 	}
 	item.Refusable = false
 	if parked != nil {
-		m.writeParked(h, requestSender(id.Name), parked)
+		pk.writeParked(h, requestSender(id.Name), parked)
 	} else {
-		m.write(inboxKey(h.subject, item.Sequence), item)
+		pk.write(inboxKey(h.subject, item.Sequence), item)
 	}
 }
 
 // checkRefusable admits a discard that no operator asked for. One that would wait for another try is not worth making.
-func (m *Machine) checkRefusable(h *head, id uint64) *tesselv1.Refusal {
-	row := m.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool { return row.Id == id })
-	if row == nil || row.InboxSequence != 0 || !m.refusable(row.Item) {
+func (pk *parkingStore) checkRefusable(h *head, id uint64) *tesselv1.Refusal {
+	row := pk.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool { return row.Id == id })
+	if row == nil || row.InboxSequence != 0 || !pk.refusable(row.Item) {
 		return wrongState("item %d of %s is queued for good", id, h.subject)
 	}
 	return nil

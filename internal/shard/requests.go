@@ -143,16 +143,23 @@ func (v *view) undecided(h *head, known memory) bool {
 	return known.row != nil && (known.row.Position == 0 || known.row == known.anothers) && v.mayRunOnBoard(h)
 }
 
+// requestStore remembers request ids and lanes.
+type requestStore struct {
+	*common
+	parking *parkingStore
+	retries *retryIndex
+}
+
 // repeat answers a request whose id is known. The refusal is set unless it is the same request.
-func (m *Machine) repeat(h *head, id *tesselv1.RequestID, digest uint64, known memory) (*tesselv1.Receipt, *tesselv1.Refusal) {
+func (rq *requestStore) repeat(h *head, id *tesselv1.RequestID, digest uint64, known memory) (*tesselv1.Receipt, *tesselv1.Refusal) {
 	var refused *tesselv1.Refusal
 	switch {
 	case known.superseded:
 		refused = refusal.New(refusal.Superseded, "lane %q has gone on from request %d to %d", id.Name, id.Sequence, known.newest)
 	case known.row.Digest != digest:
-		refused = Conflict(&pb.Outcome{Digest: known.row.Digest, Undecided: m.follows(conflictsMayBeUndecided) && m.undecided(h, known)}, id.Name, digest)
+		refused = Conflict(&pb.Outcome{Digest: known.row.Digest, Undecided: rq.follows(conflictsMayBeUndecided) && rq.undecided(h, known)}, id.Name, digest)
 	default:
-		outcome := m.outcome(h, id, known)
+		outcome := rq.outcome(h, id, known)
 		if !outcome.Refusable {
 			return outcome.Receipt, nil
 		}
@@ -173,12 +180,12 @@ func IsAnsweredAt(refused *tesselv1.Refusal) bool {
 	return refused.GetCode() == string(refusal.WrongState) && strings.HasPrefix(refused.Reason, answeredAt)
 }
 
-func (m *Machine) draftRequest(d *draft) *pb.Result {
+func (rq *requestStore) draftRequest(d *draft) *pb.Result {
 	handled := d.entry.Request
 	if handled.GetId().GetName() == "" {
 		return nil
 	}
-	d.request = m.remember(d.head, handled.Id)
+	d.request = rq.remember(d.head, handled.Id)
 	if position := cmp.Or(d.taken.GetAnsweredAt(), d.request.row.GetPosition()); position != 0 && d.taken.GetRequest() != nil && handled.Refusal == nil && !d.byTractor {
 		// It ran on a tractor while a copy waited in the inbox, which must now leave without running.
 		return refuse(AnsweredAt(position))
@@ -187,77 +194,77 @@ func (m *Machine) draftRequest(d *draft) *pb.Result {
 		return nil
 	}
 	if !d.request.any() {
-		if receipt := m.mayHaveLost(handled.Id, d.firstSentUnixMS); receipt != nil {
+		if receipt := rq.mayHaveLost(handled.Id, d.firstSentUnixMS); receipt != nil {
 			return &pb.Result{Verdict: pb.Verdict_DUPLICATE, Refusal: receipt.Refusal, Receipt: receipt}
 		}
 		return nil
 	}
-	receipt, refused := m.repeat(d.head, handled.Id, handled.Digest, d.request)
+	receipt, refused := rq.repeat(d.head, handled.Id, handled.Digest, d.request)
 	refused = cmp.Or(refused, wrongState("request %q is known already", handled.Id.Name))
 	return &pb.Result{Verdict: pb.Verdict_DUPLICATE, Refusal: refused, Receipt: receipt}
 }
 
-func (m *Machine) commitRequest(d *draft) {
+func (rq *requestStore) commitRequest(d *draft) {
 	handled, known := d.entry.Request, d.request
 	if handled != nil {
-		m.applied.Handled++
+		rq.applied.Handled++
 	}
 	// The first result stands, even if a tractor ran the request again.
-	if handled.GetId().GetName() == "" || known.row.GetPosition() != 0 || d.taken.GetAnsweredAt() != 0 || m.sparesCopy(d) {
+	if handled.GetId().GetName() == "" || known.row.GetPosition() != 0 || d.taken.GetAnsweredAt() != 0 || rq.sparesCopy(d) {
 		return
 	}
 	id, contested := handled.Id, false
 	if known.row != nil && d.taken == nil {
-		contested = m.follows(idsMayBeContested) && known.anothers != known.row && known.row.Digest != handled.Digest
-		m.markAnswered(d.head, id, d.entry.Position)
+		contested = rq.follows(idsMayBeContested) && known.anothers != known.row && known.row.Digest != handled.Digest
+		rq.markAnswered(d.head, id, d.entry.Position)
 	}
 	switch {
 	case id.Sequence == 0:
 	case known.newest <= id.Sequence && known.anothers == nil:
 		// A lane stays with the subject that has its newest id.
-		m.advanceLane(d.head, id, handled.Digest, d.entry.Position, contested)
+		rq.advanceLane(d.head, id, handled.Digest, d.entry.Position, contested)
 	case known.any():
-		m.renewLane(id.Name)
+		rq.renewLane(id.Name)
 	}
 	if id.Sequence == 0 || known.any() {
-		m.spare.request = pb.RequestRow{Digest: handled.Digest, Position: d.entry.Position, Contested: contested}
-		m.writeRequest(d.head.subject, id.Sequence, id.Name)
+		rq.spare.request = pb.RequestRow{Digest: handled.Digest, Position: d.entry.Position, Contested: contested}
+		rq.writeRequest(d.head.subject, id.Sequence, id.Name)
 	}
 }
 
-func (m *Machine) advanceLane(h *head, id *tesselv1.RequestID, digest, position uint64, contested bool) {
-	m.lanes.set(hashmap.OfString(id.Name), lane{id.Sequence, generation(m.clock)})
-	m.spare.request = pb.RequestRow{Subject: h.subject, Sequence: id.Sequence, Digest: digest, Position: position, Contested: contested}
-	m.writeRequest("", 0, id.Name)
+func (rq *requestStore) advanceLane(h *head, id *tesselv1.RequestID, digest, position uint64, contested bool) {
+	rq.lanes.set(hashmap.OfString(id.Name), lane{id.Sequence, generation(rq.clock)})
+	rq.spare.request = pb.RequestRow{Subject: h.subject, Sequence: id.Sequence, Digest: digest, Position: position, Contested: contested}
+	rq.writeRequest("", 0, id.Name)
 }
 
 // renewLane keeps a lane for as long as a row that one of its requests has to itself, which is found only by way of it.
-func (m *Machine) renewLane(name string) {
-	row, filed := m.recall("", 0, name)
-	if now := generation(m.clock); row != nil && filed != now {
-		m.lanes.set(hashmap.OfString(name), lane{row.Sequence, now})
-		m.write(requestTable.key().request(now, "", 0, name), row)
+func (rq *requestStore) renewLane(name string) {
+	row, filed := rq.recall("", 0, name)
+	if now := generation(rq.clock); row != nil && filed != now {
+		rq.lanes.set(hashmap.OfString(name), lane{row.Sequence, now})
+		rq.write(requestTable.key().request(now, "", 0, name), row)
 	}
 }
 
 // markAnswered keeps the inbox's copy of a request from running, however long it waits.
-func (m *Machine) markAnswered(h *head, id *tesselv1.RequestID, position uint64) {
-	if item := m.waiting(h, aboutRequest(id)); item != nil && item.AnsweredAt == 0 {
+func (rq *requestStore) markAnswered(h *head, id *tesselv1.RequestID, position uint64) {
+	if item := rq.waiting(h, aboutRequest(id)); item != nil && item.AnsweredAt == 0 {
 		item.AnsweredAt = position
-		m.write(inboxKey(h.subject, item.Sequence), item)
+		rq.write(inboxKey(h.subject, item.Sequence), item)
 	}
-	if row := m.parkedRequest(h, id); row != nil && row.Item.AnsweredAt == 0 {
+	if row := rq.parkedRequest(h, id); row != nil && row.Item.AnsweredAt == 0 {
 		row.Item.AnsweredAt = position
-		m.writeParked(h, requestSender(id.Name), row)
-		if m.follows(answersHastenParkedCopies) { // Its next try ends it, and until then it is listed as failing.
-			m.retries.hasten(retry{parkedAlarm, h.subject, string(requestSender(id.Name))}.key(), func(uint64) bool { return true })
+		rq.parking.writeParked(h, requestSender(id.Name), row)
+		if rq.follows(answersHastenParkedCopies) { // Its next try ends it, and until then it is listed as failing.
+			rq.retries.hasten(retry{parkedAlarm, h.subject, string(requestSender(id.Name))}.key(), func(uint64) bool { return true })
 		}
 	}
 }
 
 // writeRequest files the spare request row.
-func (m *Machine) writeRequest(subject string, sequence uint64, name string) {
-	m.write(requestTable.key().request(generation(m.clock), subject, sequence, name), &m.spare.request)
+func (rq *requestStore) writeRequest(subject string, sequence uint64, name string) {
+	rq.write(requestTable.key().request(generation(rq.clock), subject, sequence, name), &rq.spare.request)
 }
 
 func (m *Machine) postRequest(p *pb.Post) *pb.Result {
@@ -281,11 +288,11 @@ func (m *Machine) queueRequest(p *pb.Post) (*tesselv1.Receipt, *tesselv1.Refusal
 	known := m.remember(h, request.Id)
 	if known.any() {
 		if known.row.GetPosition() == 0 && known.row.GetDigest() == digest {
-			m.keepQueued(h, request.Id, known.parked)
+			m.parking.keepQueued(h, request.Id, known.parked)
 		}
-		return m.repeat(h, request.Id, digest, known)
+		return m.requests.repeat(h, request.Id, digest, known)
 	}
-	if receipt := m.mayHaveLost(request.Id, p.FirstSentUnixMs); receipt != nil {
+	if receipt := m.requests.mayHaveLost(request.Id, p.FirstSentUnixMs); receipt != nil {
 		return receipt, receipt.Refusal
 	}
 	if refused := m.checkInTime(p); refused != nil {
@@ -300,7 +307,7 @@ func (m *Machine) queueRequest(p *pb.Post) (*tesselv1.Receipt, *tesselv1.Refusal
 		return nil, refused
 	}
 	if request.Id.Sequence > 0 {
-		m.advanceLane(h, request.Id, digest, 0, false)
+		m.requests.advanceLane(h, request.Id, digest, 0, false)
 	}
 	in.take(item)
 	m.save(h)

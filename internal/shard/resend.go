@@ -43,13 +43,13 @@ func OtherSites(tables Reader) (eras map[string]uint64, err error) {
 	return eras, err
 }
 
-func (m *Machine) sending(s *pb.Sending) *tesselv1.Refusal {
+func (ob *outboxStore) sending(s *pb.Sending) *tesselv1.Refusal {
 	q := queue{s.From, toSubject, s.To}
-	if len(s.Forcings) > 0 && m.follows(forcingsResend) {
-		return m.noteForcings(s)
+	if len(s.Forcings) > 0 && ob.follows(forcingsResend) {
+		return ob.noteForcings(s)
 	}
-	if s.GapClosed && m.follows(journalsFillGaps) && q.check() == nil {
-		m.closeGap(q, s)
+	if s.GapClosed && ob.follows(journalsFillGaps) && q.check() == nil {
+		ob.closeGap(q, s)
 		return nil
 	}
 	if refused := checkName("the site", s.Site); refused != nil || s.Era == 0 || s.Site == "" {
@@ -58,82 +58,82 @@ func (m *Machine) sending(s *pb.Sending) *tesselv1.Refusal {
 	if s.To != "" && (q.check() != nil || SiteOf(s.To) != s.Site) {
 		return cmp.Or(q.check(), invalid("%s is not in the site %s", s.To, s.Site))
 	}
-	if s.Search != nil && m.follows(oldDeliveriesAreSought) {
-		return m.noteSearch(s)
+	if s.Search != nil && ob.follows(oldDeliveriesAreSought) {
+		return ob.noteSearch(s)
 	}
 	// An era goes back if a restore is given up, or this command comes late. Sending again is harmless then too.
-	if row := cmp.Or(m.site(s.Site), new(pb.SiteRow)); s.Era != row.Era {
+	if row := cmp.Or(ob.site(s.Site), new(pb.SiteRow)); s.Era != row.Era {
 		for ; row.First < row.Next; row.First++ {
-			m.requeue(read[pb.Parcels](m.view, keptKey(s.Site, row.First)))
-			m.remove(keptKey(s.Site, row.First))
+			ob.requeue(read[pb.Parcels](ob.view, keptKey(s.Site, row.First)))
+			ob.remove(keptKey(s.Site, row.First))
 		}
-		row.Turned = m.follows(journalsFillGaps) && row.Era != 0
+		row.Turned = ob.follows(journalsFillGaps) && row.Era != 0
 		row.Era, row.Bytes = s.Era, 0
-		m.write(siteKey(s.Site), row)
+		ob.write(siteKey(s.Site), row)
 	}
-	if ends, found := m.get(q.key(queueTable)); found {
-		m.markSent(q, ends, placeOf(s.Position, s.Index), s.Era)
+	if ends, found := ob.get(q.key(queueTable)); found {
+		ob.markSent(q, ends, placeOf(s.Position, s.Index), s.Era)
 	}
 	return nil
 }
 
-func (m *Machine) markSent(q queue, ends span, last place, era uint64) {
+func (ob *outboxStore) markSent(q queue, ends span, last place, era uint64) {
 	var unsent []*pb.Parcel
-	m.parcels(q, ends, func(parcel *pb.Parcel) bool {
+	ob.parcels(q, ends, func(parcel *pb.Parcel) bool {
 		within := bytes.Compare(placeOf(parcel.Position, parcel.Index), last) <= 0
 		if within && parcel.FirstSentIn == 0 {
 			unsent = append(unsent, parcel)
 		}
 		return within
 	})
-	h := m.head(q.from)
+	h := ob.head(q.from)
 	for _, parcel := range unsent {
 		h.OutboxBytes -= int64(parcel.SizeVT())
 		parcel.FirstSentIn = era
 		h.OutboxBytes += int64(parcel.SizeVT())
-		m.write(q.parcelKey(placeOf(parcel.Position, parcel.Index)), parcel)
+		ob.write(q.parcelKey(placeOf(parcel.Position, parcel.Index)), parcel)
 	}
-	m.save(h)
+	ob.save(h)
 }
 
 // markSentByFirstRelease takes all that waits for a site whose era was never recorded to have set out, since the first release sent without a mark.
-func (m *Machine) markSentByFirstRelease() {
-	for _, subject := range m.subjectsIn(queueTable.key()) {
+func (ob *outboxStore) markSentByFirstRelease() {
+	for _, subject := range ob.subjectsIn(queueTable.key()) {
 		var abroad []queue
 		unmarked := map[queue]span{}
 		prefix := queueTable.of(subject).tag(toSubject)
-		m.scan(prefix, prefix.end(), func(key, ends []byte) bool {
+		ob.scan(prefix, prefix.end(), func(key, ends []byte) bool {
 			if q := queueAt(key); q.abroad() {
 				abroad, unmarked[q] = append(abroad, q), slices.Clone(ends)
 			}
 			return true
 		})
 		for _, q := range abroad {
-			if m.site(SiteOf(q.to)) == nil {
-				m.markSent(q, unmarked[q], placeOf(math.MaxUint64, 0), FirstEra)
+			if ob.site(SiteOf(q.to)) == nil {
+				ob.markSent(q, unmarked[q], placeOf(math.MaxUint64, 0), FirstEra)
 			}
 		}
-		m.heads.endCommand()
+		ob.heads.endCommand()
 	}
 }
 
 // requeue puts a delivery back, ahead of all that its queue has had since.
-func (m *Machine) requeue(kept *pb.Parcels) {
-	q, h := queueOf(kept), m.head(kept.From)
+func (ob *outboxStore) requeue(kept *pb.Parcels) {
+	q, h := queueOf(kept), ob.head(kept.From)
 	for _, parcel := range kept.Parcels {
-		m.write(q.parcelKey(placeOf(parcel.Position, parcel.Index)), parcel)
+		ob.write(q.parcelKey(placeOf(parcel.Position, parcel.Index)), parcel)
 		h.OutboxItems++
 		h.OutboxBytes += int64(parcel.SizeVT())
 	}
-	m.save(h)
-	m.heads.endCommand()
+	ob.save(h)
+	ob.heads.endCommand()
 	at := placeOf(kept.Parcels[0].Position, kept.Parcels[0].Index)
-	if ends, found := m.get(q.key(queueTable)); !found {
-		m.applied.Outgoing = append(m.applied.Outgoing, q.exported())
+	if ends, found := ob.get(q.key(queueTable)); !found {
+		ob.applied.Outgoing = append(ob.applied.Outgoing, q.exported())
 	} else if first := span(ends).first(); bytes.Compare(first, at) < 0 {
 		at = slices.Clone(first)
 	}
-	m.put(q.key(queueTable), at)
+	ob.put(q.key(queueTable), at)
 }
 
 // isStale holds for the receipt of a site that has been restored since, or of a shard that has been forced. site may be nil.
@@ -142,25 +142,25 @@ func isStale(d *pb.Delivered, site *pb.SiteRow) bool {
 }
 
 // keepDelivery keeps parcels that another site has taken, in place of the oldest.
-func (m *Machine) keepDelivery(q queue, parcels []*pb.Parcel) {
+func (ob *outboxStore) keepDelivery(q queue, parcels []*pb.Parcel) {
 	site, kept := SiteOf(q.to), &pb.Parcels{From: q.from, Destination: &pb.Parcels_To{To: q.to}, Parcels: parcels}
-	row := m.site(site)
+	row := ob.site(site)
 	for row.Bytes += uint64(kept.SizeVT()); row.Bytes > keptBytes && row.First < row.Next; {
-		m.dropOldestKept(site, row)
+		ob.dropOldestKept(site, row)
 	}
-	m.write(keptKey(site, row.Next), kept)
+	ob.write(keptKey(site, row.Next), kept)
 	row.Next++
-	m.write(siteKey(site), row)
+	ob.write(siteKey(site), row)
 }
 
 // dropOldestKept leaves the site's row for the caller to write.
-func (m *Machine) dropOldestKept(site string, row *pb.SiteRow) {
-	oldest, _ := m.get(keptKey(site, row.First))
-	if row.Bytes -= uint64(len(oldest)); m.follows(journalsFillGaps) {
+func (ob *outboxStore) dropOldestKept(site string, row *pb.SiteRow) {
+	oldest, _ := ob.get(keptKey(site, row.First))
+	if row.Bytes -= uint64(len(oldest)); ob.follows(journalsFillGaps) {
 		delivery := decode[pb.Parcels](oldest)
-		m.noteUnkept(queueOf(delivery), delivery.Parcels, row)
+		ob.noteUnkept(queueOf(delivery), delivery.Parcels, row)
 	}
-	m.remove(keptKey(site, row.First))
+	ob.remove(keptKey(site, row.First))
 	row.First++
 }
 
@@ -168,19 +168,19 @@ func (m *Machine) dropOldestKept(site string, row *pb.SiteRow) {
 const FirstEra = 1
 
 // era is as in tesselv1.Routes.
-func (m *Machine) era() uint64 { return m.restored.GetEpochFloor() + FirstEra }
+func (c *common) era() uint64 { return c.restored.GetEpochFloor() + FirstEra }
 
-func (m *Machine) resent(parcel *pb.Parcel) bool {
-	return parcel.FirstSentIn != 0 && parcel.FirstSentIn != m.era()
+func (rc *recovery) resent(parcel *pb.Parcel) bool {
+	return parcel.FirstSentIn != 0 && parcel.FirstSentIn != rc.era()
 }
 
 // echoOfParcel makes an echo of a message that the site may have handled before one of its restores. It may also have handled
 // the message of which a parcel is the echo, and then have run on for longer than the sender's earlier site did.
-func (m *Machine) echoOfParcel(parcel *pb.Parcel) Echo {
-	resent := m.resent(parcel)
-	if !m.follows(echoesAreDated) {
+func (rc *recovery) echoOfParcel(parcel *pb.Parcel) Echo {
+	resent := rc.resent(parcel)
+	if !rc.follows(echoesAreDated) {
 		if resent {
-			return Echo{MS: max(parcel.EchoMs, echoOfRestore(m.restored).MS, 1)}
+			return Echo{MS: max(parcel.EchoMs, echoOfRestore(rc.restored).MS, 1)}
 		}
 		return Echo{MS: parcel.EchoMs}
 	}
@@ -189,9 +189,9 @@ func (m *Machine) echoOfParcel(parcel *pb.Parcel) Echo {
 		return Echo{}
 	}
 	if resent {
-		echo = echo.Join(cmp.Or(echoOfRestore(m.restored), Echo{MS: 1}))
+		echo = echo.Join(cmp.Or(echoOfRestore(rc.restored), Echo{MS: 1}))
 	}
-	for _, r := range m.restores() {
+	for _, r := range rc.restores() {
 		if resent && parcel.FirstSentIn < r.EpochFloor+FirstEra {
 			echo = echo.Join(echoOfRestore(r))
 		} else if r.TakenUnixMs < echo.UntilUnixMS && echo.UntilUnixMS < r.UntilUnixMs {
@@ -199,6 +199,6 @@ func (m *Machine) echoOfParcel(parcel *pb.Parcel) Echo {
 		}
 	}
 	// An older tractor has dropped its date, without which it would run out.
-	echo.UntilUnixMS = cmp.Or(echo.UntilUnixMS, m.restored.GetUntilUnixMs())
+	echo.UntilUnixMS = cmp.Or(echo.UntilUnixMS, rc.restored.GetUntilUnixMs())
 	return echo
 }

@@ -24,16 +24,27 @@ func describeRestoration(r *pb.Restoration) string {
 	return "the site was restored from its backup of " + time.UnixMilli(r.TakenUnixMs).UTC().Format(time.RFC3339)
 }
 
-func (m *Machine) setRestoration(r *pb.Restoration) {
-	m.restored = r.CloneVT()
-	m.memo.restored = m.restored
-	m.write(restoreTable.key(), r)
+// recovery marks the work that a lost history may have done, after a restore or an abandonment.
+type recovery struct {
+	*common
+	commitments *commitmentStore
+	inboxes     *inboxStore
+	outboxes    *outboxStore
+	parking     *parkingStore
+	runs        *runStore
+	schedule    *timerStore
+}
+
+func (rc *recovery) setRestoration(r *pb.Restoration) {
+	rc.restored = r.CloneVT()
+	rc.memo.restored = rc.restored
+	rc.write(restoreTable.key(), r)
 }
 
 // recallRestoration puts a shard that went on empty back in its site's era. It has no work from the backup to mark.
-func (m *Machine) recallRestoration(batch *pb.Batch) {
-	if era := int64(batch.GetSiteEra()); era > 0 && m.restored == nil && m.follows(restoresAreRemembered) {
-		m.setRestoration(&pb.Restoration{
+func (rc *recovery) recallRestoration(batch *pb.Batch) {
+	if era := int64(batch.GetSiteEra()); era > 0 && rc.restored == nil && rc.follows(restoresAreRemembered) {
+		rc.setRestoration(&pb.Restoration{
 			EpochFloor: batch.SiteEra, TakenUnixMs: cmp.Or(batch.BackupUnixMs, era), UntilUnixMs: era + RestoreSlack.Milliseconds(),
 		})
 	}
@@ -48,12 +59,12 @@ func echoOfRestore(r *pb.Restoration) Echo {
 }
 
 // restores lists those that the shard has been through, oldest first.
-func (m *Machine) restores() []*pb.Restoration {
-	if m.restored == nil {
+func (c *common) restores() []*pb.Restoration {
+	if c.restored == nil {
 		return nil
 	}
-	last := &pb.Restoration{EpochFloor: m.restored.EpochFloor, TakenUnixMs: m.restored.TakenUnixMs, UntilUnixMs: m.restored.UntilUnixMs}
-	return append(slices.Clone(m.restored.Earlier), last)
+	last := &pb.Restoration{EpochFloor: c.restored.EpochFloor, TakenUnixMs: c.restored.TakenUnixMs, UntilUnixMs: c.restored.UntilUnixMs}
+	return append(slices.Clone(c.restored.Earlier), last)
 }
 
 // reecho gives the fields of pending work's echo after a restore or an abandonment.
@@ -78,46 +89,46 @@ func (r reecho) markTimer(set *tesselv1.SetTimer) {
 }
 
 // restore ends every run, and marks all pending work as an echo. backupRules is the newest format that the backup had applied.
-func (m *Machine) restore(r *pb.Restoration, backupRules uint32) {
+func (rc *recovery) restore(r *pb.Restoration, backupRules uint32) {
 	again := reecho{echo: Echo{MS: echoOfRestore(r).MS}, sinceUnixMS: r.TakenUnixMs}
-	if r = r.CloneVT(); m.follows(restoresAreRemembered) {
-		again, r.Earlier = reecho{echoOfRestore(r), r.TakenUnixMs, m.restored.GetUntilUnixMs()}, m.restores()
-		r.Awaited = slices.Clone(m.restored.GetAwaited())
-		r.AfterUpgrade = journalsFillGaps.isIn(backupRules) && (m.restored == nil || m.restored.AfterUpgrade)
+	if r = r.CloneVT(); rc.follows(restoresAreRemembered) {
+		again, r.Earlier = reecho{echoOfRestore(r), r.TakenUnixMs, rc.restored.GetUntilUnixMs()}, rc.restores()
+		r.Awaited = slices.Clone(rc.restored.GetAwaited())
+		r.AfterUpgrade = journalsFillGaps.isIn(backupRules) && (rc.restored == nil || rc.restored.AfterUpgrade)
 	}
 	if len(r.Earlier) > mostEarlierRestores {
 		merged := r.Earlier[1].CloneVT()
 		merged.TakenUnixMs = min(merged.TakenUnixMs, r.Earlier[0].TakenUnixMs)
 		r.Earlier = slices.Replace(r.Earlier, 0, 2, merged)
 	}
-	m.setRestoration(r)
-	m.setArchived(r.Archived)
+	rc.setRestoration(r)
+	rc.setArchived(r.Archived)
 	markAll := func(index table, mark func(*head, reecho)) {
-		for _, subject := range m.subjectsIn(index.key()) {
-			mark(m.head(subject), again)
-			m.heads.endCommand()
+		for _, subject := range rc.subjectsIn(index.key()) {
+			mark(rc.head(subject), again)
+			rc.heads.endCommand()
 		}
 	}
-	markAll(pendingTable, m.echoInbox)
-	markAll(pendingTable, m.echoUnsettled)
-	m.echoRetries(again)
-	markAll(parkedTable, m.echoParked)
-	markAll(queueTable, m.echoOutbox)
-	markAll(timerTable, m.echoTimers)
-	for _, run := range m.runs {
-		if m.live[run.Id] == nil {
-			m.endYielded(run.Id, describeRestoration(r))
-			m.heads.endCommand()
+	markAll(pendingTable, rc.echoInbox)
+	markAll(pendingTable, rc.echoUnsettled)
+	rc.echoRetries(again)
+	markAll(parkedTable, rc.parking.echoParked)
+	markAll(queueTable, rc.outboxes.echoOutbox)
+	markAll(timerTable, rc.schedule.echoTimers)
+	for _, run := range rc.runs.list {
+		if rc.live[run.Id] == nil {
+			rc.runs.endYielded(run.Id, describeRestoration(r))
+			rc.heads.endCommand()
 			continue
 		}
 		if run.Host.IsTractor() {
-			r.Awaited = append(r.Awaited, m.awaitTractor(run)...)
+			r.Awaited = append(r.Awaited, rc.awaitTractor(run)...)
 		}
-		m.endRun(run.Id, &pb.RunRow{Host: run.Host, Ended: true}, describeRestoration(r))
-		m.heads.endCommand()
+		rc.runs.endRun(run.Id, &pb.RunRow{Host: run.Host, Ended: true}, describeRestoration(r))
+		rc.heads.endCommand()
 	}
-	if m.follows(restoresAreRemembered) {
-		m.setRestoration(r)
+	if rc.follows(restoresAreRemembered) {
+		rc.setRestoration(r)
 	}
 }
 
@@ -138,69 +149,69 @@ func rowsUnder[T any, P decodable[T]](v *view, prefix rowKey) iter.Seq2[string, 
 	}
 }
 
-func (m *Machine) echoTimers(h *head, again reecho) {
-	for key, set := range rowsUnder[tesselv1.SetTimer](m.view, timerTable.of(h.subject)) {
+func (sc *timerStore) echoTimers(h *head, again reecho) {
+	for key, set := range rowsUnder[tesselv1.SetTimer](sc.view, timerTable.of(h.subject)) {
 		again.markTimer(set)
-		m.fileEcho(h.subject, nil, set)
-		m.write(rowKey(key), set)
+		sc.fileEcho(h.subject, nil, set)
+		sc.write(rowKey(key), set)
 	}
 }
 
-func (m *Machine) echoInbox(h *head, again reecho) {
-	for key, item := range rowsUnder[tesselv1.InboxItem](m.view, inboxTable.of(h.subject)) {
+func (rc *recovery) echoInbox(h *head, again reecho) {
+	for key, item := range rowsUnder[tesselv1.InboxItem](rc.view, inboxTable.of(h.subject)) {
 		switch {
 		case item.GetEndEcho() != nil: // It is a finding about an earlier restore.
-			m.dequeue(h, item)
-			m.save(h)
+			rc.inboxes.dequeue(h, item)
+			rc.save(h)
 		case item.GetTimer() == nil && item.GetMove() == nil: // A timer's echo is in its own row, and a move runs no handler.
 			item.EchoMs, item.EchoUntilUnixMs = again.of(item)
-			m.write(rowKey(key), item)
+			rc.write(rowKey(key), item)
 		}
 	}
 }
 
-func (m *Machine) echoUnsettled(h *head, again reecho) {
-	m.commitments.amendUnsettled(h, func(row *commitment.Record) bool {
+func (rc *recovery) echoUnsettled(h *head, again reecho) {
+	rc.commitments.amendUnsettled(h, func(row *commitment.Record) bool {
 		row.Commitment.EchoMs, row.Commitment.EchoUntilUnixMs = again.of(row.Commitment)
 		return true
 	})
 }
 
 // echoOutbox takes messages for other sites to have set out. Those know whether they have had them, or else that they have been restored too.
-func (m *Machine) echoOutbox(h *head, again reecho) {
-	for key, parcel := range rowsUnder[pb.Parcel](m.view, parcelTable.of(h.subject).tag(toSubject)) {
+func (ob *outboxStore) echoOutbox(h *head, again reecho) {
+	for key, parcel := range rowsUnder[pb.Parcel](ob.view, parcelTable.of(h.subject).tag(toSubject)) {
 		h.OutboxBytes -= int64(parcel.SizeVT())
 		switch q := queueAt([]byte(key)); {
 		case !q.abroad():
 			parcel.EchoMs, parcel.EchoUntilUnixMs = again.of(parcel)
-		case m.follows(marksGoByEra):
-			parcel.FirstSentIn = cmp.Or(parcel.FirstSentIn, m.site(SiteOf(q.to)).GetEra(), FirstEra)
+		case ob.follows(marksGoByEra):
+			parcel.FirstSentIn = cmp.Or(parcel.FirstSentIn, ob.site(SiteOf(q.to)).GetEra(), FirstEra)
 		}
 		h.OutboxBytes += int64(parcel.SizeVT())
-		m.write(rowKey(key), parcel)
+		ob.write(rowKey(key), parcel)
 	}
-	m.save(h)
+	ob.save(h)
 }
 
 // awaitTractor has successors wait out a whole lease, since the tractor may have been given releases and renewals after the backup.
-func (m *Machine) awaitTractor(run *pb.Run) (awaited []*pb.AwaitedRun) {
-	m.renew(run.Id)
-	for _, subject := range m.subjectsIn(heldTable.key().number(run.Id)) {
-		h := m.head(subject)
-		h.Barriers = append(h.Barriers, &pb.Barrier{Run: run.Id, UntilMs: LeaseEnd(run.Host, m.clock), Restored: true})
-		m.save(h)
+func (rc *recovery) awaitTractor(run *pb.Run) (awaited []*pb.AwaitedRun) {
+	rc.runs.renew(run.Id)
+	for _, subject := range rc.subjectsIn(heldTable.key().number(run.Id)) {
+		h := rc.head(subject)
+		h.Barriers = append(h.Barriers, &pb.Barrier{Run: run.Id, UntilMs: LeaseEnd(run.Host, rc.clock), Restored: true})
+		rc.save(h)
 		awaited = append(awaited, &pb.AwaitedRun{Run: run.Id, Subject: subject})
 	}
 	return awaited
 }
 
 // stopAwaiting strikes a subject or a run from those whose tractors have yet to reach a restored site. It lifts no barrier.
-func (m *Machine) stopAwaiting(subject string, run uint64) {
+func (rc *recovery) stopAwaiting(subject string, run uint64) {
 	struck := func(a *pb.AwaitedRun) bool { return a.Subject == subject || a.Run == run }
-	if slices.ContainsFunc(m.restored.GetAwaited(), struck) {
-		r := m.restored.CloneVT()
+	if slices.ContainsFunc(rc.restored.GetAwaited(), struck) {
+		r := rc.restored.CloneVT()
 		r.Awaited = slices.DeleteFunc(r.Awaited, struck)
-		m.setRestoration(r)
+		rc.setRestoration(r)
 	}
 }
 
@@ -231,8 +242,8 @@ func (v *view) noteRestoration(h *head, image *pb.Image) {
 }
 
 // noteEra records where a journal goes on after a restore. It comes before an entry's parcels, and before the entry begins an epoch.
-func (m *Machine) noteEra(h *head, entry *tesselv1.Entry) {
-	if floor := m.restored.GetEpochFloor(); entry.Begin != nil && h.Epoch < floor && m.follows(marksGoByEra) {
+func (rc *recovery) noteEra(h *head, entry *tesselv1.Entry) {
+	if floor := rc.restored.GetEpochFloor(); entry.Begin != nil && h.Epoch < floor && rc.follows(marksGoByEra) {
 		h.Eras = append(h.Eras, &pb.EraStart{Floor: floor, After: entry.Position - 1, Leaps: h.Leaps})
 		h.Leaps = 0
 	}
@@ -269,14 +280,14 @@ func erasOf(row *pb.SubjectRow, floor uint64) []*pb.EraStart {
 	return row.Eras
 }
 
-func (m *Machine) predatesRestore(entry *tesselv1.Entry) bool {
-	return entry.Epoch <= m.restored.GetEpochFloor()
+func (rc *recovery) predatesRestore(entry *tesselv1.Entry) bool {
+	return entry.Epoch <= rc.restored.GetEpochFloor()
 }
 
-func (m *Machine) whyRejected(entry *tesselv1.Entry, reason string) string {
-	if !m.predatesRestore(entry) {
+func (rc *recovery) whyRejected(entry *tesselv1.Entry, reason string) string {
+	if !rc.predatesRestore(entry) {
 		return reason
 	}
 	return fmt.Sprintf("%s, which lacks this step and perhaps some before it; the earlier site may have saved them, and carried out their commitments",
-		describeRestoration(m.restored))
+		describeRestoration(rc.restored))
 }

@@ -129,11 +129,11 @@ func (m *Machine) fireRetries() {
 		h := m.head(r.subject)
 		switch {
 		case r.alarm == retryAlarm:
-			m.enqueue(h, handlerRetry(r.name, m.commitments.named(r.subject, r.name).Commitment.HandlerFailures))
+			m.inboxes.enqueue(h, handlerRetry(r.name, m.commitments.named(r.subject, r.name).Commitment.HandlerFailures))
 		case m.heldByFirstRelease(h):
 			m.retries.set(r, noRetry, h.Run)
 		default:
-			m.offer(h, Sender(r.name), 0, page{items: 1, bytes: unbounded})
+			m.parking.offer(h, Sender(r.name), 0, page{items: 1, bytes: unbounded})
 		}
 		m.save(h)
 	}
@@ -145,20 +145,20 @@ func handlerRetry(id string, failures uint32) *tesselv1.InboxItem {
 }
 
 // echoRetries marks the settled commitments whose handlers are yet to succeed, as they may have after a backup.
-func (m *Machine) echoRetries(again reecho) {
-	owed := m.owedRetries(nil)
-	m.scanUnder(dueTable.key(), func(rest, _ []byte) bool {
+func (rc *recovery) echoRetries(again reecho) {
+	owed := rc.owedRetries(nil)
+	rc.scanUnder(dueTable.key(), func(rest, _ []byte) bool {
 		if subject, alarm := cutText(rest[numberBytes:]); alarm[0] == retryAlarm {
 			owed[retry{retryAlarm, subject, string(alarm[1:])}] = true
 		}
 		return true
 	})
-	m.echoSettled(owed, again)
+	rc.echoSettled(owed, again)
 }
 
 // echoRetriesOf is echoRetries for one subject. It leaves out the alarms of the first rules, which last for minutes.
-func (m *Machine) echoRetriesOf(h *head, again reecho) {
-	m.echoSettled(m.owedRetries(rowKey{}.text(h.subject)), again)
+func (rc *recovery) echoRetriesOf(h *head, again reecho) {
+	rc.echoSettled(rc.owedRetries(rowKey{}.text(h.subject)), again)
 }
 
 // owedRetries gives the commitments whose handlers are to run again, for the subjects whose keys start so.
@@ -179,11 +179,11 @@ func (v *view) owedRetries(subjects rowKey) map[retry]bool {
 	return owed
 }
 
-func (m *Machine) echoSettled(owed map[retry]bool, again reecho) {
+func (rc *recovery) echoSettled(owed map[retry]bool, again reecho) {
 	for r := range owed {
-		if row := m.commitments.named(r.subject, r.name); !isUnsettled(row) {
+		if row := rc.commitments.named(r.subject, r.name); !isUnsettled(row) {
 			row.Commitment.EchoMs, row.Commitment.EchoUntilUnixMs = again.of(row.Commitment)
-			m.commitments.amend(row)
+			rc.commitments.amend(row)
 		}
 	}
 }

@@ -92,8 +92,8 @@ func (m *Machine) adoptRules(format uint32) {
 
 // haltIfUnknown keeps this replica from refusing a command that others may know and apply.
 // The first release's leaders screened nothing, and all its replicas refused what they did not know.
-func (m *Machine) haltIfUnknown(command []byte) {
-	if number := unknownField(command, BatchFormat); number != 0 && m.follows(leadersScreen) {
+func (a *applying) haltIfUnknown(command []byte) {
+	if number := unknownField(command, BatchFormat); number != 0 && a.follows(leadersScreen) {
 		must(fmt.Errorf("the log holds a command with field %d, which this version does not know", number))
 	}
 }

@@ -10,25 +10,35 @@ import (
 )
 
 // Runs lists the runs that have not been fenced, by id. The list is never changed.
-func (m *Machine) Runs() []*pb.Run { return m.runs }
+func (m *Machine) Runs() []*pb.Run { return m.runs.list }
 
-func (m *Machine) loadRuns() {
-	m.live = make(map[uint64]*pb.RunRow)
-	m.scanUnder(liveRunTable.key(), func(id, row []byte) bool {
-		m.live[decodeNumber(id)] = decode[pb.RunRow](row)
-		return true
-	})
-	m.loadMemo()
-	m.loadYielded()
-	m.listRuns()
+// runStore begins and ends runs, and puts in doubt what they leave released.
+type runStore struct {
+	*common
+	commitments *commitmentStore
+	inboxes     *inboxStore
+	retries     *retryIndex
+	// list has the live ones, and those in yielded.
+	list, yielded []*pb.Run
 }
 
-func (m *Machine) listRuns() {
-	m.runs = slices.Clone(m.yielded)
-	for id, run := range m.live {
-		m.runs = append(m.runs, &pb.Run{Id: id, Host: run.Host, RenewedMs: run.RenewedMs})
+func (rs *runStore) loadRuns() {
+	rs.live = make(map[uint64]*pb.RunRow)
+	rs.scanUnder(liveRunTable.key(), func(id, row []byte) bool {
+		rs.live[decodeNumber(id)] = decode[pb.RunRow](row)
+		return true
+	})
+	rs.loadMemo()
+	rs.loadYielded()
+	rs.listRuns()
+}
+
+func (rs *runStore) listRuns() {
+	rs.list = slices.Clone(rs.yielded)
+	for id, run := range rs.live {
+		rs.list = append(rs.list, &pb.Run{Id: id, Host: run.Host, RenewedMs: run.RenewedMs})
 	}
-	slices.SortFunc(m.runs, func(a, b *pb.Run) int { return cmp.Compare(a.Id, b.Id) })
+	slices.SortFunc(rs.list, func(a, b *pb.Run) int { return cmp.Compare(a.Id, b.Id) })
 }
 
 // run returns what is known of a run, or nil.
@@ -49,18 +59,18 @@ func (v *view) run(id uint64) *pb.RunRow {
 	return run
 }
 
-func (m *Machine) register(id uint64, host *tesselv1.Host) {
-	if m.live[id] != nil {
+func (rs *runStore) register(id uint64, host *tesselv1.Host) {
+	if rs.live[id] != nil {
 		return
 	}
 	run := &pb.RunRow{Host: host.CloneVT()}
 	run.Host.Name = strings.Clone(host.Name)
 	if host.IsTractor() {
-		run.RenewedMs = m.clock
+		run.RenewedMs = rs.clock
 	}
-	m.live[id] = run
-	m.write(liveRunTable.key().number(id), run)
-	m.listRuns()
+	rs.live[id] = run
+	rs.write(liveRunTable.key().number(id), run)
+	rs.listRuns()
 }
 
 func (m *Machine) fence(f *pb.Fence) *tesselv1.Refusal {
@@ -69,72 +79,72 @@ func (m *Machine) fence(f *pb.Fence) *tesselv1.Refusal {
 	}
 	switch run := m.run(f.Run); {
 	case f.Yield:
-		return m.yield(f)
+		return m.runs.yield(f)
 	case !run.GetEnded():
-		m.endRun(f.Run, &pb.RunRow{Host: run.GetHost(), Ended: true, Stopped: f.Stopped, KeepsPins: f.KeepsPins}, f.Reason)
+		m.runs.endRun(f.Run, &pb.RunRow{Host: run.GetHost(), Ended: true, Stopped: f.Stopped, KeepsPins: f.KeepsPins}, f.Reason)
 	case f.Stopped && !run.Stopped:
 		run = run.CloneVT()
 		run.Stopped = true
-		m.writeEnded(f.Run, run)
+		m.runs.writeEnded(f.Run, run)
 	}
-	m.endYielded(f.Run, f.Reason)
-	m.stopAwaiting("", f.Run)
+	m.runs.endYielded(f.Run, f.Reason)
+	m.recovery.stopAwaiting("", f.Run)
 	return nil
 }
 
-func (m *Machine) endRun(id uint64, run *pb.RunRow, reason string) {
-	if m.closeRun(id, run) {
-		m.orphanAll(id, run, reason)
+func (rs *runStore) endRun(id uint64, run *pb.RunRow, reason string) {
+	if rs.closeRun(id, run) {
+		rs.orphanAll(id, run, reason)
 	}
 }
 
 // closeRun reports whether the run was live. It leaves the rows of the run's subjects alone: a subject whose run has
 // ended reads as vacant, so the cost does not depend on how many it held.
-func (m *Machine) closeRun(id uint64, run *pb.RunRow) bool {
-	run.RenewedMs, run.ExtendedUntilMs = m.live[id].GetRenewedMs(), m.live[id].GetExtendedUntilMs()
-	m.writeEnded(id, run)
-	if m.live[id] == nil {
+func (rs *runStore) closeRun(id uint64, run *pb.RunRow) bool {
+	run.RenewedMs, run.ExtendedUntilMs = rs.live[id].GetRenewedMs(), rs.live[id].GetExtendedUntilMs()
+	rs.writeEnded(id, run)
+	if rs.live[id] == nil {
 		return false
 	}
-	delete(m.live, id)
-	m.remove(liveRunTable.key().number(id))
-	m.listRuns()
-	m.retries.hastenFailuresOf(id)
-	m.applied.RunEnded = true
+	delete(rs.live, id)
+	rs.remove(liveRunTable.key().number(id))
+	rs.listRuns()
+	rs.retries.hastenFailuresOf(id)
+	rs.applied.RunEnded = true
 	return true
 }
 
-func (m *Machine) orphanAll(id uint64, run *pb.RunRow, reason string) {
-	for _, subject := range m.commitments.owing(id) {
-		h := m.head(subject)
-		m.orphanReleases(h, id, run, reason, run.Stopped)
-		m.save(h)
+func (rs *runStore) orphanAll(id uint64, run *pb.RunRow, reason string) {
+	for _, subject := range rs.commitments.owing(id) {
+		h := rs.head(subject)
+		rs.orphanReleases(h, id, run, reason, run.Stopped)
+		rs.save(h)
 	}
 }
 
 // orphanReleases puts in doubt what a run that has lost a subject may have
 // started, tells the next holder, and makes it wait out the run's lease.
-func (m *Machine) orphanReleases(h *head, id uint64, run *pb.RunRow, reason string, stopped bool) {
+func (rs *runStore) orphanReleases(h *head, id uint64, run *pb.RunRow, reason string, stopped bool) {
 	reason = cmp.Or(reason, "the run that had the release ended")
 	found := false
-	for _, row := range m.commitments.releasedTo(id, h.subject) {
+	for _, row := range rs.commitments.releasedTo(id, h.subject) {
 		// A report that came in time has given the release back already, and a
 		// holder that is out of reach may have acted on it.
-		if row.Orphaned != "" || m.waiting(h, aboutUnstarted(row.Commitment)) != nil || run.Yielded && m.reported(h, row.Commitment) {
+		if row.Orphaned != "" || rs.waiting(h, aboutUnstarted(row.Commitment)) != nil || run.Yielded && rs.reported(h, row.Commitment) {
 			continue
 		}
 		found = true
-		m.commitments.orphan(row, reason)
+		rs.commitments.orphan(row, reason)
 	}
 	if !found {
 		return
 	}
-	m.enqueueOnce(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_RunEnded{RunEnded: &tesselv1.RunEnded{Run: id, Reason: reason}}})
+	rs.inboxes.enqueueOnce(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_RunEnded{RunEnded: &tesselv1.RunEnded{Run: id, Reason: reason}}})
 	// A restore has set a barrier already, which an operator can lift.
 	if !stopped && !slices.ContainsFunc(h.Barriers, func(b *pb.Barrier) bool { return b.Restored && b.Run == id }) {
-		barrier := &pb.Barrier{Run: id, UntilMs: m.lastLeaseEnd(run)}
-		if run.Host.IsTractor() && m.follows(barriersNameEpochs) {
-			barrier.Epoch = m.lastHeld(h, id)
+		barrier := &pb.Barrier{Run: id, UntilMs: rs.lastLeaseEnd(run)}
+		if run.Host.IsTractor() && rs.follows(barriersNameEpochs) {
+			barrier.Epoch = rs.lastHeld(h, id)
 		}
 		h.Barriers = append(h.Barriers, barrier)
 	}

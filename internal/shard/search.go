@@ -117,8 +117,8 @@ func (f *Finder) queueTo(to string) *pb.FoundQueue {
 }
 
 // noteSearch may be repeated, since it lists nothing of a subject that has been searched.
-func (m *Machine) noteSearch(s *pb.Sending) *tesselv1.Refusal {
-	row, search := m.site(s.Site), s.Search
+func (ob *outboxStore) noteSearch(s *pb.Sending) *tesselv1.Refusal {
+	row, search := ob.site(s.Site), s.Search
 	if row.GetEra() != s.Era {
 		return wrongState("the site %s is in another era by now", s.Site)
 	}
@@ -126,18 +126,18 @@ func (m *Machine) noteSearch(s *pb.Sending) *tesselv1.Refusal {
 		return refused
 	}
 	for _, found := range search.Found {
-		if m.unsearched(s.Site, row, found.From) {
-			m.listFound(found)
+		if ob.unsearched(s.Site, row, found.From) {
+			ob.listFound(found)
 		}
 	}
 	for _, subject := range search.Unread {
-		if m.unsearched(s.Site, row, subject) {
-			m.put(unreadKey(s.Site, subject), nil)
+		if ob.unsearched(s.Site, row, subject) {
+			ob.put(unreadKey(s.Site, subject), nil)
 		}
 	}
 	for _, subject := range search.Read {
-		if _, unread := m.get(unreadKey(s.Site, subject)); unread {
-			m.remove(unreadKey(s.Site, subject))
+		if _, unread := ob.get(unreadKey(s.Site, subject)); unread {
+			ob.remove(unreadKey(s.Site, subject))
 		}
 	}
 	row.SearchedThrough = slices.Max(slices.Concat(search.Read, search.Unread, []string{row.SearchedThrough}))
@@ -145,7 +145,7 @@ func (m *Machine) noteSearch(s *pb.Sending) *tesselv1.Refusal {
 	if search.Needless {
 		row.SearchNeedlessIn = s.Era
 	}
-	m.write(siteKey(s.Site), row)
+	ob.write(siteKey(s.Site), row)
 	return nil
 }
 
@@ -164,12 +164,12 @@ func checkSearch(s *pb.Sending) (refused *tesselv1.Refusal) {
 
 // listFound lists the messages before the first that the shard knows of. Only those are sure to have had no leaps.
 // The queue has waited since its kept deliveries were put back, so all that left it under format 4 is in its row.
-func (m *Machine) listFound(found *pb.FoundQueue) {
+func (ob *outboxStore) listFound(found *pb.FoundQueue) {
 	q := queue{found.From, toSubject, found.To}
-	row, known := cmp.Or(m.unkept(q), new(pb.UnkeptRow)), placeOf(math.MaxUint64, 0)
+	row, known := cmp.Or(ob.unkept(q), new(pb.UnkeptRow)), placeOf(math.MaxUint64, 0)
 	if len(row.Stretches) > 0 {
 		known = placeOf(row.Stretches[0].FirstPosition, 0)
-	} else if ends, waits := m.get(q.key(queueTable)); waits {
+	} else if ends, waits := ob.get(q.key(queueTable)); waits {
 		known = span(ends).first()
 	}
 	position, index := decodeNumber(known), uint32(decodeNumber(known[numberBytes:]))
@@ -188,6 +188,6 @@ func (m *Machine) listFound(found *pb.FoundQueue) {
 		}
 	}
 	if len(earlier) > 0 {
-		m.write(q.key(unkeptTable), &pb.UnkeptRow{Era: FirstEra, Stretches: append(earlier, row.Stretches...)})
+		ob.write(q.key(unkeptTable), &pb.UnkeptRow{Era: FirstEra, Stretches: append(earlier, row.Stretches...)})
 	}
 }

@@ -53,18 +53,18 @@ func (v *view) unindexed(h *head, visit func(*tesselv1.InboxItem)) {
 }
 
 // indexSenders is called only for an inbox that is long or has had a failure, so that others pay nothing for the index.
-func (m *Machine) indexSenders(h *head) {
+func (ib *inboxStore) indexSenders(h *head) {
 	var items []*tesselv1.InboxItem
-	m.unindexed(h, func(item *tesselv1.InboxItem) { items = append(items, item) })
+	ib.unindexed(h, func(item *tesselv1.InboxItem) { items = append(items, item) })
 	for _, item := range items {
-		m.put(SenderOf(item).key(bySenderTable, h.subject).number(item.Sequence), encodeNumber(uint64(weighItem(item).bytes)))
+		ib.put(SenderOf(item).key(bySenderTable, h.subject).number(item.Sequence), encodeNumber(uint64(weighItem(item).bytes)))
 	}
 	h.IndexedThrough = h.LastSequence
 }
 
-func (m *Machine) unindexSender(h *head, item *tesselv1.InboxItem) {
+func (ib *inboxStore) unindexSender(h *head, item *tesselv1.InboxItem) {
 	if item.Sequence <= h.IndexedThrough && WaitsBehind(item) {
-		m.remove(SenderOf(item).key(bySenderTable, h.subject).number(item.Sequence))
+		ib.remove(SenderOf(item).key(bySenderTable, h.subject).number(item.Sequence))
 	}
 }
 
@@ -114,7 +114,7 @@ func (in *intake) check(item *tesselv1.InboxItem) *tesselv1.Refusal {
 	if !in.m.follows(inboxesAreShared) {
 		return checkInboxRoom(h, item)
 	}
-	if full := in.m.checkCallersRoom(h, item); full != nil {
+	if full := in.m.inboxes.checkCallersRoom(h, item); full != nil {
 		return full
 	}
 	if h.ParkedItems > 0 && !in.counted {
@@ -152,15 +152,15 @@ func (in *intake) take(item *tesselv1.InboxItem) {
 		in.share.add(weighItem(item))
 	}
 	if !in.parked {
-		m.enqueue(h, item)
+		m.inboxes.enqueue(h, item)
 		if in.counted {
-			m.indexSenders(h)
+			m.inboxes.indexSenders(h)
 		}
 		return
 	}
-	item.Sequence = m.nextSequence(h)
+	item.Sequence = m.inboxes.nextSequence(h)
 	if h.InboxItems == 0 {
 		h.InboxFloor = h.LastSequence
 	}
-	m.writeParked(h, SenderOf(item), m.parkedRow(h, item))
+	m.parking.writeParked(h, SenderOf(item), m.parking.parkedRow(h, item))
 }

@@ -46,14 +46,14 @@ func (v *view) noteAbandonment(h *head, image *pb.Image) {
 
 // takeUpOrStale is for a step that extends its journal. It marks the rest of the subject's work if the step begins a new chain.
 // That does no harm if the step is then refused, since no stale one can follow.
-func (m *Machine) takeUpOrStale(d *draft) {
+func (rc *recovery) takeUpOrStale(d *draft) {
 	h := d.head
-	if !m.unmarked(h.SubjectRow) {
+	if !rc.unmarked(h.SubjectRow) {
 		return
 	}
-	if d.stale = d.entry.Begin == nil || d.byTractor && d.entry.Epoch == m.lastEpoch(h)+1; !d.stale {
-		m.echoUnsettled(h, m.echoOfAbandonment())
-		m.echoRetriesOf(h, m.echoOfAbandonment())
+	if d.stale = d.entry.Begin == nil || d.byTractor && d.entry.Epoch == rc.lastEpoch(h)+1; !d.stale {
+		rc.echoUnsettled(h, rc.echoOfAbandonment())
+		rc.echoRetriesOf(h, rc.echoOfAbandonment())
 	} else if d.entry.EndsEcho != nil { // The marking has dropped that ruling, which was about earlier echoes.
 		d.entry = d.entry.CloneVT()
 		d.entry.EndsEcho, d.entry.Takes = nil, 0
@@ -61,15 +61,15 @@ func (m *Machine) takeUpOrStale(d *draft) {
 }
 
 // endStaleChain comes before a step's epoch begins.
-func (m *Machine) endStaleChain(d *draft) {
-	if h := d.head; !d.stale && m.unmarked(h.SubjectRow) {
-		h.MarkedAt, h.StaleThrough = m.abandonment().Forcings, d.entry.Epoch-1
+func (rc *recovery) endStaleChain(d *draft) {
+	if h := d.head; !d.stale && rc.unmarked(h.SubjectRow) {
+		h.MarkedAt, h.StaleThrough = rc.abandonment().Forcings, d.entry.Epoch-1
 	}
 }
 
 // echoStale makes echoes of what a stale step leaves behind.
-func (m *Machine) echoStale(d *draft) {
-	again := m.echoOfAbandonment()
+func (rc *recovery) echoStale(d *draft) {
+	again := rc.echoOfAbandonment()
 	for _, e := range d.commitments.list {
 		if e.before == nil {
 			e.after.Commitment.Reopened = true
@@ -90,14 +90,14 @@ func (m *Machine) echoStale(d *draft) {
 }
 
 // wasStale holds for an entry of a stale chain, however late it comes.
-func (m *Machine) wasStale(h *head, entry *tesselv1.Entry) bool {
-	return m.unmarked(h.SubjectRow) || entry.Epoch <= h.StaleThrough
+func (rc *recovery) wasStale(h *head, entry *tesselv1.Entry) bool {
+	return rc.unmarked(h.SubjectRow) || entry.Epoch <= h.StaleThrough
 }
 
 // staleQuiet is for how long a stale run must start no action: until any lease that it has is over.
 func staleQuiet(host *tesselv1.Host) (ms uint64) { return LeaseEnd(host, 0) }
 
 // denyStale names no holder, which the tractor would take for its twin.
-func (m *Machine) denyStale(h *head) *pb.Result {
+func (rc *recovery) denyStale(h *head) *pb.Result {
 	return &pb.Result{Verdict: pb.Verdict_FENCED, Epoch: h.Epoch, Refusal: refusal.New(refusal.Fenced, "%s, so %s must be taken up again", abandonedReason, h.subject)}
 }

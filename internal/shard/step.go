@@ -61,7 +61,7 @@ func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
 	h := m.headOf(step.Subject, step.print)
 	if link.Position <= h.position {
 		// Replicas differ in which old entries they can read, so this must not depend on whether it is a repeat.
-		m.extendLease(entry.Run, step.LeaseMs)
+		m.runs.extendLease(entry.Run, step.LeaseMs)
 		if m.repeats(h, link, step.Step) {
 			return m.accept(h, entry)
 		}
@@ -85,12 +85,12 @@ func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
 			d.rebooted = h.Run
 		}
 	}
-	m.takeUpOrStale(d)
+	m.recovery.takeUpOrStale(d)
 	if denied := m.check(d); denied != nil {
 		return denied
 	}
 	m.commit(d, link)
-	m.extendLease(entry.Run, step.LeaseMs)
+	m.runs.extendLease(entry.Run, step.LeaseMs)
 	return m.accept(h, entry)
 }
 
@@ -123,7 +123,7 @@ func (m *Machine) check(d *draft) *pb.Result {
 	if refused := m.draftTake(d); refused != nil {
 		return refuse(refused)
 	}
-	if duplicate := m.draftRequest(d); duplicate != nil {
+	if duplicate := m.requests.draftRequest(d); duplicate != nil {
 		return duplicate
 	}
 	if onlyRecords(d.entry) {
@@ -132,12 +132,12 @@ func (m *Machine) check(d *draft) *pb.Result {
 	if refused := m.commitments.draft(d); refused != nil {
 		return refuse(refused)
 	}
-	m.draftTimers(d)
-	m.draftMessages(d)
+	m.schedule.draftTimers(d)
+	m.outboxes.draftMessages(d)
 	if d.stale {
-		m.echoStale(d)
+		m.recovery.echoStale(d)
 	}
-	refused := cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), m.checkOutboxRoom(d))
+	refused := cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), m.outboxes.checkOutboxRoom(d))
 	if refused == nil && d.mayWait {
 		return d.holdBack()
 	}
@@ -155,8 +155,8 @@ func (m *Machine) commit(d *draft, link Link) {
 	h.position, h.hash = link.Position, link.Hash
 	m.heads.keep(h)
 	m.applied.Appended = append(m.applied.Appended, h.subject)
-	m.noteCut(d)
-	m.commitRequest(d)
+	m.recovery.noteCut(d)
+	m.requests.commitRequest(d)
 	if entry.NewForm {
 		m.noteForms(h.subject, entry)
 	}
@@ -164,18 +164,18 @@ func (m *Machine) commit(d *draft, link Link) {
 		return
 	}
 	if d.taken != nil {
-		m.commitTake(d)
+		m.parking.commitTake(d)
 	}
 	m.commitments.commit(d)
 	m.noteStepsEcho(d)
 	m.commitEchoEnding(d)
-	m.commitTimers(d)
-	m.commitGrant(d)
-	m.noteEra(h, entry)
-	m.commitParcels(d)
+	m.schedule.commitTimers(d)
+	m.outboxes.commitGrant(d)
+	m.recovery.noteEra(h, entry)
+	m.outboxes.commitParcels(d)
 	// After the commitments, since a reboot changes the rows that were drafted.
 	if entry.Begin != nil {
-		m.endStaleChain(d)
+		m.recovery.endStaleChain(d)
 		m.begin(h, entry)
 	}
 	if entry.HandOver != nil {

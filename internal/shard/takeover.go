@@ -74,11 +74,11 @@ func (m *Machine) operatorsTakeover(h *head, t *pb.Takeover, row *pb.DecisionRow
 	}
 	// The next holder would otherwise carry out an earlier move, and so undo this decision.
 	if wish := m.waiting(h, aboutMove()); wish != nil {
-		m.dequeue(h, wish)
+		m.inboxes.dequeue(h, wish)
 	}
 	m.oustDocked(h, docked, t)
 	m.oust(h, t)
-	m.stopAwaiting(h.subject, 0)
+	m.recovery.stopAwaiting(h.subject, 0)
 	if t.Stopped {
 		m.stopWaiting(h, h.Ouster.Run, cmp.Or(h.Ouster.Tractor, m.awaitedTractor(h)))
 	}
@@ -101,7 +101,7 @@ func (m *Machine) vouchForEnded(h *head, t *pb.Takeover) *tesselv1.Refusal {
 		return refused
 	}
 	m.oustDocked(h, docked, t)
-	m.stopAwaiting(h.subject, 0)
+	m.recovery.stopAwaiting(h.subject, 0)
 	tractor := m.awaitedTractor(h)
 	if tractor != "" {
 		m.stopWaiting(h, 0, tractor)
@@ -138,7 +138,7 @@ func (m *Machine) oust(h *head, t *pb.Takeover) {
 		h.Ouster.Reason = strings.Clone(t.Reason)
 	}
 	if run := m.live[h.Run]; run != nil {
-		m.orphanReleases(h, h.Run, run, t.Reason, t.Stopped)
+		m.runs.orphanReleases(h, h.Run, run, t.Reason, t.Stopped)
 	}
 	m.vacate(h, t.To)
 }

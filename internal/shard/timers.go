@@ -14,23 +14,31 @@ func (v *view) timers(h *head, visit func(*tesselv1.SetTimer) bool) {
 	}
 }
 
-func (m *Machine) editTimer(d *draft, name string) *edit[tesselv1.SetTimer] {
+// timerStore keeps timers, and puts what falls due in inboxes.
+type timerStore struct {
+	*common
+	alarms  *alarmIndex
+	inboxes *inboxStore
+	parking *parkingStore
+}
+
+func (sc *timerStore) editTimer(d *draft, name string) *edit[tesselv1.SetTimer] {
 	return d.timers.touch(name, func() *tesselv1.SetTimer {
-		return read[tesselv1.SetTimer](m.view, timerKey(d.head.subject, name))
+		return read[tesselv1.SetTimer](sc.view, timerKey(d.head.subject, name))
 	})
 }
 
-func (m *Machine) draftTimers(d *draft) {
+func (sc *timerStore) draftTimers(d *draft) {
 	if fired := d.taken.GetTimer(); fired != nil && d.entry.Parked == nil {
-		if e := m.editTimer(d, fired.Name); e.after.GetSetAt() == fired.SetAt {
+		if e := sc.editTimer(d, fired.Name); e.after.GetSetAt() == fired.SetAt {
 			e.after = nil
 		}
 	}
 	for _, timer := range d.entry.Timers {
-		e := m.editTimer(d, timer.Name)
+		e := sc.editTimer(d, timer.Name)
 		e.after = nil
 		if timer.Due != nil {
-			e.after = m.setBy(d, timer)
+			e.after = sc.setBy(d, timer)
 		}
 	}
 }
@@ -47,23 +55,23 @@ func (d *draft) checkTimerRoom() *tesselv1.Refusal {
 		d.timers.growth(weighTimer), usage{limits.Timers, limits.TimerBytes})
 }
 
-func (m *Machine) commitTimers(d *draft) {
+func (sc *timerStore) commitTimers(d *draft) {
 	h := d.head
 	for _, e := range d.timers.list {
 		if e.after == e.before {
 			continue
 		}
-		m.unparkTimer(h, e.name)
+		sc.parking.unparkTimer(h, e.name)
 		// In two moves, since a timer that is set again for the same time must fire again.
-		m.fileTimer(h.subject, e.before, nil)
-		m.fileTimer(h.subject, nil, e.after)
+		sc.fileTimer(h.subject, e.before, nil)
+		sc.fileTimer(h.subject, nil, e.after)
 		if e.after == nil {
-			m.remove(timerKey(h.subject, e.name))
+			sc.remove(timerKey(h.subject, e.name))
 		} else {
-			m.write(timerKey(h.subject, e.name), e.after)
+			sc.write(timerKey(h.subject, e.name), e.after)
 		}
 	}
-	if m.undated(d.entry) && len(d.entry.Timers) > 0 {
+	if sc.undated(d.entry) && len(d.entry.Timers) > 0 {
 		h.OlderEchoAt = d.entry.Position
 	}
 	growth := d.timers.growth(weighTimer)
@@ -72,14 +80,14 @@ func (m *Machine) commitTimers(d *draft) {
 }
 
 // fileTimer moves what fires a timer. Either may be nil.
-func (m *Machine) fileTimer(subject string, before, after *tesselv1.SetTimer) {
+func (sc *timerStore) fileTimer(subject string, before, after *tesselv1.SetTimer) {
 	alarm := func(timer *tesselv1.Timer) rowKey {
 		if timer.GetWhen() != nil {
 			return nil
 		}
 		return alarmKey(timer.GetDue(), subject, timerAlarm, timer.GetName())
 	}
-	m.alarms.move(alarm(before.GetTimer()), alarm(after.GetTimer()), after.GetSetAt())
-	m.fileEcho(subject, before, after)
-	m.reindex(presenceKey(subject, before.GetTimer()), presenceKey(subject, after.GetTimer()), encodeNumber(after.GetSetAt()))
+	sc.alarms.move(alarm(before.GetTimer()), alarm(after.GetTimer()), after.GetSetAt())
+	sc.fileEcho(subject, before, after)
+	sc.reindex(presenceKey(subject, before.GetTimer()), presenceKey(subject, after.GetTimer()), encodeNumber(after.GetSetAt()))
 }

@@ -7,11 +7,11 @@ import (
 )
 
 // renew logs a tractor's lease, so that a successor waits only for what is left of it.
-func (m *Machine) renew(id uint64) {
-	if run := m.live[id]; run.GetHost().IsTractor() && run.RenewedMs != m.clock {
-		run.RenewedMs = m.clock
-		m.write(liveRunTable.key().number(id), run)
-		m.listRuns()
+func (rs *runStore) renew(id uint64) {
+	if run := rs.live[id]; run.GetHost().IsTractor() && run.RenewedMs != rs.clock {
+		run.RenewedMs = rs.clock
+		rs.write(liveRunTable.key().number(id), run)
+		rs.listRuns()
 	}
 }
 

@@ -14,14 +14,14 @@ import (
 func (v *view) unkept(q queue) *pb.UnkeptRow { return read[pb.UnkeptRow](v, q.key(unkeptTable)) }
 
 // noteUnkept adds a delivery to its queue's row. site is the receiver's, and may be nil.
-func (m *Machine) noteUnkept(q queue, delivery []*pb.Parcel, site *pb.SiteRow) {
+func (ob *outboxStore) noteUnkept(q queue, delivery []*pb.Parcel, site *pb.SiteRow) {
 	forcings := forcingsAt(site, q.to)
-	row := cmp.Or(m.unkept(q), &pb.UnkeptRow{Era: site.GetEra(), Forcings: forcings})
+	row := cmp.Or(ob.unkept(q), &pb.UnkeptRow{Era: site.GetEra(), Forcings: forcings})
 	row.Forcings = min(row.Forcings, forcings)
 	for _, parcel := range delivery {
 		row.Stretches = stretchTo(row.Stretches, parcel)
 	}
-	m.write(q.key(unkeptTable), row)
+	ob.write(q.key(unkeptTable), row)
 }
 
 // stretchTo adds a queue's next parcel to its stretches.
@@ -41,11 +41,11 @@ func hasGap(q queue, row *pb.UnkeptRow, site *pb.SiteRow) bool {
 }
 
 // closeGap does nothing if the command comes late.
-func (m *Machine) closeGap(q queue, s *pb.Sending) {
-	site := m.site(SiteOf(q.to))
-	if row := m.unkept(q); row != nil && s.Era == site.GetEra() && s.ToForcings == forcingsAt(site, q.to) {
+func (ob *outboxStore) closeGap(q queue, s *pb.Sending) {
+	site := ob.site(SiteOf(q.to))
+	if row := ob.unkept(q); row != nil && s.Era == site.GetEra() && s.ToForcings == forcingsAt(site, q.to) {
 		row.Era, row.Forcings = s.Era, s.ToForcings
-		m.write(q.key(unkeptTable), row)
+		ob.write(q.key(unkeptTable), row)
 	}
 }
 

@@ -58,10 +58,10 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 		}
 		result = cmp.Or(answer, result)
 		saved := &m.spare.entry.entry
-		if m.wasStale(h, saved) {
+		if m.recovery.wasStale(h, saved) {
 			quiet = staleQuiet(m.run(saved.Run).GetHost())
 		}
-		if m.wasSpared(h, saved) {
+		if m.requests.wasSpared(h, saved) {
 			spared = append(spared, saved.Position)
 		}
 		// Most steps are new, under an id that was unknown, and need no second lookup.
@@ -105,9 +105,9 @@ func (m *Machine) report(subject string, report *tesselv1.Report) {
 }
 
 // listable returns nil for an entry that this version cannot read, such as one of a later version.
-func (m *Machine) listable(raw []byte) *tesselv1.Entry {
+func (a *applying) listable(raw []byte) *tesselv1.Entry {
 	entry := new(tesselv1.Entry)
-	if entry.UnmarshalVTUnsafe(raw) != nil || m.checkEntry(entry) != nil {
+	if entry.UnmarshalVTUnsafe(raw) != nil || a.checkEntry(entry) != nil {
 		return nil
 	}
 	return entry
@@ -120,13 +120,13 @@ func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason stri
 		entry := m.listable(raw)
 		hash = chain.Next(hash, raw)
 		if run := m.run(entry.Run); !run.GetEnded() && (run == nil || run.Host.IsTractor()) {
-			m.endRun(entry.Run, &pb.RunRow{Host: run.GetHost(), Ended: true}, "its steps were rejected")
+			m.runs.endRun(entry.Run, &pb.RunRow{Host: run.GetHost(), Ended: true}, "its steps were rejected")
 		}
 		key := rejectedKey(h.subject, entry, hash)
 		if _, repeat := m.get(key); repeat || onlyBegins(entry) {
 			continue
 		}
-		m.write(key, &tesselv1.RejectedStep{Entry: entry, Hash: hash[:], Reason: m.whyRejected(entry, reason)})
+		m.write(key, &tesselv1.RejectedStep{Entry: entry, Hash: hash[:], Reason: m.recovery.whyRejected(entry, reason)})
 		h.RejectedSteps++
 		for _, change := range entry.Commitments {
 			m.salvage(h, entry, change)
@@ -149,7 +149,7 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 	row := m.commitments.find(h.subject, change.Id)
 	if row == nil {
 		// A history that was lost may have saved such a step, and started the action.
-		if change.GetOpen() != nil && !m.predatesRestore(entry) && !m.wasStale(h, entry) {
+		if change.GetOpen() != nil && !m.recovery.predatesRestore(entry) && !m.recovery.wasStale(h, entry) {
 			m.commitments.addRejected(h, change, entry)
 		}
 		return

@@ -82,7 +82,7 @@ func checkCommand(name string, data []byte) *tesselv1.Refusal {
 	return cmp.Or(checkName("a command's name", name), checkSize("a command's data", len(data), limits.RequestBytes))
 }
 
-func (m *Machine) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
+func (a *applying) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 	if e.Position == 0 || e.Epoch == 0 {
 		return invalid("an entry needs a position and an epoch")
 	}
@@ -103,7 +103,7 @@ func (m *Machine) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 		refused = cmp.Or(refused, checkName("an event's type", event.Type))
 	}
 	for _, change := range e.Commitments {
-		refused = cmp.Or(refused, checkCommitmentID(change.Id), m.checkChange(change), checkReason(change.HandlerFailure), checkName("who asked", change.By))
+		refused = cmp.Or(refused, checkCommitmentID(change.Id), a.checkChange(change), checkReason(change.HandlerFailure), checkName("who asked", change.By))
 	}
 	for _, message := range e.Messages {
 		refused = cmp.Or(refused, checkSubject(message.To), checkCommand(message.Command, message.Data))
@@ -126,8 +126,8 @@ func checkCause(c *tesselv1.Cause) *tesselv1.Refusal {
 	return cmp.Or(checkName("a command's name", c.Command), checkText("a message's sender", c.From, limits.SubjectBytes), checkName("a timer's name", c.Timer))
 }
 
-func (m *Machine) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refusal {
-	if change.Failure != "" && !m.follows(failuresAreNoted) {
+func (a *applying) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refusal {
+	if change.Failure != "" && !a.follows(failuresAreNoted) {
 		change.Failure = "" // As a replica of that format's release does not see it.
 	}
 	if refused := checkText("a failure", change.Failure, limits.FailureBytes); refused != nil {
@@ -135,9 +135,9 @@ func (m *Machine) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refus
 	}
 	switch c := change.Change.(type) {
 	case *tesselv1.CommitmentChange_Open:
-		return m.checkPromise(c.Open)
+		return a.checkPromise(c.Open)
 	case *tesselv1.CommitmentChange_Setback:
-		if c.Setback && m.follows(failuresAreNoted) {
+		if c.Setback && a.follows(failuresAreNoted) {
 			return nil
 		}
 	case *tesselv1.CommitmentChange_Doubt:
@@ -156,9 +156,9 @@ func (m *Machine) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refus
 	return invalid("the change to commitment %q is empty or of an unknown kind", change.Id)
 }
 
-func (m *Machine) checkPromise(p *tesselv1.Promise) *tesselv1.Refusal {
+func (a *applying) checkPromise(p *tesselv1.Promise) *tesselv1.Refusal {
 	refused := cmp.Or(checkName("an action's name", p.Action), checkTime(p.Deadline))
-	if m.follows(destinationsAreNames) {
+	if a.follows(destinationsAreNames) {
 		refused = cmp.Or(refused, checkName("a destination", p.Destination))
 	}
 	if p.Key != "" {
