@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,4 +22,23 @@ func TestATractorShowsAHandedBackCommitmentAsItsShardDoes(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, onBoard.Owes[0].HandedBack)
 	})
+}
+
+func TestATractorHearsOfAFinishAtOnceAndRemembersItOffline(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		call := &tesselv1.Call{Target: "crane", Destination: "north", Data: []byte("lift")}
+		_, err := tr.Send(y.ctx, tr.request("early", call))
+		require.ErrorContains(t, err, "upgrade finish")
+
+		y.Finish()
+		time.Sleep(100 * time.Millisecond)
+		tr.record(tesselv1.Status_SAVED, "linked", call)
+
+		tr.goOffline()
+		tr.reboot()
+		id := tr.record(tesselv1.Status_PROVISIONAL, "offline", call).Commitments[0]
+		tr.heal()
+		require.Equal(t, "north", tr.awaitState(id, fulfilled).Promise.Destination)
+	}, func(y *yard) { y.Unfinished() })
 }

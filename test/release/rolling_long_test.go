@@ -43,6 +43,7 @@ func startTwoSites(t *testing.T, old release) *twoSites {
 	s := &twoSites{realSite: newSite(t), old: old, apis: map[string]string{}}
 	s.Cluster = &devcluster.Cluster{Dir: t.TempDir()}
 	sites := map[string]config.Site{}
+	targets := map[string]config.Target{"absent": {URL: "http://" + s.freeAddress()}}
 	for site, names := range map[string][]string{"yard": yardServers, "quay": quayServers} {
 		known := config.Site{Shards: depot.Shards, Host: site == "yard"}
 		for _, name := range names {
@@ -57,7 +58,9 @@ func startTwoSites(t *testing.T, old release) *twoSites {
 		s.add(workers[site], "work", as(workers[site]))
 		for _, member := range sites[site].Servers {
 			name := member.Name
-			s.add(name, "serve", config.Server{Process: as(name), DataDir: filepath.Join(s.Dir, name), APIListen: s.apis[name], Sites: map[string]config.Site{other: sites[other]}})
+			s.add(name, "serve", config.Server{
+				Process: as(name), DataDir: filepath.Join(s.Dir, name), APIListen: s.apis[name], Sites: map[string]config.Site{other: sites[other]}, Targets: targets,
+			})
 			if site == "yard" {
 				s.Servers = append(s.Servers, &devcluster.Server{Process: s.hosts[name], API: s.apis[name]})
 			}
@@ -215,6 +218,7 @@ func TestSitesWithWorkersGuestsAndTractorsUpgradeAsTheManualSays(t *testing.T) {
 	s.awaitOutput("finished: the site uses format 5", "upgrade", "finish", "--site", "quay")
 
 	s.requireKeptOut("s5")
+	s.requireWithheldFromOldTractor()
 	offline.end()
 	s.tractors["away"].SetWiFi(true)
 	s.judge(traffic, names)
@@ -248,4 +252,27 @@ func (s *twoSites) requireKeptOut(server string) {
 	require.NoError(s.t, os.Rename(folder+".kept", folder))
 	s.start(current, server)
 	s.awaitWhole()
+}
+
+// requireWithheldFromOldTractor docks one of the last release, and gives its subject a commitment that needs this one.
+func (s *twoSites) requireWithheldFromOldTractor() {
+	const subject = "yard/log/logger"
+	s.addTractor("logger", s.old.tessel)
+	holder := func() *tesselv1.Host {
+		d, _ := s.client.API().Describe(s.t.Context(), &tesselv1.DescribeRequest{Subject: subject})
+		return d.GetHolder()
+	}
+	s.await("it holds its subject", func() bool { return holder().IsTractor() })
+	s.awaitOutput("", "subject", "move", subject, "--any-server")
+	s.await("it has docked", func() bool { return holder().GetClass() == tesselv1.HostClass_SERVER })
+	owed := s.sendVia(s.client, &tesselv1.SendRequest{Subject: subject, Command: "append", Data: []byte(`{"commitments":[{"target":"absent","destination":"north"}]}`)})
+
+	out, moved := s.try("subject", "move", subject, "logger")
+	require.False(s.t, moved, out)
+	require.Contains(s.t, out, "work that needs version 5 (tessel.v1.Promise.destination)")
+
+	s.awaitOutput("", "commitment", "cancel", subject, owed.Commitments[0], "--reason", "it is not needed")
+	s.awaitOutput("", "subject", "move", subject, "logger")
+	s.await("it has its subject back", func() bool { return holder().IsTractor() })
+	delete(s.tractors, "logger") // It is no depot.
 }

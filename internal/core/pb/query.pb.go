@@ -1829,7 +1829,7 @@ type Standing struct {
 	EpochFloor uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// An operator's move is in the inbox, perhaps behind this page.
 	MoveWaits bool `protobuf:"varint,9,opt,name=move_waits,json=moveWaits,proto3" json:"move_waits,omitempty"`
-	// As SiteMap.active_format. Set by the shard's leader.
+	// As SiteMap.active_format. Set by the server that the tractor is linked to.
 	SiteFormat    uint32 `protobuf:"varint,500,opt,name=site_format,json=siteFormat,proto3" json:"site_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -166,5 +166,5 @@ func (l *link) ask(ctx context.Context, q *pb.Query) *pb.Answer {
 	if err != nil {
 		return shard.Refused(refusal.From(err))
 	}
-	return answer
+	return l.addFormat(answer)
 }

@@ -69,6 +69,7 @@ func New(cfg Config) *Relay {
 	r.tasks.Go(r.report)
 	r.tasks.Go(r.beat)
 	r.tasks.Go(r.warn)
+	r.tasks.Go(r.announceFinish)
 	return r
 }
 

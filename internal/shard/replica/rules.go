@@ -87,15 +87,10 @@ func (r *Replica) needsNewer(id string, tractor uint32) string {
 	return fmt.Sprintf("it runs version %d of Tessel, and the subject has work that needs version %d (%s)", tractor, version.Current, needs.Newer)
 }
 
-// fitToTractor tells a tractor its site's format, and keeps from one of the last release what it would misread.
+// fitToTractor keeps from a tractor of the last release what it would misread.
 func (r *Replica) fitToTractor(q *pb.Query, answer *pb.Answer) *pb.Answer {
-	if s := answer.GetStanding(); s != nil {
-		if format := r.Roster.Format(); format > version.Previous {
-			s.SiteFormat = format
-		}
-		if s.Authority.GetHolder().GetHost().GetVersion() == version.Previous {
-			shard.WithholdNewer(s.Inbox)
-		}
+	if s := answer.GetStanding(); s.GetAuthority().GetHolder().GetHost().GetVersion() == version.Previous {
+		shard.WithholdNewer(s.Inbox)
 	}
 	if answer.GetBase() != nil {
 		if why := r.needsNewer(q.GetBase().Subject, q.GetBase().Version); why != "" {
