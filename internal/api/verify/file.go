@@ -13,7 +13,7 @@ import (
 )
 
 // fileFormat names what an entry's readable form has, so it rises whenever an entry gains a field.
-const fileFormat = 2
+const fileFormat = 3
 
 // Title is the first line of an exported journal. Each later line is a JournalEntry with its raw bytes.
 type Title struct {
@@ -88,8 +88,8 @@ func (c *Chain) addLine(line []byte, title Title) *Break {
 		text, err := apijson.Marshal(hashed)
 		shown, _ := fields.get("entry")
 		want := parse(text)
-		if title.Format == 1 {
-			want = asFormat1(hashed.ProtoReflect().Descriptor(), want, shown)
+		if earlier, found := earlierExporters[title.Format]; found {
+			want = earlier.shows(hashed.ProtoReflect().Descriptor(), want, shown)
 		}
 		return err == nil && reflect.DeepEqual(want, shown)
 	})

@@ -103,7 +103,7 @@ func TestWhatCannotBeReadIsNotCalledBroken(t *testing.T) {
 	for want, file := range map[string]io.Reader{
 		"does not start":     strings.NewReader(""),
 		"export writes":      strings.NewReader(good[1]),
-		"has format 3":       strings.NewReader(`{"tessel_journal":3}`),
+		"has format 4":       strings.NewReader(`{"tessel_journal":4}`),
 		"once each":          strings.NewReader(`{"position":"9",` + strings.Join(good, "\n")[1:]),
 		"not site/kind/name": strings.NewReader(`{"tessel_journal":1}`),
 		"disk failed":        io.MultiReader(strings.NewReader(good[0]+"\n"+good[1][:9]), iotest.ErrReader(errors.New("disk failed"))),
@@ -129,6 +129,25 @@ func TestAnExportByAnEarlierReleaseIsWhole(t *testing.T) {
 	require.NoError(t, check(1, `{"new_form":1}`, `5`, ``))
 	require.NoError(t, check(1, `{"new_form":1}`, `"KEY_CLOSED"`, `,"new_form":true`))
 	for _, err := range []error{check(2, `{"new_form":1}`, `5`, ``), check(1, `{}`, `5`, ``), check(1, `{"new_form":1}`, `4`, ``), check(1, `{"new_form":1}`, `5`, `,"new_form":false`)} {
+		require.ErrorContains(t, err, "readable form differs")
+	}
+}
+
+func TestAnExportByVersion4MayLackOnlyTheFieldsOfVersion5(t *testing.T) {
+	open := &tesselv1.CommitmentChange_Open{Open: &tesselv1.Promise{Action: "lift", Destination: "north"}}
+	raw := pb.Encode(&tesselv1.Entry{Position: 1, Commitments: []*tesselv1.CommitmentChange{{Id: "c", Change: open}}})
+	hash := chain.Next(chain.Origin(job), raw)
+	check := func(format int, promise string) error {
+		title, err := json.Marshal(Title{format, Head{job, 1, hash[:]}})
+		require.NoError(t, err)
+		_, err = File(strings.NewReader(fmt.Sprintf(`%s
+			{"entry":{"position":"1","commitments":[{"id":"c","open":%s}]},"hash":%q,"raw":%q}`,
+			title, promise, base64.StdEncoding.EncodeToString(hash[:]), base64.StdEncoding.EncodeToString(raw))))
+		return err
+	}
+	require.NoError(t, check(2, `{"action":"lift"}`))
+	require.NoError(t, check(3, `{"action":"lift","destination":"north"}`))
+	for _, err := range []error{check(3, `{"action":"lift"}`), check(2, `{}`), check(2, `{"action":"lift","destination":"south"}`)} {
 		require.ErrorContains(t, err, "readable form differs")
 	}
 }
