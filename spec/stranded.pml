@@ -73,6 +73,8 @@ inline restart(length_) {
 	me.view = applied(me); me.waiting = 1; me.recovering = 1
 }
 
+#define endBut(s, t) (s == t || !(voters(me.view) & flag(s)) -> 0 : me.ends[s])
+#define highestBut(t) max(max(endBut(0, t), endBut(1, t)), max(endBut(2, t), endBut(3, t)))
 #define saves (me.has | flag(r))
 /* While a change is under way, an entry is on three servers of both memberships. Witnesses make up for replicas. */
 #define copies count(saves & (applied(me) -> voters(1) : 7))
@@ -91,6 +93,8 @@ end:	do
 	:: d_step { !calm && restarts < RESTARTS -> n = me.flushed; restart(n) }
 	:: d_step { !calm && restarts < RESTARTS && forgets < FORGETS -> forgets++; me.term = 0; me.commit = 0; restart(0) }
 	:: d_step { takesPart(r) && me.recovering && point(me, me.flushed) >= floor(me) -> me.recovering = 0; forgetAnswers(me) }
+	/* It asks again if the one that set its floor has died since. */
+	:: d_step { !BUG_ASKS_ONCE && takesPart(r) && dead != NOBODY && me.ends[dead] > max(tip(me), highestBut(dead)) -> forgetAnswers(me); me.waiting = 1 }
 	od
 }
 
@@ -163,9 +167,6 @@ end:	do
 	od
 }
 
-/* A replica waits for a server that answered and then died with the latest log. */
-#define setsFloor(s) (replica[0].ends[s] || replica[1].ends[s] || replica[2].ends[s] || replica[3].ends[s])
-
 init {
 	byte r, p;
 	atomic {
@@ -190,7 +191,7 @@ init {
 	};
 	atomic {
 		if
-		:: WITNESSES && !forgets -> select (p : 0 .. 3); dead = (setsFloor(p) -> NOBODY : p)
+		:: WITNESSES && !forgets -> select (p : 0 .. 3); dead = p
 		:: skip
 		fi;
 		calm = 1;

@@ -215,6 +215,12 @@ func (g *Group) startRaft() {
 	g.activate()
 }
 
+// leaveRaft has a replica that has no leader, and no work under way, wait for answers again.
+func (g *Group) leaveRaft() {
+	g.logger.Info("the longest log has fallen silent; asking again", "without", g.silentAhead())
+	g.node, g.stepped, g.role, g.published.stale = nil, false, raft.StateFollower, true
+}
+
 // raft returns the node, for a call that may give it work to hand out.
 func (g *Group) raft() *raft.RawNode {
 	g.stepped = true

@@ -209,7 +209,9 @@ func (g *Group) onApplied(done []applyJob, changes []members) {
 		last := entries[len(entries)-1]
 		g.setApplied(point{last.GetTerm(), last.GetIndex()})
 		for _, response := range job.request.GetResponses() {
-			g.step(response)
+			if g.node != nil { // A job that a copy overtook may end after leaveRaft.
+				g.step(response)
+			}
 		}
 	}
 }

@@ -82,6 +82,11 @@ func (g *Group) pollRestart() {
 	if !r.recovering || g.engine.now < r.askAt {
 		return
 	}
+	if g.mustSealAfterAll() {
+		g.leaveRaft()
+		g.beginRestart()
+		return
+	}
 	g.sendSeal(g.awaited(), 0)
 	if g.tooFewAnswered() { // a disk may have been put back
 		g.sendSeal(g.those(except(slices.Sorted(maps.Keys(r.attested)), g.self), r.attested, func(r *report) bool { return r.emptied }), 0)
@@ -209,18 +214,22 @@ func (g *Group) waitingFor() []NodeID {
 	}
 	switch {
 	case g.leadership.Leader != 0 || !r.recovering:
+		return nil
 	case r.absent == 0:
-		return union(r.witnessesAhead(g.reach()), g.overdue())
+		return union(r.witnessesAhead(g.reach()), g.overdue(), g.silentAhead())
 	case g.reach().before(r.floor()) || g.reach().index < g.view.index:
 		return []NodeID{r.absent}
+	default:
+		return g.silentAhead()
 	}
-	return nil
 }
 
 // reach is the latest log that this replica or a voter that has answered could lead from.
-func (g *Group) reach() point {
+func (g *Group) reach() point { return g.reachOf(g.restart.vouchers) }
+
+func (g *Group) reachOf(vouchers []NodeID) point {
 	r, end := &g.restart, g.log.end()
-	for _, id := range r.vouchers {
+	for _, id := range vouchers {
 		if g.view.isVoter(id) {
 			end = later(end, r.answers[id].end)
 		}
@@ -229,6 +238,13 @@ func (g *Group) reach() point {
 		end = witness.tail.reach(end)
 	}
 	return end
+}
+
+// silentAhead lists the replicas that answered with a later log than any other has, and have fallen silent since.
+func (g *Group) silentAhead() []NodeID {
+	r := &g.restart
+	reach := g.reachOf(slices.DeleteFunc(slices.Clone(r.vouchers), g.engine.silent))
+	return slices.DeleteFunc(slices.Clone(r.vouchers), func(id NodeID) bool { return !g.engine.silent(id) || !reach.before(r.answers[id].end) })
 }
 
 // answered reports whether a waiting replica has heard enough to take part.

@@ -48,6 +48,16 @@ func (g *Group) sealable() (absent NodeID, witnesses []NodeID) {
 	return missing[0], except(g.possibleWitnesses(), missing[0])
 }
 
+// mustSealAfterAll reports whether a replica that takes part waits only for the log of one server, which has died since it answered.
+// Had it died a moment sooner, it would have been shut out. To begin again is as safe as a restart, but needs a moment of rest.
+func (g *Group) mustSealAfterAll() bool {
+	if len(g.view.witnesses) == 0 || !g.leaderless() || g.engine.now-g.election.ledSince < sealAfter {
+		return false
+	}
+	atRest := len(g.unflushed) == 0 && g.applied.index == g.log.commit && !g.importing && g.survey == nil
+	return atRest && len(g.silentAhead()) > 0 && g.countSilent(union(g.possibleVoters(), g.possibleWitnesses())) == 1
+}
+
 func (g *Group) possibleWitnesses() (witnesses []NodeID) {
 	for _, m := range g.possibleMembers() {
 		witnesses = union(witnesses, m.witnesses)

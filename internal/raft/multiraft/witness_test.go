@@ -332,3 +332,36 @@ func TestSealIsAnsweredOnlyOnceFlushed(t *testing.T) {
 		})
 	}
 }
+
+// answerAndDie leaves b and c with a floor that only a reaches, by an entry that was never saved.
+func (cl *cluster) answerAndDie() {
+	cl.isolate(a)
+	cl.node(a).propose(0, cl.nextValue(0))
+	time.Sleep(pollInterval)
+	all := cl.runningIDs()
+	cl.crash(all...)
+	cl.heal()
+	cl.only(func(_ NodeID, m message) bool { return m.raft.GetType() != raftpb.MsgPreVote })
+	cl.start(all...)
+	time.Sleep(electionTimeout / 2)
+	cl.crash(a)
+	cl.heal()
+}
+
+func TestARestartDoesWithoutAServerThatDiesAfterItsAnswer(t *testing.T) {
+	simulate(t, witnessed, func(cl *cluster) {
+		cl.answerAndDie()
+		cl.converge()
+		cl.start(a)
+		cl.converge()
+	})
+}
+
+func TestWithNoWitnessesARestartSaysThatItWaitsForAServerThatDiedAfterItsAnswer(t *testing.T) {
+	simulate(t, options{}, func(cl *cluster) {
+		cl.answerAndDie()
+		cl.requireStuck(b, a)
+		cl.start(a)
+		cl.converge()
+	})
+}
