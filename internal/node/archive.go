@@ -49,7 +49,7 @@ func (g *groups) newArchiver() *archiver.Archiver {
 			return nil
 		},
 		Leads: func(shard uint32) bool { return n.roster.View().Leaders[shard].Link.Name == cfg.Name },
-		Full:  func() bool { return g.health.Load().Full },
+		Full:  g.lowOnRoom,
 		Record: func(ctx context.Context, shard uint32, segments uint64) error {
 			return record(ctx, shard, &pb.Command{Command: &pb.Command_Archived{Archived: segments}})
 		},

@@ -128,7 +128,6 @@ func (d tinyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestATinyDiskThatCatchesUpKeepsSomeOfItsReserve(t *testing.T) {
 	longtest.Only(t)
-	knownbug.Expect(t, "the whole reserve is gone")
 	synctest.Test(t, func(t *testing.T) {
 		s, filled, written := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), new(atomic.Bool), new(atomic.Int64)
 		s.Adjust = func(cfg *node.Config) {
@@ -147,6 +146,7 @@ func TestATinyDiskThatCatchesUpKeepsSomeOfItsReserve(t *testing.T) {
 			written.Store(int64(bytesIn(t, s.Disks["s1"], "/data/log") - before))
 		}
 		require.Less(t, written.Load(), int64(tinyReserve), "the whole reserve is gone")
+		require.Greater(t, written.Load(), int64(tinyReserve/8), "it has not tried to catch up")
 	})
 }
 

@@ -39,8 +39,10 @@ type groups struct {
 
 	files  vfs.FS
 	health atomic.Pointer[diskhealth.Health]
-	data   *datadir.Folder
-	state  *store.Store
+	// allowance counts only while the disk is full.
+	allowance diskhealth.Allowance
+	data      *datadir.Folder
+	state     *store.Store
 	// engine is nil until the site map has given this server its Raft id.
 	engine atomic.Pointer[multiraft.Engine]
 	shared *replica.Config
@@ -94,7 +96,7 @@ func (g *groups) open() error {
 	self := multiraft.NodeID(n.maps.Map().ID(cfg.Name))
 	engine, err := multiraft.Open(multiraft.Config{
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
-		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
+		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Low: g.lowOnRoom, Spend: g.allowance.Spend, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
 		Met: func(id multiraft.NodeID) bool { return g.twins.Met(g.transport().name(id)) }, HidesFork: g.hidesFork,
 		Forcings: g.earlierForcings, Removed: g.removed, Hung: g.hung, Thawing: g.mayBeGivenUp,
 		ForcingsHeard: func(group multiraft.GroupID) uint64 { return n.roster.View().Forcings[group] },

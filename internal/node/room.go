@@ -16,7 +16,7 @@ import (
 // watchDisk has the site told how this server's disk stands.
 func (n *lifetime) watchDisk(files *diskhealth.FS) {
 	n.parts.AddStop(diskhealth.Watch(diskhealth.Config{
-		FS: files, FlushWait: n.groups.flushWait, OtherLags: n.otherLags, Awaited: n.groups.savingLedger.Load, Log: n.cfg.Log,
+		FS: files, Allowance: &n.groups.allowance, FlushWait: n.groups.flushWait, OtherLags: n.otherLags, Awaited: n.groups.savingLedger.Load, Log: n.cfg.Log,
 		Changed: func(health diskhealth.Health) {
 			n.groups.health.Store(&health)
 			n.roster.Announce(func(p *pb.Presence) { p.DiskFull, p.FlushLagMs = health.Full, uint32(health.Lag.Milliseconds()) })
@@ -56,8 +56,10 @@ func (g *groups) full(group multiraft.GroupID) bool {
 		return false
 	}
 	needed := g.node.room.lacking(shard) || g.node.roster.View().Report(shard) == nil
-	return health.Spent || !needed
+	return !needed || g.allowance.Spent()
 }
+
+func (g *groups) lowOnRoom() bool { return g.health.Load().Full }
 
 // room knows which shards cannot save because disks are full.
 type room struct {

@@ -131,6 +131,9 @@ type Config struct {
 	CopyRate int
 	// Full, if set, says that the disk has no room for more of a group. It must be cheap.
 	Full func(GroupID) bool
+	// Low, if set, says that the disk is full, though perhaps not for every group. It must be cheap. Spend then hears of all that is to be written.
+	Low   func() bool
+	Spend func(bytes int64)
 	// Unused says that this server has never run a replica, on this disk or another. Without
 	// it, a replica that finds no log takes that for a loss.
 	Unused bool

@@ -83,6 +83,9 @@ func (g *Group) save(m *raftpb.Message) {
 		}
 	}
 	must(store.append(l, m.GetEntries()))
+	if entries := m.GetEntries(); len(entries) > 0 {
+		g.engine.spend(2 * int64(l.bytesAfter(entries[0].GetIndex()-1))) // The machine will write them too.
+	}
 	if g.leads() && len(m.GetEntries()) > 0 {
 		g.sendTail(m.GetEntries())
 	}

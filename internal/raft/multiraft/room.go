@@ -11,6 +11,14 @@ func (e *Engine) full(group GroupID) bool { return e.config.Full != nil && e.con
 
 func (g *Group) full() bool { return g.engine.full(g.log.id) }
 
+func (e *Engine) low() bool { return e.config.Low != nil && e.config.Low() }
+
+func (e *Engine) spend(bytes int64) {
+	if e.low() {
+		e.config.Spend(bytes)
+	}
+}
+
 // hasRoomToNote is hasRoomFor for a witness. To the leader, one that takes no note is away.
 func (e *Engine) hasRoomToNote(m message, t testimony) bool {
 	note := m.report
@@ -21,6 +29,9 @@ func (e *Engine) hasRoomToNote(m message, t testimony) bool {
 // hasRoomFor lets a full disk spend its reserve only on what reads and repairs
 // need: a new leader's empty entry, the uncommitted tail before it, and changes of members.
 func (g *Group) hasRoomFor(m *raftpb.Message) bool {
+	if g.engine.low() {
+		g.handleReady() // so that the entries before these have been charged
+	}
 	if !g.full() {
 		return true
 	}
@@ -40,6 +51,7 @@ func (g *Group) paceByRoom(s *chunkStream) error {
 				return errors.New("the disk is full")
 			}
 		}
+		g.engine.spend(int64(bytes))
 		return byBudget(bytes)
 	}
 	return s.pace(0)

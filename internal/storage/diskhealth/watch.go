@@ -28,8 +28,6 @@ const (
 
 // Health is how a disk stands.
 type Health struct {
-	// Spent says that half the reserve of a full disk has gone too.
-	Spent bool
 	// Trouble says why the server should give up its work, or is empty.
 	Trouble string
 	Full    bool
@@ -40,6 +38,8 @@ type Health struct {
 // Config is a watcher's surroundings. Its functions must not block.
 type Config struct {
 	FS *FS
+	// Allowance is kept up to date with the disk's room.
+	Allowance *Allowance
 	// FlushWait is the age of the log's flush under way.
 	FlushWait func() time.Duration
 	// OtherLags is the Lag of each other server that is heard.
@@ -57,7 +57,7 @@ type Watcher struct {
 	tasks  *syncx.Group
 	health Health
 
-	full, spent atomic.Bool
+	full atomic.Bool
 	// probing asks for flushes even if the server is idle, and probe numbers the one under way.
 	probing atomic.Bool
 	probe   atomic.Uint64
@@ -66,9 +66,7 @@ type Watcher struct {
 // Watch starts a watcher, which has reported a full disk by the time that it returns.
 func Watch(cfg Config) *Watcher {
 	w := &Watcher{Config: cfg, tasks: syncx.NewGroup()}
-	full, spent := w.lowOnRoom()
-	w.full.Store(full)
-	w.spent.Store(spent)
+	w.measure(false)
 	w.report(new(stallJudge))
 	w.tasks.Go(w.judge)
 	w.tasks.Go(w.measureRoom)
@@ -100,7 +98,7 @@ func (w *Watcher) judge(ctx context.Context) {
 }
 
 func (w *Watcher) report(judge *stallJudge) {
-	now := Health{Full: w.full.Load(), Spent: w.spent.Load(), Lag: judge.lag}
+	now := Health{Full: w.full.Load(), Lag: judge.lag}
 	if now.Full {
 		now.Trouble = "its disk is full"
 	} else if judge.stalled() {
@@ -118,18 +116,20 @@ func (w *Watcher) report(judge *stallJudge) {
 	w.Changed(now)
 }
 
-// lowOnRoom asks for half a reserve more of a disk that is full, so that it does not flap.
-func (w *Watcher) lowOnRoom() (full, spent bool) {
+// measure asks for half a reserve more of a disk that is full, so that it does not flap.
+func (w *Watcher) measure(refused bool) {
 	usage, err := w.FS.GetDiskUsage(w.FS.dir)
-	if err != nil {
-		return false, false // Then only a refused write can tell.
+	if err != nil || refused { // With no figures, only a refused write can tell.
+		w.Allowance.measure(0, true)
+		w.full.Store(refused)
+		return
 	}
-	reserve := min(usage.TotalBytes/reserveShare, maxReserve)
-	spent = usage.AvailBytes < reserve/2
-	if w.full.Load() {
+	reserve, wasFull := min(usage.TotalBytes/reserveShare, maxReserve), w.full.Load()
+	w.Allowance.measure(int64(min(usage.AvailBytes, 2*reserve))-int64(reserve/2), wasFull)
+	if wasFull {
 		reserve += reserve / 2
 	}
-	return usage.AvailBytes < reserve, spent
+	w.full.Store(usage.AvailBytes < reserve)
 }
 
 func (w *Watcher) measureRoom(ctx context.Context) {
@@ -140,9 +140,7 @@ func (w *Watcher) measureRoom(ctx context.Context) {
 		if now := w.FS.refusals.Load(); now != refusals {
 			refusals, sinceRefusal, ballasted = now, 0, false
 		}
-		full, spent := w.lowOnRoom()
-		w.spent.Store(sinceRefusal < fullAfterRefusal || spent)
-		w.full.Store(sinceRefusal < fullAfterRefusal || full)
+		w.measure(sinceRefusal < fullAfterRefusal)
 		if !ballasted && !w.full.Load() {
 			ballasted = true
 			if err := w.FS.makeBallast(); err != nil {
