@@ -42,3 +42,27 @@ func TestATractorHearsOfAFinishAtOnceAndRemembersItOffline(t *testing.T) {
 		require.Equal(t, "north", tr.awaitState(id, fulfilled).Promise.Destination)
 	}, func(y *yard) { y.Unfinished() })
 }
+
+func TestASiteRestoredToBeforeItsFinishListsATractorsNewerSteps(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.record(tesselv1.Status_SAVED, "before")
+		file := y.Backup()
+		y.Finish()
+		time.Sleep(time.Second)
+		tr.released("put off")
+		tr.goOffline()
+		tr.record(tesselv1.Status_PROVISIONAL, "plain")
+		tr.record(tesselv1.Status_PROVISIONAL, "named", &tesselv1.Call{Target: "crane", Destination: "north", Data: []byte("named")})
+		time.Sleep(time.Minute)
+		y.Restore(file)
+		tr.heal()
+		tr.awaitHolding()
+		require.Equal(t, []string{"plain", "named"}, tr.rejectedEvents())
+
+		_, err := tr.Send(y.ctx, tr.request("again", &tesselv1.Call{Target: "crane", Destination: "north"}))
+		require.ErrorContains(t, err, "upgrade finish", "the new chain has the site's format")
+		tr.record(tesselv1.Status_SAVED, "after")
+		require.Equal(t, []string{"before", "after"}, tr.events())
+	}, func(y *yard) { y.Unfinished() })
+}

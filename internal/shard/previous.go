@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/schema"
 	"github.com/tessel-freight/tessel/internal/core/version"
 )
@@ -20,6 +21,8 @@ var (
 	newerTimer      = schema.ForHost(new(tesselv1.SetTimer), version.Previous)
 	newerItem       = schema.ForHost(new(tesselv1.InboxItem), version.Previous)
 )
+
+var newerEntry = schema.ForLog(new(tesselv1.Entry), version.Previous)
 
 func (v *view) newerThanPrevious(h *head) (newer protoreflect.FullName) {
 	none := func(found protoreflect.FullName) bool {
@@ -37,4 +40,24 @@ func WithholdNewer(inbox *pb.Inbox) {
 	if i := slices.IndexFunc(inbox.GetItems(), func(item *tesselv1.InboxItem) bool { return newerItem.Newer(pb.Encode(item)) != "" }); i >= 0 {
 		inbox.Items, inbox.More = inbox.Items[:i], false
 	}
+}
+
+// ListOnly returns a tractor's upload that has newer fields in a form that the last format takes, or else the command as it is.
+// A site that is restored to before its finish gets such steps. They must be rejected and listed, and cannot be saved.
+func ListOnly(command []byte) []byte {
+	c, newer := new(pb.Command), newerThanPrevious.Newer(command)
+	if newer == "" || c.UnmarshalVT(command) != nil || c.GetUpload() == nil {
+		return command
+	}
+	u := c.GetUpload()
+	schema.Strip(u, version.Previous)
+	u.Forbidden = cmp.Or(u.Forbidden, refusal.AwaitsFinish(string(newer)))
+	for i, raw := range u.Entries {
+		if entry := new(tesselv1.Entry); newerEntry.Newer(raw) != "" && entry.UnmarshalVT(raw) == nil {
+			schema.Strip(entry, version.Previous)
+			entry.Commitments = slices.DeleteFunc(entry.Commitments, func(change *tesselv1.CommitmentChange) bool { return change.Change == nil })
+			u.Entries[i] = pb.Encode(entry)
+		}
+	}
+	return pb.Encode(c)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -89,7 +90,14 @@ func screen(commands [][]byte, done func([]*pb.Result), format uint32) submissio
 	s := submission{commands: commands, done: done}
 	var refusals []*pb.Result
 	for i, command := range commands {
-		if refused := shard.Screen(command, format); refused == nil {
+		refused := shard.Screen(command, format)
+		if refused != nil {
+			if fitted := shard.ListOnly(command); shard.Screen(fitted, format) == nil {
+				commands = slices.Clone(commands) // The sender keeps its own.
+				command, commands[i], s.commands, refused = fitted, fitted, commands, nil
+			}
+		}
+		if refused == nil {
 			s.bytes += len(command)
 		} else {
 			refusals = append(append(refusals, make([]*pb.Result, i-len(refusals))...), refused)
