@@ -35,6 +35,11 @@ func upgradeUnderOldTractors(t *testing.T, version int, old release) {
 		s.hosts[name].Stop()
 		s.hosts[name].Prepare = func(cmd *exec.Cmd) { cmd.Env = append(cmd.Env, "TESSEL_LEASE="+lease.String()) }
 		s.start(old.depot, name)
+		// Until then it would forward a request, and a server might begin its subject.
+		s.await(name+" holds its subject", func() bool {
+			d, _ := s.oldAPI(name).Describe(t.Context(), &tesselv1.DescribeRequest{Subject: id(name)})
+			return d.GetHolder().IsTractor() && int64(d.Holder.LeaseMs) == lease.Milliseconds()
+		})
 	}
 	orders := []depot.Order{{Note: "before"}}
 	s.await("both are linked", func() bool {
@@ -70,14 +75,18 @@ func upgradeUnderOldTractors(t *testing.T, version int, old release) {
 	s.await("neither is named", func() bool { return !strings.Contains(warnings(), "too old") })
 }
 
-// sendToOld does without the client, which refuses an old tractor too.
-func (s *realSite) sendToOld(tractor string, order depot.Order) tesselv1.Status {
+// oldAPI does without the client, which refuses an old tractor too.
+func (s *realSite) oldAPI(tractor string) tesselv1.SubjectsClient {
 	conn, err := apiwire.Dial(env.Real().Net, nil, s.tractors[tractor].API)
 	require.NoError(s.t, err)
-	defer conn.Close()
+	s.t.Cleanup(func() { _ = conn.Close() })
+	return tesselv1.NewSubjectsClient(conn)
+}
+
+func (s *realSite) sendToOld(tractor string, order depot.Order) tesselv1.Status {
 	req := request(tractor, order)
 	req.RequestId = order.Note
-	receipt, _ := tesselv1.NewSubjectsClient(conn).Send(s.t.Context(), req)
+	receipt, _ := s.oldAPI(tractor).Send(s.t.Context(), req)
 	return receipt.GetStatus()
 }
 
