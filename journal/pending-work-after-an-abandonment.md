@@ -1,18 +1,70 @@
-# Work that was pending at an abandonment runs again
+# Work that is pending at an abandonment is an echo
 
-This is a limit of `server abandon --yes`, and is left as it is.
+**The problem.** After `server abandon`, what is left looks just as if the lost steps had never been taken. So a timer fired again, and the crane lifted again under another key.
+Version 4 stated that as a limit. It was shown on real processes, with three servers, a worker and three tractors:
 
-- **Found by** a reading of the code, and then shown on three real servers.
-- **How it shows.** All three had a timer. It fired while one was down, and the crane lifted. The other two were abandoned, the timer fired again, and the crane lifted again under another key.
-- **Cause.** Every record of the first lift was on the lost disks. What is left is the same as if the timer had never fired.
-- **It breaks no promise.** All of them assume that nobody has run that command, "which can lose saved steps and so repeat their actions". The command says so before it acts.
+| Pending in the surviving copy, and done in the lost steps | Lifts, version 4 | Version 5 |
+| --- | --- | --- |
+| A timer or an unreleased commitment, on a server | 2 each | 1, and in doubt |
+| A message or a queued request, on a worker | 2 each | 1, and in doubt |
+| Each of those four, on a tractor | 2 each | 1, and in doubt |
+| A tractor's unsynced step, whose request a server ran after a takeover | 2 | 1, and in doubt; the step is kept |
 
-## Why a restore's rule was not taken over
+Version 4 had three reasons not to take over the restore's rule. A tractor's next step would be refused for lacking the echo. A survivor often has every step, and would pay in rulings.
+And retries would still run again. Each has its answer below. `spec/pending.pml` came first: it fails as version 4 does, and with each of seven rules left out.
+The options that were not taken were weighed on paper, and none was built.
 
-This is from a reading of the code, and was not built. A restore cannot tell either, so it makes an echo of all that is pending. That is safe since it also ends every run, and rejects every tractor's unsynced steps.
+## How the shard learns of it
 
-- A tractor has its own copies of its inbox items, timers and commitments. If the shard marked those, it would refuse the next step for lacking the echo, and reject all after it. Today an abandonment rejects nothing of a tractor whose synced steps survive. So that trades a possible repeat for a certain loss.
-- A survivor often has every step, and cannot know it. Each timer of each forced shard would then start nothing until an operator had ended its echo, and each waiting commitment would need a ruling.
-- It would not restore the promise. A retried request, and a chosen key that only lost steps claimed, would still run again.
+| Option | Verdict |
+| --- | --- |
+| It sees a higher count of forcings in a batch | After the finish it cannot tell an abandonment of last year from one just now, and it hears neither the proof nor the operator. |
+| The new leader proposes a command | A crash in between loses it. |
+| One more entry, applied in the write that forces the shard | Taken. The other replicas get it in their copies. |
 
-An operator who prefers doubts to repeats can restore the continuous backup instead of abandoning servers.
+The echo needs a start, which no row had. The row of the shard's clock now also has the last batch's wall clock, so that costs no further write.
+
+## Marking in bounded batches
+
+A restore marks everything in one call, before any replica runs. Here the same functions run for a few subjects in each batch, from a cursor in the shard's row. A second abandonment begins again, and marking twice does no harm.
+
+Marking a subject when it is first touched would have let the shard serve at once. But every command, query and courier would have to check, and a far-off timer would be missing from `end-echo --all`.
+So the leader's tenure simply does not begin until the marking is over. One shard with 200,000 subjects, each with a timer and a commitment, took 6.6 s in 587 batches, the longest 43 ms. That was one run of the store alone, on a busy machine.
+
+## A tractor's steps
+
+Its copies of the work bear no mark, and its unsynced steps may even release a commitment, under a lease that still runs.
+
+| Option | Verdict |
+| --- | --- |
+| Reject them, as a restore does | A certain loss for a possible repeat. |
+| Mark its commitments, and judge its steps leniently | Each guard would need a second form. A release of an echo counts as a repeat, so the hand-back that follows is refused. |
+| Judge its commitments as it has them, and mark them when its chain ends | Taken. No rule of a commitment changes. Its timers and messages are marked as they are saved. |
+
+Every answer to such a step has the tractor wait a whole lease, and it gets no renewal. It then gives its chain up, and takes a base that has the marks.
+That wait must also come with a repeated upload after another holder has begun, since the first answer may have been lost. So the subject's row keeps the last stale epoch.
+
+A reboot begins an epoch too, and must not pass for a new base. A field in `Begin` would say so, but tractors of version 4 would never set it. So a base skips epochs, which they obey already.
+One of version 4 notices only at its next renewal. One of version 5 is woken, and forwards requests until its upload has caught up, or a busy one would stay stale for good.
+
+**What is left.** A kept step may cancel as unstarted what a server did in the lost steps. Its hash cannot change. Its unclaim is dropped, so the key stays used.
+
+## Who is spared
+
+A step is saved on at least three of a group's five servers. So a replica and both witnesses know how far the log went, and if the kept log reaches that, nothing is marked.
+The replica must not have restarted: three servers with old disks, which an earlier abandonment gave up, would otherwise prove it too. A site of three has no proof, so there is `--nothing-lost`.
+That is not believed if a server knows of a lost entry.
+
+## Two more ways to a second lift
+
+- **A delivery that its sender had not recorded.** The sender's shard may be sound, so its outbox is not marked. A parcel now has the time of its saving, and a receiver that lost steps makes an echo of any from before.
+  The cost is that all which waited for the stuck shard is in doubt, since nothing shows when the lost history ended.
+- **A retry.** Version 4 [held a tractor's new messages](a-tractors-new-message-is-held.md) in case they were a retry's. The retry itself is now refused, if it is dated or the tractor remembers its id.
+  The shard judges the date, and not the gateway as after a restore, since a retry may be waiting there while the shard is forced.
+  The Go client dated its retries by the site's era, which no abandonment changes. Taken at face value, that would have refused every later retry. So an era counts as no date, and the routes give a better one.
+
+**A wrong guess.** A tractor first took its requests past the base's head for the lost ones. But after a rejection a server holds the subject for a moment, and uses those positions again. It now takes all that the base does not bring back.
+
+## Checks
+
+The seeded days had never lost a saved step. One in four now ends with abandonments under load. With the marking switched off, 8 of 12 such days failed.

@@ -35,13 +35,15 @@ const (
 	LostDisks Extra = "lost-disks"
 	// LostFounders ends the day with every founder on an empty disk, beside servers that joined later.
 	LostFounders Extra = "lost-founders"
+	// Abandonment ends the day with one or two that lose saved steps, while timers, messages, requests and commitments are pending.
+	Abandonment Extra = "abandonment"
 )
 
 // Extras lists them all.
-var Extras = []Extra{Mail, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade}
+var Extras = []Extra{Mail, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Abandonment}
 
 // rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
-var rarity = map[Extra]int{Mail: 1, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4}
+var rarity = map[Extra]int{Mail: 1, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Abandonment: 4}
 
 // forLuck is the first part of a seed's dice that machines use for extras.
 const forLuck = 1 << 24

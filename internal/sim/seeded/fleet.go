@@ -29,6 +29,7 @@ type fleet struct {
 	log      *slog.Logger
 	network  *fault.MemNetwork
 	archive  *fault.Archive
+	lifts    *lifts
 	machines []*machine
 	sites    []*site
 	// spoke has a channel for each topic of log lines. It offers each process as
@@ -39,7 +40,7 @@ type fleet struct {
 }
 
 func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
-	f := &fleet{day: day, plan: plan, log: log, archive: fault.NewArchive(day.Seed), network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
+	f := &fleet{day: day, plan: plan, log: log, lifts: newLifts(), archive: fault.NewArchive(day.Seed), network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
 	for topic := range f.spoke {
 		f.spoke[topic] = make(chan *machine)
 	}
@@ -77,6 +78,9 @@ func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 	if !slices.Contains(f.plan.Groups[workers].Servers, number) {
 		cfg.DataDir = dataDir
 		f.giveArchive(&cfg)
+	}
+	if f.day.has(Abandonment) {
+		cfg.Kinds = slices.Clip(append(cfg.Kinds, f.lifts.hosted))
 	}
 	m := &machine{
 		fleet: f, cfg: cfg, site: s, dice: newDice(f.day.Seed, uint64(number)+1), disks: map[scenario.Disk]*vfs.MemFS{},

@@ -45,7 +45,7 @@ func (m *meddler) named(name string) *machine {
 }
 
 // forget takes more disks from the first site than a day may, once it has recovered and been
-// audited. In that calm every replica has every step, so a copy is known to survive.
+// audited. In that calm every replica has every step, so a copy of each is known to survive.
 // It returns how the sites stand afterwards.
 func (m *meddler) forget(ctx context.Context, endings []*ending) ([]*ending, error) {
 	e := endings[0]
@@ -70,6 +70,9 @@ func (m *meddler) forget(ctx context.Context, endings []*ending) ([]*ending, err
 	}
 	if m.day.has(LostFounders) && slices.ContainsFunc(endings[0].status.Hosts, joined) {
 		return endings[1:], f.loseFounders(ctx)
+	}
+	if m.day.has(Abandonment) {
+		return endings[1:], f.loseSteps(ctx)
 	}
 	return endings, nil
 }

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,8 +14,8 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/core/subject"
-	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -78,21 +79,22 @@ func TestPendingWorkGoesOnIfNothingWasLostOrTheUpgradeIsNotFinished(t *testing.T
 	for _, c := range []struct {
 		work        tesselv1.PendingWork
 		servers     int
-		format      uint32
+		unfinished  bool
 		nothingLost bool
 		state       tesselv1.CommitmentState
 	}{
 		{work: tesselv1.PendingWork_PENDING_WORK_ECHOES, servers: 3, state: inDoubt},
 		{work: tesselv1.PendingWork_PENDING_WORK_RULED_NEW, servers: 3, nothingLost: true, state: fulfilled},
 		{work: tesselv1.PendingWork_PENDING_WORK_PROVED_NEW, servers: 5, state: fulfilled},
-		{work: tesselv1.PendingWork_PENDING_WORK_REPEATS, servers: 3, format: 4, state: fulfilled},
+		{work: tesselv1.PendingWork_PENDING_WORK_REPEATS, servers: 3, unfinished: true, state: fulfilled},
 	} {
 		t.Run(c.work.String(), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				y := newYard(nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", c.servers))
-				adjust := y.Adjust
-				y.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.FoundsAt = c.format }
+				if c.unfinished {
+					y.Unfinished()
+				}
 				y.found()
 				time.Sleep(5 * time.Second) // for the witnesses to be chosen
 				lost := y.AwaitHealth().Shards[subject.Shard(named("0"), nodetest.Shards)].Replicas[:2]
@@ -158,5 +160,43 @@ func TestADatedRetryOfAnAbandonedRequestDoesNotRunAgain(t *testing.T) {
 		y.Net.HealAll()
 		y.Start("yard1", "yard2", "yard3")
 		require.Equal(t, tesselv1.Status_SAVED, (<-retried).Status)
+	})
+}
+
+func TestOnlyAnAbandonmentAfterTheFinishMakesEchoes(t *testing.T) {
+	inYard(t, func(_ *testing.T, y *yard) {
+		y.Unfinished()
+		y.found().send(named("a"), order{After: time.Minute, Then: &order{Job: "before"}})
+		y.loseWhatFollows(func() {})
+		y.AwaitHealth()
+		y.Finish()
+		y.awaitState("before", fulfilled)
+
+		y.send(named("a"), order{After: time.Minute, Then: &order{Job: "after"}})
+		y.loseWhatFollows(func() {})
+		y.awaitState("after", inDoubt)
+	})
+}
+
+func TestAShardAnswersNobodyUntilItHasMarkedAllItsWork(t *testing.T) {
+	longtest.Only(t)
+	inYard(t, func(t *testing.T, y *yard) {
+		const subjects = 3000 * nodetest.Shards
+		y.found()
+		due := time.Now().Add(30 * time.Second)
+		var senders sync.WaitGroup
+		for i := range subjects {
+			senders.Go(func() { y.send(named(fmt.Sprint(i)), order{At: due, Then: &order{Job: fmt.Sprint(i)}}) })
+		}
+		senders.Wait()
+		time.Sleep(time.Second)
+		y.Kill(y.Server(1), y.Server(2))
+		time.Sleep(time.Minute) // Every timer fires as soon as the shard serves.
+		y.abandonDisks(y.Server(1), y.Server(2))
+		y.await("all are in doubt", func() bool {
+			time.Sleep(5 * time.Second)
+			require.Empty(t, y.crane.started())
+			return len(y.commitments()) == subjects
+		})
 	})
 }
