@@ -41,6 +41,11 @@ type abandoning struct {
 func (f *forgetting) loseSteps(ctx context.Context) (err error) {
 	a := &abandoning{forgetting: f}
 	a.dice, _ = f.day.diceOf(Abandonment)
+	finishing, cancel := context.WithTimeout(ctx, scenario.Settling)
+	defer cancel()
+	if f.day.has(Upgrade) { // Until then, pending work runs again.
+		f.finish(finishing)
+	}
 	if err := a.startTractor(ctx); err != nil {
 		return err
 	}
