@@ -52,6 +52,8 @@ type Client struct {
 	leaders map[string][]*link
 	// eras has each site's era as a refusal told it, which serves where no link does.
 	eras map[string]uint64
+	// abandoned has the time of its last abandonment in the same way.
+	abandoned map[string]int64
 	// home is the site of the first server that spoke.
 	home string
 	// changed is closed and replaced when a link becomes usable or stops being so.
@@ -87,6 +89,7 @@ func New(addresses []string, options ...Option) (*Client, error) {
 		rescheduled: syncx.NewBell(),
 		leaders:     map[string][]*link{},
 		eras:        map[string]uint64{},
+		abandoned:   map[string]int64{},
 		changed:     make(chan struct{}),
 		awakeAt:     time.Now(),
 		agenda:      newAgenda(time.Now()),

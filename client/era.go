@@ -28,9 +28,9 @@ func (c *Client) shareEra(site string) {
 
 // followEra readies a call for an attempt on a link. If its site is restored, the site may forget the attempt.
 func (c *Client) followEra(k *call, l *link, now time.Time) {
-	era := c.eras[k.to.site]
+	era, abandoned := c.eras[k.to.site], c.abandoned[k.to.site]
 	if l.routes.Site == k.to.site {
-		era = max(era, l.era)
+		era, abandoned = max(era, l.era), max(abandoned, l.routes.AbandonedUnixMs)
 	}
 	if k.attempts > 0 && k.mayHaveRun {
 		return
@@ -38,15 +38,22 @@ func (c *Client) followEra(k *call, l *link, now time.Time) {
 	if era > k.era {
 		k.era, k.lane = era, lane.ID{}
 	}
-	// An era is the time of its restore, so it dates a request well enough, and rests on no clock here.
-	k.firstSent = cmp.Or(int64(era), now.UnixMilli())
-	if l.routes.Site == k.to.site {
-		k.firstSent = max(k.firstSent, l.routes.DateUnixMs)
+	k.firstSent = dateIn(era, abandoned, now)
+}
+
+// dateIn rests on no clock here if the era is known, since that is the time of its restore.
+func dateIn(era uint64, abandonedUnixMS int64, now time.Time) int64 {
+	if era == 0 {
+		return max(now.UnixMilli(), abandonedUnixMS)
 	}
+	return lane.Date(era, abandonedUnixMS)
 }
 
 // learnEra reports whether a receipt refuses a request that has not run, only for the era in the id that the client gave it.
 func (c *Client) learnEra(k *call, receipt *tesselv1.Receipt) bool {
+	if receipt.AbandonedUnixMs != 0 {
+		c.abandoned[k.to.site] = max(c.abandoned[k.to.site], receipt.AbandonedUnixMs)
+	}
 	if receipt.Era == 0 {
 		return false
 	}
@@ -75,7 +82,7 @@ func dateOf(body []byte, firstSent int64) *tesselv1.SendRequest {
 // mostUnsure is how many ids each of the two generations of unsureIDs holds.
 const mostUnsure = 1 << 17
 
-// unsureIDs dates callers' own ids that may have run, and whose receipts were not final. A retry tells the server, in case the site has been restored since.
+// unsureIDs dates the ids that may have run, and whose receipts were not final. A retry tells the server, in case the site has lost steps since.
 type unsureIDs struct {
 	any           atomic.Bool
 	mu            sync.Mutex
@@ -87,7 +94,7 @@ func unsureKey(req *tesselv1.SendRequest) hashmap.Print {
 }
 
 func (u *unsureIDs) add(req *tesselv1.SendRequest) {
-	if req.FirstSentUnixMs == 0 || lane.EraOf(req.RequestId) != 0 {
+	if req.FirstSentUnixMs == 0 {
 		return
 	}
 	u.mu.Lock()

@@ -304,11 +304,16 @@ func (c *Client) end(k *call, receipt *tesselv1.Receipt) {
 	}
 	if k.lane.Sequence != 0 && !c.lanes.Finish(k.lane, receipt) {
 		receipt = lane.Stamp(receipt, k.lane.Name, k.lane.Sequence)
+		if receipt.Status != tesselv1.Status_REFUSED { // Again would send it with no date.
+			req := dateOf(k.body, k.firstSent)
+			req.RequestId, req.Sequence = k.lane.Name, k.lane.Sequence
+			c.unsure.add(req)
+		}
 	}
 	if k.named && (k.mayHaveRun || !lane.Final(receipt)) {
 		// The id may be one that Again took from an earlier receipt, and must find in this one too.
 		// A call that made no attempt has no date of its own, and its id is at least this old.
-		req := dateOf(k.body, cmp.Or(k.firstSent, int64(c.eras[k.to.site]), time.Now().UnixMilli()))
+		req := dateOf(k.body, cmp.Or(k.firstSent, dateIn(c.eras[k.to.site], c.abandoned[k.to.site], time.Now())))
 		if receipt.RequestId == "" {
 			receipt = lane.Stamp(receipt, strings.Clone(req.RequestId), req.Sequence)
 		}

@@ -294,9 +294,11 @@ type Receipt struct {
 	// is OPEN or IN_DOUBT as last seen, or unspecified if it could not be read, and its reason says more.
 	Settlements []*Settlement `protobuf:"bytes,10,rep,name=settlements,proto3" json:"settlements,omitempty"`
 	// Set if the request is refused as superseded because its id is from before a restore: the site's era, as in Routes.
-	Era           uint64 `protobuf:"varint,11,opt,name=era,proto3" json:"era,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Era uint64 `protobuf:"varint,11,opt,name=era,proto3" json:"era,omitempty"`
+	// Set if it is refused as superseded because it was first sent before an abandonment: the time of that, as in Routes.
+	AbandonedUnixMs int64 `protobuf:"varint,12,opt,name=abandoned_unix_ms,json=abandonedUnixMs,proto3" json:"abandoned_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -406,6 +408,13 @@ func (x *Receipt) GetEra() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetAbandonedUnixMs() int64 {
+	if x != nil {
+		return x.AbandonedUnixMs
+	}
+	return 0
+}
+
 // Refusal is the error of every call.
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -473,7 +482,7 @@ var File_tessel_v1_request_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/request.proto\x12\ttessel.v1\x1a\x1atessel/v1/commitment.proto\"\xc1\x02\n" +
+	"\x17tessel/v1/request.proto\x12\ttessel.v1\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/since.proto\"\xc1\x02\n" +
 	"\vSendRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
@@ -488,7 +497,7 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\x12first_sent_unix_ms\x18\xaa\x01 \x01(\x03R\x0ffirstSentUnixMs\";\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf9\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xaf\x03\n" +
 	"\aReceipt\x12)\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x11.tessel.v1.StatusR\x06status\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -502,7 +511,8 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\x0fprovisional_run\x18\t \x01(\x06R\x0eprovisionalRun\x127\n" +
 	"\vsettlements\x18\n" +
 	" \x03(\v2\x15.tessel.v1.SettlementR\vsettlements\x12\x10\n" +
-	"\x03era\x18\v \x01(\x04R\x03era\"[\n" +
+	"\x03era\x18\v \x01(\x04R\x03era\x124\n" +
+	"\x11abandoned_unix_ms\x18\f \x01(\x03B\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x0fabandonedUnixMs\"[\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
@@ -556,6 +566,7 @@ func file_tessel_v1_request_proto_init() {
 		return
 	}
 	file_tessel_v1_commitment_proto_init()
+	file_tessel_v1_since_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

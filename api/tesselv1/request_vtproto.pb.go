@@ -82,6 +82,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.Sequence = m.Sequence
 	r.ProvisionalRun = m.ProvisionalRun
 	r.Era = m.Era
+	r.AbandonedUnixMs = m.AbandonedUnixMs
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -302,6 +303,11 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AbandonedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedUnixMs))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
@@ -542,6 +548,9 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.Era != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
+	}
+	if m.AbandonedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AbandonedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1255,6 +1264,25 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedUnixMs", wireType)
+			}
+			m.AbandonedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2120,6 +2148,25 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Era |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedUnixMs", wireType)
+			}
+			m.AbandonedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

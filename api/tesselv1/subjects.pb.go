@@ -199,10 +199,10 @@ type Routes struct {
 	Era uint64 `protobuf:"varint,6,opt,name=era,proto3" json:"era,omitempty"`
 	// Indexes of the servers that this one suspects have failed. Send again what waits there for a shard that this one leads.
 	Suspects []int32 `protobuf:"varint,20,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
-	// A time that is past, but not before the site's last restore or abandonment. It dates a request that is first sent now, with no need of a clock.
-	DateUnixMs    int64 `protobuf:"varint,21,opt,name=date_unix_ms,json=dateUnixMs,proto3" json:"date_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// When the site last abandoned servers, as far as this process knows, or 0. Like the era, it dates a request with no need of a clock.
+	AbandonedUnixMs int64 `protobuf:"varint,21,opt,name=abandoned_unix_ms,json=abandonedUnixMs,proto3" json:"abandoned_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Routes) Reset() {
@@ -284,9 +284,9 @@ func (x *Routes) GetSuspects() []int32 {
 	return nil
 }
 
-func (x *Routes) GetDateUnixMs() int64 {
+func (x *Routes) GetAbandonedUnixMs() int64 {
 	if x != nil {
-		return x.DateUnixMs
+		return x.AbandonedUnixMs
 	}
 	return 0
 }
@@ -1671,7 +1671,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\vrevocations\x18\x04 \x01(\fR\vrevocations\x12\x1b\n" +
 	"\tuptime_ms\x18\a \x01(\x04R\buptimeMs\x12\x1a\n" +
 	"\bawaiting\x18\b \x01(\rR\bawaiting\x12\"\n" +
-	"\aversion\x18\t \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\aversion\"\xd8\x01\n" +
+	"\aversion\x18\t \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\aversion\"\xe2\x01\n" +
 	"\x06Routes\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +
@@ -1679,9 +1679,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x04self\x18\x04 \x01(\x11R\x04self\x12\x18\n" +
 	"\acluster\x18\x05 \x01(\tR\acluster\x12\x10\n" +
 	"\x03era\x18\x06 \x01(\x04R\x03era\x12\x1a\n" +
-	"\bsuspects\x18\x14 \x03(\x05R\bsuspects\x12*\n" +
-	"\fdate_unix_ms\x18\x15 \x01(\x03B\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\n" +
-	"dateUnixMs\"h\n" +
+	"\bsuspects\x18\x14 \x03(\x05R\bsuspects\x124\n" +
+	"\x11abandoned_unix_ms\x18\x15 \x01(\x03B\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x0fabandonedUnixMs\"h\n" +
 	"\x11GetOutcomeRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1d\n" +
 	"\n" +

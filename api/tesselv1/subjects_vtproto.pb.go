@@ -98,7 +98,7 @@ func (m *Routes) CloneVT() *Routes {
 	r.Self = m.Self
 	r.Cluster = m.Cluster
 	r.Era = m.Era
-	r.DateUnixMs = m.DateUnixMs
+	r.AbandonedUnixMs = m.AbandonedUnixMs
 	if rhs := m.Servers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -759,8 +759,8 @@ func (m *Routes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DateUnixMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DateUnixMs))
+	if m.AbandonedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedUnixMs))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2220,8 +2220,8 @@ func (m *Routes) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.DateUnixMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DateUnixMs))
+	if m.AbandonedUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AbandonedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3531,9 +3531,9 @@ func (m *Routes) UnmarshalVT(dAtA []byte) error {
 			}
 		case 21:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DateUnixMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedUnixMs", wireType)
 			}
-			m.DateUnixMs = 0
+			m.AbandonedUnixMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3543,7 +3543,7 @@ func (m *Routes) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DateUnixMs |= int64(b&0x7F) << shift
+				m.AbandonedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7762,9 +7762,9 @@ func (m *Routes) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 21:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DateUnixMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedUnixMs", wireType)
 			}
-			m.DateUnixMs = 0
+			m.AbandonedUnixMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7774,7 +7774,7 @@ func (m *Routes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DateUnixMs |= int64(b&0x7F) << shift
+				m.AbandonedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

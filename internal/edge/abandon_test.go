@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
@@ -157,4 +158,39 @@ func TestATractorGoesOnAfterStepsThatItUploadedWereAbandoned(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAClientsRetryThroughADockedTractorDoesNotRunAgainAfterAnAbandonment(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.dock()
+		tr.awaitAshore()
+		caller, err := client.New([]string{tr.machine + ":2"}, client.WithDialer(y.Net.Boot("caller").Dial))
+		require.NoError(t, err)
+		defer caller.Close()
+		// unheard has the first attempt go on a link that is then cut.
+		unheard := func(event, from, to string) <-chan *tesselv1.Receipt {
+			time.Sleep(3 * time.Second)
+			y.Net.Cut(from, to)
+			req, answer := tr.request(event), make(chan *tesselv1.Receipt, 1)
+			req.RequestId = ""
+			caller.SendAsync(req, time.Now().Add(time.Hour), func(receipt *tesselv1.Receipt) { answer <- receipt })
+			time.Sleep(10 * time.Second)
+			return answer
+		}
+		_, err = caller.Send(y.ctx, tr.request("kept"))
+		require.NoError(t, err)
+		var answer <-chan *tesselv1.Receipt
+		y.loseWhatFollows(func() {
+			answer = unheard("lost", tr.machine, "caller")
+			require.Equal(t, []string{"kept", "lost"}, tr.events())
+		})
+		y.Net.HealAll()
+		require.Equal(t, tesselv1.Status_UNKNOWN, (<-answer).Status)
+
+		answer = unheard("later", "caller", tr.machine)
+		y.Net.HealAll()
+		require.Equal(t, tesselv1.Status_SAVED, (<-answer).Status, "its retries run again")
+		require.Equal(t, []string{"kept", "later"}, tr.events())
+	})
 }

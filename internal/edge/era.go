@@ -14,18 +14,10 @@ type siteRoutes struct {
 	atomic.Pointer[tesselv1.Routes]
 }
 
-func (r *siteRoutes) hear(era uint64) {
-	for old := r.Load(); era > old.GetEra(); old = r.Load() {
+func (r *siteRoutes) hear(era uint64, abandonedUnixMS int64) {
+	for old := r.Load(); era > old.GetEra() || abandonedUnixMS > old.GetAbandonedUnixMs(); old = r.Load() {
 		routes := old.CloneVT()
-		routes.Era = era
-		r.CompareAndSwap(old, routes)
-	}
-}
-
-func (r *siteRoutes) setDate(unixMS int64) {
-	for old := r.Load(); unixMS != old.GetDateUnixMs(); old = r.Load() {
-		routes := old.CloneVT()
-		routes.DateUnixMs = unixMS
+		routes.Era, routes.AbandonedUnixMs = max(era, old.Era), max(abandonedUnixMS, old.AbandonedUnixMs)
 		r.CompareAndSwap(old, routes)
 	}
 }
@@ -42,14 +34,9 @@ func (l *ledger) mayHaveLost(req *tesselv1.SendRequest) *tesselv1.Receipt {
 func (t *Tractor) currentRoutes() *tesselv1.Routes {
 	l := t.ledger
 	l.mu.Lock()
-	era := max(l.era(), l.heardFloor+lane.FirstEra)
-	var date int64
-	if l.claims() { // Only a base tells of an abandonment, so a tractor that forwards would give a date from before it.
-		date = lane.Date(era, l.abandonedUnixMS)
-	}
+	era, abandoned := max(l.era(), l.heardFloor+lane.FirstEra), l.abandonedUnixMS
 	l.mu.Unlock()
-	t.routes.hear(era)
-	t.routes.setDate(date)
+	t.routes.hear(era, abandoned)
 	return t.routes.Load()
 }
 

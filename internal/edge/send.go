@@ -300,7 +300,7 @@ func (t *Tractor) sendToSite(ctx context.Context, r *trip) *tesselv1.Receipt {
 		}
 		return err
 	})
-	t.routes.hear(receipt.GetEra())
+	t.routes.hear(receipt.GetEra(), receipt.GetAbandonedUnixMs())
 	if receipt.GetStatus() == tesselv1.Status_QUEUED && req.Subject == t.cfg.Subject {
 		t.ledger.noteQueued(req)
 	}

@@ -26,18 +26,20 @@ func Forgotten(era uint64, id string, firstSentUnixMS int64) *tesselv1.Receipt {
 
 // Abandoned is Forgotten for a shard that lost steps in an abandonment at some time, which is 0 if it has not.
 func Abandoned(unixMS int64, era uint64, id string, firstSentUnixMS int64) *tesselv1.Receipt {
-	// A Go client that knows no Date gives the era, which says nothing of a later time.
+	// A Go client of version 4 gives the era itself, however long after an abandonment.
 	if firstSentUnixMS == int64(era) {
 		firstSentUnixMS = 0
 	}
 	if unixMS == 0 || !SentBefore(unixMS, id, firstSentUnixMS) {
 		return nil
 	}
-	return refusal.Receipt(refusal.New(refusal.Superseded,
+	receipt := refusal.Receipt(refusal.New(refusal.Superseded,
 		"servers were abandoned since the request %q was first sent, so it may have run and been forgotten", id))
+	receipt.AbandonedUnixMs = unixMS
+	return receipt
 }
 
-// Date is for tesselv1.Routes. It takes the time of the last abandonment, or 0.
+// Date dates a request by what is known of its site when it is first sent. One that is too early has a retry refused, and never run again.
 func Date(era uint64, abandonedUnixMS int64) int64 { return max(int64(era)+1, abandonedUnixMS) }
 
 // SentBefore dates a caller's own id against a time, such as an era, which is that of its restore. No id is

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/api/lane"
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/env"
@@ -111,7 +110,7 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 		view.Routes.Era = own.Era + 1
 	}
 	if own.SiteId != 0 && view.Format >= 5 {
-		view.Routes.DateUnixMs = lane.Date(view.Routes.Era, view.lastAbandonment())
+		view.Routes.AbandonedUnixMs = view.lastAbandonment()
 	}
 	if proto.Equal(view.Routes, old.Routes) {
 		view.Routes = old.Routes

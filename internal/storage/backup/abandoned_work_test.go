@@ -115,11 +115,12 @@ func TestADatedRetryOfAnAbandonedRequestDoesNotRunAgain(t *testing.T) {
 		require.NoError(t, err)
 		defer caller.Close()
 		// unanswered sends a request while its caller hears nothing.
-		unanswered := func(req *tesselv1.SendRequest) <-chan *tesselv1.Receipt {
+		unanswered := func(req *tesselv1.SendRequest, patience time.Duration) <-chan *tesselv1.Receipt {
+			y.Net.HealAll()
 			time.Sleep(3 * time.Second)
 			y.Net.Cut(fault.Anyone, "deaf")
 			answer := make(chan *tesselv1.Receipt, 1)
-			caller.SendAsync(req, time.Now().Add(time.Hour), func(receipt *tesselv1.Receipt) { answer <- receipt })
+			caller.SendAsync(req, time.Now().Add(patience), func(receipt *tesselv1.Receipt) { answer <- receipt })
 			time.Sleep(2 * time.Second)
 			return answer
 		}
@@ -134,18 +135,23 @@ func TestADatedRetryOfAnAbandonedRequestDoesNotRunAgain(t *testing.T) {
 		}
 		kept, lost, queued := dated("kept", 0), dated("lost", 0), dated("queued", 60)
 		require.NoError(t, send(kept))
+		again := nodetest.Append("yard/log/again", "e")
 		var stillTrying <-chan *tesselv1.Receipt
 		y.loseWhatFollows(func() {
 			require.NoError(t, errors.Join(send(lost), send(queued)))
-			stillTrying = unanswered(nodetest.Append("yard/log/unanswered", "e"))
+			again = client.Again(again, <-unanswered(again, time.Second))
+			require.Len(t, nodetest.Events(t, y.client, again.Subject), 1)
+			stillTrying = unanswered(nodetest.Append("yard/log/unanswered", "e"), time.Hour)
 			require.Len(t, nodetest.Events(t, y.client, "yard/log/unanswered"), 1)
 		})
 		y.Net.HealAll()
 		require.Equal(t, tesselv1.Status_UNKNOWN, (<-stillTrying).Status)
+		_, err = caller.Send(t.Context(), again)
+		require.ErrorContains(t, err, "servers were abandoned")
 		require.ErrorContains(t, send(lost), "servers were abandoned")
 		require.ErrorContains(t, send(queued), "servers were abandoned")
 		require.NoError(t, errors.Join(send(kept), send(dated("new", 0))))
-		for name, events := range map[string]int{"kept": 1, "new": 1, "lost": 0, "queued": 0, "unanswered": 0} {
+		for name, events := range map[string]int{"kept": 1, "new": 1, "lost": 0, "queued": 0, "again": 0, "unanswered": 0} {
 			require.Len(t, nodetest.Events(t, y.client, "yard/log/"+name), events, name)
 		}
 
