@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -145,4 +146,11 @@ func TestTwoSubjectsCommitmentsMayShareAnID(t *testing.T) {
 		answer, _ := r.ask(askCommitment(subject, "c"))
 		require.Equal(t, want, answer.GetCommitment().State)
 	}
+}
+
+func TestARefusedStepLeavesAHeldCommitmentAsItWas(t *testing.T) {
+	r := newRig(t)
+	waiting(r)
+	r.refused(refusal.WrongState, r.change(job, st.Release("c"), st.Grant("c")))
+	r.ok(r.change(job, st.Release("c")))
 }

@@ -21,6 +21,11 @@ func (r commitmentReader) find(subject, id string) *commitment.Record {
 	return readRow[commitment.Record](r.rows, keyRoom().commitment(subject, id))
 }
 
+// owes reports whether a commitment exists and is unsettled.
+func (r commitmentReader) owes(subject, id string) bool {
+	return r.open.get(subject, id) != nil || isUnsettled(r.find(subject, id))
+}
+
 // named returns a commitment that an index or an inbox item names.
 func (r commitmentReader) named(subject, id string) *commitment.Record {
 	row := r.find(subject, id)

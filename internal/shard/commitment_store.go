@@ -51,6 +51,7 @@ func (s *commitmentStore) commit(d *draft) {
 	h.UnsettledItems += growth.items
 	h.UnsettledBytes += growth.bytes
 	if floorLeft {
+		h.UnsettledFloor++
 		s.raiseUnsettledFloor(h)
 	}
 }
@@ -131,6 +132,9 @@ func (s *commitmentStore) raiseUnsettledFloor(h *head) {
 		return
 	}
 	for probes := 0; probes < floorProbes && h.UnsettledFloor < h.Opened; probes++ {
+		if h.Opened-h.UnsettledFloor == uint64(h.UnsettledItems) {
+			return // None above it is settled.
+		}
 		if _, unsettled := s.rows.get(unsettledTable.of(h.subject).number(h.UnsettledFloor + 1)); unsettled {
 			return
 		}
