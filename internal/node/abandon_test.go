@@ -623,3 +623,18 @@ func TestTwoAbandonmentsOfARestoredSiteLeapToDifferentIndexes(t *testing.T) {
 		})
 	})
 }
+
+func TestAnAbandonmentAdvisesEmptyingOnlyServersThatWereNamed(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		stuck := shardOf(s, precious)
+		s.Kill(stuck.Replicas...)
+		time.Sleep(3 * time.Second)
+		obstacle := func(named []string) string {
+			losses, err := abandon(t, s, false, named...)
+			require.NoError(t, err)
+			return losses[slices.IndexFunc(losses, func(l *tesselv1.ShardLoss) bool { return l.Shard == stuck.Shard })].Obstacle
+		}
+		require.Equal(t, stuck.Replicas[2]+" may hold a later copy, does not answer, and was not named", obstacle(stuck.Replicas[:2]))
+		require.Contains(t, obstacle(stuck.Replicas), "empty folders")
+	})
+}

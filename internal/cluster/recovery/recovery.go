@@ -85,7 +85,7 @@ func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*t
 		return nil, err
 	}
 	found, readings := r.askAll(ctx, asks)
-	losses := r.choose(m, found)
+	losses := r.choose(m, without, found)
 	if len(servers) == 0 && len(losses) == 0 {
 		return nil, refusal.New(refusal.Invalid, "name the lost servers: no shard is stuck without a leader")
 	}
@@ -128,14 +128,14 @@ func (r *Rescuer) lostIDs(m *pb.SiteMap, servers []string) (ids []uint64, _ erro
 
 // choose picks one server for each stuck group. Several may hold equally good
 // copies, and each would begin a history of its own.
-func (r *Rescuer) choose(m *pb.SiteMap, found []*tesselv1.ShardLoss) map[uint32]*tesselv1.ShardLoss {
+func (r *Rescuer) choose(m *pb.SiteMap, without []uint64, found []*tesselv1.ShardLoss) map[uint32]*tesselv1.ShardLoss {
 	// No obstacle sorts first.
 	slices.SortFunc(found, func(a, b *tesselv1.ShardLoss) int {
 		return cmp.Or(cmp.Compare(a.Obstacle, b.Obstacle), cmp.Compare(a.From, b.From))
 	})
 	losses, view := map[uint32]*tesselv1.ShardLoss{}, r.Roster.View()
 	for group := range uint32(len(m.Groups)) {
-		loss := &tesselv1.ShardLoss{Shard: group, Obstacle: "none of its replicas answers; start their servers with empty folders, and abandon again with no name"}
+		loss := &tesselv1.ShardLoss{Shard: group, Obstacle: r.whyUnreported(m, group, without)}
 		if i := slices.IndexFunc(found, func(l *tesselv1.ShardLoss) bool { return l.Shard == group }); i >= 0 {
 			loss = found[i]
 		}
@@ -144,6 +144,22 @@ func (r *Rescuer) choose(m *pb.SiteMap, found []*tesselv1.ShardLoss) map[uint32]
 		}
 	}
 	return losses
+}
+
+const notNamed = " may hold a later copy, does not answer, and was not named"
+
+// whyUnreported is the obstacle of a group on which no server has reported. One that was not named may have its last copy.
+func (r *Rescuer) whyUnreported(m *pb.SiteMap, group uint32, without []uint64) string {
+	for _, id := range m.Groups[group].Want {
+		name := m.Server(id).GetName()
+		if _, heard := r.Roster.View().Heard[name]; heard {
+			return name + " runs, but has yet to report on its replica; give the command again"
+		}
+		if !slices.Contains(without, id) {
+			return name + notNamed
+		}
+	}
+	return "none of its replicas answers; start the named servers with empty folders, and abandon again with no name"
 }
 
 // forceInOrder begins with the control group. A shard may only be waiting for a new map, and is left out of the losses once it goes on.

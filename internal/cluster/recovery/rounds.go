@@ -163,7 +163,7 @@ func (r *Rescuer) survey(ctx context.Context, group uint32, raft *multiraft.Grou
 	found := &tesselv1.ShardLoss{Shard: group, From: r.Roster.Name(), Kept: loss.Kept, Witnessed: loss.Witnessed, Forced: forcing && err == nil}
 	found.PendingWork = work.after(loss)
 	if unnamed, ok := errors.AsType[multiraft.UnnamedError](err); ok {
-		found.Obstacle = r.Maps.Map().Server(uint64(unnamed.ID)).GetName() + " may hold a later copy, does not answer, and was not named"
+		found.Obstacle = r.Maps.Map().Server(uint64(unnamed.ID)).GetName() + notNamed
 	} else if verdict != Sound && !forcing && len(loss.Voters) != 1 {
 		found.Obstacle = verdict.obstacle(r.Roster.Name(), err)
 	} else if err != nil {
