@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"math/bits"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -72,7 +72,7 @@ type Folder struct {
 	aside string
 	// format is the identity's, and amending is held while that file changes.
 	format   atomic.Uint32
-	amending sync.Mutex
+	amending syncx.Lock
 }
 
 // Open makes or checks a folder, locks it, and records this lifetime in it.
@@ -91,7 +91,7 @@ func OpenOn(machine env.Env, dir string, owner Owner, boot uint64) (*Folder, err
 	if err != nil {
 		return nil, fmt.Errorf("the data folder %s is in use by another process: %w", dir, err)
 	}
-	f := &Folder{fs: disk, dir: dir, lock: lock, aside: fmt.Sprintf("%s%016x", asidePrefix, boot)}
+	f := &Folder{fs: disk, dir: dir, lock: lock, amending: syncx.NewLock(), aside: fmt.Sprintf("%s%016x", asidePrefix, boot)}
 	if err := f.claim(machine, owner, boot); err != nil {
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", dir, err), f.Close())
 	}
