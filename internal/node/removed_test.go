@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // cutOff keeps removed servers from hearing the two that took their places.
@@ -21,6 +22,7 @@ func cutOff(s *nodetest.Site, removed ...string) {
 }
 
 func TestOneOldDiskBeginsNoHistoryWithRemovedServers(t *testing.T) {
+	longtest.Only(t)
 	for name, one := range map[string]struct {
 		abandoned []string
 		emptied   bool

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func startWorker(t *testing.T, s *nodetest.Site) *node.Process {
@@ -57,6 +58,7 @@ func TestAWorkerOutlastsAnAbandonmentThatGivesUpAJoining(t *testing.T) {
 }
 
 func TestAWorkerFollowsWhicheverHistoryIsKept(t *testing.T) {
+	longtest.Only(t)
 	for name, keepFirst := range map[string]bool{"the first": true, "the second": false} {
 		t.Run(name, func(t *testing.T) {
 			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
