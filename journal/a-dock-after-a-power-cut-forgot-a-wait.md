@@ -1,5 +1,7 @@
 # A dock after a power cut forgot a `Retry-After`
 
+This describes version 4. What it leaves open is fixed by [destinations and the executor](destinations.md), and those tests now pass.
+
 **Found by** a model's test run on real processes. A tractor's call was told to wait 25 s. The tractor was killed, started and docked, and the server sent the call again after 5 s.
 
 **Cause.** The wait [outlasted the cut](a-power-cut-forgets-a-retry-after.md) only in the tractor's own file. No step had it, so the next host did not know of it.

@@ -1,5 +1,7 @@
 # Breakers
 
+Version 5 has a breaker for each [destination](destinations.md), with plainer rules for commitments that always fail.
+
 ## Problem
 
 Each commitment had its own back-off, and nothing stopped new releases into a target that was down. At 2,000 commitments a second, a minute of refused

@@ -1,5 +1,7 @@
 # Two kept releases shut a tractor's action
 
+This describes version 4. What it leaves open is fixed by [destinations and the executor](destinations.md), and those tests now pass.
+
 **Found by** a model's test run on real processes. A tractor's breaker had opened and closed once. It then owed two calls to a crane that was away, and a sound crane's call was not released in 75 s.
 
 **Cause.** A breaker closes with a window of two, and only successes widen it. A release that the tractor keeps held its place in that window, and never succeeded.

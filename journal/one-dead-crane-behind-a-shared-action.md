@@ -1,5 +1,7 @@
 # One dead crane behind a shared action held up the others
 
+This describes version 4. What it leaves open is fixed by [destinations and the executor](destinations.md), and those tests now pass.
+
 **Found** by a model's reading of the code, in [breakers.md](breakers.md), and shown on real processes. It is **only partly fixed**.
 
 **Cause.** A breaker is for a whole action. Each untried commitment for the dead crane took one probe, up to 30 s apart, so a sound one behind 50 of them waited for over 20 minutes.

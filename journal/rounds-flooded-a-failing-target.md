@@ -1,5 +1,7 @@
 # Rounds flooded a failing target
 
+This describes version 4. What it leaves open is fixed by [destinations and the executor](destinations.md), and those tests now pass.
+
 **Found by** a model's reading of the tests, and a model's test run in which a hung target of an action with `repeat` got 159 calls at once.
 
 **How it showed.** A target that refused every call for five minutes got 10,500 calls from one host, where it had got 18, and the journals grew by about 25,500 entries, where they had grown by under 3,300.

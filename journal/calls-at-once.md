@@ -1,0 +1,50 @@
+# How many calls at once
+
+## Problem
+
+A host made up to 1,024 calls at once, and eased off only after failures. A target with 8 workers and 100 ms a call got 2,000 commitments in one burst, on real processes.
+It carried out all of them, and over 1,050 passed the timeout of 10 s in its queue and were in doubt. Now none is, and the burst takes as long as before.
+
+## The rule
+
+By Little's law, n calls at once that each take t show a rate of n/t. The limit is what that rate would finish in the time allowed, and grows by at most one for each answer.
+The time allowed is twice the usual, or 0.5 s if that is more, and never over half of the way from the best time to the timeout.
+
+| Option | Why not |
+| --- | --- |
+| A fixed default | 8 workers and a web service differ by a factor of a hundred. Not built. |
+| Grow until calls fail, as TCP does | Each failure is a doubt. Not built. |
+| Grow while doubling one's own calls leaves their time alone | With n hosts that lengthens it by only 1/n, so all grow without end. Not built. |
+| A usual time that is taken anew whenever few calls are under way | Built first: "Give each destination its own queue, breaker and limit, in an executor". See below. |
+| The same, but measured over ten rounds, and again if calls then queue | Chosen. |
+
+## What failed
+
+These are from the executor's tests, on fake time. The longest call is at a target with 8 workers and 100 ms a call, in the worst run.
+
+| | First design, 2 runs | Chosen, 100 runs |
+| --- | --- | --- |
+| 3 hosts: calls at once, and the longest | 404, 5.1 s | 62, 0.8 s |
+| 5 hosts that begin 10 s apart | 436, 5.5 s | 323, 4.1 s |
+| 20 hosts | 414, 5.2 s | 370, 4.7 s |
+| 3 hosts, a Go performer with no known timeout | 503, 6.3 s | 197, 2.5 s |
+| One host, 5,000 calls of 2 s to a target with room for all | 697 s | 32 s |
+| 10,000 calls to one that slows from 20 ms to 2 s | 873 s | 66 s |
+
+- **Hosts outbid each other.** One that was pushed down to a few calls took the others' queue for the usual time, allowed twice that, and pushed them down in turn. We expected the common 0.5 s to prevent this for quick targets, and it did not.
+  A host that comes late still starts from the queue that it finds, so only the timeout's bound holds the second and third rows.
+- **Calls at once were counted as each call began.** In a batch that averages half of them, which cancelled the factor of two, and the limit stuck at 18. They are now averaged over each call's time.
+- **The quickest calls end first.** With cranes of 1 to 60 s, the first eight answers made 5,000 calls take an hour. The usual time is now taken over a round and a half, with no growth meanwhile unless calls are quick, and they take 342 s.
+  Growing during those first answers had also driven a single worker to 14 s.
+
+## Calls that do not end
+
+A call that hangs and one that lasts an hour by nature look alike. A limit that only answers can raise would let 16 long calls hold up the rest, which was the fault of [the old window](two-slow-calls-fill-an-old-window.md).
+So while none ends, a Go performer gets 16 more each second, and a target, whose timeout ends every call, gets one more every few seconds. A busy target that hangs gets half a second's calls, where it got 1,024.
+
+## Cost
+
+- A cold host needs a round of calls for each doubling. Two tests of stops start 35 calls of 700 ms within 150 ms, which no host can know to be safe. `min_calls` lets a target say so, and those tests use it.
+- The first calls of three hosts are twelve. One worker that takes 500 ms reached 9.5 s of its 10, and a slower one needs `max_calls`.
+- A target that slows a hundredfold is held to 4 calls for ten rounds. One that was quick, and now takes over half of its timeout, stays at one call until the timeout is raised. The status then shows it as slow.
+- A Go performer that hangs until a timeout of its own of 10 s gets about 160 more calls meanwhile.
