@@ -38,6 +38,17 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A server of {{ $labels.site }} is silent"}
+      # Whatever else the status lists, so that nothing waits with no alert.
+      - alert: TesselProblemStays
+        expr: min by (site) (tessel_site_problems) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The status of {{ $labels.site }} has listed a problem for 30 minutes"}
+      - alert: TesselWarningStays
+        expr: max by (site) (tessel_site_warnings) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The status of {{ $labels.site }} has listed a warning for an hour"}
       - alert: TesselClockWrong
         expr: abs(tessel_clock_skew_seconds) >= 2
         for: 5m

@@ -49,6 +49,18 @@ tests:
         exp_alerts:
           - exp_labels: {site: east, kind: log, action: lamp, severity: ticket}
             exp_annotations: {summary: Calls or checks of log/lamp fail on tractors of east}
+  - name: a warning stays, and a problem passes
+    interval: 1m
+    input_series:
+      - {series: 'tessel_site_warnings{site="east", instance="s1"}', values: 1+0x70}
+      - {series: 'tessel_site_problems{site="east", instance="s1"}', values: 1+0x10 0+0x60}
+    alert_rule_test:
+      - {eval_time: 35m, alertname: TesselProblemStays}
+      - eval_time: 62m
+        alertname: TesselWarningStays
+        exp_alerts:
+          - exp_labels: {site: east, severity: ticket}
+            exp_annotations: {summary: The status of east has listed a warning for an hour}
   - name: a credential has ten days left
     interval: 1m
     input_series:

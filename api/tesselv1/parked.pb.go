@@ -628,6 +628,10 @@ type Stalled struct {
 	NoPerformer uint64 `protobuf:"varint,22,opt,name=no_performer,json=noPerformer,proto3" json:"no_performer,omitempty"`
 	// Timers that are echoes, and so start only harmless actions. Each shard counts up to a page of them.
 	EchoTimers uint64 `protobuf:"varint,24,opt,name=echo_timers,json=echoTimers,proto3" json:"echo_timers,omitempty"`
+	// Commitments in doubt. Each shard counts up to a page of them.
+	InDoubt uint64 `protobuf:"varint,26,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// Subjects that in the last 30 s owed an on-board action, and were not on a tractor. Each host counts up to 1,000.
+	Ashore uint64 `protobuf:"varint,28,opt,name=ashore,proto3" json:"ashore,omitempty"`
 	// For each count that is not 0: a subject, and what is wrong with it.
 	ParkedExample        string `protobuf:"bytes,6,opt,name=parked_example,json=parkedExample,proto3" json:"parked_example,omitempty"`
 	FailedHandlerExample string `protobuf:"bytes,7,opt,name=failed_handler_example,json=failedHandlerExample,proto3" json:"failed_handler_example,omitempty"`
@@ -637,6 +641,8 @@ type Stalled struct {
 	NotRunningExample    string `protobuf:"bytes,21,opt,name=not_running_example,json=notRunningExample,proto3" json:"not_running_example,omitempty"`
 	NoPerformerExample   string `protobuf:"bytes,23,opt,name=no_performer_example,json=noPerformerExample,proto3" json:"no_performer_example,omitempty"`
 	EchoTimerExample     string `protobuf:"bytes,25,opt,name=echo_timer_example,json=echoTimerExample,proto3" json:"echo_timer_example,omitempty"`
+	InDoubtExample       string `protobuf:"bytes,27,opt,name=in_doubt_example,json=inDoubtExample,proto3" json:"in_doubt_example,omitempty"`
+	AshoreExample        string `protobuf:"bytes,29,opt,name=ashore_example,json=ashoreExample,proto3" json:"ashore_example,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -727,6 +733,20 @@ func (x *Stalled) GetEchoTimers() uint64 {
 	return 0
 }
 
+func (x *Stalled) GetInDoubt() uint64 {
+	if x != nil {
+		return x.InDoubt
+	}
+	return 0
+}
+
+func (x *Stalled) GetAshore() uint64 {
+	if x != nil {
+		return x.Ashore
+	}
+	return 0
+}
+
 func (x *Stalled) GetParkedExample() string {
 	if x != nil {
 		return x.ParkedExample
@@ -783,11 +803,25 @@ func (x *Stalled) GetEchoTimerExample() string {
 	return ""
 }
 
+func (x *Stalled) GetInDoubtExample() string {
+	if x != nil {
+		return x.InDoubtExample
+	}
+	return ""
+}
+
+func (x *Stalled) GetAshoreExample() string {
+	if x != nil {
+		return x.AshoreExample
+	}
+	return ""
+}
+
 var File_tessel_v1_parked_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\n" +
-	"\x16tessel/v1/parked.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/request.proto\"\xee\x02\n" +
+	"\x16tessel/v1/parked.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xee\x02\n" +
 	"\x06Parked\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12(\n" +
@@ -830,7 +864,7 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x19\n" +
 	"\bstuck_ms\x18\a \x01(\x04R\astuckMsB\r\n" +
-	"\vdestination\"\x8f\x05\n" +
+	"\vdestination\"\xbb\x06\n" +
 	"\aStalled\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\x04R\x06parked\x12'\n" +
 	"\x0ffailed_handlers\x18\x02 \x01(\x04R\x0efailedHandlers\x12\x1b\n" +
@@ -841,7 +875,9 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"notRunning\x12!\n" +
 	"\fno_performer\x18\x16 \x01(\x04R\vnoPerformer\x12\x1f\n" +
 	"\vecho_timers\x18\x18 \x01(\x04R\n" +
-	"echoTimers\x12%\n" +
+	"echoTimers\x12#\n" +
+	"\bin_doubt\x18\x1a \x01(\x04B\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\ainDoubt\x12 \n" +
+	"\x06ashore\x18\x1c \x01(\x04B\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x06ashore\x12%\n" +
 	"\x0eparked_example\x18\x06 \x01(\tR\rparkedExample\x124\n" +
 	"\x16failed_handler_example\x18\a \x01(\tR\x14failedHandlerExample\x12*\n" +
 	"\x11set_aside_example\x18\b \x01(\tR\x0fsetAsideExample\x12.\n" +
@@ -850,7 +886,9 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	" \x01(\tR\x12hungHandlerExample\x12.\n" +
 	"\x13not_running_example\x18\x15 \x01(\tR\x11notRunningExample\x120\n" +
 	"\x14no_performer_example\x18\x17 \x01(\tR\x12noPerformerExample\x12,\n" +
-	"\x12echo_timer_example\x18\x19 \x01(\tR\x10echoTimerExampleB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\x12echo_timer_example\x18\x19 \x01(\tR\x10echoTimerExample\x122\n" +
+	"\x10in_doubt_example\x18\x1b \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x0einDoubtExample\x12/\n" +
+	"\x0eashore_example\x18\x1d \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\rashoreExampleB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_parked_proto_rawDescOnce sync.Once
@@ -898,6 +936,7 @@ func file_tessel_v1_parked_proto_init() {
 	}
 	file_tessel_v1_inbox_proto_init()
 	file_tessel_v1_request_proto_init()
+	file_tessel_v1_since_proto_init()
 	file_tessel_v1_parked_proto_msgTypes[7].OneofWrappers = []any{
 		(*Undelivered_To)(nil),
 		(*Undelivered_Key)(nil),

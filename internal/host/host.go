@@ -106,6 +106,8 @@ type Host struct {
 	lacksEvent atomic.Bool
 	// unperformed has those that owe an action which this host has no performer for.
 	unperformed refusal.Recent
+	// ashore has those that owe an action which only a tractor may start.
+	ashore refusal.Recent
 
 	mayStart func(*tesselv1.Commitment) bool
 	inquire  func(ctx context.Context, host, subject, commitment string) bool

@@ -59,6 +59,7 @@ func (h *Host) watchHandlers() {
 			stalled.HungHandlerExample = fmt.Sprintf("%s, as its state is %s on %s", e.subject, e.what, h.self.Name)
 		}
 		stalled.NoPerformer, stalled.NoPerformerExample = h.unperformed.Summary(h.clock.Uptime())
+		stalled.Ashore, stalled.AshoreExample = h.ashore.Summary(h.clock.Uptime())
 		stalled.NotRunning, stalled.NotRunningExample = h.stopped.Summary(h.clock.Uptime())
 		h.hung.Store(stalled)
 		h.logHung(named)

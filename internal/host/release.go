@@ -22,7 +22,9 @@ import (
 func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	action := a.kind.actions[c.Promise.Action]
 	mayHaveRun := commitment.MayHaveRun(c)
-	if action == nil && a.mayStart(c) {
+	if !a.mayStart(c) {
+		a.noteAshore(c)
+	} else if action == nil {
 		a.noteUnperformed(c, "this host has no target or performer for it")
 	}
 	if action == nil || mayHaveRun && !a.repeats(c, action) || a.quiet() || a.rests(c, doCall) || a.delayed(c.Id) {

@@ -37,6 +37,12 @@ func (a *incarnation) noteUnperformed(c *tesselv1.Commitment, why string) {
 	a.setAlarm(a.uptime() + unperformedEvery)
 }
 
+// noteAshore lists a subject whose commitment waits for a tractor, and arranges to look again.
+func (a *incarnation) noteAshore(c *tesselv1.Commitment) {
+	a.table.host.ashore.Note(a.id, fmt.Sprintf("%q on %s", c.Promise.Action, a.Self().Name), a.uptime())
+	a.setAlarm(a.uptime() + unperformedEvery)
+}
+
 // Unreadable counts, by kind, the subjects that the host has lately refused for want of newer code.
 func (h *Host) Unreadable() (kinds []*tesselv1.Unreadable) {
 	for id, why := range h.unreadable.Reasons(h.clock.Uptime()) {

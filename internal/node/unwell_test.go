@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,5 +89,28 @@ func TestACredentialNearItsEndShowsInTheStatusUntilItIsReplaced(t *testing.T) {
 		site.Await("a warning", warnsOf("the credential of", "yard2"))
 		renew("yard2", 365*24*time.Hour)
 		site.Await("no warning", func(status *tesselv1.SiteStatus) bool { return len(status.Warnings) == 0 })
+	})
+}
+
+func TestCommitmentsThatWaitForAPersonOrATractorShowInTheStatus(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		k := tessel.Define[int]("job")
+		lift, drive := tessel.Action[int, int](k, "lift", nil), tessel.Action[int, int](k, "drive", nil).OnBoard()
+		start := tessel.Command(k, "start", func(d *tessel.Decision, _, _ int) error {
+			lift.Owe(d, 1)
+			drive.Owe(d, 1)
+			return nil
+		})
+		unclear := tessel.Performer[int]{Do: func(context.Context, tessel.Call[int]) ([]byte, error) { return nil, io.ErrUnexpectedEOF }}
+		bound, err := k.Bind(lift.With(unclear), drive.With(unclear))
+		require.NoError(t, err)
+		site := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		site.Adjust = func(cfg *node.Config) { cfg.Kinds = []kind.Hosted{bound.Hosted()} }
+		_, _, err = start.Send(t.Context(), site.Found().Client(), "s/job/a", 0)
+		require.NoError(t, err)
+		time.Sleep(2 * time.Minute)
+		site.Await("the doubt", warnsOf("a commitment is in doubt (s/job/a)"))
+		site.Await("the action on board", warnsOf("owes an on-board action", "s/job/a", "drive"))
 	})
 }

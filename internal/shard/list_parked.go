@@ -136,7 +136,7 @@ func (v *view) pageOfParked(subject string, from rowKey, room page) *tesselv1.Pa
 	return result
 }
 
-// Stalled counts what a shard has parked or set aside. It counts failed handlers and echoes only up to a page of each.
+// Stalled counts what a shard has parked or set aside. It counts failed handlers, doubts and echoes only up to a page of each.
 func Stalled(tables Reader) (*tesselv1.Stalled, error) {
 	s := new(tesselv1.Stalled)
 	err := guard(func() {
@@ -162,6 +162,12 @@ func Stalled(tables Reader) (*tesselv1.Stalled, error) {
 				s.EchoTimerExample, _ = cutText(rest)
 			}
 			return s.EchoTimers < limits.PageItems
+		})
+		v.scanUnder(doubtTable.key(), func(rest, _ []byte) bool {
+			if s.InDoubt++; s.InDoubt == 1 {
+				s.InDoubtExample, _ = cutText(rest)
+			}
+			return s.InDoubt < limits.PageItems
 		})
 		subjects.visit(v, "", nil, func(_ []byte, p *tesselv1.Parked) bool {
 			s.SetAside++

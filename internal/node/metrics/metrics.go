@@ -66,6 +66,7 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("subjects_awake", "Subjects in memory.", stats.Awake)
 	out.gauge("actions_under_way", "Outside actions that have started and not ended.", stats.Actions)
 	out.gauge("site_problems", "The lines that tessel status lists as problems.", int64(len(status.Problems)))
+	out.gauge("site_warnings", "The lines that tessel status lists as warnings.", int64(len(status.Warnings)))
 	out.gauge("clock_skew_seconds", "How far this server's clock is ahead of the site's time.", int64(s.Skew().Round(time.Second).Seconds()))
 	var unknown int64
 	if !knowsSite(status) {
