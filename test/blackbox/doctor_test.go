@@ -94,6 +94,7 @@ var doctorings = map[rule]func(forgery){
 	"a wait ends only with a settlement or at its bound": func(f forgery) {
 		a := f.awaited()
 		a.Wait, a.End, a.Receipt.Settlements[0].State = time.Second, a.Start, pb.CommitmentState_OPEN
+		f.OrderlyStops = []fault{{a.span, "SIGTERM", "another server"}}
 	},
 
 	"a request is handled once": func(f forgery) {

@@ -4,6 +4,7 @@ package blackbox
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
@@ -23,8 +24,9 @@ func (j *judgement) awaited(histories map[string]*history) {
 			h := histories[r.Commitments[i]]
 			if !settled(s.State) {
 				rejected := r.Status == pb.Status_PROVISIONAL && h != nil && h.opening == nil
+				stopped := slices.ContainsFunc(j.OrderlyStops, func(f fault) bool { return f.Target == a.Via && f.Start <= a.End && a.Start <= f.End })
 				// Monotonic clocks may differ by 1%.
-				j.holds(rejected || a.End-a.Start >= a.Wait*98/100, "a wait ends only with a settlement or at its bound", "%v", a)
+				j.holds(rejected || stopped || a.End-a.Start >= a.Wait*98/100, "a wait ends only with a settlement or at its bound", "%v", a)
 				continue
 			}
 			var saved *pb.Settlement

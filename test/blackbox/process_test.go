@@ -85,8 +85,11 @@ func (p *process) stop(s syscall.Signal) {
 	if p.cmd == nil {
 		return
 	}
+	start := p.now()
 	p.askToStop(s)
-	<-p.exited
+	if <-p.exited; s == syscall.SIGTERM {
+		note(p.recorder, &p.OrderlyStops, fault{p.since(start), "SIGTERM", p.name})
+	}
 }
 
 func (p *process) kill() { p.stop(syscall.SIGKILL) }

@@ -177,6 +177,8 @@ type record struct {
 	Overtaken []overtaken
 	Stays     []stay
 	Strays    []stray
+	// OrderlyStops last from a process's SIGTERM until its exit.
+	OrderlyStops []fault
 	// Cancels are the commitments that the operator tried to cancel.
 	Cancels []string
 	// Closed are the keys that the crane has closed.
