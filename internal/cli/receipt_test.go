@@ -50,6 +50,8 @@ func fill(t *testing.T, m protoreflect.Message) {
 			value = protoreflect.ValueOfBytes(fmt.Append(nil, number))
 		case protoreflect.Uint32Kind:
 			value = protoreflect.ValueOfUint32(number)
+		case protoreflect.Int64Kind:
+			value = protoreflect.ValueOfInt64(int64(number))
 		case protoreflect.Uint64Kind, protoreflect.Fixed64Kind:
 			value = protoreflect.ValueOfUint64(uint64(number))
 		default:
