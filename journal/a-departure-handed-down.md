@@ -7,7 +7,7 @@
   So a restored site starts an action only if its causes go back to a new request or to an operator's ruling. `tessel subject end-echo` is the ruling for timers.
   It ends only spent echoes, so an operator who ends all at once is as safe as under the released rule.
 - **Cost.** After a restore, no timer starts an action that is not harmless until an operator has ended its echo. A ticking subject puts each round in doubt until then, and its messages to other sites may be parked. There is one more call in the API.
-  Handlers run once again, not up to three times. The echoes of a restore that version 3 or earlier made run out until the site is upgraded. Those on such a tractor took [another fix](an-echo-ran-out-on-an-older-tractor.md).
+  Handlers run once again, not up to three times. The echoes of a restore that version 3 or earlier made run out until the site is upgraded. Those on such a tractor took [another fix](bugs/an-echo-ran-out-on-an-older-tractor.md).
 - **Tests.** Those in `internal/storage/backup/timetable_test.go`, `edge.TestAnEchoOnBoardGoesOnUntilAnOperatorEndsIt` and `shard.TestOnlyARulingFromAfterTheLastRestoreEndsAnEcho`.
 
 ## What the first fix missed
@@ -15,9 +15,9 @@
 A model's test run found these on real processes.
 
 - A timer started a loop of harmless polls, whose echo no ruling could reach. The ruling now also ends the spent echo of a harmless commitment: `backup.TestAnEchoThatHasPassedToAHarmlessActionCanBeEnded`.
-  [Other loops](an-echo-went-round-for-ever.md) took a second fix.
+  [Other loops](bugs/an-echo-went-round-for-ever.md) took a second fix.
 - A tractor of version 3 took the ruling and ignored it. Its timers are now counted as staying: `shard.TestAnOlderTractorIsGivenNoRulingThatEndsAnEcho`.
-- Nothing named the new step. `backup restore` now does. So does [the status](ending-all-echoes-lifted-twice.md).
+- Nothing named the new step. `backup restore` now does. So does [the status](bugs/ending-all-echoes-lifted-twice.md).
 
 ## Why no rule can end one
 
@@ -30,8 +30,8 @@ Each of these was built, and then broken by a model's test run.
 
 | Rule | Broken by |
 | --- | --- |
-| Take the timer's wait off the echo | [A timetable](timetable-ended-an-echo.md) |
-| Rehearse the handler as of the earlier time, and take the shorter wait | [A late timer](late-timer-ended-an-echo.md), and a time that another step had picked. It also [prolonged](renamed-timers-echoed-on.md) sound [rounds](dated-receivers-echoed-on.md). |
+| Take the timer's wait off the echo | [A timetable](bugs/timetable-ended-an-echo.md) |
+| Rehearse the handler as of the earlier time, and take the shorter wait | [A late timer](bugs/late-timer-ended-an-echo.md), and a time that another step had picked. It also [prolonged](bugs/renamed-timers-echoed-on.md) sound [rounds](bugs/dated-receivers-echoed-on.md). |
 | Mark what a diverging rehearsal hands on | Bookings that came in the other order, a departure that a harmless action read, and a job with one command for all its phases |
 | Trust no timer for three steps after such a mark | A fourth step, and a time that was read from the state |
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A replica went wrong while another was rebuilt, and the new one was a copy of it. [The first fix](a-copy-voted-with-its-source.md) kept the sound store, but the two that
+A replica went wrong while another was rebuilt, and the new one was a copy of it. [The first fix](bugs/a-copy-voted-with-its-source.md) kept the sound store, but the two that
 agreed went on answering. The copy was not even needed: with the third replica away, two that differed each led after 2 s, "all the same".
 
 So the fault was not the copying. It was that **a known difference with no majority did not stop anything**.

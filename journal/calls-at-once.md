@@ -39,7 +39,7 @@ These are from the executor's tests, on fake time. The longest call is at a targ
 
 ## Calls that do not end
 
-A call that hangs and one that lasts an hour by nature look alike. A limit that only answers can raise would let 16 long calls hold up the rest, which was the fault of [the old window](two-slow-calls-fill-an-old-window.md).
+A call that hangs and one that lasts an hour by nature look alike. A limit that only answers can raise would let 16 long calls hold up the rest, which was the fault of [the old window](bugs/two-slow-calls-fill-an-old-window.md).
 So while none ends, a Go performer gets 16 more each second, and a target, whose timeout ends every call, gets one more every few seconds. A busy target that hangs gets half a second's calls, where it got 1,024.
 
 ## Cost

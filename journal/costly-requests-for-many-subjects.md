@@ -27,7 +27,7 @@ A shard is now sent no more large steps at once than it saved in about the last 
 
 On three real servers of two cores, on a machine with a load of 75 to 130, 300 appends of 70,000 events gave 17, 51 and 82 `unknown` before, and 0, 1 and 66 beside them after. Later runs on a busier machine gave 0 to 135.
 In a trace of four runs, no host took over 4.5 s to answer. In four more, most of the rest were forwarded requests whose link dropped or whose shard lost its leader, as the starved servers took each other for silent.
-Up to about ten in a run had waited 5 s on a sound link, presumably [partly on the way](a-large-requests-time-on-the-way.md), which the host does not count.
+Up to about ten in a run had waited 5 s on a sound link, presumably [partly on the way](bugs/a-large-requests-time-on-the-way.md), which the host does not count.
 
 **Cost.** A burst starts slowly, doubling each 20 ms, and fewer of it are saved at the first try.
 

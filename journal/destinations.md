@@ -4,7 +4,7 @@
 
 One action often serves many cranes, and a host had one breaker for it. To find a sound crane behind a dead one, it cut payloads at their commas and gave the next probe to one that looked different.
 Twenty files here are about that mechanism. Seven tests of it were expected to fail: with two dead cranes, or one that was slow to fail, a sound one waited up to a minute for each commitment before it.
-[Rounds](rounds-flooded-a-failing-target.md) had cured some, and sent 10,500 calls into an outage that had cost 18. A whole outage and a dead crane look alike until the sound one is found, so no guess can do both.
+[Rounds](bugs/rounds-flooded-a-failing-target.md) had cured some, and sent 10,500 calls into an outage that had cost 18. A whole outage and a dead crane look alike until the sound one is found, so no guess can do both.
 
 The queues, slots and breakers were also methods of a subject's incarnation, in six files.
 

@@ -23,7 +23,7 @@ Patches name places by JSON names, so they also apply to an `Upgrade`'s old type
 snapshot over and replays the journal, which is slow and right.
 
 Snapshots that were stored earlier are taken as they are. Nothing shows whether one lost something, and passing them all over would replay every long journal.
-The changelog says how to rebuild a kind that needs it. [That was later reversed.](earlier-snapshots.md)
+The changelog says how to rebuild a kind that needs it. [That was later reversed.](bugs/earlier-snapshots.md)
 
 Only one of the six is refused: a type with a promoted `MarshalJSON` says that it encodes itself, and reflection cannot tell that from a method of its own.
 An `omitempty` map, which was refused, is now kept.

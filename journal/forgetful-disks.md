@@ -64,4 +64,4 @@ and Raft's timeouts are not seeded.
 ## Limits
 
 An acknowledgement promises two copies. If both are forgotten before either has caught up, the write is gone, and only
-[witnesses](witnesses.md#a-fourth-copy) or [two empty disks](two-forgetful-disks.md) report that. This random test lets only one server at a time forget. A group with one voter [asks the rest of the site](a-sole-survivor-went-on-alone-again.md).
+[witnesses](witnesses.md#a-fourth-copy) or [two empty disks](two-forgetful-disks.md) report that. This random test lets only one server at a time forget. A group with one voter [asks the rest of the site](bugs/a-sole-survivor-went-on-alone-again.md).

@@ -6,13 +6,13 @@ When a fault test fails, the system is fixed. A test that is wrong is replaced b
 
 | Change | Verdict | Now |
 | --- | --- | --- |
-| A backlog with no room takes 24 s, where it took 12. | Looser. The least rate was [lowered for callers' sake](callers-first.md#the-least-rate-was-too-high), and the test followed. | [Fixed](idle-shards-kept-their-share-of-the-least-rate.md) for a backlog in a few shards. |
+| A backlog with no room takes 24 s, where it took 12. | Looser. The least rate was [lowered for callers' sake](callers-first.md#the-least-rate-was-too-high), and the test followed. | [Fixed](bugs/idle-shards-kept-their-share-of-the-least-rate.md) for a backlog in a few shards. |
 | A server that loses packets may be fenced. | Looser. The old assertion failed 8 runs of 12 on three servers, and 1 of 12 on five. A packet that waits for TCP's timeout makes the server a suspect before it is found slow. | A known issue, `node.TestAServerThatLosesPacketsLeavesByPlannedMoves`. |
 | The seeded days excuse an early expiry after two wrong clocks and any restart. | Looser than the manual, which counts wall clocks only after all of a shard's replicas were off. | Two servers must have restarted. With no excuse, seed 5049077 fails, on a power cut that nothing can time. |
-| They excuse a timer that is up to a second early. | Looser. | [Undone](timers-early-by-a-round-trip.md). |
-| They excuse a save that follows a lookup's `not_found`, if the entry's time is early enough. | Looser, and it covers a wrong answer. | [Fixed](a-lookup-denied-a-silent-hosts-request.md), and the excuse is gone. |
+| They excuse a timer that is up to a second early. | Looser. | [Undone](bugs/timers-early-by-a-round-trip.md). |
+| They excuse a save that follows a lookup's `not_found`, if the entry's time is early enough. | Looser, and it covers a wrong answer. | [Fixed](bugs/a-lookup-denied-a-silent-hosts-request.md), and the excuse is gone. |
 | They wait for a stand-in's history before they take two more disks. | Looser, and left. Without the wait they can take both copies of a segment while the status says that it has only two, which no system survives. | The wait goes by the status, so a status that is wrong still fails the day. CI's 49 such days also passed without it. |
-| Two tests of restores use a new client. | Looser. | The old client has a test that is [expected to fail](a-dead-link-across-a-restore.md). |
+| Two tests of restores use a new client. | Looser. | The old client has a test that is [expected to fail](bugs/a-dead-link-across-a-restore.md). |
 | The test of a failover beside a server that has just started cuts the leader off before killing it. | Looser, since no entry was then on its way. | The cut is gone. The test passed 240 runs of 240 without it. |
 | The upgrade tests skip in a shallow clone. | Looser. | They fail, and CI fetches the history. |
 | The black-box check does not watch `pinned_to`. | The first rule was wrong, since a pin may end with its host. The second would have missed a pin that was dropped. | The pin must stay for as long as the same run holds the subject. |
@@ -25,14 +25,14 @@ Every line that a test or judge lost was read. Most follow a signature or a form
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| The shard's model | It allows a [proved hand-back](model-forbade-a-proved-hand-back.md). | Looser than the shard, since it compared only runs. It now compares releases. |
+| The shard's model | It allows a [proved hand-back](bugs/model-forbade-a-proved-hand-back.md). | Looser than the shard, since it compared only runs. It now compares releases. |
 | `TestSnapshotsComeByBytesAndCostNoMoreThanTheJournal` | It waits for each step. | Looser, since no steps overlapped. `TestSnapshotsOfStepsThatDoNotWaitCostNoMoreThanTheJournal` has the old load. |
 | `TestATractorWorksOfflineThoughItsSubjectsOldEntriesCannotBeRead` | It waited a second before going offline. | Looser. The wait is gone, and it passed 140 runs of 140. |
 | `World.Drain` | It finishes a cancel that a claim waits for. | As strict. Every queue must still empty. |
 | `TestACopyForAGroupThatSavesKeepsToTheRateUnderANewLeader` | It holds the first copy back. | As strict. It is about the new leader's copy, and has the same limit. |
 | `TestABackupToTheArchiveAddsTheSegmentsThatItLost` | The backup names its gap, and succeeds. | As strict. A caller that cannot be told must still be refused. |
 | `TestCallersShutOutNeitherEachOtherNorMessages` | A third caller finds room. | Stricter, with the same share and total. |
-| The tests of restores, and the black-box check | What ran under a chosen key needs a ruling. | As strict. The old answer [could be false](check-fulfilled-a-rival.md). |
+| The tests of restores, and the black-box check | What ran under a chosen key needs a ruling. | As strict. The old answer [could be false](bugs/check-fulfilled-a-rival.md). |
 | `TestAQueuedRequestExpiresAfterItsTimeAndNoSooner`, `TestUnfinishedBodiesAreBoundedInAll` | Each expects another code. | As strict, since each names one. |
 | `TestAHungHandlerIsNamedAndThenLeftBehind`, `TestARetryOfAParkedRequestDoesNotRunItsHandler` | A hung item has one more try. | As strict. The counts are exact, and the longer wait follows the last assertion. |
 | The known issues of a dead crane and of a restore's unread segments | Each has a harder case. | As strict. Each old case is a test that passes. |

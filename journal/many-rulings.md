@@ -3,7 +3,7 @@
 An outage or a restore leaves many commitments in doubt for one reason, and each needed its own command.
 
 **The command lists, and then rules on each.** A call that ruled by filter inside the shards would be quicker, but would rule on whatever had come into doubt since the operator looked, and
-could show no list first. The command had the same gap between its dry run and its real run, until [filters only made a file](ruling-on-more-than-the-dry-run.md).
+could show no list first. The command had the same gap between its dry run and its real run, until [filters only made a file](bugs/ruling-on-more-than-the-dry-run.md).
 
 **Neither the dry run nor the real one is the default.** A ruling is final. A filter that is empty, as from a script's unset variable, is an error for the same reason.
 

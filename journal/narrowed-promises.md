@@ -10,6 +10,6 @@ A weaker promise is no fix. A model compared the promises and the pages on disks
 | `SIGTERM` may leave doubts if a shard has no room. | A stop is bounded, and nothing can be saved meanwhile. |
 | A final code may change when what it speaks of does. | A subject that is made must stop being `not_found`. A final refusal of a request under its id is as final as it was. |
 | A client that reaches only a revoked server trusts it. | The page on security said so then too. It has nothing else to go by. |
-| A cycle of messages can jam if it is fed from outside. | [Only dropping messages, or having no bound](subjects-that-answer-each-other-jammed.md), would end that. |
+| A cycle of messages can jam if it is fed from outside. | [Only dropping messages, or having no bound](bugs/subjects-that-answer-each-other-jammed.md), would end that. |
 | Other content under an id is `unknown` while a tractor may have run either. A discard on a tractor is `pending`. A drain waits for shards that need its server. A chosen key needs a ruling after a restore. | Each replaces an answer that could be false. |
 | A subject that is set aside costs a process for each later try. | That is the recorded cost of bringing back one that was wrongly blamed. |

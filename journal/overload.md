@@ -61,7 +61,7 @@ Offered 1,200,000/s on three streams with the data in memory, the servers then s
 
 Still open:
 
-- Such a subject still slows the other requests on its own stream, [except in the Go client](a-slow-subjects-backlog.md).
+- Such a subject still slows the other requests on its own stream, [except in the Go client](bugs/a-slow-subjects-backlog.md).
 - In one overloaded run the client saw leaders change. The cause was not looked for; the disk was shared with other work.
 - The simulator's callers use a goroutine for each retry. On 4 cores shared with the servers they took three, and little was saved. That was not run again after the third cure.
 

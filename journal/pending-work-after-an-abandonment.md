@@ -59,7 +59,7 @@ That is not believed if a server knows of a lost entry.
 
 - **A delivery that its sender had not recorded.** The sender's shard may be sound, so its outbox is not marked. A parcel now has the time of its saving, and a receiver that lost steps makes an echo of any from before.
   The cost is that all which waited for the stuck shard is in doubt, since nothing shows when the lost history ended.
-- **A retry.** Version 4 [held a tractor's new messages](a-tractors-new-message-is-held.md) in case they were a retry's. The retry itself is now refused, if it is dated or the tractor remembers its id.
+- **A retry.** Version 4 [held a tractor's new messages](bugs/a-tractors-new-message-is-held.md) in case they were a retry's. The retry itself is now refused, if it is dated or the tractor remembers its id.
   The shard judges the date, and not the gateway as after a restore, since a retry may be waiting there while the shard is forced.
   The Go client dated its retries by the site's era, which no abandonment changes. Taken at face value, that would have refused every later retry. So the era itself counts as no date, and the client now gives a later time: that of the last abandonment that it has heard of.
   At first it did so only if its link told it one, and a docked tractor told none. A model's test run on real processes had the crane lift twice that way. A date that is too early is safe, so the client always gives one, and a refusal corrects it.

@@ -36,4 +36,4 @@ A server's shard would have called that retry a repeat, but it leaves ids to a t
 and a failure under one of them is retryable and not recorded. A success stands, as before.
 
 Making every failure on board retryable would cover a copy that the tractor has not heard of, but an offline program would then retry a mistyped command for ever. That was not built.
-The shard [keeps such a copy](queued-request-used-up.md) instead.
+The shard [keeps such a copy](bugs/queued-request-used-up.md) instead.

@@ -24,7 +24,7 @@ went wrong on the way:
 - Pebble reports a failed manifest flush through its logger, and the cause was formatted away. So a full disk passed for damage, and a
   sound store was set aside.
 - Pebble repeats a failed table flush with no pause. A failed flush now sleeps, and refuses all later changes to the folder.
-- After a failed manifest flush Pebble can spin for ever, even inside `Open`. That was [mended later](pebble-spun-on-a-full-disk.md).
+- After a failed manifest flush Pebble can spin for ever, even inside `Open`. That was [mended later](bugs/pebble-spun-on-a-full-disk.md).
 
 ## Damage
 

@@ -12,7 +12,7 @@ A server believes one lifetime of each other server. Once it has seen a lifetime
 the site, and the replaced process restarts itself. A needless restart costs time and no right answer, so every doubt ends in one.
 
 Keeping this on disk was rejected: it would put a flush on another server's disk in the way of every restart, and that disk may be old too.
-That was [a mistake](a-restarted-witness-forgot-a-clone.md).
+That was [a mistake](bugs/a-restarted-witness-forgot-a-clone.md).
 
 ## What failed
 

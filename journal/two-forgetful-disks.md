@@ -49,7 +49,7 @@ would then need an operator before its first step. So it stores a random id, the
 whose other servers are off. A separate command to found a site would settle it, and would break every setup that follows the manual. Waiting
 for all `contacts` was dropped too, since those may be listed before they exist. So the founders listen for a second, in which a
 running server dials them ten times. If the others were off, status later names them as from another cluster, and their data is left alone.
-That was not enough, and [the command now exists](empty-founders-founded-a-second-site.md).
+That was not enough, and [the command now exists](bugs/empty-founders-founded-a-second-site.md).
 
 **A restored site** had stalled until its last founder started, and the new rule would have stopped it for good, since two of three
 replicas begin empty. The restored replica now speaks for the group until it has added an entry, but only in its first run. A copy of its

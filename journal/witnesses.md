@@ -37,7 +37,7 @@ rules come from reasoning and tests.
 
 - While a change is in flight an entry needs its three copies under both memberships.
 - A witness stores the membership with the position, and keeps it for good. So an old disk that asks a former witness learns whom else to ask.
-- A new witness must answer before it is proposed, or the change itself could stop the group. That was [later](a-power-cut-during-a-removal.md) eased for a change that drops no live witness.
+- A new witness must answer before it is proposed, or the change itself could stop the group. That was [later](bugs/a-power-cut-during-a-removal.md) eased for a change that drops no live witness.
 - A silent witness stays until another can replace it. Dropping it would let a group save with three of five servers dead, but servers
   on batteries lose power one by one, and the last would have dropped their witnesses just before they needed them.
 

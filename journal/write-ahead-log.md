@@ -40,4 +40,4 @@ it writes.
 
 Damage to the very last batch looks like a torn write, and the loss of the newest files looks like an earlier moment. Both are an
 old disk, which [forgetful-disks.md](forgetful-disks.md) covers.
-That lost steps, and [has since been mended](a-damaged-log-end-passed-for-a-torn-write.md).
+That lost steps, and [has since been mended](bugs/a-damaged-log-end-passed-for-a-torn-write.md).

@@ -1,0 +1,152 @@
+# The journal
+
+Why each design was chosen: the problem, the options with their numbers, and what failed. An entry tells of the code as it was then;
+[the manual](../docs) describes it now. Bugs are in [bugs/](bugs), a file each, named for what went wrong.
+
+## Consensus and durability
+
+- [The consensus library](consensus-library.md): which Raft library, and how many groups are driven in batches.
+- [The write-ahead log](write-ahead-log.md): one log for all of a server's groups.
+- [Disks that forget](forgetful-disks.md): when a server with an old or empty disk may vote.
+- [Two disks that forget](two-forgetful-disks.md): the rule for two at once.
+- [Moves and one lost disk](moves-and-one-lost-disk.md): a disk that is lost just after a replica moved.
+- [A missed promotion](a-voter-that-missed-its-promotion.md): how such a group still finds a leader.
+- [Witnesses](witnesses.md): how a site of five outlasts the loss of any two servers.
+- [One round](one-round.md): saving a step in one round, with witnesses.
+- [Twins](twins.md): two live copies of one server.
+- [Sick disks](sick-disks.md): stalled, full and damaged disks.
+- [Unreadable files](unreadable-files.md): which errors are damage, and which end the process.
+- [Replicas in dispute](a-tie-stops-its-shard.md): why a tie stops its shard.
+- [Urgent copies](urgent-copies.md): the rate of copies for a shard that has only one.
+
+## Storage
+
+- [The journal's layout](journal-layout.md): tapes, against a key for each entry.
+- [Sealed history](sealed-history.md): segments, their codec and who makes them.
+- [Sorted runs](sorted-runs.md): ids, keys and commitments that pile up.
+- [Cold loads](cold-loads.md): reading a subject's tail from the disk.
+- [Exact snapshots](exact-snapshots.md): a state that comes back as it was.
+- [The archive](archive.md): moving history to object storage, and checking it there.
+
+## Placement and failover
+
+- [The control group](control-group.md): placement that no step waits for.
+- [Shards](many-shards.md): how many a site has.
+- [Peer links](peer-links.md): frames between servers, and how silence is found.
+- [Leases](lease-scheme.md): who may act for a subject, and for how long.
+- [Quick failover](quick-failover.md): suspecting a server before it is found silent.
+- [Standbys](warm-successor.md): a successor that has its subjects loaded.
+- [Repeated kills](repeated-kills.md): why later failovers took longer than the first.
+- [Slow servers](slow-servers.md): finding and shedding a slow server or a stalling link.
+- [Yielding](yielding.md): handing a whole shard over at once.
+- [Stopping](stopping.md): a stop whose cost does not grow with the subjects.
+- [Site time](site-time.md): timers that one wrong clock cannot fire.
+- [Other sites](other-sites.md): reaching another site as its guest.
+
+## Requests and handlers
+
+- [Request ids](request-ids.md): how ids are remembered.
+- [Idempotency-Key](idempotency-key.md): its quoted and bare forms.
+- [Late commands](late-commands.md): commands that outlive their callers.
+- [Queued requests](said-to-be-queued.md): when a caller may be told that a request is queued.
+- [Settlements](settlement-with-the-request.md): telling a caller the settlement with its receipt.
+- [Parking](parking.md): where an item waits when its handler fails.
+- [Deadly handlers](deadly-handlers.md): handlers that hang, or kill their process.
+- [The feed](site-feed.md): the order and the stream of a site's events.
+- [The client's backlog](a-client-with-a-backlog.md): work that does not grow with the calls that wait.
+
+## Commitments and actions
+
+- [The commitment protocol](commitment-protocol.md): releases, outcomes and doubt.
+- [The commitment package](a-commitment-has-one-home.md): one home for the rules, and one table.
+- [Releasing again](releasing-again.md): how a commitment that never ran leaves doubt.
+- [Many rulings](many-rulings.md): ruling on many doubts at once.
+- [Destinations](destinations.md): a breaker for each, and one executor.
+- [Breakers](breakers.md): calling a target that fails.
+- [Calls at once](calls-at-once.md): a limit that finds where a target queues.
+- [Final refusals](a-proxys-refusals.md): which HTTP statuses cancel a commitment.
+- [Reused connections](reusing-connections.md): what reuse gains and risks at a target.
+
+## Overload and access
+
+- [Overload](overload.md): what a site did when offered more than it could save.
+- [Callers first](callers-first.md): pacing backlogs behind live requests.
+- [Callers' shares](callers-shares.md): a share of an inbox for each caller.
+- [Costly requests](costly-requests-for-many-subjects.md): a limit on like requests that run at once.
+- [Open files](open-files.md): sharing out the limit of descriptors.
+- [Access control](access-control.md): credentials, roles and TLS.
+- [Reach](tractor-reach.md): what a stolen tractor or a web page can do.
+
+## Tractors
+
+- [The tractor's host](tractor-host.md): one host library for servers and tractors.
+- [Ids on board](tractor-ids.md): a day's request ids on a tractor.
+- [Ids that are not on board](ids-that-a-tractor-cannot-know.md): what a tractor cannot say of a request.
+- [Repairs](tractor-repairs.md): reboots, outages and damaged spools.
+- [Dead tractors](dead-tractors.md): the job of a tractor that dies in a hand-off.
+- [Reconnect storms](reconnect-storm.md): credit for uploads.
+- [Memory](tractor-memory.md): fitting a tractor into 40 MiB.
+
+## Backup, restore and abandonment
+
+- [Backup and restore](backup.md): a consistent cut, and work that could run twice.
+- [Continuous backup](continuous-backup.md): backups that resume, and never end.
+- [Retries across a restore](retries-across-restores.md): keeping a retry from running again.
+- [The end of an echo](a-departure-handed-down.md): why only an operator ends one.
+- [Abandonment](pending-work-after-an-abandonment.md): why pending work becomes an echo.
+
+## Versions
+
+- [Upgrades](upgrades.md): versions of Tessel and of its applications.
+- [Old tractors](tractors-before-version-4.md): why those before version 4 are refused.
+- [The first release's tractors](rulings-for-first-tractors.md): a ruling that waits for one.
+
+## Speed
+
+- [The first working version](first-working.md): the baseline's figures.
+- [A step's cost](step-cost.md): outside the store.
+- [Applying](applying.md): what a replica does with a batch.
+- [Memory waits](memory-waits.md): a flat profile at peak.
+- [Turns](turns.md): who gives subjects their turns.
+- [Batches](batches.md): carrying requests from the stream to the proposal.
+- [A round's cost](cost-of-a-round.md): what is paid for each round and wake-up.
+- [A commitment's cost](cost-of-a-commitment.md): slots, keys and what is left.
+- [Slow steps](slow-steps.md): where the slowest wait.
+- [Holding the peak](holding-the-peak.md): long runs on a disk.
+- [Many subjects](many-subjects.md): two million in place of 200,000.
+- [Other interfaces](other-interfaces.md): JSON, HTTP and timers.
+- [The fleet's cost](fleet-cost.md): the whole fleet on one machine.
+- [Separate machines](separate-machines.md): every run, with its commit.
+- [Other systems](peer-benchmark.md): a comparison with PostgreSQL, NATS and etcd.
+
+## Tests and the source
+
+- [Simulation](simulation.md): seeded days in one process.
+- [More faults](seeded-extras.md): what the seeded days did not meet.
+- [Work left undone](work-left-undone.md): what sweeps of fresh seeds found.
+- [The promise checker](promise-checker.md): judging promises from a record alone.
+- [The black-box check](independent-check.md): real processes under faults.
+- [Kept promises](kept-promises-check.md): checking from outside that nothing is given up.
+- [Other systems' faults](public-faults.md): the tests for them.
+- [Silence in tesseltest](a-silent-tractor-in-tesseltest.md): how a test's tractor goes offline.
+- [Chance failures](chance-failures.md): finding tests that fail now and then.
+- [CI](ci-in-parallel.md): running its steps side by side.
+- [Folders](folders.md): the layout and names of `internal/`.
+
+## Reviews
+
+- [The newest code](review-findings.md): faults, changed tests and limits.
+- [Applying](hot-path-review.md): batches and the store's rows.
+- [The request path](request-path-review.md): from a caller to its receipt.
+- [The log](second-reading-of-the-log.md): its writes, leases and standbys.
+- [Quick failover](quick-failover-review.md): suspicion, backlogs and slow servers.
+- [Disks and clocks](disks-clocks-and-snapshots-reviewed.md): also snapshots and access.
+- [Last copies](last-copies.md): in sealed history.
+- [Commitments](reviewing-new-rules.md): their newer rules.
+- [Parking](parking-review.md): also late commands and deploys.
+- [Hosts](host-check.md): full queues, slow links and large subjects.
+- [The tractor](tractor-check.md): its runs and faults.
+- [Libraries](library-duties.md): what Raft, Pebble and gRPC ask of their users.
+- [The design](newcomer-and-design.md): a review, and a newcomer's walk through the manual.
+- [Loosened tests](loosened-tests.md): each compared with what it replaced.
+- [Narrowed promises](narrowed-promises.md): those that the manual had made weaker.

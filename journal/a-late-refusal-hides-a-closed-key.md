@@ -1,14 +1,0 @@
-# A late refusal hides that a check closed the key
-
-**Found** by [a reading of the code](reviewing-new-rules.md).
-
-**How it shows.** A fenced host's call arrives after its successor's check has closed the chosen key, and the refusal overtakes the check's answer. The commitment is rightly cancelled, but as `REPORT` and not `KEY_CLOSED`.
-So the key is free for another commitment, whose call the target refuses too.
-
-**Fix.** Such a report waits in the inbox for up to 5 s while this host's check is under way. If the check says that the key is closed, its finding settles the commitment.
-
-**Cost.** The subject's later items and requests wait too. Taking the report and leaving the commitment in doubt would not hold them up, but a crash would then lose the proof.
-
-**What no fix can tell.** If the check's answer is lost or later than that, the basis is `REPORT`, which is true. Writing `KEY_CLOSED` would be false whenever the check never arrived.
-
-**Test.** `host.TestALateRefusalOfAChosenKeyThatACheckClosedHasThatBasis`, `host.TestALateRefusalWaitsLittleForACheckThatDoesNotAnswer`.
