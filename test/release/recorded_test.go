@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/test/release/depot"
@@ -139,7 +140,10 @@ func TestAReleasesDisksOpenWhole(t *testing.T) {
 		defer cancel()
 		receipt, err := s.Direct("s1").Send(ctx, request("full", depot.Order{Note: "one more", To: nowhere}))
 		require.Contains(t, fmt.Sprint(receipt.GetRefusal(), err), "not yet delivered")
-		time.Sleep(farOff)
+		require.EqualValues(t, version.Previous, s.status().Upgrade.Format)
+		time.Sleep(farOff / 2)
+		s.Finish()
+		time.Sleep(farOff / 2)
 		s.awaitNotes(noting, "rang far off")
 		// Meanwhile the replicas were compared. s1 applied under that release what the others have replayed under this one.
 		s.requireWhole(kept)
