@@ -5,11 +5,13 @@ package release
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -42,6 +44,12 @@ func TestTwoSitesRollForwardBackAndForwardAndFinishUnnoticed(t *testing.T) {
 
 func TestEveryPromiseHoldsThroughARoughUpgrade(t *testing.T) { playUpgrade(t, "rough.yaml", true) }
 
+// rounds are forward, back and forward.
+const rounds = 3
+
+// between is for measuring waits at an operator's pace. With none, a tractor's links keep ending, and it backs off before it dials again.
+var between = flag.Duration("between", 0, "the pause after each server of an upgrade")
+
 // rollout replaces the programs of a scenario's servers.
 type rollout struct {
 	t       *testing.T
@@ -60,6 +68,11 @@ func playUpgrade(t *testing.T, file string, rough bool) {
 	require.NoError(t, err, "%s", out)
 	text, err := os.ReadFile(filepath.Join("testdata", file))
 	require.NoError(t, err)
+	text = regexp.MustCompile(`(?m)^duration: .*`).ReplaceAllFunc(text, func(line []byte) []byte {
+		usual, err := time.ParseDuration(strings.TrimPrefix(string(line), "duration: "))
+		require.NoError(t, err)
+		return fmt.Append(nil, "duration: ", usual+rounds*time.Duration(len(yardServers))**between)
+	})
 	evidence, logs := filepath.Join(dir, "record"), filepath.Join(dir, "logs")
 	job, err := runner.NewJob(file, text, record.Dir(evidence))
 	require.NoError(t, err)
@@ -108,7 +121,7 @@ func showLogsOnFailure(t *testing.T, folder string) {
 func (r *rollout) play(ctx context.Context, cluster *reach.Cluster) error {
 	began := time.Now()
 	syncx.Sleep(ctx, time.Second) // The scenario's own kill has ended by then.
-	for round, program := range []string{r.current, r.old.simulator, r.current} {
+	for round, program := range [rounds]string{r.current, r.old.simulator, r.current} {
 		r.installed.Store(&program)
 		errs := make([]error, len(cluster.Sites))
 		var sites sync.WaitGroup
@@ -149,6 +162,7 @@ func (r *rollout) roll(ctx context.Context, site *reach.Site, servers []uint32, 
 		if err := errors.Join(server.Start(disk), awaitStatus(ctx, site, isWhole)); err != nil {
 			return err
 		}
+		syncx.Sleep(ctx, *between)
 		if r.rough && i == 1 {
 			if err := r.backUp(ctx, site); err != nil {
 				return err
