@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -42,6 +43,8 @@ var (
 func startTwoSites(t *testing.T, old release) *twoSites {
 	s := &twoSites{realSite: newSite(t), old: old, apis: map[string]string{}}
 	s.Cluster = &devcluster.Cluster{Dir: t.TempDir()}
+	require.NoError(t, os.Mkdir(s.archive(), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(s.archive(), "archive.confirmed"), nil, 0o600))
 	sites := map[string]config.Site{}
 	targets := map[string]config.Target{"absent": {URL: "http://" + s.freeAddress()}}
 	for site, names := range map[string][]string{"yard": yardServers, "quay": quayServers} {
@@ -60,6 +63,7 @@ func startTwoSites(t *testing.T, old release) *twoSites {
 			name := member.Name
 			s.add(name, "serve", config.Server{
 				Process: as(name), DataDir: filepath.Join(s.Dir, name), APIListen: s.apis[name], Sites: map[string]config.Site{other: sites[other]}, Targets: targets,
+				Archive: "file://" + s.archive(), ContinuousBackup: true, SegmentKiB: 64,
 			})
 			if site == "yard" {
 				s.Servers = append(s.Servers, &devcluster.Server{Process: s.hosts[name], API: s.apis[name]})
@@ -72,6 +76,25 @@ func startTwoSites(t *testing.T, old release) *twoSites {
 	}
 	s.awaitWhole()
 	return s
+}
+
+func (s *twoSites) archive() string { return filepath.Join(s.Dir, "archive") }
+
+// requireSoundBackup has a release's program replay the yard's continuous backup, which both releases have written to.
+func (s *twoSites) requireSoundBackup(program string) {
+	s.t.Helper()
+	asked := time.Now()
+	s.await("the backup has caught up", func() bool { return s.status().GetArchive().GetBackedUp().AsTime().After(asked) })
+	require.Positive(s.t, s.status().Archive.ArchivedSegments)
+	args := []string{"backup", "verify", "file://" + s.archive(), "--cluster", "local", "--site", "yard"}
+	var out strings.Builder
+	if program == "" {
+		require.Zero(s.t, cli.Run(s.t.Context(), args, nil, &out, &out), &out)
+		return
+	}
+	verify := exec.Command(program, args...)
+	verify.Stdout, verify.Stderr = &out, &out
+	require.NoError(s.t, verify.Run(), &out)
 }
 
 func (s *twoSites) freeAddress() string {
@@ -198,6 +221,7 @@ func TestSitesWithWorkersGuestsAndTractorsUpgradeAsTheManualSays(t *testing.T) {
 		s.requireCarriedOut([]string{"renewed", "quay:a"}, recorded...)
 	}
 
+	s.requireSoundBackup(old.tessel)
 	s.awaitProbe("s5", "/safe-to-stop")
 	s.hosts["s5"].Stop()
 	s.requireBlocked("the server s5 is silent")
@@ -223,6 +247,7 @@ func TestSitesWithWorkersGuestsAndTractorsUpgradeAsTheManualSays(t *testing.T) {
 	s.tractors["away"].SetWiFi(true)
 	s.judge(traffic, names)
 	s.judge(offline, []string{"away"})
+	s.requireSoundBackup("")
 	require.Empty(t, s.crane.checked, "these were put in doubt")
 }
 

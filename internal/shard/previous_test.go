@@ -1,0 +1,39 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/schema"
+	"github.com/tessel-freight/tessel/internal/core/version"
+)
+
+func TestALeaderScreensOutANewerFieldInsideAnEntry(t *testing.T) {
+	open := &tesselv1.CommitmentChange_Open{Open: &tesselv1.Promise{Action: "lift", Destination: "north"}}
+	entry := pb.Encode(&tesselv1.Entry{Commitments: []*tesselv1.CommitmentChange{{Id: "c", Change: open}}})
+	step := pb.Encode(&pb.Command{Command: &pb.Command_Step{Step: &pb.Step{Entry: entry}}})
+	upload := pb.Encode(&pb.Command{Command: &pb.Command_Upload{Upload: &pb.Upload{Entries: [][]byte{entry}}}})
+	for _, command := range [][]byte{step, upload} {
+		require.Contains(t, Screen(command, version.Previous).GetRefusal().GetReason(), "Promise.destination")
+		require.Nil(t, Screen(command, version.Current))
+	}
+	require.Equal(t, step, ListOnly(step))
+
+	var listed pb.Command
+	require.NoError(t, listed.UnmarshalVT(ListOnly(upload)))
+	require.Nil(t, Screen(pb.Encode(&listed), version.Previous))
+	require.NotNil(t, listed.GetUpload().Forbidden, "what was changed must never be saved")
+}
+
+// Version 5 gives items only fields that may be ignored, so this takes version 3 for the last release.
+func TestAnInboxEndsBeforeAnItemThatItsTractorWouldMisread(t *testing.T) {
+	defer func(was *schema.Screen) { newerItem = was }(newerItem)
+	newerItem = schema.ForHost(new(tesselv1.InboxItem), 3)
+	inbox := &pb.Inbox{More: true, Items: []*tesselv1.InboxItem{{Sequence: 1}, {Sequence: 2, EchoUntilUnixMs: 1}, {Sequence: 3}}}
+	WithholdNewer(inbox)
+	require.Len(t, inbox.Items, 1)
+	require.False(t, inbox.More, "or the tractor would ask again without pause")
+}
