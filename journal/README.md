@@ -98,6 +98,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 ## Versions
 
 - [Upgrades](upgrades.md): versions of Tessel and of its applications.
+- [Rolling upgrades](rolling-upgrades.md): two versions in one site, until the finish.
 - [Old tractors](tractors-before-version-4.md): why those before version 4 are refused.
 - [The first release's tractors](rulings-for-first-tractors.md): a ruling that waits for one.
 
