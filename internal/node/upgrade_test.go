@@ -5,6 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
+	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -112,5 +115,21 @@ func TestARestoreKeepsItsBackupsFormat(t *testing.T) {
 		require.Equal(t, []uint32{4, 4, 4}, folderFormats(t, s))
 		s.Restore(after)
 		require.EqualValues(t, version.Current, s.AwaitHealth().Upgrade.Format)
+	})
+}
+
+func TestAnUpgradeIsFinishedOverHTTP(t *testing.T) {
+	inUnfinishedSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		_, site := get(t, s, "http://s1:2/v1/site")
+		require.Regexp(t, `"upgrade":\s*{\s*"format":\s*4,\s*"version":\s*5,\s*"waiting"`, site)
+		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+			return s.Net.Boot("client").Dial(ctx, address)
+		}
+		web := &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
+		response, err := web.Post("http://s2:2/v1/upgrade/finish", "application/json", strings.NewReader("{}"))
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		s.Await("the end of the finish", func(status *tesselv1.SiteStatus) bool { return status.Upgrade.Format == version.Current })
 	})
 }
