@@ -1844,7 +1844,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x10\n" +
 	"\x03yes\x18\x03 \x01(\bR\x03yes\x12'\n" +
-	"\fnothing_lost\x18\x04 \x01(\bB\x04\x88\xb5\x18\x05R\vnothingLost\";\n" +
+	"\fnothing_lost\x18\x04 \x01(\bB\x04\xf8\xf3(\x05R\vnothingLost\";\n" +
 	"\vAbandonment\x12,\n" +
 	"\x06shards\x18\x01 \x03(\v2\x14.tessel.v1.ShardLossR\x06shards\"\x94\x02\n" +
 	"\tShardLoss\x12\x14\n" +
@@ -1856,7 +1856,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\tsurvivors\x18\x06 \x03(\tR\tsurvivors\x12\x16\n" +
 	"\x06forced\x18\a \x01(\bR\x06forced\x12\x1a\n" +
 	"\bobstacle\x18\b \x01(\tR\bobstacle\x12?\n" +
-	"\fpending_work\x18\t \x01(\x0e2\x16.tessel.v1.PendingWorkB\x04\x88\xb5\x18\x05R\vpendingWork\"\x92\x01\n" +
+	"\fpending_work\x18\t \x01(\x0e2\x16.tessel.v1.PendingWorkB\x04\xf8\xf3(\x05R\vpendingWork\"\x92\x01\n" +
 	"\rBackupRequest\x12$\n" +
 	"\x0emib_per_second\x18\x01 \x01(\rR\fmibPerSecond\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x1d\n" +
@@ -1912,7 +1912,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"mapVersion\x12\x1e\n" +
 	"\n" +
 	"decided_in\x18\xac\x01 \x01(\x04R\tdecidedIn\x123\n" +
-	"\aupgrade\x18\xf4\x03 \x01(\v2\x12.tessel.v1.UpgradeB\x04\x88\xb5\x18\x05R\aupgrade\"\xfd\x05\n" +
+	"\aupgrade\x18\xf4\x03 \x01(\v2\x12.tessel.v1.UpgradeB\x04\xf8\xf3(\x05R\aupgrade\"\xfd\x05\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -1937,7 +1937,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"started_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12=\n" +
 	"\fsilent_since\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x12+\n" +
-	"\fpeer_address\x18\x17 \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\vpeerAddress\x12.\n" +
+	"\fpeer_address\x18\x17 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\vpeerAddress\x12.\n" +
 	"\bbreakers\x18\x1e \x03(\v2\x12.tessel.v1.BreakerR\bbreakers\x12*\n" +
 	"\x06repair\x18\xa0\x01 \x01(\v2\x11.tessel.v1.RepairR\x06repair\x12,\n" +
 	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\"\xac\x01\n" +
@@ -1953,22 +1953,22 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12#\n" +
 	"\rfailed_probes\x18\x04 \x01(\rR\ffailedProbes\x120\n" +
 	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12>\n" +
-	"\atrouble\x18\x06 \x01(\x0e2\x1a.tessel.v1.Breaker.TroubleB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\atrouble\x12*\n" +
-	"\vdestination\x18\a \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\vdestination\x12*\n" +
-	"\vcommitments\x18\b \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\vcommitments\x12\"\n" +
-	"\asubject\x18\t \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\asubject\x12(\n" +
+	"\atrouble\x18\x06 \x01(\x0e2\x1a.tessel.v1.Breaker.TroubleB\b\xf8\xf3(\x05\x80\xf4(\x01R\atrouble\x12*\n" +
+	"\vdestination\x18\a \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\vdestination\x12*\n" +
+	"\vcommitments\x18\b \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\vcommitments\x12\"\n" +
+	"\asubject\x18\t \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\asubject\x12(\n" +
 	"\n" +
 	"commitment\x18\n" +
-	" \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\n" +
+	" \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\n" +
 	"commitment\x12$\n" +
-	"\bunlisted\x18\v \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\bunlisted\"V\n" +
+	"\bunlisted\x18\v \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\bunlisted\"V\n" +
 	"\aTrouble\x12\r\n" +
 	"\tHELD_BACK\x10\x00\x12\x0e\n" +
 	"\n" +
 	"CALLS_FAIL\x10\x01\x12\x0f\n" +
 	"\vCHECKS_FAIL\x10\x02\x12\v\n" +
 	"\aCANCELS\x10\x03\x12\b\n" +
-	"\x04SLOW\x10\x04\x1a\x04\x88\xb5\x18\x05\"\xf6\x01\n" +
+	"\x04SLOW\x10\x04\x1a\x04\xf8\xf3(\x05\"\xf6\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +
@@ -1980,7 +1980,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\vlost_copies\x18\n" +
 	" \x03(\tR\n" +
 	"lostCopies\x12+\n" +
-	"\x0eawaits_abandon\x18\x14 \x01(\bB\x04\x88\xb5\x18\x05R\rawaitsAbandon\"\x9a\x03\n" +
+	"\x0eawaits_abandon\x18\x14 \x01(\bB\x04\xf8\xf3(\x05R\rawaitsAbandon\"\x9a\x03\n" +
 	"\rArchiveStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x11archived_segments\x18\x02 \x01(\x04R\x10archivedSegments\x12)\n" +
@@ -1997,7 +1997,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x14PENDING_WORK_REPEATS\x10\x00\x12\x17\n" +
 	"\x13PENDING_WORK_ECHOES\x10\x01\x12\x1b\n" +
 	"\x17PENDING_WORK_PROVED_NEW\x10\x02\x12\x1a\n" +
-	"\x16PENDING_WORK_RULED_NEW\x10\x03\x1a\x04\x88\xb5\x18\x05*_\n" +
+	"\x16PENDING_WORK_RULED_NEW\x10\x03\x1a\x04\xf8\xf3(\x05*_\n" +
 	"\vServerState\x12\x1c\n" +
 	"\x18SERVER_STATE_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +

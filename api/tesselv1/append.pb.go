@@ -180,7 +180,7 @@ const file_tessel_v1_append_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x126\n" +
 	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12&\n" +
-	"\vdestination\x18\x05 \x01(\tB\x04\x88\xb5\x18\x05R\vdestinationB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\vdestination\x18\x05 \x01(\tB\x04\xf8\xf3(\x05R\vdestinationB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_append_proto_rawDescOnce sync.Once

@@ -391,7 +391,7 @@ const file_tessel_v1_code_proto_rawDesc = "" +
 	"\treads_all\x18\x02 \x01(\bR\breadsAll\x12%\n" +
 	"\x05reads\x18\x03 \x03(\v2\x0f.tessel.v1.FormR\x05reads\x12'\n" +
 	"\x06writes\x18\x04 \x03(\v2\x0f.tessel.v1.FormR\x06writes\x12$\n" +
-	"\bcommands\x18\x05 \x03(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\bcommands\"L\n" +
+	"\bcommands\x18\x05 \x03(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\bcommands\"L\n" +
 	"\x04Form\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x16\n" +

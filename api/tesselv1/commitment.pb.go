@@ -1270,7 +1270,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\x129\n" +
 	"\n" +
 	"not_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\x12+\n" +
-	"\flast_failure\x18\x19 \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\vlastFailure\"\xa2\x02\n" +
+	"\flast_failure\x18\x19 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\vlastFailure\"\xa2\x02\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -1280,7 +1280,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x06repeat\x18\x06 \x01(\x0e2\x11.tessel.v1.RepeatR\x06repeat\x12\x19\n" +
 	"\bon_board\x18\a \x01(\bR\aonBoard\x12\x19\n" +
 	"\blooks_up\x18\b \x01(\tR\alooksUp\x12&\n" +
-	"\vdestination\x18\t \x01(\tB\x04\x88\xb5\x18\x05R\vdestination\"\xde\x01\n" +
+	"\vdestination\x18\t \x01(\tB\x04\xf8\xf3(\x05R\vdestination\"\xde\x01\n" +
 	"\x04Wait\x12+\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x15.tessel.v1.Wait.CauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
@@ -1323,13 +1323,13 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"contradict\x12)\n" +
 	"\x0fhandler_retried\x18\r \x01(\bH\x00R\x0ehandlerRetried\x122\n" +
 	"\tfresh_key\x18\x14 \x01(\v2\x13.tessel.v1.FreshKeyH\x00R\bfreshKey\x12$\n" +
-	"\asetback\x18\x15 \x01(\bB\b\x88\xb5\x18\x05\x90\xb5\x18\x01H\x00R\asetback\x12'\n" +
+	"\asetback\x18\x15 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01H\x00R\asetback\x12'\n" +
 	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12&\n" +
 	"\x0foverdue_put_off\x18\x0f \x01(\bR\roverduePutOff\x12\x0e\n" +
 	"\x02by\x18\f \x01(\tR\x02by\x129\n" +
 	"\n" +
 	"not_before\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\x12\"\n" +
-	"\afailure\x18\x10 \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\afailureB\b\n" +
+	"\afailure\x18\x10 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\afailureB\b\n" +
 	"\x06change\"|\n" +
 	"\bFreshKey\x12\x17\n" +
 	"\aold_key\x18\x01 \x01(\tR\x06oldKey\x12\x17\n" +

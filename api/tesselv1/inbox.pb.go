@@ -1189,7 +1189,7 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\tunstarted\x18\x05 \x01(\bH\x00R\tunstarted\x129\n" +
 	"\n" +
 	"not_before\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\x12\"\n" +
-	"\afailure\x18\a \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\afailureB\t\n" +
+	"\afailure\x18\a \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\afailureB\t\n" +
 	"\aoutcome\"\xa9\x01\n" +
 	"\x06Ruling\x12\x1e\n" +
 	"\n" +

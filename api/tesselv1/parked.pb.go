@@ -876,8 +876,8 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\fno_performer\x18\x16 \x01(\x04R\vnoPerformer\x12\x1f\n" +
 	"\vecho_timers\x18\x18 \x01(\x04R\n" +
 	"echoTimers\x12#\n" +
-	"\bin_doubt\x18\x1a \x01(\x04B\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\ainDoubt\x12 \n" +
-	"\x06ashore\x18\x1c \x01(\x04B\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x06ashore\x12%\n" +
+	"\bin_doubt\x18\x1a \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\ainDoubt\x12 \n" +
+	"\x06ashore\x18\x1c \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\x06ashore\x12%\n" +
 	"\x0eparked_example\x18\x06 \x01(\tR\rparkedExample\x124\n" +
 	"\x16failed_handler_example\x18\a \x01(\tR\x14failedHandlerExample\x12*\n" +
 	"\x11set_aside_example\x18\b \x01(\tR\x0fsetAsideExample\x12.\n" +
@@ -887,8 +887,8 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\x13not_running_example\x18\x15 \x01(\tR\x11notRunningExample\x120\n" +
 	"\x14no_performer_example\x18\x17 \x01(\tR\x12noPerformerExample\x12,\n" +
 	"\x12echo_timer_example\x18\x19 \x01(\tR\x10echoTimerExample\x122\n" +
-	"\x10in_doubt_example\x18\x1b \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x0einDoubtExample\x12/\n" +
-	"\x0eashore_example\x18\x1d \x01(\tB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\rashoreExampleB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\x10in_doubt_example\x18\x1b \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x0einDoubtExample\x12/\n" +
+	"\x0eashore_example\x18\x1d \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\rashoreExampleB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_parked_proto_rawDescOnce sync.Once

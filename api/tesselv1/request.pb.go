@@ -512,7 +512,7 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\vsettlements\x18\n" +
 	" \x03(\v2\x15.tessel.v1.SettlementR\vsettlements\x12\x10\n" +
 	"\x03era\x18\v \x01(\x04R\x03era\x124\n" +
-	"\x11abandoned_unix_ms\x18\f \x01(\x03B\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x0fabandonedUnixMs\"[\n" +
+	"\x11abandoned_unix_ms\x18\f \x01(\x03B\b\xf8\xf3(\x05\x80\xf4(\x01R\x0fabandonedUnixMs\"[\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +

@@ -25,52 +25,52 @@ var file_tessel_v1_since_proto_extTypes = []protoimpl.ExtensionInfo{
 	{
 		ExtendedType:  (*descriptorpb.FieldOptions)(nil),
 		ExtensionType: (*uint32)(nil),
-		Field:         50001,
+		Field:         83775,
 		Name:          "tessel.v1.since",
-		Tag:           "varint,50001,opt,name=since",
+		Tag:           "varint,83775,opt,name=since",
 		Filename:      "tessel/v1/since.proto",
 	},
 	{
 		ExtendedType:  (*descriptorpb.FieldOptions)(nil),
 		ExtensionType: (*bool)(nil),
-		Field:         50002,
+		Field:         83776,
 		Name:          "tessel.v1.advisory",
-		Tag:           "varint,50002,opt,name=advisory",
+		Tag:           "varint,83776,opt,name=advisory",
 		Filename:      "tessel/v1/since.proto",
 	},
 	{
 		ExtendedType:  (*descriptorpb.MessageOptions)(nil),
 		ExtensionType: (*uint32)(nil),
-		Field:         50001,
+		Field:         83775,
 		Name:          "tessel.v1.message_since",
-		Tag:           "varint,50001,opt,name=message_since",
+		Tag:           "varint,83775,opt,name=message_since",
 		Filename:      "tessel/v1/since.proto",
 	},
 	{
 		ExtendedType:  (*descriptorpb.EnumValueOptions)(nil),
 		ExtensionType: (*uint32)(nil),
-		Field:         50001,
+		Field:         83775,
 		Name:          "tessel.v1.value_since",
-		Tag:           "varint,50001,opt,name=value_since",
+		Tag:           "varint,83775,opt,name=value_since",
 		Filename:      "tessel/v1/since.proto",
 	},
 	{
 		ExtendedType:  (*descriptorpb.EnumOptions)(nil),
 		ExtensionType: (*uint32)(nil),
-		Field:         50001,
+		Field:         83775,
 		Name:          "tessel.v1.enum_since",
-		Tag:           "varint,50001,opt,name=enum_since",
+		Tag:           "varint,83775,opt,name=enum_since",
 		Filename:      "tessel/v1/since.proto",
 	},
 }
 
 // Extension fields to descriptorpb.FieldOptions.
 var (
-	// optional uint32 since = 50001;
+	// optional uint32 since = 83775;
 	E_Since = &file_tessel_v1_since_proto_extTypes[0]
 	// A host of an earlier version acts rightly though it ignores the field and all that is in it.
 	//
-	// optional bool advisory = 50002;
+	// optional bool advisory = 83776;
 	E_Advisory = &file_tessel_v1_since_proto_extTypes[1]
 )
 
@@ -78,13 +78,13 @@ var (
 var (
 	// For each field that has no mark of its own.
 	//
-	// optional uint32 message_since = 50001;
+	// optional uint32 message_since = 83775;
 	E_MessageSince = &file_tessel_v1_since_proto_extTypes[2]
 )
 
 // Extension fields to descriptorpb.EnumValueOptions.
 var (
-	// optional uint32 value_since = 50001;
+	// optional uint32 value_since = 83775;
 	E_ValueSince = &file_tessel_v1_since_proto_extTypes[3]
 )
 
@@ -92,7 +92,7 @@ var (
 var (
 	// For each value that has no mark of its own.
 	//
-	// optional uint32 enum_since = 50001;
+	// optional uint32 enum_since = 83775;
 	E_EnumSince = &file_tessel_v1_since_proto_extTypes[4]
 )
 
@@ -101,13 +101,13 @@ var File_tessel_v1_since_proto protoreflect.FileDescriptor
 const file_tessel_v1_since_proto_rawDesc = "" +
 	"\n" +
 	"\x15tessel/v1/since.proto\x12\ttessel.v1\x1a google/protobuf/descriptor.proto:5\n" +
-	"\x05since\x12\x1d.google.protobuf.FieldOptions\x18ц\x03 \x01(\rR\x05since:;\n" +
-	"\badvisory\x12\x1d.google.protobuf.FieldOptions\x18҆\x03 \x01(\bR\badvisory:F\n" +
-	"\rmessage_since\x12\x1f.google.protobuf.MessageOptions\x18ц\x03 \x01(\rR\fmessageSince:D\n" +
-	"\vvalue_since\x12!.google.protobuf.EnumValueOptions\x18ц\x03 \x01(\rR\n" +
+	"\x05since\x12\x1d.google.protobuf.FieldOptions\x18\xbf\x8e\x05 \x01(\rR\x05since:;\n" +
+	"\badvisory\x12\x1d.google.protobuf.FieldOptions\x18\xc0\x8e\x05 \x01(\bR\badvisory:F\n" +
+	"\rmessage_since\x12\x1f.google.protobuf.MessageOptions\x18\xbf\x8e\x05 \x01(\rR\fmessageSince:D\n" +
+	"\vvalue_since\x12!.google.protobuf.EnumValueOptions\x18\xbf\x8e\x05 \x01(\rR\n" +
 	"valueSince:=\n" +
 	"\n" +
-	"enum_since\x12\x1c.google.protobuf.EnumOptions\x18ц\x03 \x01(\rR\tenumSinceB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"enum_since\x12\x1c.google.protobuf.EnumOptions\x18\xbf\x8e\x05 \x01(\rR\tenumSinceB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var file_tessel_v1_since_proto_goTypes = []any{
 	(*descriptorpb.FieldOptions)(nil),     // 0: google.protobuf.FieldOptions

@@ -1671,7 +1671,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\vrevocations\x18\x04 \x01(\fR\vrevocations\x12\x1b\n" +
 	"\tuptime_ms\x18\a \x01(\x04R\buptimeMs\x12\x1a\n" +
 	"\bawaiting\x18\b \x01(\rR\bawaiting\x12\"\n" +
-	"\aversion\x18\t \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\aversion\"\xe2\x01\n" +
+	"\aversion\x18\t \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\aversion\"\xe2\x01\n" +
 	"\x06Routes\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +
@@ -1680,7 +1680,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\acluster\x18\x05 \x01(\tR\acluster\x12\x10\n" +
 	"\x03era\x18\x06 \x01(\x04R\x03era\x12\x1a\n" +
 	"\bsuspects\x18\x14 \x03(\x05R\bsuspects\x124\n" +
-	"\x11abandoned_unix_ms\x18\x15 \x01(\x03B\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x0fabandonedUnixMs\"h\n" +
+	"\x11abandoned_unix_ms\x18\x15 \x01(\x03B\b\xf8\xf3(\x05\x80\xf4(\x01R\x0fabandonedUnixMs\"h\n" +
 	"\x11GetOutcomeRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1d\n" +
 	"\n" +

@@ -245,7 +245,7 @@ const file_tessel_v1_tractor_proto_rawDesc = "" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12=\n" +
 	"\fsilent_since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x126\n" +
-	"\x12silent_since_start\x18\v \x01(\bB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x10silentSinceStart\x12\x14\n" +
+	"\x12silent_since_start\x18\v \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\x10silentSinceStart\x12\x14\n" +
 	"\x05holds\x18\x05 \x01(\bR\x05holds\x12#\n" +
 	"\rbacklog_steps\x18\x06 \x01(\x04R\fbacklogSteps\x12#\n" +
 	"\rbacklog_bytes\x18\a \x01(\x04R\fbacklogBytes\x12H\n" +

@@ -158,9 +158,9 @@ const file_tessel_v1_upgrade_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x1c\n" +
 	"\tfinishing\x18\x03 \x01(\bR\tfinishing\x12\x1a\n" +
 	"\bblockers\x18\x04 \x03(\tR\bblockers\x12\x18\n" +
-	"\awaiting\x18\x05 \x03(\tR\awaiting:\x04\x88\xb5\x18\x05\"0\n" +
+	"\awaiting\x18\x05 \x03(\tR\awaiting:\x04\xf8\xf3(\x05\"0\n" +
 	"\x14FinishUpgradeRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site:\x04\x88\xb5\x18\x05B/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\x04site\x18\x01 \x01(\tR\x04site:\x04\xf8\xf3(\x05B/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_upgrade_proto_rawDescOnce sync.Once

@@ -3073,8 +3073,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x04seal\x18\xa0\x01 \x01(\v2\x17.tessel.cluster.SegmentR\x04seal\x124\n" +
 	"\bexcerpts\x18\xa1\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\bexcerpts\x12\x1b\n" +
 	"\bforcings\x18\xae\x03 \x01(\x04R\bforcings\x121\n" +
-	"\x11abandoned_unix_ms\x18\xaf\x03 \x01(\x03B\x04\x88\xb5\x18\x05R\x0fabandonedUnixMs\x12\x1b\n" +
-	"\x05marks\x18\xb0\x03 \x01(\bB\x04\x88\xb5\x18\x05R\x05marksB\x0e\n" +
+	"\x11abandoned_unix_ms\x18\xaf\x03 \x01(\x03B\x04\xf8\xf3(\x05R\x0fabandonedUnixMs\x12\x1b\n" +
+	"\x05marks\x18\xb0\x03 \x01(\bB\x04\xf8\xf3(\x05R\x05marksB\x0e\n" +
 	"\f_most_alarms\"\xa8\x02\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +
@@ -3108,7 +3108,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\barchived\x18\xaa\x01 \x01(\x04H\x00R\barchived\x124\n" +
 	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asending\x12(\n" +
 	"\x0earchive_marked\x18\xf0\x01 \x01(\x06H\x00R\rarchiveMarked\x12.\n" +
-	"\x0efinish_upgrade\x18\xfa\x01 \x01(\bB\x04\x88\xb5\x18\x05H\x00R\rfinishUpgradeB\t\n" +
+	"\x0efinish_upgrade\x18\xfa\x01 \x01(\bB\x04\xf8\xf3(\x05H\x00R\rfinishUpgradeB\t\n" +
 	"\acommand\"\xf9\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
@@ -3117,7 +3117,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x19\n" +
 	"\blease_ms\x18\x05 \x01(\rR\aleaseMs\x12\x18\n" +
 	"\agranted\x18\x06 \x01(\tR\agranted\x121\n" +
-	"\x12first_sent_unix_ms\x18\a \x01(\x03B\x04\x88\xb5\x18\x05R\x0ffirstSentUnixMs\"\xce\x02\n" +
+	"\x12first_sent_unix_ms\x18\a \x01(\x03B\x04\xf8\xf3(\x05R\x0ffirstSentUnixMs\"\xce\x02\n" +
 	"\x06Upload\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x18\n" +
@@ -3138,7 +3138,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\x04R\x05token\x120\n" +
 	"\x04seen\x18\xf0\x01 \x01(\v2\x1b.tessel.cluster.WhereaboutsR\x04seen\x12\x18\n" +
 	"\adry_run\x18\x9a\x03 \x01(\bR\x06dryRun\x122\n" +
-	"\x12first_sent_unix_ms\x18\x9b\x03 \x01(\x03B\x04\x88\xb5\x18\x05R\x0ffirstSentUnixMs\"]\n" +
+	"\x12first_sent_unix_ms\x18\x9b\x03 \x01(\x03B\x04\xf8\xf3(\x05R\x0ffirstSentUnixMs\"]\n" +
 	"\vWhereabouts\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x1b\n" +
 	"\tpinned_to\x18\x02 \x01(\tR\bpinnedTo\x12\x19\n" +
@@ -3242,7 +3242,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05leaps\x18\xdc\x01 \x01(\x04R\x05leaps\x12,\n" +
 	"\x12lost_since_unix_ms\x18\xae\x03 \x01(\x03R\x0flostSinceUnixMs\x12\x19\n" +
 	"\aresumed\x18\xaf\x03 \x01(\bR\aresumed\x12-\n" +
-	"\x0fwritten_unix_ms\x18\xb0\x03 \x01(\x03B\x04\x88\xb5\x18\x05R\rwrittenUnixMsB\t\n" +
+	"\x0fwritten_unix_ms\x18\xb0\x03 \x01(\x03B\x04\xf8\xf3(\x05R\rwrittenUnixMsB\t\n" +
 	"\acontent\"\x88\x02\n" +
 	"\tDelivered\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +

@@ -476,14 +476,14 @@ const file_tessel_cluster_compare_proto_rawDesc = "" +
 	"\x03sum\x18\x04 \x01(\x06R\x03sum\x12\x16\n" +
 	"\x06broken\x18\x05 \x01(\tR\x06broken\x12\x16\n" +
 	"\x06copied\x18\x06 \x01(\bR\x06copied\x12 \n" +
-	"\boutvoted\x18\a \x01(\bB\x04\x88\xb5\x18\x05R\boutvoted\x127\n" +
-	"\adispute\x18\b \x01(\v2\x17.tessel.cluster.DisputeB\x04\x88\xb5\x18\x05R\adispute\"T\n" +
+	"\boutvoted\x18\a \x01(\bB\x04\xf8\xf3(\x05R\boutvoted\x127\n" +
+	"\adispute\x18\b \x01(\v2\x17.tessel.cluster.DisputeB\x04\xf8\xf3(\x05R\adispute\"T\n" +
 	"\aDispute\x12+\n" +
 	"\x05slice\x18\x01 \x01(\v2\x15.tessel.cluster.SliceR\x05slice\x12\x16\n" +
-	"\x06rivals\x18\x02 \x03(\tR\x06rivals:\x04\x88\xb5\x18\x05\"\xc2\x01\n" +
+	"\x06rivals\x18\x02 \x03(\tR\x06rivals:\x04\xf8\xf3(\x05\"\xc2\x01\n" +
 	"\bShardSet\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12H\n" +
-	"\bdisputes\x18\x02 \x03(\v2&.tessel.cluster.ShardSet.DisputesEntryB\x04\x88\xb5\x18\x05R\bdisputes\x1aT\n" +
+	"\bdisputes\x18\x02 \x03(\v2&.tessel.cluster.ShardSet.DisputesEntryB\x04\xf8\xf3(\x05R\bdisputes\x1aT\n" +
 	"\rDisputesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.tessel.cluster.DisputeR\x05value:\x028\x01B3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"

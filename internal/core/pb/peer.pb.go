@@ -1472,10 +1472,10 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	" \x01(\x06R\x06siteId\x12\x1f\n" +
 	"\vmap_version\x18\v \x01(\x04R\n" +
 	"mapVersion\x12.\n" +
-	"\ractive_format\x18\xf4\x03 \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\factiveFormat\x12(\n" +
+	"\ractive_format\x18\xf4\x03 \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\factiveFormat\x12(\n" +
 	"\n" +
-	"log_format\x18\xf5\x03 \x01(\rB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\tlogFormat\x12M\n" +
-	"\bupgrades\x18\xf6\x03 \x03(\v2&.tessel.cluster.Presence.UpgradesEntryB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\bupgrades\x12<\n" +
+	"log_format\x18\xf5\x03 \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\tlogFormat\x12M\n" +
+	"\bupgrades\x18\xf6\x03 \x03(\v2&.tessel.cluster.Presence.UpgradesEntryB\b\xf8\xf3(\x05\x80\xf4(\x01R\bupgrades\x12<\n" +
 	"\x06groups\x18\f \x03(\v2$.tessel.cluster.Presence.GroupsEntryR\x06groups\x12-\n" +
 	"\x06status\x18\r \x01(\v2\x15.tessel.v1.HostStatusR\x06status\x12\x14\n" +
 	"\x05guest\x18\x0e \x01(\bR\x05guest\x12&\n" +
@@ -1511,8 +1511,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"unreadable\x18N \x03(\v2\x15.tessel.v1.UnreadableR\n" +
 	"unreadable\x123\n" +
 	"\aarchive\x18\xaa\x01 \x01(\v2\x18.tessel.v1.ArchiveStatusR\aarchive\x12Q\n" +
-	"\x0fworker_commands\x18P \x03(\v2\x1e.tessel.cluster.WorkerCommandsB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x0eworkerCommands\x128\n" +
-	"\x06expiry\x18O \x01(\v2\x16.tessel.cluster.ExpiryB\b\x88\xb5\x18\x05\x90\xb5\x18\x01R\x06expiry\x1a8\n" +
+	"\x0fworker_commands\x18P \x03(\v2\x1e.tessel.cluster.WorkerCommandsB\b\xf8\xf3(\x05\x80\xf4(\x01R\x0eworkerCommands\x128\n" +
+	"\x06expiry\x18O \x01(\v2\x16.tessel.cluster.ExpiryB\b\xf8\xf3(\x05\x80\xf4(\x01R\x06expiry\x1a8\n" +
 	"\n" +
 	"LeadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -1533,14 +1533,14 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x0eWorkerCommands\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
-	"\bcommands\x18\x03 \x03(\tR\bcommands:\x04\x88\xb5\x18\x05\"I\n" +
+	"\bcommands\x18\x03 \x03(\tR\bcommands:\x04\xf8\xf3(\x05\"I\n" +
 	"\x06Expiry\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12!\n" +
-	"\funix_seconds\x18\x02 \x01(\x03R\vunixSeconds:\x04\x88\xb5\x18\x05\"M\n" +
+	"\funix_seconds\x18\x02 \x01(\x03R\vunixSeconds:\x04\xf8\xf3(\x05\"M\n" +
 	"\fShardUpgrade\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1f\n" +
 	"\vold_tractor\x18\x02 \x01(\tR\n" +
-	"oldTractor:\x04\x88\xb5\x18\x05\"~\n" +
+	"oldTractor:\x04\xf8\xf3(\x05\"~\n" +
 	"\x03Ask\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12\x1a\n" +
 	"\bcommands\x18\x02 \x03(\fR\bcommands\x12+\n" +
@@ -1574,10 +1574,10 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
 	"takes_turn\x18\a \x01(\bR\ttakesTurn\x12\x1b\n" +
 	"\tends_turn\x18\b \x01(\bR\bendsTurn\x12'\n" +
-	"\fnothing_lost\x18\t \x01(\bB\x04\x88\xb5\x18\x05R\vnothingLost\"Z\n" +
+	"\fnothing_lost\x18\t \x01(\bB\x04\xf8\xf3(\x05R\vnothingLost\"Z\n" +
 	"\bStranger\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
-	"\bpresence\x18\x02 \x01(\v2\x18.tessel.cluster.PresenceR\bpresence:\x04\x88\xb5\x18\x05\"'\n" +
+	"\bpresence\x18\x02 \x01(\v2\x18.tessel.cluster.PresenceR\bpresence:\x04\xf8\xf3(\x05\"'\n" +
 	"\fAbandonments\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"\x8f\x01\n" +
 	"\fRescueReport\x12\x14\n" +

@@ -828,8 +828,8 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x0ebackup_unix_ms\x18\xaa\x01 \x01(\x03R\fbackupUnixMs\x122\n" +
 	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\x12#\n" +
 	"\n" +
-	"log_format\x18\x06 \x01(\rB\x04\x88\xb5\x18\x05R\tlogFormat\x12)\n" +
-	"\ractive_format\x18\a \x01(\rB\x04\x88\xb5\x18\x05R\factiveFormat\"\xe2\x01\n" +
+	"log_format\x18\x06 \x01(\rB\x04\xf8\xf3(\x05R\tlogFormat\x12)\n" +
+	"\ractive_format\x18\a \x01(\rB\x04\xf8\xf3(\x05R\factiveFormat\"\xe2\x01\n" +
 	"\aLineage\x12&\n" +
 	"\x0ffounded_unix_ms\x18\x01 \x01(\x03R\rfoundedUnixMs\x12&\n" +
 	"\x0fplanned_unix_ms\x18\x02 \x01(\x03R\rplannedUnixMs\x12$\n" +
@@ -883,9 +883,9 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\twitnesses\x18\f \x03(\x04R\twitnesses\x12\x16\n" +
 	"\x06behind\x18\r \x03(\x04R\x06behind\x12#\n" +
 	"\n" +
-	"may_revert\x18\x0e \x01(\bB\x04\x88\xb5\x18\x05R\tmayRevert\x12\x1b\n" +
+	"may_revert\x18\x0e \x01(\bB\x04\xf8\xf3(\x05R\tmayRevert\x12\x1b\n" +
 	"\bforcings\x18\xd4\x02 \x01(\x04R\bforcings\x12,\n" +
-	"\x0eawaits_abandon\x18\xd5\x02 \x01(\bB\x04\x88\xb5\x18\x05R\rawaitsAbandonB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\x0eawaits_abandon\x18\xd5\x02 \x01(\bB\x04\xf8\xf3(\x05R\rawaitsAbandonB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_site_proto_rawDescOnce sync.Once

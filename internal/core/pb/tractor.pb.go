@@ -1711,7 +1711,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\brestored\x18\b \x01(\bH\x00R\brestored\x125\n" +
 	"\x06spared\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.RememberedH\x00R\x06spared\x12;\n" +
 	"\tcontested\x18\xc9\x01 \x01(\v2\x1a.tessel.cluster.RememberedH\x00R\tcontested\x12(\n" +
-	"\vsite_format\x18\xf4\x03 \x01(\rB\x04\x88\xb5\x18\x05H\x00R\n" +
+	"\vsite_format\x18\xf4\x03 \x01(\rB\x04\xf8\xf3(\x05H\x00R\n" +
 	"siteFormatB\b\n" +
 	"\x06record\"d\n" +
 	"\vSpooledStep\x12\x1a\n" +
