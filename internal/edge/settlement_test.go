@@ -61,3 +61,18 @@ func TestAWaitDoesNotCallARejectedStepSaved(t *testing.T) {
 		require.Equal(t, rejected, verdict.Status)
 	})
 }
+
+// It has no other server to go on at.
+func TestATractorThatStopsGivesAGoClientItsReceipt(t *testing.T) {
+	inYard(t, 74, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		req := tr.request("lift", &tesselv1.Call{Target: "crane", Data: []byte("lift")})
+		req.AwaitSettlementMs = 60_000
+		onBoard, answer := tr.onBoard(), make(chan *tesselv1.Receipt, 1)
+		onBoard.SendAsync(req, time.Time{}, func(receipt *tesselv1.Receipt) { answer <- receipt })
+		time.Sleep(5 * time.Second)
+		require.NoError(t, tr.Stop())
+		require.Equal(t, tesselv1.Status_PROVISIONAL, (<-answer).Status)
+	})
+}

@@ -98,7 +98,7 @@ func (s *service) admit(req *tesselv1.SendRequest, outlived *tesselv1.Refusal, s
 func (s *service) hold(to *Site, req *tesselv1.SendRequest, size int64, from *caller, tag uint64) (_ *hold, refused *tesselv1.Refusal) {
 	h := new(hold)
 	cut := context.Background()
-	if from.alone {
+	if from.alone || s.onBoard != "" { // A stream's client goes on at another server, if there can be one.
 		cut = s.finishing
 	}
 	h.take, refused = s.settlements.Hold(cut, to.Backend, to.Shards, req, func(receipt *tesselv1.Receipt) { from.answerOne(tag, s.tellID(from, h.id, receipt)) })
