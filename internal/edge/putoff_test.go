@@ -105,3 +105,21 @@ func TestACraneThatIsAwayHoldsUpNoOtherWhileATractorsBreakerIsOpen(t *testing.T)
 		require.Equal(t, fulfilled, tr.commitment(sound).State, "it waits behind the crane that is away")
 	})
 }
+
+func TestATractorsReleasesGoOneAtATimeWhileTheirBreakerIsOpen(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, target := y.tractorWithGate(kind.Result{Reason: "no reply"})
+		ids := tr.oweGate("jobs", "", 100)
+		time.Sleep(25 * time.Second)
+		require.Less(t, target.tries.Load(), int32(20))
+		target.open.Store(true)
+		time.Sleep(40 * time.Second)
+		done := 0
+		for _, id := range ids {
+			if tr.commitment(id).State == fulfilled {
+				done++
+			}
+		}
+		require.Greater(t, done, 80)
+	})
+}

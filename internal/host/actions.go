@@ -82,22 +82,15 @@ func (a *incarnation) Order(due []*tesselv1.Commitment) {
 	a.seats.Order(due, func(c *tesselv1.Commitment) int { return a.failed[c.Id].count })
 }
 
-// forgetTries is for a commitment that is settled, or has left with its subject.
+// forgetTries is for a commitment that is settled. The executor may remember it from before the subject last left memory.
 func (a *incarnation) forgetTries(id string) {
-	if _, tried := a.retries[id]; tried || a.failed[id].count > 0 {
-		a.table.host.executor.Forget(id)
-		delete(a.retries, id)
-		delete(a.failed, id)
-	}
+	a.table.host.executor.Forget(id)
+	delete(a.retries, id)
+	delete(a.failed, id)
 }
 
 func (a *incarnation) forgetAllTries() {
-	for id := range a.retries {
-		a.forgetTries(id)
-	}
-	for id := range a.failed {
-		a.forgetTries(id)
-	}
+	a.table.host.executor.ForgetSubject(a.id)
 	a.retries, a.failed, a.unsavedSetbacks = nil, nil, nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/host"
 )
 
 func TestACommitmentThatIsRefusedAgainAndAgainShowsWhileOthersSucceed(t *testing.T) {
@@ -102,5 +103,26 @@ func TestMoreDestinationsThanAHostKeepsAreServedAndFewAreListed(t *testing.T) {
 		pass(time.Minute)
 		_, done, _ := to.record()
 		require.Equal(t, count, done)
+	})
+}
+
+func TestAFailureIsNotShownOnceItsSubjectHasLeftMemoryAndMoved(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", func(cfg *host.Config) {
+			cfg.Kinds[0].Performers["lift"], cfg.Memory.Idle = &cranes{ending: kind.NotSent}, time.Second
+		})
+		a.owe()
+		for second := range 150 {
+			if second == 120 {
+				s.chosen.Store(nil) // Nothing wakes it any more.
+			}
+			a.save(other, script{Opens: []*tesselv1.Promise{{Action: "lift", Data: []byte("sound")}}})
+			pass(time.Second)
+		}
+		require.Len(t, a.Breakers(), 1)
+		s.start("b")
+		require.NoError(t, a.HandOver(t.Context(), box, "", "a deploy"))
+		pass(time.Second)
+		require.Empty(t, a.Breakers())
 	})
 }

@@ -27,7 +27,7 @@ func (c *Call) Enter() <-chan struct{} {
 	d := c.seat.at
 	d.lock()
 	defer d.unlock()
-	if d.running < d.calls() {
+	if d.running < d.calls() && d.passes(c) {
 		d.running++
 		d.join(c)
 		return nil
@@ -36,6 +36,16 @@ func (c *Call) Enter() <-chan struct{} {
 		d.entering = make(chan struct{})
 	}
 	return d.entering
+}
+
+// passes asks the breaker anew, since a release may be much older than its call.
+func (d *destination) passes(c *Call) bool {
+	b := &d.breaker
+	if probing := c.probe && c.era == b.era; b.open && !probing && d.pool.executor.now() < b.probeAt {
+		return false
+	}
+	d.issue(c)
+	return true
 }
 
 // AwaitTarget sits out the wait that the destination has asked for, however that is lengthened meanwhile. It does not

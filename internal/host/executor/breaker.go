@@ -46,6 +46,13 @@ func (b *breaker) failed(c *Call, result kind.Result, now time.Duration) (opened
 	return opened
 }
 
+// forgo lets another probe take the place of one that has told nothing.
+func (b *breaker) forgo(c *Call) {
+	if c.probe && c.era == b.era {
+		b.probeAt, c.probe = 0, false
+	}
+}
+
 func (b *breaker) close() { *b = breaker{era: b.era + 1} }
 
 // probesOutOfTurn reports whether a probe goes to the most promising commitment. Every other one does, and the first untried one need not wait for that.

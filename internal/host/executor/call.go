@@ -51,6 +51,7 @@ func (c *Call) Begin() bool {
 
 func (d *destination) join(c *Call) {
 	c.beganAt = d.pool.executor.now()
+	d.limit.begunAt = c.beganAt
 	if c.crowdBefore = d.crowd.add(1, c.beganAt); d.crowd.calls == 1 {
 		d.limit.heardAt = c.beganAt
 	}
@@ -120,6 +121,7 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {
 	}
 	// A tractor's breaker does not hear of a call that is put off. It would hold back the releases that are needed offline.
 	if excused || e.OnBoard && result.Ending == kind.NotSent {
+		d.breaker.forgo(c)
 		d.unlock()
 		return
 	}
@@ -130,7 +132,7 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {
 		d.answered(c, beside, now)
 		d.countCancels(of, result, now)
 	} else if !e.Unguarded {
-		d.failed(c, result, now)
+		d.failed(c, result, beside, now)
 	}
 	after := d.breaker
 	c.heldBack = after.open
@@ -151,7 +153,7 @@ func (d *destination) answered(c *Call, beside float64, now time.Duration) {
 		d.catchUp.count(d.queue.Len(), d.limit.most, now)
 	}
 	if !c.probe {
-		d.limit.add(took, beside)
+		d.limit.add(c.beganAt, now, beside)
 	}
 	if !d.breaker.open && d.queue.Len()+d.offered == 0 {
 		d.catchUp.on = false
@@ -163,8 +165,8 @@ func (d *destination) answered(c *Call, beside float64, now time.Duration) {
 	}
 }
 
-func (d *destination) failed(c *Call, result kind.Result, now time.Duration) {
-	d.limit.failed(now - c.beganAt)
+func (d *destination) failed(c *Call, result kind.Result, beside float64, now time.Duration) {
+	d.limit.failed(c.beganAt, now, beside)
 	if opened := d.breaker.failed(c, result, now); opened && !d.pool.executor.OnBoard {
 		d.catchUp.halt(d.limit.most)
 		d.ahead = 0

@@ -139,6 +139,10 @@ func (d *destination) take(c *Call) {
 		c.unsaved, c.watches = true, d.saving.watches
 		d.saving.young++
 	}
+	d.issue(c)
+}
+
+func (d *destination) issue(c *Call) {
 	if c.era, c.probe = d.breaker.era, d.breaker.open; c.probe {
 		d.breaker.probeAt = d.pool.executor.now() + Backoff.Last // In case it never ends.
 	}
@@ -188,6 +192,9 @@ func (d *destination) watch() {
 	}
 	d.timerAt, d.moved = 0, false
 	d.saving.age()
+	if d.breaker.open && d.pool.executor.now() >= d.breaker.probeAt {
+		d.admit()
+	}
 	if d.running >= d.calls() && d.limit.widenIfStalled(d.pool.executor.now()) {
 		d.catchUp.widen(d.limit.step)
 		d.staff()

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"math"
 	"time"
-
-	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
 const (
@@ -15,6 +13,8 @@ const (
 	firstTimed, firstUntimed = 4, 16
 	// The averages are over at least this many calls.
 	fewestSamples = 8
+	// Uneven calls need more: unevenSamples for each unit of their variance over their mean's square, up to mostSamples.
+	unevenSamples, mostSamples = 100, 1000
 	// The usual time is first taken over firstRounds, since the quickest calls end first.
 	firstRounds = 1.5
 	// measuredRounds outlasts another host's rise to a queue and its fall.
@@ -40,8 +40,16 @@ type limit struct {
 	// recent is the average time of a call, and beside the average number under way.
 	recent time.Duration
 	beside float64
-	// usual is the time of a call that does not queue, or 0 while that is being measured. best is the lowest that recent has been.
-	usual, best time.Duration
+	// inTurn is recent for the calls that no later one overtook. A queue delays those too, and calls that are slow by their nature do not.
+	inTurn time.Duration
+	// newest is when the latest of those began, and begunAt when any call last did.
+	newest, begunAt time.Duration
+	// variance, in seconds squared, is taken from one call to the next, so that a queue which grows does not count.
+	variance float64
+	last     time.Duration
+	// usual is the time of a call that does not queue, or 0 while that is being measured.
+	usual  time.Duration
+	shared *shared
 	// Unless usual is confirmed by two measurements, it may hold a wait behind other hosts' calls. doubted is the one before.
 	confirmed bool
 	doubted   time.Duration
@@ -52,12 +60,27 @@ type limit struct {
 	heardAt, widenedAt time.Duration
 }
 
-// newLimit keeps within most too. A fixed one stays at its highest.
-func newLimit(given kind.Limits, most int, fixed bool) limit {
-	l := limit{first: firstUntimed, step: firstUntimed, most: min(most, cmp.Or(given.MaxCalls, most)), fixed: fixed, timeout: given.Timeout}
-	if fixed {
+// shared is what an action's destinations know together, since they may well share a queue.
+type shared struct {
+	// best is the lowest that any one's recent time has been.
+	best time.Duration
+	// heardAt is when a call was last answered, and newest is when the latest of those that are answered began.
+	heardAt, newest time.Duration
+}
+
+// newLimit gives checks a fixed one.
+func (p *Pool) newLimit(named bool) limit {
+	given := p.limits
+	l := limit{
+		first: firstUntimed, step: firstUntimed, most: min(p.each, cmp.Or(given.MaxCalls, p.each)),
+		fixed: p.checks || p.executor.Unguarded, timeout: given.Timeout, shared: &p.shared,
+	}
+	switch {
+	case l.fixed:
 		l.first = l.most
-	} else if l.timeout > 0 {
+	case l.timeout > 0 && named:
+		l.first, l.step = 1, 1 // There may be hundreds behind one address.
+	case l.timeout > 0:
 		l.first, l.step = firstTimed, 1
 	}
 	l.least = min(max(given.MinCalls, 1), l.most)
@@ -76,27 +99,37 @@ func (l *limit) ceiling() time.Duration {
 	if l.timeout == 0 {
 		return math.MaxInt64
 	}
-	return (l.best + l.timeout) / 2
+	return (l.shared.best + l.timeout) / 2
 }
 
 // add counts a call that was answered, and had so many under way on average.
-func (l *limit) add(took time.Duration, beside float64) {
+func (l *limit) add(began, now time.Duration, beside float64) {
 	if l.fixed {
 		return
 	}
-	l.samples++
-	weight := min(float64(l.samples), max(fewestSamples, beside))
-	l.recent += time.Duration(float64(took-l.recent) / weight)
-	l.beside += (beside - l.beside) / weight
-	l.learn(beside)
+	took := now - began
+	l.shared.heardAt, l.shared.newest = now, max(l.shared.newest, began)
+	if l.samples++; l.samples > 1 {
+		change := (took - l.last).Seconds()
+		l.variance += (change*change/2 - l.variance) / min(float64(l.samples-1), unevenSamples)
+	}
+	samples, round, mean := float64(l.samples), max(fewestSamples, beside), max(l.recent, slack).Seconds()
+	needed := min(unevenSamples*l.variance/(mean*mean), mostSamples)
+	l.recent, l.last = l.recent+time.Duration(float64(took-l.recent)/min(samples, max(round, needed))), took
+	l.beside += (beside - l.beside) / min(samples, round)
+	if began >= l.newest {
+		l.inTurn, l.newest = l.inTurn+time.Duration(float64(took-l.inTurn)/min(samples, round)), began
+	}
+	l.learn(beside, samples >= needed)
 	allowed := l.allowed()
-	fits := int(min(math.Ceil(l.beside*float64(allowed)/float64(max(l.recent, 1))), float64(l.most)))
+	growth := min(float64(allowed)/float64(max(l.pace(), 1)), float64(l.ceiling())/float64(max(l.recent, 1)))
+	fits := int(min(math.Ceil(l.beside*growth), float64(l.most)))
 	switch {
-	case l.recent > l.ceiling():
+	case l.pace() > l.ceiling():
 		l.calls = max(min(l.calls, fits-1), l.least)
-	case l.recent > allowed:
+	case growth < 1:
 		l.calls = min(l.calls, max(fits-1, l.first))
-	case l.age < firstRounds && l.recent > slack/2:
+	case took > l.ceiling(), l.age < firstRounds && l.recent > slack/2:
 	case fits > l.calls:
 		l.calls++
 	default:
@@ -104,18 +137,21 @@ func (l *limit) add(took time.Duration, beside float64) {
 	}
 }
 
+// pace is how long calls take, less what no queue explains.
+func (l *limit) pace() time.Duration { return min(l.recent, l.inTurn) }
+
 // learn keeps the usual time. Calls that take longer bring the limit down to the first. If they then stay slow, the target has become so.
 // A host that took others' queue for the usual time would outbid them, and they it. So one that then meets a queue measures again.
-func (l *limit) learn(beside float64) {
-	if l.best = min(cmp.Or(l.best, l.recent), l.recent); l.age < firstRounds {
+func (l *limit) learn(beside float64, enough bool) {
+	if l.shared.best = min(cmp.Or(l.shared.best, l.recent), l.recent); l.age < firstRounds || !enough {
 		l.usual, l.lowest, l.age = l.recent, l.recent, l.age+1/beside
 		return
 	}
 	l.usual = min(l.usual, l.recent)
-	if !l.confirmed && l.usual > slack/2 && l.recent > l.usual*7/4 {
+	if !l.confirmed && l.usual > slack/2 && l.pace() > l.usual*7/4 {
 		l.doubted, l.usual = l.usual, 0
 	}
-	if l.recent <= l.allowed() || beside > float64(l.first)+0.5 {
+	if l.pace() <= l.allowed() || beside > float64(l.first)+0.5 {
 		l.rounds, l.lowest = 0, math.MaxInt64
 		return
 	}
@@ -124,10 +160,11 @@ func (l *limit) learn(beside float64) {
 	}
 }
 
-// failed counts a call that was not answered.
-func (l *limit) failed(took time.Duration) {
-	if !l.fixed && took > min(max(slack, 2*l.recent), l.ceiling()) {
-		l.calls = max(l.calls/2, l.least)
+// failed counts a call that was not answered. One that was slow is a sign of a queue only if many are.
+func (l *limit) failed(began, now time.Duration, beside float64) {
+	if calls := l.calls; now-began > slack && l.samples > 0 {
+		l.add(began, now, beside)
+		l.calls = min(l.calls, calls)
 	}
 }
 
@@ -140,7 +177,10 @@ func (l *limit) heedSilence(running int, now time.Duration) {
 
 // widenIfStalled lets a few more calls go if none has ended for long. Those under way may be slow by their nature.
 func (l *limit) widenIfStalled(now time.Duration) bool {
-	if l.calls == l.most || now-max(l.heardAt, l.widenedAt) < max(shortestStall, min(l.timeout/4, longestStall), 2*l.recent) {
+	stall := max(shortestStall, min(l.timeout/4, longestStall), 2*l.recent)
+	// Other destinations' calls that end in their turn, ahead of these, show a queue that all share.
+	queued := now-l.shared.heardAt < stall && l.shared.newest < l.begunAt
+	if l.calls == l.most || now-max(l.heardAt, l.widenedAt) < stall || queued {
 		return false
 	}
 	l.calls, l.widenedAt = min(l.calls+l.step, l.most), now

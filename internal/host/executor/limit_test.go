@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -128,4 +129,74 @@ func TestReleasesThatAreNeverSavedHoldUpNoOther(t *testing.T) {
 		h.owed.Wait()
 		require.Less(t, time.Since(began), 250*time.Millisecond)
 	})
+}
+
+func TestATargetWhoseCallsTakeUnevenTimesKeepsUp(t *testing.T) {
+	for name, takes := range map[string]func(*rand.Rand) time.Duration{
+		"a long tail": func(r *rand.Rand) time.Duration {
+			return time.Duration(min(2*r.ExpFloat64(), 9) * float64(time.Second))
+		},
+		"a tenth are slow": func(r *rand.Rand) time.Duration {
+			if r.IntN(10) == 0 {
+				return 8 * time.Second
+			}
+			return 20 * time.Millisecond
+		},
+	} {
+		for seed := range uint64(5) {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					random := rand.New(rand.NewPCG(seed, 0))
+					to := newTarget(5000, func() time.Duration { return takes(random) })
+					h, behind := newHost(t, to, timed), 0
+					for second := range 150 {
+						h.owe(10, 5)
+						time.Sleep(time.Second)
+						if to.mu.Lock(); second >= 60 {
+							behind = max(behind, 50*(second+1)-to.done-to.underWay)
+						}
+						to.mu.Unlock()
+					}
+					h.owed.Wait()
+					require.Less(t, behind, 50, "calls had not started within a second")
+				})
+			})
+		}
+	}
+}
+
+func TestDestinationsBehindOneGatewayStayWithinItsTimeout(t *testing.T) {
+	for _, destinations := range []int{10, 30, 100} {
+		t.Run(fmt.Sprint(destinations), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				to := newTarget(1, always(25*time.Millisecond))
+				hosts := []*host{newHost(t, to, timed), newHost(t, to, timed), newHost(t, to, timed)}
+				for range 300 {
+					for _, h := range hosts {
+						h.destinations = destinations
+						h.owe(1, 5)
+					}
+					time.Sleep(time.Millisecond)
+				}
+				for _, h := range hosts {
+					h.owed.Wait()
+				}
+				t.Logf("%d at once, and the longest call took %v", to.most, to.longest)
+				require.Less(t, to.longest, timed.Timeout)
+			})
+		})
+	}
+}
+
+func TestUnevenCallsDoNotHideAQueue(t *testing.T) {
+	for _, mean := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond} {
+		t.Run(mean.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				random := rand.New(rand.NewPCG(1, 2))
+				to := newTarget(8, func() time.Duration { return time.Duration(min(random.ExpFloat64(), 4) * float64(mean)) })
+				drain(t, to, timed, 3, 2000, 0)
+				require.Less(t, to.longest, timed.Timeout)
+			})
+		})
+	}
 }

@@ -27,10 +27,11 @@ type Pool struct {
 	load     int
 	tidiedAt time.Duration
 	cancels  cancelRun
+	shared   shared
 }
 
 func (p *Pool) newDestination(name string) *destination {
-	return &destination{pool: p, name: name, limit: newLimit(p.limits, p.each, p.checks || p.executor.Unguarded)}
+	return &destination{pool: p, name: name, limit: p.newLimit(name != "")}
 }
 
 // enter returns a destination, which is not forgotten until it is left.

@@ -52,7 +52,9 @@ func (to *target) do(context.Context, *tesselv1.Commitment) kind.Result {
 type host struct {
 	pool *executor.Pool
 	to   *target
-	owed sync.WaitGroup
+	// Its subjects owe to so many destinations in turn, or name none.
+	destinations, subjects int
+	owed                   sync.WaitGroup
 }
 
 func newHost(t *testing.T, to *target, limits kind.Limits) *host {
@@ -67,16 +69,21 @@ func newHost(t *testing.T, to *target, limits kind.Limits) *host {
 func (h *host) owe(subjects, each int) {
 	h.owed.Add(subjects * each)
 	for range subjects {
-		(&subject{host: h, left: each, saves: true}).turn(func() {})
+		s := &subject{host: h, left: each, saves: true}
+		if h.subjects++; h.destinations > 0 {
+			s.destination = strconv.Itoa(h.subjects % h.destinations)
+		}
+		s.turn(func() {})
 	}
 }
 
 type subject struct {
 	*host
-	mu    sync.Mutex
-	seats executor.Seats
-	left  int
-	saves bool
+	mu          sync.Mutex
+	seats       executor.Seats
+	left        int
+	saves       bool
+	destination string
 }
 
 func (s *subject) Offer(offer executor.Offer) { go s.turn(func() { s.seats.Accept(offer) }) }
@@ -88,7 +95,7 @@ func (s *subject) turn(first func()) {
 	defer s.seats.EndTurn()
 	first()
 	for ; s.left > 0; s.left-- {
-		c := &tesselv1.Commitment{Id: strconv.Itoa(s.left), Promise: &tesselv1.Promise{Action: "lift"}}
+		c := &tesselv1.Commitment{Id: strconv.Itoa(s.left), Promise: &tesselv1.Promise{Action: "lift", Destination: s.destination}}
 		call, taken := s.seats.Take(s.pool, s, c, 0)
 		if !taken {
 			return

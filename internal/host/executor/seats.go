@@ -191,9 +191,8 @@ func (s *Seats) Free(c *Call) (askAgain bool) {
 	seat, d := c.seat, c.seat.at
 	if !c.Ended() {
 		d.lock()
-		if d.give(c); c.probe && c.era == d.breaker.era {
-			d.breaker.probeAt = 0 // Another may take its place.
-		}
+		d.give(c)
+		d.breaker.forgo(c)
 		d.unlock()
 	} else if c.kept {
 		s.call(seat)

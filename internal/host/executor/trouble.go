@@ -41,9 +41,10 @@ const (
 type failures struct {
 	count atomic.Int32
 
-	mu       sync.Mutex
-	latest   map[failureKey]*failure
-	loggedAt map[*Pool]time.Duration
+	mu        sync.Mutex
+	latest    map[failureKey]*failure
+	bySubject map[string]map[failureKey]bool
+	loggedAt  map[*Pool]time.Duration
 }
 
 type failureKey struct {
@@ -70,12 +71,15 @@ func (f *failures) note(d *destination, c *tesselv1.Commitment, result kind.Resu
 	}
 	f.mu.Lock()
 	if f.latest == nil {
-		f.latest, f.loggedAt = map[failureKey]*failure{}, map[*Pool]time.Duration{}
+		f.latest, f.bySubject, f.loggedAt = map[failureKey]*failure{}, map[string]map[failureKey]bool{}, map[*Pool]time.Duration{}
 	}
 	failed := f.latest[key]
 	if failed == nil {
 		if failed = (&failure{at: d, subject: c.Subject, since: now}); len(f.latest) < mostFailures {
-			f.latest[key] = failed
+			if f.bySubject[c.Subject] == nil {
+				f.bySubject[c.Subject] = map[failureKey]bool{}
+			}
+			f.latest[key], f.bySubject[c.Subject][key] = failed, true
 			f.count.Add(1)
 		}
 	}
@@ -98,22 +102,44 @@ func (f *failures) forget(keys ...failureKey) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, key := range keys {
-		delete(f.latest, key)
+		f.remove(key)
 	}
-	f.count.Store(int32(len(f.latest)))
 }
 
-// Forget is for a commitment that is settled, or has left the host.
+// Forget is for a commitment that is settled.
 func (e *Executor) Forget(commitment string) {
 	e.failures.forget(failureKey{commitment, false}, failureKey{commitment, true})
+}
+
+// ForgetSubject is for one that has left the host.
+func (e *Executor) ForgetSubject(subject string) {
+	f := &e.failures
+	if f.count.Load() == 0 {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for key := range f.bySubject[subject] {
+		f.remove(key)
+	}
+}
+
+func (f *failures) remove(key failureKey) {
+	failed := f.latest[key]
+	if failed == nil {
+		return
+	}
+	if delete(f.bySubject[failed.subject], key); len(f.bySubject[failed.subject]) == 0 {
+		delete(f.bySubject, failed.subject)
+	}
+	delete(f.latest, key)
+	f.count.Add(-1)
 }
 
 // byDestination has, for each, the commitments that keep failing.
 func (f *failures) byDestination(now time.Duration) map[*destination]*tesselv1.Breaker {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	maps.DeleteFunc(f.latest, func(_ failureKey, failed *failure) bool { return now > failed.until })
-	f.count.Store(int32(len(f.latest)))
 	type tally struct {
 		count      uint32
 		since      time.Duration
@@ -122,6 +148,10 @@ func (f *failures) byDestination(now time.Duration) map[*destination]*tesselv1.B
 	}
 	tallies := map[*destination]tally{}
 	for key, failed := range f.latest {
+		if now > failed.until {
+			f.remove(key)
+			continue
+		}
 		if !failed.shown(now) {
 			continue
 		}
