@@ -37,6 +37,31 @@ These are from the executor's tests, on fake time. The longest call is at a targ
 - **The quickest calls end first.** With cranes of 1 to 60 s, the first eight answers made 5,000 calls take an hour. The usual time is now taken over a round and a half, with no growth meanwhile unless calls are quick, and they take 342 s.
   Growing during those first answers had also driven a single worker to 14 s.
 
+## Uneven calls
+
+A model's test run on real processes then starved a target that had no queue. Its calls took 2 s on average, exponentially, and of 5,000 over 2,200 had not started after 110 s. A tenth of calls at 8 s among calls of 20 ms did the like.
+Noise drove the lowest average far below the mean. And the order of answers skews it: while the limit rises only the quick calls have ended, and as it falls only the slow ones are left.
+
+| Tried | 50 calls a second to an uneven target | An unfair queue of 8 workers, 3 hosts: most calls at once |
+| --- | --- | --- |
+| As before | Up to 6,900 behind | 90 to 102 |
+| Average over more calls, by their variance | 1,000 to 3,400 behind | |
+| Also ignore a call that a later one overtook: "Take no call for slow that a later one has overtaken" | Keeps up | 891. On real processes, 17 of the burst's 2,000 were in doubt again. |
+| Let that excuse half of the mean at most | Keeps up | 198 to 675 |
+| Go by the time under way for each answer, and not by order | Up to 3,100 behind | 145 to 230 |
+| Excuse by order only a target that was uneven with few calls under way, and excuse any of which two calls in three are quick | Keeps up. Chosen. | 84 to 110, but about 300 in 4 of 300 runs |
+
+In those four, the longest call took 12 to 15 s. Probably one host took the others' queue for the usual time.
+
+## Many destinations behind one address
+
+Named destinations each began with four calls and learned alone. With 100 behind a gateway that does one call in 25 ms, three hosts made 1,238 calls at once, and 1,163 of 1,500 were in doubt.
+Each now begins with one call, the bound for the timeout is the action's, and a stall adds no call while other destinations' calls end in their turn.
+On fake time, with a fair queue, the longest call is then 7.8 s where it was 63. On real processes, with an unfair one, 330 are still in doubt.
+
+**This is not cured.** Three hosts' first calls to 100 destinations are 7.5 s of that gateway's work. A limit for the whole target would cure it, but until something answers, a gateway's queue and cranes that hang look alike,
+so hung ones would hold up a sound one. That was not built. Such a target should name no destinations, or fewer.
+
 ## Calls that do not end
 
 A call that hangs and one that lasts an hour by nature look alike. A limit that only answers can raise would let 16 long calls hold up the rest, which was the fault of [the old window](bugs/two-slow-calls-fill-an-old-window.md).

@@ -53,6 +53,8 @@ A tractor keeps a release whose call was put off, so no step had the wait, and a
 | Hand it back and release it again, with the time | The same, between the two saves. |
 | A `setback` with the time, which leaves the release | Chosen. It costs a step for each wait of over a second, while linked. |
 
+A tractor's releases are saved ahead, so at first its open breaker held none of them back: a hung target got the other 94 of 100 as the first three timed out. Each call now asks the breaker anew, and 11 were in doubt.
+
 A wait that is heard offline is saved when the link is back. A takeover before that cannot know of it.
 
 A tractor also asked the site for its last word on a release only after the target's wait, and so could not start it if the link went meanwhile. It now asks first.

@@ -23,6 +23,8 @@ type Call struct {
 	savedAt, saveTook time.Duration
 	// crowdBefore is its crowd's total as it began.
 	beganAt, crowdBefore time.Duration
+	// number counts its destination's calls.
+	number uint64
 	// given means that its slot is given back, and kept that this was offered to its own subject.
 	given, kept bool
 	heldBack    bool
@@ -51,7 +53,8 @@ func (c *Call) Begin() bool {
 
 func (d *destination) join(c *Call) {
 	c.beganAt = d.pool.executor.now()
-	d.limit.begunAt = c.beganAt
+	d.crowd.begun++
+	d.limit.begunAt, c.number = c.beganAt, d.crowd.begun
 	if c.crowdBefore = d.crowd.add(1, c.beganAt); d.crowd.calls == 1 {
 		d.limit.heardAt = c.beganAt
 	}
@@ -153,7 +156,7 @@ func (d *destination) answered(c *Call, beside float64, now time.Duration) {
 		d.catchUp.count(d.queue.Len(), d.limit.most, now)
 	}
 	if !c.probe {
-		d.limit.add(c.beganAt, now, beside)
+		d.limit.add(c, &d.crowd, beside)
 	}
 	if !d.breaker.open && d.queue.Len()+d.offered == 0 {
 		d.catchUp.on = false
@@ -166,7 +169,7 @@ func (d *destination) answered(c *Call, beside float64, now time.Duration) {
 }
 
 func (d *destination) failed(c *Call, result kind.Result, beside float64, now time.Duration) {
-	d.limit.failed(c.beganAt, now, beside)
+	d.limit.failed(c, &d.crowd, beside)
 	if opened := d.breaker.failed(c, result, now); opened && !d.pool.executor.OnBoard {
 		d.catchUp.halt(d.limit.most)
 		d.ahead = 0

@@ -14,7 +14,7 @@ const (
 	// The averages are over at least this many calls.
 	fewestSamples = 8
 	// Uneven calls need more: unevenSamples for each unit of their variance over their mean's square, up to mostSamples.
-	unevenSamples, mostSamples = 100, 1000
+	unevenSamples, unevenFrom, mostSamples = 100, 20, 1000
 	// The usual time is first taken over firstRounds, since the quickest calls end first.
 	firstRounds = 1.5
 	// measuredRounds outlasts another host's rise to a queue and its fall.
@@ -37,11 +37,18 @@ type limit struct {
 	samples int
 	// age counts the first rounds. In a round, each of the calls under way ends once.
 	age float64
+	// Until it is settled, the usual time is the recent one.
+	settled bool
+	// uneven means that its calls were so while few were under way, and so not because of a queue.
+	uneven bool
+	quick  quickShare
 	// recent is the average time of a call, and beside the average number under way.
 	recent time.Duration
 	beside float64
 	// inTurn is recent for the calls that no later one overtook. A queue delays those too, and calls that are slow by their nature do not.
 	inTurn time.Duration
+	// spent is the time under way for each call that ends. Unlike recent, it does not rise when only the slow ones are left.
+	spent, spentUntil time.Duration
 	// newest is when the latest of those began, and begunAt when any call last did.
 	newest, begunAt time.Duration
 	// variance, in seconds squared, is taken from one call to the next, so that a queue which grows does not count.
@@ -103,11 +110,12 @@ func (l *limit) ceiling() time.Duration {
 }
 
 // add counts a call that was answered, and had so many under way on average.
-func (l *limit) add(began, now time.Duration, beside float64) {
+func (l *limit) add(c *Call, all *crowd, beside float64) {
 	if l.fixed {
 		return
 	}
-	took := now - began
+	began, now, took := c.beganAt, all.at, all.at-c.beganAt
+	l.quick.add(c.number, took, now)
 	l.shared.heardAt, l.shared.newest = now, max(l.shared.newest, began)
 	if l.samples++; l.samples > 1 {
 		change := (took - l.last).Seconds()
@@ -115,14 +123,22 @@ func (l *limit) add(began, now time.Duration, beside float64) {
 	}
 	samples, round, mean := float64(l.samples), max(fewestSamples, beside), max(l.recent, slack).Seconds()
 	needed := min(unevenSamples*l.variance/(mean*mean), mostSamples)
-	l.recent, l.last = l.recent+time.Duration(float64(took-l.recent)/min(samples, max(round, needed))), took
+	weight := min(samples, round)
+	if l.uneven || !l.settled {
+		weight = min(samples, max(round, needed))
+	}
+	l.recent, l.last = l.recent+time.Duration(float64(took-l.recent)/weight), took
+	l.spent, l.spentUntil = l.spent+time.Duration(float64(all.total-l.spentUntil-l.spent)/weight), all.total
 	l.beside += (beside - l.beside) / min(samples, round)
 	if began >= l.newest {
 		l.inTurn, l.newest = l.inTurn+time.Duration(float64(took-l.inTurn)/min(samples, round)), began
 	}
-	l.learn(beside, samples >= needed)
+	l.learn(beside, needed)
 	allowed := l.allowed()
 	growth := min(float64(allowed)/float64(max(l.pace(), 1)), float64(l.ceiling())/float64(max(l.recent, 1)))
+	if l.quick.most && l.recent > slack/2 {
+		growth = 2
+	}
 	fits := int(min(math.Ceil(l.beside*growth), float64(l.most)))
 	switch {
 	case l.pace() > l.ceiling():
@@ -137,14 +153,23 @@ func (l *limit) add(began, now time.Duration, beside float64) {
 	}
 }
 
-// pace is how long calls take, less what no queue explains.
-func (l *limit) pace() time.Duration { return min(l.recent, l.inTurn) }
+// pace is how long calls take, less what no queue explains. Some queues are unfair, so the order of answers excuses half at most.
+func (l *limit) pace() time.Duration {
+	switch {
+	case l.quick.most:
+		return min(l.recent, slack)
+	case l.uneven:
+		return min(l.recent, max(l.inTurn, min(l.recent, l.spent)/2))
+	}
+	return l.recent
+}
 
 // learn keeps the usual time. Calls that take longer bring the limit down to the first. If they then stay slow, the target has become so.
 // A host that took others' queue for the usual time would outbid them, and they it. So one that then meets a queue measures again.
-func (l *limit) learn(beside float64, enough bool) {
-	if l.shared.best = min(cmp.Or(l.shared.best, l.recent), l.recent); l.age < firstRounds || !enough {
+func (l *limit) learn(beside, needed float64) {
+	if l.shared.best = min(cmp.Or(l.shared.best, l.recent), l.recent); !l.settled {
 		l.usual, l.lowest, l.age = l.recent, l.recent, l.age+1/beside
+		l.settled, l.uneven = l.age >= firstRounds && float64(l.samples) >= needed, needed > unevenFrom
 		return
 	}
 	l.usual = min(l.usual, l.recent)
@@ -157,13 +182,14 @@ func (l *limit) learn(beside float64, enough bool) {
 	}
 	if l.rounds, l.lowest = l.rounds+1/beside, min(l.lowest, l.recent); l.rounds >= measuredRounds {
 		l.usual, l.confirmed, l.doubted = l.lowest, (l.lowest-l.doubted).Abs() < l.doubted/4, 0
+		l.uneven = l.uneven || l.confirmed && needed > unevenFrom
 	}
 }
 
 // failed counts a call that was not answered. One that was slow is a sign of a queue only if many are.
-func (l *limit) failed(began, now time.Duration, beside float64) {
-	if calls := l.calls; now-began > slack && l.samples > 0 {
-		l.add(began, now, beside)
+func (l *limit) failed(c *Call, all *crowd, beside float64) {
+	if calls := l.calls; all.at-c.beganAt > slack && l.samples > 0 {
+		l.add(c, all, beside)
 		l.calls = min(l.calls, calls)
 	}
 }
@@ -190,6 +216,7 @@ func (l *limit) widenIfStalled(now time.Duration) bool {
 // crowd follows how many calls are under way, so that each can tell the average during its own time.
 type crowd struct {
 	calls int
+	begun uint64
 	// total adds up their times until at. It may wrap around, since only differences count.
 	total, at time.Duration
 }
@@ -200,4 +227,24 @@ func (c *crowd) add(calls int, now time.Duration) (total time.Duration) {
 	}
 	c.calls += calls
 	return c.total
+}
+
+// quickShare tells whether most calls end well within the slack, however long the rest take. It counts calls as they begin, since the slow ones end late and together.
+type quickShare struct {
+	most bool
+	// quick and all fade over about quickSamples calls. through is the number of the latest call that was quick, and at is when one last was.
+	quick, all float64
+	through    uint64
+	at         time.Duration
+}
+
+const quickSamples = 256
+
+func (q *quickShare) add(number uint64, took, now time.Duration) {
+	if took < slack/2 {
+		begun := float64(max(number, q.through) - q.through)
+		fade := quickSamples / (quickSamples + begun)
+		q.quick, q.all, q.through, q.at = (q.quick+1)*fade, (q.all+begun)*fade, max(number, q.through), now
+	}
+	q.most = now-q.at < 2*slack && q.quick > q.all*2/3
 }

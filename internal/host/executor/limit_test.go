@@ -200,3 +200,15 @@ func TestUnevenCallsDoNotHideAQueue(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUnfairQueueIsNotTakenForUnevenCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 2))
+		to := newTarget(8, func() time.Duration {
+			return 90*time.Millisecond + time.Duration(random.Int64N(int64(20*time.Millisecond)))
+		})
+		to.unfair = true
+		drain(t, to, timed, 1, 3000, 0)
+		require.Less(t, to.most, 200)
+	})
+}

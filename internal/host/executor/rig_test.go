@@ -20,6 +20,7 @@ const saveTakes = 2 * time.Millisecond
 type target struct {
 	workers chan struct{}
 	takes   func() time.Duration
+	unfair  bool
 
 	mu                   sync.Mutex
 	underWay, most, done int
@@ -39,6 +40,9 @@ func (to *target) do(context.Context, *tesselv1.Commitment) kind.Result {
 	to.most = max(to.most, to.underWay)
 	takes := to.takes()
 	to.mu.Unlock()
+	for to.unfair && len(to.workers) == cap(to.workers) {
+		time.Sleep(takes) // Whoever looks next takes a worker that falls free.
+	}
 	to.workers <- struct{}{}
 	time.Sleep(takes)
 	<-to.workers
