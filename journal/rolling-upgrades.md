@@ -60,6 +60,8 @@ batch's clock, which a mirror lacks, so its timers would have been dated 1970. T
 - A tractor learnt of the finish only when it next looked at its inbox or renewed its lease. For over 20 s it refused destinations for good. Servers now wake their tractors.
 - After a restore to before the finish, the screen refused a tractor's whole upload for ever. Letting it through is not enough: a `setback` is unreadable
   at format 4, and the two versions encode a rejected step's unknown fields in different orders. The leader now strips them, and marks the upload as one that can only be listed.
+- A server refuses a tractor before version 4 from its first start, but only a leader of version 5 spared that tractor's lease. Under a leader of version 4 it lapsed,
+  and the steps were rejected. Serving such tractors until the finish would have brought their code back. So upgraded servers renew those leases until then, which can only lengthen a successor's wait.
 - The folder's stamp was raised under a plain mutex that was held over a flush, which hung 4 of 300 seeded days in fake time.
 
 ## Readiness

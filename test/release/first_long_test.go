@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/cli"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/test/release/depot"
 )
@@ -119,4 +121,33 @@ func TestAPowerCutAtAnyEarlyWriteOfTheFirstStartLosesNothing(t *testing.T) {
 		writes = append(writes, before)
 	}
 	cutPowerDuringFirstStart(t, writes...)
+}
+
+func TestAnOldTractorKeepsItsSubjectWhileTheLastReleaseLeadsItsShard(t *testing.T) {
+	const lease = 10 * time.Second
+	third, last := buildRelease(t, "72dbc1e"), buildRelease(t, lastRelease)
+	s := startSite(t, last.depot)
+	s.addTractor("t1", third.depot)
+	s.hosts["t1"].Stop()
+	s.hosts["t1"].Prepare = func(cmd *exec.Cmd) { cmd.Env = append(cmd.Env, "TESSEL_LEASE="+lease.String()) }
+	s.start(third.depot, "t1")
+	orders := []depot.Order{{Note: "before"}, {Note: "refused", Lift: true}}
+	s.await("it is linked", func() bool { return s.sendToOld("t1", orders[0]) == tesselv1.Status_SAVED })
+
+	// To the leader, a tractor that its uplinks refuse is only silent.
+	s.tractors["t1"].SetWiFi(false)
+	s.await("it is offline", func() bool { return s.describe("t1").Tractor.Server == "" })
+	require.Equal(t, tesselv1.Status_PROVISIONAL, s.sendToOld("t1", orders[1]))
+	leader := func() string { return s.status().Shards[subject.Shard(id("t1"), depot.Shards)].Leader }
+	upgraded := servers[(slices.Index(servers, leader())+1)%len(servers)]
+	s.deploy("1", upgraded)
+	time.Sleep(lease * 3 / 2)
+	t.Logf("%s is upgraded, and %s leads", upgraded, leader())
+	require.Equal(t, "t1", s.describe("t1").Holder.GetName(), "its lease has lapsed")
+
+	s.hosts["t1"].Kill()
+	s.start("1", "t1")
+	s.tractors["t1"].SetWiFi(true)
+	s.requireCarriedOut([]string{"t1"}, orders...)
+	require.Zero(t, s.describe("t1").RejectedCount)
 }
