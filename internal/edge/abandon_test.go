@@ -18,9 +18,9 @@ import (
 
 // abandon goes on from yard3 alone.
 func (y *yard) abandon() {
+	y.abandonedAt = time.Now()
 	_, err := y.Client().Admin().AbandonServers(y.ctx, &tesselv1.AbandonRequest{Servers: []string{"yard1", "yard2"}, Yes: true})
 	require.NoError(y.T, err)
-	y.abandoned++
 }
 
 // loseWhatFollows has two of three servers save some work, and abandons them.

@@ -44,8 +44,8 @@ type yard struct {
 	crane  *crane
 	// restoredAt is in Unix milliseconds, and 0 unless the site was restored.
 	restoredAt uint64
-	// abandoned counts the abandonments.
-	abandoned uint64
+	// abandonedAt is zero unless the site has abandoned servers.
+	abandonedAt time.Time
 }
 
 func inYard(t *testing.T, seed uint64, test func(*testing.T, *yard), prepare ...func(*yard)) {
@@ -308,15 +308,15 @@ func (y *yard) Restore(file []byte) {
 	y.Site.Restore(file)
 }
 
-// follows reports whether an epoch is the next one, the first since the restore, or that of a base since the last abandonment.
+// follows reports whether an epoch is the next one, or the first since the restore.
 func (y *yard) follows(last, epoch uint64) bool {
-	return epoch == last+1 || epoch == last+1+y.abandoned || last < y.restoredAt && y.restoredAt < epoch
+	return epoch == last+1 || last < y.restoredAt && y.restoredAt < epoch
 }
 
 // journal reads the saved entries, and checks their chain and epochs.
 func (tr *tractor) journal() (entries []*tesselv1.Entry) {
 	tr.T.Helper()
-	hash, last := chain.Origin(tr.subject), new(tesselv1.Entry)
+	hash, last, mayLeap := chain.Origin(tr.subject), new(tesselv1.Entry), !tr.abandonedAt.IsZero()
 	for {
 		page, err := tr.client.API().ReadJournal(tr.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject, After: last.Position, AfterHash: hash[:], Raw: true})
 		require.NoError(tr.T, err)
@@ -328,7 +328,9 @@ func (tr *tractor) journal() (entries []*tesselv1.Entry) {
 			hash = chain.Next(hash, linked.Raw)
 			require.Equal(tr.T, hash[:], linked.Hash)
 			require.Equal(tr.T, last.Position+1, entry.Position)
-			require.True(tr.T, entry.Begin != nil && tr.follows(last.Epoch, entry.Epoch) || entry.Epoch == last.Epoch && entry.Run == last.Run && last.HandOver == nil)
+			leaps := mayLeap && entry.Epoch > last.Epoch+1 && entry.Time.AsTime().After(tr.abandonedAt)
+			mayLeap = mayLeap && !leaps
+			require.True(tr.T, entry.Begin != nil && (leaps || tr.follows(last.Epoch, entry.Epoch)) || entry.Epoch == last.Epoch && entry.Run == last.Run && last.HandOver == nil)
 			entries, last = append(entries, entry), entry
 		}
 	}

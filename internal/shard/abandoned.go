@@ -88,6 +88,14 @@ func (rc *recovery) markSome() {
 // markFrom returns the key to go on from, or nil at the end.
 func (rc *recovery) markFrom(from rowKey) rowKey {
 	again, done := rc.echoOfAbandonment(), usage{}
+	for _, run := range rc.runs.list { // Only tractors' are left, and the lost steps may have given them releases.
+		if held := heldTable.key().number(run.Id); string(held) >= string(from) {
+			if done.items >= markRows {
+				return held
+			}
+			done.items += 1 + int64(len(rc.awaitTractor(run)))
+		}
+	}
 	// Each index lists the subjects that have some sort of work. They are in the order of their keys.
 	for _, work := range []struct {
 		index rowKey
@@ -101,7 +109,7 @@ func (rc *recovery) markFrom(from rowKey) rowKey {
 	} {
 		for subject := rc.nextSubjectIn(work.index, from); subject != ""; subject = rc.nextSubjectIn(work.index, from) {
 			if done.items >= markRows || done.bytes >= markBytes {
-				return from
+				return slices.Clone(work.index).last(subject)
 			}
 			h := rc.head(subject)
 			done.add(usage{

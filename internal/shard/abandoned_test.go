@@ -36,7 +36,7 @@ func (r *rig) loseSteps(unixMS int64) {
 
 // mark applies one batch of the marking, and reports whether more is needed.
 func (r *rig) mark(forcings uint64) bool {
-	r.apply(&pb.Batch{Format: shard.BatchFormat, Term: 1 << 30, Forcings: forcings, Marks: true, MostAlarms: new(uint32(0))})
+	r.apply(&pb.Batch{Format: shard.BatchFormat, ClockMs: r.clock, Term: 1 << 30, Forcings: forcings, Marks: true, MostAlarms: new(uint32(0))})
 	return r.machine.Memo().Marking()
 }
 
@@ -171,7 +171,9 @@ func TestAServerThatTakesOverFromAStaleTractorStartsNothingOfIts(t *testing.T) {
 	r.abandon()
 	r.okForced(st.Takeover(&pb.Takeover{Subject: job, Epoch: 1}))
 	require.Equal(t, lostEcho, shard.EchoIn(r.image(job).Commitments[0]))
-	require.Equal(t, pb.Verdict_REFUSED, r.forced(r.begin(job, runA, st.Release("c"))).Verdict)
+	require.Equal(t, pb.Verdict_REFUSED, r.forced(r.step(job, &entry{
+		Run: runA, Epoch: r.image(job).EpochFloor + 1, Begin: &tesselv1.Begin{Host: hostOf(runA)}, Commitments: changes{st.Release("c")},
+	})).Verdict)
 }
 
 func TestABaseFromBeforeTheLatestAbandonmentBeginsNothing(t *testing.T) {
@@ -181,7 +183,7 @@ func TestABaseFromBeforeTheLatestAbandonmentBeginsNothing(t *testing.T) {
 	base := r.base()
 	r.loseSteps(abandonedMS + 5000)
 	r.markAll(2)
-	require.Equal(t, pb.Verdict_BROKEN_CHAIN, r.forced(r.takeUp(base, secondBoot)).Verdict)
+	require.Equal(t, pb.Verdict_FENCED, r.forced(r.takeUp(base, secondBoot)).Verdict)
 }
 
 func TestAStaleStepMayTakeARulingThatTheMarkingDropped(t *testing.T) {
@@ -251,4 +253,26 @@ func TestTheMessageOfAnUnsavedStepThatAnAbandonmentKeepsIsNotDropped(t *testing.
 	survivor.abandon()
 	receiver.ok(st.Deliver(survivor.fronts()[0]))
 	require.Equal(t, 2, len(receiver.inbox(other))+len(receiver.Query(&pb.Query{Query: &pb.Query_Parked{Parked: new(tesselv1.ListParkedRequest)}}).GetParked().GetParked()), "it is taken for a repeat")
+}
+
+func TestEpochsAfterAnAbandonmentAreAboveThoseOfItsLostSteps(t *testing.T) {
+	const mostLost = (abandonedMS - survivedMS) / 20 // A subject that moved fifty times a second.
+	r := newSurvivor(t)
+	r.ok(r.begin(job, runA))
+	r.abandon()
+	for _, subject := range []string{job, other} {
+		require.Equal(t, pb.Verdict_FENCED, r.forced(r.beginAt(subject, mostLost)).Verdict)
+		r.okForced(r.beginAt(subject, r.image(subject).EpochFloor+1))
+	}
+}
+
+func TestATractorsSuccessorWaitsForReleasesThatOnlyLostStepsHeld(t *testing.T) {
+	for _, stopped := range []bool{false, true} {
+		r := newSurvivor(t)
+		r.ok(r.begin(job, firstBoot))
+		r.clock += 10 * leaseMS // The lost steps renewed its lease.
+		r.abandon()
+		r.okForced(st.Takeover(&pb.Takeover{Subject: job, Epoch: 1, Stopped: stopped}))
+		require.Equal(t, !stopped, r.okForced(r.beginAt(job, r.image(job).EpochFloor+1)).QuietMs == barrierMS)
+	}
 }

@@ -21,7 +21,7 @@ func (v *view) actionWait(h *head) *tesselv1.ActionWait {
 	run, cause := v.run(last.Run), "%s lost the subject, and may still start an action under its lease"
 	switch {
 	case last.Restored:
-		cause = "the site was restored, and %s may still act under a lease from the earlier one"
+		cause = "the site was restored or has abandoned servers, and %s may still act under a lease from the steps that were lost"
 	case run.GetRebooted():
 		cause = "%s started on a new or copied disk, or on hardware that it cannot identify, so its earlier run may still act"
 	}

@@ -84,6 +84,9 @@ func (m *Machine) checkWriter(h *head, entry *tesselv1.Entry) *pb.Result {
 func (m *Machine) checkBegin(h *head, entry *tesselv1.Entry) *pb.Result {
 	host, now, run := entry.Begin.Host, m.authority(h.SubjectRow), m.run(entry.Run)
 	last := m.lastEpoch(h)
+	if !host.IsTractor() || entry.Epoch > last+1 { // Only a stale chain goes on with the very next.
+		last += m.skippedEpochs(h)
+	}
 	switch {
 	case run.GetEnded(), entry.Epoch <= last:
 		return m.deny(h, entry.Run, "epoch %d of %s has begun already", entry.Epoch, h.subject)
@@ -93,7 +96,7 @@ func (m *Machine) checkBegin(h *head, entry *tesselv1.Entry) *pb.Result {
 		return m.deny(h, entry.Run, "%s is pinned to %s", h.subject, now.PinnedTo)
 	case now.Holder == nil && now.PinnedTo == "" && m.oustedTractor(h) == host.Name:
 		return m.deny(h, entry.Run, "%s was taken from %s, which must wait to be given it back", h.subject, host.Name)
-	case entry.Epoch != last+1 && (!host.IsTractor() || entry.Epoch != last+m.skippedEpochs(h)+1):
+	case entry.Epoch != last+1:
 		return brokenChain("epoch %d does not follow epoch %d", entry.Epoch, last)
 	case run != nil && !sameHost(run.Host, host):
 		return refuse(invalid("run %x was begun by another host, or with another lease", entry.Run))

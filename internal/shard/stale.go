@@ -15,27 +15,33 @@ import (
 //   - it starts no action, since each answer makes the tractor wait for a whole lease, and none renews that;
 //   - its commitments are judged as the tractor has them, and marked when the next holder begins.
 //
-// A reboot begins an epoch too, but goes on with the chain. So a base skips some epochs, and only an entry that does so begins a new one.
+// A reboot begins an epoch too, but goes on with the chain. Only an entry that skips epochs, as a base tells it to, begins a new one.
 
 // unmarked reports whether no holder has taken a subject up since the shard last lost steps.
 func (v *view) unmarked(row *pb.SubjectRow) bool { return row.MarkedAt < v.abandonment().GetForcings() }
 
-// skippedEpochs differs for each abandonment, so that a base from before the latest begins nothing.
+// epochMS is less than any subject keeps its epochs for, on average. A restore's millisecond would soon make them look like its own.
+const epochMS = 16
+
+// skippedEpochs are more than the lost steps can have used, since outside systems fence by them.
+// They differ for each abandonment, so that a base from before the latest begins nothing.
 func (v *view) skippedEpochs(h *head) uint64 {
 	if !v.unmarked(h.SubjectRow) {
 		return 0
 	}
-	return v.abandonment().Forcings
+	a := v.abandonment()
+	return a.Forcings + uint64(a.UnixMs-a.SinceUnixMs)/epochMS
 }
 
 // lastEpoch is the one that a subject's next follows.
 func (v *view) lastEpoch(h *head) uint64 { return max(h.Epoch, v.restoration().GetEpochFloor()) }
 
-// noteAbandonment shows a subject's commitments as its next epoch will find them.
+// noteAbandonment gives a subject's next epoch, and shows its commitments as that will find them.
 func (v *view) noteAbandonment(h *head, image *pb.Image) {
 	if !v.unmarked(h.SubjectRow) {
 		return
 	}
+	image.EpochFloor = v.lastEpoch(h) + v.skippedEpochs(h)
 	again := v.echoOfAbandonment()
 	for i, c := range image.Commitments {
 		c = c.CloneVT()

@@ -88,9 +88,6 @@ func (v *view) base(h *head, q *pb.GetBase) *pb.Answer {
 	}
 	image := v.load(h, new(pb.Load)).GetImage()
 	image.Inbox = nil
-	if skipped := v.skippedEpochs(h); skipped > 0 {
-		image.EpochFloor = v.lastEpoch(h) + skipped
-	}
 	base := &pb.Base{Image: image, EpochFloor: v.restoration().GetEpochFloor(), Reserved: v.reserved(h), AbandonedUnixMs: v.abandonment().GetUnixMs()}
 	stretch := &pb.Recall{Subject: h.subject, Through: h.position, Version: q.Version}
 	// Otherwise the tractor's position is one of another history.

@@ -25,7 +25,8 @@ func (r *Replica) nextMarking(term uint64) ([]byte, multiraft.Waiter) {
 		r.marking.Store(false)
 		r.group.Notify()
 	}}
-	batch := &pb.Batch{Format: r.state.Rules(), Term: term, Forcings: r.forcings(), Marks: true, MostAlarms: new(uint32(0))}
+	reading, _ := r.watch.read()
+	batch := &pb.Batch{Format: r.state.Rules(), ClockMs: reading, Term: term, Forcings: r.forcings(), Marks: true, MostAlarms: new(uint32(0))}
 	return pb.Encode(batch), &proposal{submissions: []submission{ended}, since: r.Clock.Uptime()}
 }
 

@@ -170,6 +170,7 @@ func TestADatedRetryOfAnAbandonedRequestDoesNotRunAgain(t *testing.T) {
 }
 
 func TestOnlyAnAbandonmentAfterTheFinishMakesEchoes(t *testing.T) {
+	longtest.Only(t)
 	inYard(t, func(_ *testing.T, y *yard) {
 		y.Unfinished()
 		y.found().send(named("a"), order{After: time.Minute, Then: &order{Job: "before"}})
