@@ -121,7 +121,7 @@ type Batch struct {
 	Forcings uint64 `protobuf:"varint,430,opt,name=forcings,proto3" json:"forcings,omitempty"`
 	// Never in a log: it is applied as the shard is forced to go on, if saved steps may be lost. It is the time of that.
 	AbandonedUnixMs int64 `protobuf:"varint,431,opt,name=abandoned_unix_ms,json=abandonedUnixMs,proto3" json:"abandoned_unix_ms,omitempty"`
-	// It only marks some more of the work that was pending then. It has no reading of the shard's clock.
+	// It only marks some more of the work that was pending then. No tenure has begun, so its clock accounts for no outage.
 	Marks         bool `protobuf:"varint,432,opt,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

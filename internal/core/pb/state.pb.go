@@ -599,7 +599,7 @@ type Barrier struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Run     uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
 	UntilMs uint64                 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
-	// A restore set it.
+	// A restore or an abandonment set it.
 	Restored bool `protobuf:"varint,40,opt,name=restored,proto3" json:"restored,omitempty"`
 	// The subject's epoch when the run lost it. The first release stored none.
 	Epoch uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
