@@ -3,6 +3,7 @@
 package release
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"os"
@@ -248,6 +249,11 @@ func TestSitesWithWorkersGuestsAndTractorsUpgradeAsTheManualSays(t *testing.T) {
 	s.judge(traffic, names)
 	s.judge(offline, []string{"away"})
 	s.requireSoundBackup("")
+	finished := filepath.Join(t.TempDir(), "finished.backup")
+	s.tessel("", "backup", "take", finished)
+	out, err := exec.Command(old.tessel, "backup", "verify", finished).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(out), "format 5")
 	require.Empty(t, s.crane.checked, "these were put in doubt")
 }
 
@@ -262,9 +268,16 @@ func (s *twoSites) exchange(a, b string) []depot.Order {
 func (s *twoSites) requireKeptOut(server string) {
 	s.awaitProbe(server, "/safe-to-stop")
 	s.hosts[server].Stop()
+	files := func() map[string][sha256.Size]byte {
+		sums := map[string][sha256.Size]byte{}
+		s.eachFile(server, func(name string, data []byte) { sums[name] = sha256.Sum256(data) })
+		return sums
+	}
+	before := files()
 	s.start(s.old.depot, server)
 	s.awaitLog(server, "it has format 5, and this version reads formats 1 to 4")
 	s.hosts[server].Kill()
+	require.Equal(s.t, before, files())
 
 	folder := filepath.Join(s.Dir, server)
 	require.NoError(s.t, os.Rename(folder, folder+".kept"))
