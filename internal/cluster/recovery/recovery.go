@@ -129,10 +129,7 @@ func (r *Rescuer) lostIDs(m *pb.SiteMap, servers []string) (ids []uint64, _ erro
 // choose picks one server for each stuck group. Several may hold equally good
 // copies, and each would begin a history of its own.
 func (r *Rescuer) choose(m *pb.SiteMap, without []uint64, found []*tesselv1.ShardLoss) map[uint32]*tesselv1.ShardLoss {
-	// No obstacle sorts first.
-	slices.SortFunc(found, func(a, b *tesselv1.ShardLoss) int {
-		return cmp.Or(cmp.Compare(a.Obstacle, b.Obstacle), cmp.Compare(a.From, b.From))
-	})
+	slices.SortFunc(found, bestFirst)
 	losses, view := map[uint32]*tesselv1.ShardLoss{}, r.Roster.View()
 	for group := range uint32(len(m.Groups)) {
 		loss := &tesselv1.ShardLoss{Shard: group, Obstacle: r.whyUnreported(m, group, without)}
@@ -144,6 +141,11 @@ func (r *Rescuer) choose(m *pb.SiteMap, without []uint64, found []*tesselv1.Shar
 		}
 	}
 	return losses
+}
+
+// bestFirst begins with those that have no obstacle. They may keep different amounts, since a replica asks only the servers in its own map.
+func bestFirst(a, b *tesselv1.ShardLoss) int {
+	return cmp.Or(cmp.Compare(a.Obstacle, b.Obstacle), cmp.Compare(b.Kept, a.Kept), cmp.Compare(a.From, b.From))
 }
 
 const notNamed = " may hold a later copy, does not answer, and was not named"

@@ -73,8 +73,13 @@ func (g *Group) awaited() []NodeID {
 
 // awaitsForce reports whether this replica is one of the few voters that Force left, and they have all restarted.
 func (g *Group) awaitsForce() bool {
-	few := Forcings(g.view.index) > 0 && len(g.view.voters) < minVoters
-	return g.node == nil && few && g.view.isVoter(g.self) && g.restartedTogether(g.restart.answers)
+	return g.node == nil && g.view.isVoter(g.self) && g.survivorsRestarted(g.view, g.restart.answers)
+}
+
+// survivorsRestarted reports whether a membership has only the few voters that Force left, and they have all restarted.
+func (g *Group) survivorsRestarted(m members, answers map[NodeID]*report) bool {
+	restarted := g.those(m.voters, answers, func(r *report) bool { return r.recovering })
+	return Forcings(m.index) > 0 && len(m.voters) < minVoters && len(restarted) == len(m.voters)
 }
 
 func (e *Engine) hung(id NodeID) bool { return e.config.Hung != nil && e.config.Hung(id) }

@@ -166,6 +166,16 @@ func (g *Group) answerSurvey(to NodeID, nonce uint64) {
 
 func (s *survey) heard(id NodeID) bool { return s.answers[id] != nil || s.attested[id] != nil }
 
+// latestView returns the latest membership that this replica or any that answered knows to be committed.
+func (s *survey) latestView(view members) members {
+	for _, answer := range s.answers {
+		if answer.view.index > view.index {
+			view = answer.view
+		}
+	}
+	return view
+}
+
 // take reports whether a message was an answer to the survey.
 func (s *survey) take(m message) bool {
 	switch {
@@ -220,7 +230,9 @@ func (g *Group) judge(s *survey) (Loss, error) {
 	}
 	loss.Whole = loss.Witnessed == 0 && g.metEverySave(s)
 	switch {
-	case len(s.without) > 0 || loss.Witnessed > 0 || g.awaitsForce() || g.mayLackEntries(s, loss.Voters, reached):
+	case len(s.without) > 0 || loss.Witnessed > 0 || g.mayLackEntries(s, loss.Voters, reached):
+		return loss, nil
+	case g.survivorsRestarted(s.latestView(g.view), s.answers): // This replica need not be one of them: a learner may have the latest log.
 		return loss, nil
 	case g.node == nil && g.listening():
 		return Loss{}, refuseForce("it has lost nothing, and only waits for the control group")
