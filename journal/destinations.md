@@ -32,6 +32,9 @@ This matters more now that [400 is tried again](a-proxys-refusals.md). Two plain
 
 Strict alternation failed `TestCommitmentsThatAlwaysFailDoNotHoldUpTheRest`: a new commitment could wait for two probes, a minute, where the test allows one. So the first untried one takes the next probe in any case.
 
+Three strikes were also too few for a target that refuses a share of the payloads. With half of 50 a second refused, on real processes, the sound ones waited 22 s at the median.
+So a run of refusals that a success ends now allows twice as many more, up to 64, for a minute. Calls that end in doubt get no such patience.
+
 **Cost.** Payloads that differ no longer help commitments that name no destination. A batch of bad ones opens the breaker every few calls until each has been tried once, and sound ones behind it wait for probes meanwhile.
 That test now warms its target up first, since a cold host no longer tries 200 at once.
 

@@ -3,6 +3,7 @@ package host_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -295,4 +296,30 @@ func (to *sickTarget) Do(ctx context.Context, _ *tesselv1.Commitment) kind.Resul
 	}
 	syncx.Sleep(ctx, after)
 	return kind.Result{Ending: ending}
+}
+
+func TestAStreamOfRefusedPayloadsHoldsUpNoSoundOne(t *testing.T) {
+	for _, percent := range []int{20, 50, 80} {
+		t.Run(fmt.Sprint(percent), func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				a, to := s.startWith(func(c *tesselv1.Commitment) kind.Result {
+					if len(c.Promise.Data) > 0 {
+						return kind.Result{Ending: kind.NotSent}
+					}
+					return kind.Result{Ending: kind.Done}
+				})
+				random, sound := rand.New(rand.NewPCG(1, 2)), 0
+				for i := range 600 {
+					promise := &tesselv1.Promise{Action: "lift", Data: []byte("bad")}
+					if random.IntN(100) >= percent {
+						promise.Data, sound = nil, sound+1
+					}
+					a.save(fmt.Sprint(box, i%100), script{Opens: []*tesselv1.Promise{promise}})
+					pass(50 * time.Millisecond)
+				}
+				_, done, _ := to.record()
+				require.Equal(t, sound, done)
+			})
+		})
+	}
 }

@@ -73,7 +73,11 @@ func (a *incarnation) startChecks() {
 		}
 		a.checking[c.Id] = true
 		trial := a.trialOfCall(c, checkCall)
-		a.table.host.goroutines.Go(func() { a.check(&call, action, c, ownEpoch, trial) })
+		var hold *pb.Confirm
+		if a.retries[c.Id].fruitless > 0 && a.table.host.provisional == nil {
+			hold = &pb.Confirm{Run: a.run, Subject: a.id}
+		}
+		a.table.host.goroutines.Go(func() { a.check(&call, action, c, ownEpoch, hold, trial) })
 	}
 }
 
@@ -105,13 +109,13 @@ func (a *incarnation) MayHaveClosedKey(c *tesselv1.Commitment) bool {
 	return action == nil || action.canCheck && (!r.unasked || r.askedKey == c.IdempotencyKey || a.checking[c.Id] || heldBetween)
 }
 
-func (a *incarnation) check(call *executor.Call, action *action, c *tesselv1.Commitment, ownEpoch bool, trial *callTrial) {
+func (a *incarnation) check(call *executor.Call, action *action, c *tesselv1.Commitment, ownEpoch bool, hold *pb.Confirm, trial *callTrial) {
 	h := a.table.host
 	noted := trial.begin(h.ctx)
 	ctx, cancel := context.WithTimeout(h.ctx, checkTimeout)
 	defer cancel()
 	ask := &pb.AskAtWork{Subject: a.id, Commitment: c.Id, Run: c.Release.GetRun(), Repeated: c.Repeats > 0}
-	if !noted || (!ownEpoch || ask.Repeated) && h.StillAtWork(ctx, ask) {
+	if !noted || !a.stillHolds(ctx, hold) || (!ownEpoch || ask.Repeated) && h.StillAtWork(ctx, ask) {
 		trial.end(false)
 		a.tell(func() { a.checked(call, c, nil) })
 		return
@@ -120,6 +124,22 @@ func (a *incarnation) check(call *executor.Call, action *action, c *tesselv1.Com
 		trial.end(true)
 		a.tell(func() { a.checked(call, c, &result) })
 	})
+}
+
+// stillHolds is true for nil. A check writes no step, so a host that was taken over would otherwise go on with them for ever.
+func (a *incarnation) stillHolds(ctx context.Context, hold *pb.Confirm) bool {
+	if hold == nil {
+		return true
+	}
+	result := a.table.confirm(ctx, hold)
+	if result != nil && result.Verdict != pb.Verdict_ACCEPTED {
+		a.tell(func() {
+			if a.run == hold.Run {
+				a.heedFence(hold.Run, result)
+			}
+		})
+	}
+	return result != nil && result.Verdict == pb.Verdict_ACCEPTED
 }
 
 // AnyHost asks Config.Inquire about all other hosts at once.

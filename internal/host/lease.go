@@ -84,14 +84,20 @@ func (a *incarnation) awaitLease(ctx context.Context, at *attempt) (holds bool, 
 		length := max(min(2*at.saveTook, max(4*at.length, longestUnaskedLease), limits.MaxExtendedLease).Truncate(time.Millisecond), a.table.host.lease())
 		confirm := a.confirmation(at)
 		confirm.LeaseMs = uint32(length.Milliseconds())
-		asked, results := a.uptime(), make(chan *pb.Result, 1)
-		a.table.submit(&pb.Command{Command: &pb.Command_Confirm{Confirm: confirm}}, func(r *pb.Result) { results <- r })
-		if result := await(ctx, results); result == nil || result.Verdict != pb.Verdict_ACCEPTED {
+		asked := a.uptime()
+		if result := a.table.confirm(ctx, confirm); result == nil || result.Verdict != pb.Verdict_ACCEPTED {
 			return false, result
 		}
 		at.asked, at.length, at.saveTook, at.unconfirmed = asked, length, a.uptime()-asked, false
 	}
 	return false, nil
+}
+
+// confirm returns nil if ctx ends first.
+func (t *table) confirm(ctx context.Context, confirm *pb.Confirm) *pb.Result {
+	results := make(chan *pb.Result, 1)
+	t.submit(&pb.Command{Command: &pb.Command_Confirm{Confirm: confirm}}, func(r *pb.Result) { results <- r })
+	return await(ctx, results)
 }
 
 // leaseHolds is awaitLease for the usual case, in which there is nothing to wait for.

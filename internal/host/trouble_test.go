@@ -3,6 +3,7 @@ package host_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -124,5 +125,34 @@ func TestAFailureIsNotShownOnceItsSubjectHasLeftMemoryAndMoved(t *testing.T) {
 		require.NoError(t, a.HandOver(t.Context(), box, "", "a deploy"))
 		pass(time.Second)
 		require.Empty(t, a.Breakers())
+	})
+}
+
+func TestAHostThatWasTakenOverStopsChecking(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.crane.ends(kind.Unknown)
+		a := s.start("a")
+		a.owe()
+		pass(time.Minute)
+		s.chosen.Store(nil)
+		s.takeOver(box)
+		checks := s.crane.checks.Load()
+		pass(time.Minute)
+		require.Equal(t, checks, s.crane.checks.Load())
+		require.Empty(t, a.Breakers())
+	})
+}
+
+func TestMinCallsHoldAfterAWait(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", func(cfg *host.Config) {
+			cfg.Kinds[0].Performers["lift"] = slowCrane{s.crane, new(atomic.Bool)}
+			cfg.Kinds[0].Limits = map[string]kind.Limits{"lift": {MinCalls: 100, MaxCalls: 100}}
+		})
+		a.owe()
+		pass(time.Millisecond)
+		a.save(other, script{Opens: slices.Repeat([]*tesselv1.Promise{{Action: "lift", Data: []byte("slow")}}, 100)})
+		pass(63 * time.Second) // The probe takes a minute.
+		require.GreaterOrEqual(t, a.Stats().Actions, int64(90))
 	})
 }

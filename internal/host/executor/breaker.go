@@ -9,17 +9,27 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
-// strikesToOpen is how many commitments must fail in a row.
-const strikesToOpen = 3
+const (
+	// strikesToOpen is how many commitments must fail in a row.
+	strikesToOpen = 3
+	// A destination that refuses some payloads and takes others may refuse up to mostPatience more, for patienceLife after it last showed that.
+	mostPatience, patienceLife = 64, time.Minute
+	// A breaker that closes after fewer failed probes than this had opened in vain.
+	probesInVain = 5
+)
 
 // breaker is closed, or open with one probe at a time. See journal/breakers.md.
 type breaker struct {
 	open bool
 	// era changes as it opens or closes, so that calls from before say nothing.
-	era                   int
-	strikes, failedProbes int
-	since, probeAt        time.Duration
-	reason                string
+	era int
+	// doubts are the strikes that may have been carried out. They get no patience.
+	strikes, doubts, failedProbes int
+	// patience is twice the longest recent run of strikes that a success ended.
+	patience       int
+	patientUntil   time.Duration
+	since, probeAt time.Duration
+	reason         string
 	// These say whether the last probe went out of turn, and whether an untried commitment waited then.
 	outOfTurn, untried bool
 }
@@ -34,12 +44,17 @@ func (b *breaker) failed(c *Call, result kind.Result, now time.Duration) (opened
 	default:
 		// One that has failed before may be at fault itself, and has its own back-off.
 		if !c.retried {
-			b.strikes++
+			if b.strikes++; result.Ending != kind.NotSent {
+				b.doubts++
+			}
 		}
-		if b.strikes < strikesToOpen && result.RetryAfter <= 0 {
+		if now > b.patientUntil {
+			b.patience = 0
+		}
+		if b.strikes < strikesToOpen+b.patience && b.doubts < strikesToOpen && result.RetryAfter <= 0 {
 			return false
 		}
-		opened, *b = true, breaker{open: true, era: b.era + 1, since: now}
+		opened, *b = true, breaker{open: true, era: b.era + 1, since: now, strikes: b.strikes, patience: b.patience, patientUntil: b.patientUntil}
 	}
 	b.probeAt = now + max(Backoff.After(b.failedProbes+1), result.RetryAfter)
 	b.reason = Reason(result)
@@ -53,7 +68,15 @@ func (b *breaker) forgo(c *Call) {
 	}
 }
 
-func (b *breaker) close() { *b = breaker{era: b.era + 1} }
+// answered counts a call of this era that its target carried out, or refused for good.
+func (b *breaker) answered(now time.Duration) {
+	if b.strikes > 0 && b.failedProbes < probesInVain {
+		b.patience, b.patientUntil = min(max(b.patience, 2*b.strikes), mostPatience), now+patienceLife
+	}
+	if b.strikes, b.doubts = 0, 0; b.open {
+		*b = breaker{era: b.era + 1, patience: b.patience, patientUntil: b.patientUntil}
+	}
+}
 
 // probesOutOfTurn reports whether a probe goes to the most promising commitment. Every other one does, and the first untried one need not wait for that.
 func (b *breaker) probesOutOfTurn(untried bool) bool {

@@ -148,11 +148,11 @@ func (d *destination) answered(c *Call, beside float64, now time.Duration) {
 	switch {
 	case c.era != d.breaker.era:
 	case d.breaker.open:
-		d.breaker.close()
+		d.breaker.answered(now)
 		d.limit.startOver()
 		d.catchUp.begin(d.queue.Len(), now)
 	default:
-		d.breaker.strikes = 0
+		d.breaker.answered(now)
 		d.catchUp.count(d.queue.Len(), d.limit.most, now)
 	}
 	if !c.probe {

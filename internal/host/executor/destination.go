@@ -130,7 +130,7 @@ func (d *destination) calls() int {
 	if d.crowd.calls > d.limit.first && !d.limit.fixed {
 		d.limit.heedSilence(d.crowd.calls, d.pool.executor.now())
 	}
-	return d.catchUp.within(d.limit.calls)
+	return max(d.catchUp.within(d.limit.calls), d.limit.least)
 }
 
 func (d *destination) take(c *Call) {

@@ -206,7 +206,7 @@ func (l *limit) widenIfStalled(now time.Duration) bool {
 	stall := max(shortestStall, min(l.timeout/4, longestStall), 2*l.recent)
 	// Other destinations' calls that end in their turn, ahead of these, show a queue that all share.
 	queued := now-l.shared.heardAt < stall && l.shared.newest < l.begunAt
-	if l.calls == l.most || now-max(l.heardAt, l.widenedAt) < stall || queued {
+	if now-max(l.heardAt, l.widenedAt) < stall || queued {
 		return false
 	}
 	l.calls, l.widenedAt = min(l.calls+l.step, l.most), now
