@@ -34,6 +34,7 @@ Strict alternation failed `TestCommitmentsThatAlwaysFailDoNotHoldUpTheRest`: a n
 
 Three strikes were also too few for a target that refuses a share of the payloads. With half of 50 a second refused, on real processes, the sound ones waited 22 s at the median.
 So a run of refusals that a success ends now allows twice as many more, up to 64, for a minute. Calls that end in doubt get no such patience.
+Their median is now 0.02 s. With four in five refused from the first call on, every probe can fail, and that still looks like an outage.
 
 **Cost.** Payloads that differ no longer help commitments that name no destination. A batch of bad ones opens the breaker every few calls until each has been tried once, and sound ones behind it wait for probes meanwhile.
 That test now warms its target up first, since a cold host no longer tries 200 at once.

@@ -153,6 +153,6 @@ func TestMinCallsHoldAfterAWait(t *testing.T) {
 		pass(time.Millisecond)
 		a.save(other, script{Opens: slices.Repeat([]*tesselv1.Promise{{Action: "lift", Data: []byte("slow")}}, 100)})
 		pass(63 * time.Second) // The probe takes a minute.
-		require.GreaterOrEqual(t, a.Stats().Actions, int64(90))
+		require.GreaterOrEqual(t, a.Stats().Actions, int64(99))
 	})
 }

@@ -105,7 +105,7 @@ func (d *destination) gathered() int {
 	if !d.catchUp.on || d.breaker.open {
 		return 0
 	}
-	return min(d.calls()/8, d.used/2)
+	return min((d.calls()-d.limit.least)/8, d.used/2)
 }
 
 // hasRoom reports whether a slot may be taken, besides some that are spoken for.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 var timed = kind.Limits{Timeout: 10 * time.Second}
@@ -165,8 +166,15 @@ func TestATargetWhoseCallsTakeUnevenTimesKeepsUp(t *testing.T) {
 	}
 }
 
-func TestDestinationsBehindOneGatewayStayWithinItsTimeout(t *testing.T) {
-	for _, destinations := range []int{10, 30, 100} {
+func TestDestinationsBehindOneGatewayStayWithinItsTimeout(t *testing.T) { shareGateway(t, 10, 30, 100) }
+
+func TestHundredsOfDestinationsBehindOneGatewayStayWithinItsTimeout(t *testing.T) {
+	knownbug.Expect(t, "calls time out in the gateway")
+	shareGateway(t, 200)
+}
+
+func shareGateway(t *testing.T, counts ...int) {
+	for _, destinations := range counts {
 		t.Run(fmt.Sprint(destinations), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				to := newTarget(1, always(25*time.Millisecond))
@@ -182,7 +190,7 @@ func TestDestinationsBehindOneGatewayStayWithinItsTimeout(t *testing.T) {
 					h.owed.Wait()
 				}
 				t.Logf("%d at once, and the longest call took %v", to.most, to.longest)
-				require.Less(t, to.longest, timed.Timeout)
+				require.Less(t, to.longest, timed.Timeout, "calls time out in the gateway")
 			})
 		})
 	}
