@@ -47,8 +47,13 @@ The same marks replaced a table in the checker of exports. Its format had to ris
 An old server is refused at the handshake. An old guest cannot be, since its own site may go back until that is finished, and messages must pass.
 So a worker or guest that is too old stays linked, counts as having no kinds, and has its runs fenced. That reuses placement as it is.
 
-An old tractor must keep its subject. The leader looks through the subject's pending work before it hands that over, and cuts the inbox before an item
-that has a newer field. Fields that are marked advisory pass, or a note of why a call failed would have kept every old tractor from its subject.
+An old tractor must keep its subject. The leader looks through the subject's pending work before it hands that over.
+Fields that are marked advisory pass, or a note of why a call failed would have kept every old tractor from its subject.
+
+At first the leader also cut the inbox before an item with a newer field. That could never happen: an item's only new field is advisory, and a destination is inside
+a request's opaque data. The real version 4 showed what happens instead. It parks the request for its unknown field, and runs it after its upgrade. That holds up only
+one sender, where the cut would have held up rulings and moves too. So the cut is gone, a test fails if an item gains a field that matters, and the leader adds
+to the parked item what it waits for.
 
 ## The mirror
 

@@ -19,7 +19,6 @@ import (
 var (
 	newerCommitment = schema.ForHost(new(tesselv1.Commitment), version.Previous)
 	newerTimer      = schema.ForHost(new(tesselv1.SetTimer), version.Previous)
-	newerItem       = schema.ForHost(new(tesselv1.InboxItem), version.Previous)
 )
 
 var newerEntry = schema.ForLog(new(tesselv1.Entry), version.Previous)
@@ -31,15 +30,7 @@ func (v *view) newerThanPrevious(h *head) (newer protoreflect.FullName) {
 	}
 	v.commitments.unsettled(h, func(row *commitment.Record) bool { return none(newerCommitment.Newer(pb.Encode(row.Commitment))) })
 	v.timers(h, func(set *tesselv1.SetTimer) bool { return none(newerTimer.Newer(pb.Encode(set))) })
-	v.scanUnder(inboxTable.of(h.subject), func(_, item []byte) bool { return none(newerItem.Newer(item)) })
 	return newer
-}
-
-// WithholdNewer ends an inbox before the first item that the last release would misread.
-func WithholdNewer(inbox *pb.Inbox) {
-	if i := slices.IndexFunc(inbox.GetItems(), func(item *tesselv1.InboxItem) bool { return newerItem.Newer(pb.Encode(item)) != "" }); i >= 0 {
-		inbox.Items, inbox.More = inbox.Items[:i], false
-	}
 }
 
 // ListOnly returns a tractor's upload that has newer fields in a form that the last format takes, or else the command as it is.

@@ -28,12 +28,8 @@ func TestALeaderScreensOutANewerFieldInsideAnEntry(t *testing.T) {
 	require.NotNil(t, listed.GetUpload().Forbidden, "what was changed must never be saved")
 }
 
-// Version 5 gives items only fields that may be ignored, so this takes version 3 for the last release.
-func TestAnInboxEndsBeforeAnItemThatItsTractorWouldMisread(t *testing.T) {
-	defer func(was *schema.Screen) { newerItem = was }(newerItem)
-	newerItem = schema.ForHost(new(tesselv1.InboxItem), 3)
-	inbox := &pb.Inbox{More: true, Items: []*tesselv1.InboxItem{{Sequence: 1}, {Sequence: 2, EchoUntilUnixMs: 1}, {Sequence: 3}}}
-	WithholdNewer(inbox)
-	require.Len(t, inbox.Items, 1)
-	require.False(t, inbox.More, "or the tractor would ask again without pause")
+// Nothing screens an inbox. A field that fails this needs its items kept from such a tractor.
+func TestATractorOfTheLastReleaseCanReadEveryInboxItem(t *testing.T) {
+	require.Nil(t, schema.ForHost(new(tesselv1.InboxItem), version.Previous))
+	require.NotNil(t, schema.ForHost(new(tesselv1.InboxItem), 3), "version 4 added such fields")
 }

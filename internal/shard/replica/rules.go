@@ -3,12 +3,15 @@ package replica
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -87,10 +90,27 @@ func (r *Replica) needsNewer(id string, tractor uint32) string {
 	return fmt.Sprintf("it runs version %d of Tessel, and the subject has work that needs version %d (%s)", tractor, version.Current, needs.Newer)
 }
 
-// fitToTractor keeps from a tractor of the last release what it would misread.
+// explainParked says what a log's item waits for if its tractor, of the last release, cannot know that.
+func (r *Replica) explainParked(id string, failure *tesselv1.Refusal) {
+	// That release words it so for both forms of an append.
+	if !refusal.Is(failure, refusal.Invalid) || !strings.Contains(failure.Reason, "unknown field") {
+		return
+	}
+	parsed, _ := subject.Parse(id)
+	authority, _ := r.state.Authority(id) // A failure of the store is reported by the store.
+	if host := authority.GetHolder().GetHost(); parsed.Kind == subject.LogKind && host.IsTractor() && host.Version == version.Previous {
+		failure.Reason += fmt.Sprintf("; the tractor %s runs version %d of Tessel, and a field of version %d waits until that is upgraded or taken over",
+			host.Name, host.Version, version.Current)
+	}
+}
+
+// fitToTractor keeps from a tractor of the last release what it would misread, and explains what it has parked.
 func (r *Replica) fitToTractor(q *pb.Query, answer *pb.Answer) *pb.Answer {
-	if s := answer.GetStanding(); s.GetAuthority().GetHolder().GetHost().GetVersion() == version.Previous {
-		shard.WithholdNewer(s.Inbox)
+	for _, p := range answer.GetParked().GetParked() {
+		r.explainParked(p.Subject, p.Failure)
+	}
+	for _, p := range answer.GetDescription().GetParked() {
+		r.explainParked(answer.GetDescription().Subject, p.Failure)
 	}
 	if answer.GetBase() != nil {
 		if why := r.needsNewer(q.GetBase().Subject, q.GetBase().Version); why != "" {
