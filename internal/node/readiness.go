@@ -34,10 +34,10 @@ func (n *lifetime) ready() error {
 	switch caughtUp := n.readiness.caughtUp.Load(); {
 	case !hearsLeader(view) && (!caughtUp || n.readiness.leaderless.Load()):
 		return refusal.New(refusal.Unavailable, "this server hears no shard's leader")
-	case view.Heard[n.cfg.Name].Draining:
-		return refusal.New(refusal.Unavailable, "this server is draining")
 	case !caughtUp:
 		return refusal.New(refusal.Unavailable, "this server is catching up")
+	case view.Heard[n.cfg.Name].Draining: // Last, since a rolling update goes on at these words.
+		return refusal.New(refusal.Unavailable, "this server is draining")
 	}
 	return nil
 }

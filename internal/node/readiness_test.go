@@ -52,6 +52,31 @@ func TestAServerIsReadyOnlyOnceItHasCaughtUp(t *testing.T) {
 	})
 }
 
+func TestADrainedServerSaysSoOnlyOnceItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = func(cfg *node.Config) { cfg.LogBudget, cfg.CopyRate = 64<<10, 16<<10 }
+		c := s.Found().Client()
+		_, err := c.Admin().DrainServer(t.Context(), &tesselv1.ServerRequest{Server: "s3"})
+		require.NoError(t, err)
+		s.Kill("s3")
+		delete(s.Disks, "s3")
+		for i := range 40 {
+			_, err := c.Send(t.Context(), nodetest.Append("s/log/"+strings.Repeat("a", i+1), "e"))
+			require.NoError(t, err)
+		}
+		s.Start("s3")
+		require.Eventually(t, func() bool {
+			_, why := get(t, s, "http://s3:2/readyz")
+			return strings.Contains(why, "this server is draining")
+		}, time.Minute, 10*time.Millisecond)
+		status, err := c.Admin().GetSite(t.Context(), new(tesselv1.GetSiteRequest))
+		require.NoError(t, err)
+		require.Empty(t, status.Problems)
+	})
+}
+
 func TestAServersDeathMakesNoOtherUnready(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
