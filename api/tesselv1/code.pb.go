@@ -230,11 +230,13 @@ func (x *Form) GetAction() bool {
 
 // CodeInUse is a program, and the hosts that run it.
 type CodeInUse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          *Code                  `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
-	Servers       []string               `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
-	Workers       []string               `protobuf:"bytes,3,rep,name=workers,proto3" json:"workers,omitempty"`
-	Tractors      []string               `protobuf:"bytes,4,rep,name=tractors,proto3" json:"tractors,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Code     *Code                  `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Servers  []string               `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
+	Workers  []string               `protobuf:"bytes,3,rep,name=workers,proto3" json:"workers,omitempty"`
+	Tractors []string               `protobuf:"bytes,4,rep,name=tractors,proto3" json:"tractors,omitempty"`
+	// Those of the workers that are servers of other sites.
+	Guests        []string `protobuf:"bytes,5,rep,name=guests,proto3" json:"guests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +295,13 @@ func (x *CodeInUse) GetWorkers() []string {
 func (x *CodeInUse) GetTractors() []string {
 	if x != nil {
 		return x.Tractors
+	}
+	return nil
+}
+
+func (x *CodeInUse) GetGuests() []string {
+	if x != nil {
+		return x.Guests
 	}
 	return nil
 }
@@ -395,12 +404,13 @@ const file_tessel_v1_code_proto_rawDesc = "" +
 	"\x04Form\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x16\n" +
-	"\x06action\x18\x03 \x01(\bR\x06action\"\x80\x01\n" +
+	"\x06action\x18\x03 \x01(\bR\x06action\"\x9e\x01\n" +
 	"\tCodeInUse\x12#\n" +
 	"\x04code\x18\x01 \x01(\v2\x0f.tessel.v1.CodeR\x04code\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +
 	"\aworkers\x18\x03 \x03(\tR\aworkers\x12\x1a\n" +
-	"\btractors\x18\x04 \x03(\tR\btractors\"\x8b\x01\n" +
+	"\btractors\x18\x04 \x03(\tR\btractors\x12\x1c\n" +
+	"\x06guests\x18\x05 \x03(\tB\x04\xf8\xf3(\x05R\x06guests\"\x8b\x01\n" +
 	"\n" +
 	"Unreadable\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1a\n" +

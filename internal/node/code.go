@@ -63,6 +63,9 @@ func codeInUse(view *membership.View, tractors map[string]*tesselv1.Code) (group
 		case len(member.Kinds) > 0:
 			group := groupOf(member.Code)
 			group.Workers = append(group.Workers, name)
+			if member.Guest {
+				group.Guests = append(group.Guests, name)
+			}
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(tractors)) {

@@ -210,6 +210,8 @@ func TestSitesWithWorkersGuestsAndTractorsUpgradeAsTheManualSays(t *testing.T) {
 		if round == 0 {
 			s.requireBlocked("the worker yard-worker runs version 4")
 			s.requireBlocked("the guest quay.q1 runs version 4")
+			s.awaitOutput("guests (3): quay.q1, quay.q2, quay.q3", "upgrade", "status")
+			s.awaitOutput("workers (1): yard-worker\n", "upgrade", "status")
 		}
 		s.replace(build, slices.Concat(quayServers, []string{workers["yard"], workers["quay"]})...)
 

@@ -3,6 +3,7 @@ package render
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -17,7 +18,7 @@ func Code(status *tesselv1.SiteStatus) string {
 	var lines []string
 	for _, use := range status.Code {
 		lines = append(lines, program(use.Code))
-		for _, line := range hostsByClass([3][]string{use.Servers, use.Workers, use.Tractors}) {
+		for _, line := range hostsByClass(use) {
 			lines = append(lines, "  "+line)
 		}
 		for _, code := range use.Code.GetKinds() {
@@ -37,10 +38,11 @@ func Code(status *tesselv1.SiteStatus) string {
 	return strings.Join(lines, "\n")
 }
 
-func hostsByClass(classes [3][]string) (lines []string) {
-	for i, hosts := range classes {
+func hostsByClass(use *tesselv1.CodeInUse) (lines []string) {
+	workers := slices.DeleteFunc(slices.Clone(use.Workers), func(name string) bool { return slices.Contains(use.Guests, name) })
+	for i, hosts := range [][]string{use.Servers, workers, use.Guests, use.Tractors} {
 		if len(hosts) > 0 {
-			lines = append(lines, fmt.Sprintf("%s (%d): %s", [...]string{"servers", "workers", "tractors"}[i], len(hosts), someOf(hosts)))
+			lines = append(lines, fmt.Sprintf("%s (%d): %s", [...]string{"servers", "workers", "guests", "tractors"}[i], len(hosts), someOf(hosts)))
 		}
 	}
 	return lines

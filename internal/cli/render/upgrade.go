@@ -1,10 +1,13 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 )
@@ -15,10 +18,11 @@ func Upgrade(status *tesselv1.SiteStatus) string {
 	u := status.Upgrade
 	s.add("site", Text(status.Site))
 	s.add("upgrade", upgradeState(u))
-	byVersion := map[uint32][3][]string{}
+	byVersion := map[uint32]*tesselv1.CodeInUse{}
 	for _, use := range status.Code {
-		hosts := byVersion[use.Code.GetVersion()]
-		byVersion[use.Code.GetVersion()] = [3][]string{append(hosts[0], use.Servers...), append(hosts[1], use.Workers...), append(hosts[2], use.Tractors...)}
+		runs := use.Code.GetVersion()
+		byVersion[runs] = cmp.Or(byVersion[runs], new(tesselv1.CodeInUse))
+		proto.Merge(byVersion[runs], use)
 	}
 	for _, version := range slices.Sorted(maps.Keys(byVersion)) {
 		title := fmt.Sprint("version ", version)

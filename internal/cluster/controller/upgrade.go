@@ -69,15 +69,22 @@ func blockers(m *pb.SiteMap, view *membership.View, missing []string) (list []st
 			list = append(list, older(member.Role(), name, runs))
 		}
 	}
-	var unreported []uint32
+	var unreported, crowded []uint32
 	for shard := range uint32(view.Shards()) {
 		leader := view.Heard[view.Leaders[shard].Link.Name]
-		switch report := leader.GetUpgrades()[shard]; {
-		case report.GetOldTractor() != "":
-			list = append(list, fmt.Sprintf("the tractor %s holds its subject, and is older than version %d", report.OldTractor, version.WithTractors.Oldest))
-		case report == nil && (leader.Presence == nil || leader.GetCode().GetVersion() >= version.Current):
+		report := leader.GetUpgrades()[shard]
+		for _, name := range report.GetOldTractors() {
+			list = append(list, fmt.Sprintf("the tractor %s holds its subject, and is older than version %d", name, version.WithTractors.Oldest))
+		}
+		if report.GetMoreOldTractors() {
+			crowded = append(crowded, shard)
+		}
+		if report == nil && (leader.Presence == nil || leader.GetCode().GetVersion() >= version.Current) {
 			unreported = append(unreported, shard)
 		}
+	}
+	if crowded != nil {
+		list = append(list, placement.ShardList(crowded)+": more such tractors hold subjects; see tessel host list")
 	}
 	if unreported != nil {
 		list = append(list, placement.ShardList(unreported)+": no leader has said which tractors hold subjects")

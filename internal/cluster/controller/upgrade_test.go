@@ -28,13 +28,23 @@ func TestWhatBlocksAFinish(t *testing.T) {
 		"the server b runs version 4":                                   func(v *membership.View) { v.Heard["b"].Code.Version = 4 },
 		"the worker w runs version 4":                                   func(v *membership.View) { v.Heard["w"].Code.Version = 4 },
 		"the guest quay.q runs version 4":                               func(v *membership.View) { v.Heard["quay.q"].Code.Version = 4 },
-		"the tractor t1 holds its subject, and is older than version 4": func(v *membership.View) { v.Heard["a"].Upgrades[0].OldTractor = "t1" },
+		"the tractor t1 holds its subject, and is older than version 4": func(v *membership.View) { v.Heard["a"].Upgrades[0].OldTractors = []string{"t1"} },
 		"shard 0: no leader has said which tractors hold subjects":      func(v *membership.View) { v.Leaders[0] = membership.Leader{} },
 	} {
 		m, view := upgradedSite()
 		spoil(view)
 		require.Equal(t, []string{want}, blockers(m, view, nil))
 	}
+}
+
+func TestAShardsOldTractorsAreAllAccountedFor(t *testing.T) {
+	m, view := upgradedSite()
+	view.Heard["a"].Upgrades[0] = &pb.ShardUpgrade{OldTractors: []string{"t1", "t2"}, MoreOldTractors: true}
+	require.Equal(t, []string{
+		"the tractor t1 holds its subject, and is older than version 4",
+		"the tractor t2 holds its subject, and is older than version 4",
+		"shard 0: more such tractors hold subjects; see tessel host list",
+	}, blockers(m, view, nil))
 }
 
 func TestAFormatBecomesActiveOnlyOnceEveryShardHasIt(t *testing.T) {

@@ -589,10 +589,11 @@ type ShardUpgrade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest that the shard has applied.
 	Format uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	// One that holds a subject, and is too old to be served.
-	OldTractor    string `protobuf:"bytes,2,opt,name=old_tractor,json=oldTractor,proto3" json:"old_tractor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The first few that hold subjects, and are too old to be served.
+	OldTractors     []string `protobuf:"bytes,2,rep,name=old_tractors,json=oldTractors,proto3" json:"old_tractors,omitempty"`
+	MoreOldTractors bool     `protobuf:"varint,3,opt,name=more_old_tractors,json=moreOldTractors,proto3" json:"more_old_tractors,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardUpgrade) Reset() {
@@ -632,11 +633,18 @@ func (x *ShardUpgrade) GetFormat() uint32 {
 	return 0
 }
 
-func (x *ShardUpgrade) GetOldTractor() string {
+func (x *ShardUpgrade) GetOldTractors() []string {
 	if x != nil {
-		return x.OldTractor
+		return x.OldTractors
 	}
-	return ""
+	return nil
+}
+
+func (x *ShardUpgrade) GetMoreOldTractors() bool {
+	if x != nil {
+		return x.MoreOldTractors
+	}
+	return false
 }
 
 // Ask goes to a shard's leader.
@@ -1536,11 +1544,11 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\bcommands\x18\x03 \x03(\tR\bcommands:\x04\xf8\xf3(\x05\"I\n" +
 	"\x06Expiry\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12!\n" +
-	"\funix_seconds\x18\x02 \x01(\x03R\vunixSeconds:\x04\xf8\xf3(\x05\"M\n" +
+	"\funix_seconds\x18\x02 \x01(\x03R\vunixSeconds:\x04\xf8\xf3(\x05\"{\n" +
 	"\fShardUpgrade\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1f\n" +
-	"\vold_tractor\x18\x02 \x01(\tR\n" +
-	"oldTractor:\x04\xf8\xf3(\x05\"~\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12!\n" +
+	"\fold_tractors\x18\x02 \x03(\tR\voldTractors\x12*\n" +
+	"\x11more_old_tractors\x18\x03 \x01(\bR\x0fmoreOldTractors:\x04\xf8\xf3(\x05\"~\n" +
 	"\x03Ask\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12\x1a\n" +
 	"\bcommands\x18\x02 \x03(\fR\bcommands\x12+\n" +

@@ -238,7 +238,12 @@ func (m *ShardUpgrade) CloneVT() *ShardUpgrade {
 	}
 	r := new(ShardUpgrade)
 	r.Format = m.Format
-	r.OldTractor = m.OldTractor
+	r.MoreOldTractors = m.MoreOldTractors
+	if rhs := m.OldTractors; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OldTractors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1280,12 +1285,24 @@ func (m *ShardUpgrade) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.OldTractor) > 0 {
-		i -= len(m.OldTractor)
-		copy(dAtA[i:], m.OldTractor)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OldTractor)))
+	if m.MoreOldTractors {
 		i--
-		dAtA[i] = 0x12
+		if m.MoreOldTractors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.OldTractors) > 0 {
+		for iNdEx := len(m.OldTractors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OldTractors[iNdEx])
+			copy(dAtA[i:], m.OldTractors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OldTractors[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
 	}
 	if m.Format != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Format))
@@ -2436,9 +2453,14 @@ func (m *ShardUpgrade) SizeVT() (n int) {
 	if m.Format != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Format))
 	}
-	l = len(m.OldTractor)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.OldTractors) > 0 {
+		for _, s := range m.OldTractors {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.MoreOldTractors {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4926,7 +4948,7 @@ func (m *ShardUpgrade) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OldTractor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OldTractors", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -4954,8 +4976,28 @@ func (m *ShardUpgrade) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.OldTractor = string(dAtA[iNdEx:postIndex])
+			m.OldTractors = append(m.OldTractors, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoreOldTractors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MoreOldTractors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9390,7 +9432,7 @@ func (m *ShardUpgrade) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OldTractor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OldTractors", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -9422,8 +9464,28 @@ func (m *ShardUpgrade) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.OldTractor = stringValue
+			m.OldTractors = append(m.OldTractors, stringValue)
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoreOldTractors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MoreOldTractors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

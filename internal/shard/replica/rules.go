@@ -17,7 +17,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
-const upgradeRecheck = 200 * time.Millisecond
+const (
+	upgradeRecheck = 200 * time.Millisecond
+	// namedOldTractors keeps a leader's presence small.
+	namedOldTractors = 10
+)
 
 // rulesToWrite is the format of a leader's batches. Every process that can link to it knows its oldest version,
 // and what was applied was agreed before. It goes further only on the site's word.
@@ -45,7 +49,8 @@ func (r *Replica) raiseRules(ctx context.Context, t *tenure) {
 		if t.format.Load() == version.Current && r.state.Rules() < version.Current {
 			r.saveQueued(ctx, t) // An idle shard must have a batch too.
 		}
-		r.reportUpgrade(&pb.ShardUpgrade{Format: r.state.Rules(), OldTractor: r.oldTractor()})
+		old, more := r.oldTractors()
+		r.reportUpgrade(&pb.ShardUpgrade{Format: r.state.Rules(), OldTractors: old, MoreOldTractors: more})
 		if !syncx.Sleep(ctx, upgradeRecheck) {
 			return
 		}
@@ -66,16 +71,19 @@ func (r *Replica) reportUpgrade(report *pb.ShardUpgrade) {
 	})
 }
 
-// oldTractor names one that holds a subject and is too old to be served, if there is one.
-func (r *Replica) oldTractor() string {
+// oldTractors names the first that hold subjects and are too old to be served.
+func (r *Replica) oldTractors() (names []string, more bool) {
 	for _, run := range r.state.Runs() {
 		if run.Host.IsTractor() && version.TooOld(version.Of(run.Host.Version)) {
 			if held := r.state.Query(&pb.Query{Query: &pb.Query_Held{Held: &pb.ListHeld{Run: run.Id}}}).GetHeld(); held == nil || len(held.Subjects) > 0 {
-				return run.Host.Name
+				if len(names) == namedOldTractors {
+					return names, true
+				}
+				names = append(names, run.Host.Name)
 			}
 		}
 	}
-	return ""
+	return names, false
 }
 
 // needsNewer says why a tractor of some version would misread a subject's pending work, or returns "".
