@@ -223,15 +223,7 @@ func parkNewerWork(t *testing.T, old release) {
 	}
 	require.Zero(t, calls.Load())
 
-	s.deploy(currentTessel(t), "logger")
+	s.deploy(stock, "logger")
 	s.await("both have run", func() bool { return calls.Load() == 2 && strings.Count(parked(), subject) == 1 })
 	require.NotContains(t, parked(), waits)
-}
-
-// currentTessel builds this release's stock program.
-func currentTessel(t *testing.T) string {
-	program := filepath.Join(t.TempDir(), "tessel")
-	out, err := exec.Command("go", "build", "-o", program, "../../cmd/tessel").CombinedOutput()
-	require.NoError(t, err, "%s", out)
-	return program
 }

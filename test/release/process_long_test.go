@@ -29,6 +29,9 @@ import (
 
 const firstRelease, lastRelease = "09dcc66", "6b0192b"
 
+// stock names this release's tessel program as a host's build.
+const stock = "stock"
+
 // TestMain lets the test binary play a host. A file beside the host's config names its build, or another program to become.
 func TestMain(m *testing.M) {
 	if len(os.Args) != 4 || os.Args[2] != "--config" {
@@ -41,6 +44,8 @@ func TestMain(m *testing.M) {
 	}
 	if build, ours := builds[string(runs)]; ours {
 		err = build.Run(os.Args[1:])
+	} else if string(runs) == stock {
+		os.Exit(cli.Run(context.Background(), os.Args[1:], nil, os.Stdout, os.Stderr))
 	} else {
 		err = syscall.Exec(string(runs), os.Args, os.Environ())
 	}
