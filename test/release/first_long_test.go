@@ -68,6 +68,7 @@ func upgradeUnderOldTractors(t *testing.T, version int, old release) {
 	require.Regexp(t, fmt.Sprintf(`too old.*: gone \(version %d\), t1 \(version %[1]d\)`, version), warnings())
 	require.Contains(t, s.tessel("", "host", "list"), fmt.Sprint("refused until it is upgraded from version ", version))
 
+	s.await("both block the finish", func() bool { return strings.Count(s.tessel("", "upgrade", "status"), "holds its subject") == 2 })
 	s.tessel("", "subject", "takeover", id("gone"), "--reason", "it is scrapped")
 	s.hosts["t1"].Kill()
 	s.start("1", "t1")
