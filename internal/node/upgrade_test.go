@@ -20,10 +20,10 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 )
 
-func inUnfinishedSite(t *testing.T, founders int, test func(*testing.T, *nodetest.Site)) {
+func inUnfinishedSite(t *testing.T, test func(*testing.T, *nodetest.Site)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		test(t, nodetest.NewSite(t, nodetest.NewNetwork(1), "s", founders).Unfinished().Found())
+		test(t, nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3).Unfinished().Found())
 	})
 }
 
@@ -51,7 +51,7 @@ func TestANewSiteStartsAtTheCurrentFormat(t *testing.T) {
 }
 
 func TestASiteKeepsItsFormatUntilAnOperatorFinishes(t *testing.T) {
-	inUnfinishedSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+	inUnfinishedSite(t, func(t *testing.T, s *nodetest.Site) {
 		load := s.StartLoad(12, 20*time.Millisecond)
 		s.Kill("s3")
 		awaitProblem(s, "s3 is silent")
@@ -77,7 +77,7 @@ func TestASiteKeepsItsFormatUntilAnOperatorFinishes(t *testing.T) {
 func TestAFinishSurvivesAPowerCutAtAnyPoint(t *testing.T) {
 	for _, after := range []time.Duration{0, 1, 2, 3, 4, 6, 10, 100, 210, 300, 500} {
 		t.Run(fmt.Sprint(after*time.Millisecond), func(t *testing.T) {
-			inUnfinishedSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+			inUnfinishedSite(t, func(t *testing.T, s *nodetest.Site) {
 				load, admin := s.StartLoad(3, 50*time.Millisecond), s.Client().Admin()
 				time.Sleep(time.Second)
 				ctx, cancel := context.WithTimeout(t.Context(), after*time.Millisecond+time.Second)
@@ -105,7 +105,7 @@ func TestAFinishSurvivesAPowerCutAtAnyPoint(t *testing.T) {
 }
 
 func TestARestoreKeepsItsBackupsFormat(t *testing.T) {
-	inUnfinishedSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+	inUnfinishedSite(t, func(t *testing.T, s *nodetest.Site) {
 		s.StartLoad(6, time.Second).Verify()
 		before := s.Backup()
 		s.Finish()
@@ -119,7 +119,7 @@ func TestARestoreKeepsItsBackupsFormat(t *testing.T) {
 }
 
 func TestAnUpgradeIsFinishedOverHTTP(t *testing.T) {
-	inUnfinishedSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+	inUnfinishedSite(t, func(t *testing.T, s *nodetest.Site) {
 		_, site := get(t, s, "http://s1:2/v1/site")
 		require.Regexp(t, `"upgrade":\s*{\s*"format":\s*4,\s*"version":\s*5,\s*"waiting"`, site)
 		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
