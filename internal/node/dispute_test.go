@@ -48,6 +48,14 @@ func watchForStray(t *testing.T, s *nodetest.Site, span time.Duration) {
 	}
 }
 
+// savedLoad returns a load that has ended. A shard in dispute answers no reads, so it is verified again once that is over.
+func savedLoad(s *nodetest.Site) *nodetest.Load {
+	load := s.StartLoad(18, 50*time.Millisecond)
+	time.Sleep(time.Second)
+	load.Verify()
+	return load
+}
+
 // copyWrongReplica has s1 rebuilt from s2, which has a stray request and the longest log.
 func copyWrongReplica(t *testing.T, s *nodetest.Site, format uint32) {
 	s.Kill("s3")
@@ -119,6 +127,7 @@ func TestAWrongReplicaThatWasCopiedGivesNoWrongAnswer(t *testing.T) {
 // The trails agree, so only the slice that has the row shows anything.
 func TestADisputeOutlastsRestartsAFreshCopyAndTheDeathOfItsOtherSide(t *testing.T) {
 	inIdleTrimmedSite(t, func(t *testing.T, s *nodetest.Site) {
+		load := savedLoad(s)
 		copyWrongReplica(t, s, noTrail)
 		began := time.Now()
 		awaitDispute(s)
@@ -131,11 +140,17 @@ func TestADisputeOutlastsRestartsAFreshCopyAndTheDeathOfItsOtherSide(t *testing.
 		requireStoppedAndKept(t, s)
 		s.Kill("s3")
 		requireStoppedAndKept(t, s)
+
+		require.NoError(t, s.Disks["s3"].RemoveAll("/data"))
+		s.Start("s3")
+		awaitEndOfDispute(s)
+		load.Verify()
 	})
 }
 
 func TestNoCopyReplacesADisputedReplicaUntilAnOperatorGivesItUp(t *testing.T) {
 	inIdleTrimmedSite(t, func(t *testing.T, s *nodetest.Site) {
+		load := savedLoad(s)
 		copyWrongReplica(t, s, shard.BatchFormat)
 		awaitDispute(s)
 		time.Sleep(time.Second)
@@ -149,6 +164,7 @@ func TestNoCopyReplacesADisputedReplicaUntilAnOperatorGivesItUp(t *testing.T) {
 		awaitEndOfDispute(s)
 		saveInShardZero(t, s)
 		require.True(t, strayIsKnown(t, s.Client().API()), "the operator chose that side")
+		load.Verify()
 	})
 }
 
