@@ -102,6 +102,10 @@ func keepOnly(t *testing.T, s *nodetest.Site, kept string) {
 	others := slices.DeleteFunc(s.Servers(), func(name string) bool { return name == kept })
 	s.Kill(others...)
 	require.True(t, abandonShardZero(t, s, others...).Forced)
+	saveInShardZero(t, s)
+	time.Sleep(time.Second)
+	status := awaitProblem(s, "1 of 3 copies")
+	require.NotContains(t, strings.Join(status.Problems, "; "), disputed, "the shard saves")
 	for _, server := range others {
 		require.NoError(t, s.Disks[server].RemoveAll("/data"))
 	}

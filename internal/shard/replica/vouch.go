@@ -47,6 +47,9 @@ func (r *Replica) mayLead(term uint64) bool {
 		}
 	}
 	if len(r.group.Status().Voters) < 2 {
+		if !begun && r.Dispute(r.shard) != nil { // Its rivals were abandoned, so the next comparison ends it.
+			c.due.CompareAndSwap(nil, new(pb.Slice))
+		}
 		return true
 	}
 	if begun {
