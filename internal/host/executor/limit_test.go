@@ -102,12 +102,12 @@ func TestMaxCallsCapsAQuickTarget(t *testing.T) {
 
 func TestATargetThatHangsGetsFewMoreCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		hangs := time.Now().Add(10 * time.Second)
+		stops := time.Now().Add(10 * time.Second)
 		to := newTarget(5000, func() time.Duration {
-			if time.Now().Before(hangs) {
+			if time.Now().Before(stops) {
 				return time.Millisecond
 			}
-			return max(time.Until(hangs.Add(timed.Timeout)), time.Millisecond)
+			return max(time.Until(stops.Add(timed.Timeout))-1, time.Millisecond)
 		})
 		h := newHost(t, to, timed)
 		for range 1900 {
@@ -218,5 +218,59 @@ func TestAnUnfairQueueIsNotTakenForUnevenCalls(t *testing.T) {
 		to.unfair = true
 		drain(t, to, timed, 1, 3000, 0)
 		require.Less(t, to.most, 200)
+	})
+}
+
+// requireKeepsUp owes 15 calls a second to a target that has no queue, for 90 s.
+func requireKeepsUp(t *testing.T, takes func(since time.Duration) time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		to := newTarget(5000, func() time.Duration { return takes(time.Since(began)) })
+		h, behind := newHost(t, to, timed), 0
+		for second := range 90 {
+			h.owe(15, 1)
+			time.Sleep(time.Second)
+			to.mu.Lock()
+			behind = max(behind, 15*(second+1)-to.done-to.underWay)
+			to.mu.Unlock()
+		}
+		h.owed.Wait()
+		require.Less(t, behind, 15*15, "calls wait for a target that has room")
+	})
+}
+
+func TestATargetThatBecomesSlowerKeepsUp(t *testing.T) {
+	knownbug.Expect(t, "calls wait for a target that has room")
+	requireKeepsUp(t, func(since time.Duration) time.Duration {
+		if since < 15*time.Second {
+			return 20 * time.Millisecond
+		}
+		return 3 * time.Second
+	})
+}
+
+func TestASlowTargetThatSometimesHangsKeepsUp(t *testing.T) {
+	knownbug.Expect(t, "calls wait for a target that has room")
+	calls := 0
+	requireKeepsUp(t, func(time.Duration) time.Duration {
+		if calls++; calls%10 == 0 {
+			return hangs
+		}
+		return time.Second
+	})
+}
+
+func TestQuickAnswersDoNotHideAQueue(t *testing.T) {
+	knownbug.Expect(t, "calls time out in the queue")
+	synctest.Test(t, func(t *testing.T) {
+		calls := 0
+		to := newTarget(1, func() time.Duration {
+			if calls++; calls%5 == 0 {
+				return 400 * time.Millisecond
+			}
+			return 0
+		})
+		drain(t, to, timed, 1, 1000, 0)
+		require.Less(t, to.longest, timed.Timeout, "calls time out in the queue")
 	})
 }

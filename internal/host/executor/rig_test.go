@@ -16,6 +16,9 @@ import (
 
 const saveTakes = 2 * time.Millisecond
 
+// A call that takes this long gets no answer, and one that takes no time needs no worker.
+const hangs = 10 * time.Second
+
 // target has some workers, and queues the calls that find none free.
 type target struct {
 	workers chan struct{}
@@ -40,16 +43,25 @@ func (to *target) do(context.Context, *tesselv1.Commitment) kind.Result {
 	to.most = max(to.most, to.underWay)
 	takes := to.takes()
 	to.mu.Unlock()
+	if takes > 0 {
+		to.work(takes)
+	}
+	to.mu.Lock()
+	defer to.mu.Unlock()
+	to.underWay, to.done, to.longest = to.underWay-1, to.done+1, max(to.longest, time.Since(began))
+	if takes == hangs {
+		return kind.Result{}
+	}
+	return kind.Result{Ending: kind.Done}
+}
+
+func (to *target) work(takes time.Duration) {
 	for to.unfair && len(to.workers) == cap(to.workers) {
 		time.Sleep(takes) // Whoever looks next takes a worker that falls free.
 	}
 	to.workers <- struct{}{}
 	time.Sleep(takes)
 	<-to.workers
-	to.mu.Lock()
-	defer to.mu.Unlock()
-	to.underWay, to.done, to.longest = to.underWay-1, to.done+1, max(to.longest, time.Since(began))
-	return kind.Result{Ending: kind.Done}
 }
 
 // host is an executor with one action, whose subjects only owe.
