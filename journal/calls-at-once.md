@@ -62,6 +62,20 @@ On fake time, with a fair queue, the longest call is then 7.8 s where it was 63.
 **This is not cured.** Three hosts' first calls to 100 destinations are 7.5 s of that gateway's work. A limit for the whole target would cure it, but until something answers, a gateway's queue and cranes that hang look alike,
 so hung ones would hold up a sound one. That was not built. Such a target should name no destinations, or fewer.
 
+## What is still misjudged
+
+Further runs on real processes found three targets, and each has a test that is expected to fail. The first two are worse than in version 4, and `min_calls` is their remedy.
+
+| Target, with a timeout of 10 s | Now | Version 4 |
+| --- | --- | --- |
+| No queue; at 15 a second, calls go from 20 ms to 3 s | Waits reach 63 s | 0.3 s |
+| No queue; calls take 1 s, and a tenth hang | Waits reach 88 s | 6 to 16 s |
+| Four calls in five are answered at once, and the fifth queues at one crane | 170 of 195 lifts in doubt | The same |
+
+The limit had by then gained a rule for each counter-example, so a replacement was tried: "Try a limit of as many calls as were lately answered". It counts the answers of the last half of the timeout, and has no usual time.
+On fake time it cured the first two, and not the third. But a target that queues then holds five seconds of work: the longest call was 5.8 s in place of about 1, 10.1 s with 20 hosts, and 33 s in an unfair queue.
+That turns waits into doubts, which need a person, so it was not kept. It is far simpler, and with a shorter span that a target's own quickest calls lengthen it may yet be the better start.
+
 ## Calls that do not end
 
 A call that hangs and one that lasts an hour by nature look alike. A limit that only answers can raise would let 16 long calls hold up the rest, which was the fault of [the old window](bugs/two-slow-calls-fill-an-old-window.md).

@@ -40,9 +40,8 @@ type limit struct {
 	// Until it is settled, the usual time is the recent one.
 	settled bool
 	// uneven means that its calls were so while few were under way, and so not because of a queue.
-	uneven  bool
-	quick   quickShare
-	answers []time.Duration
+	uneven bool
+	quick  quickShare
 	// recent is the average time of a call, and beside the average number under way.
 	recent time.Duration
 	beside float64
@@ -135,16 +134,6 @@ func (l *limit) add(c *Call, all *crowd, beside float64) {
 		l.inTurn, l.newest = l.inTurn+time.Duration(float64(took-l.inTurn)/min(samples, round)), began
 	}
 	l.learn(beside, needed)
-	if l.timeout > 0 {
-		if took < l.timeout {
-			l.answers = append(l.answers, now)
-		}
-		for len(l.answers) > 0 && now-l.answers[0] > l.ceiling() {
-			l.answers = l.answers[1:]
-		}
-		l.calls = min(max(len(l.answers), l.first), l.most)
-		return
-	}
 	allowed := l.allowed()
 	growth := min(float64(allowed)/float64(max(l.pace(), 1)), float64(l.ceiling())/float64(max(l.recent, 1)))
 	if l.quick.most && l.recent > slack/2 {
