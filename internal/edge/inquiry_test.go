@@ -57,7 +57,9 @@ func TestATractorMakesNoCheckWhileAServerIsAtWork(t *testing.T) {
 
 func TestATractorStartsNothingWhoseCancelWasSavedWhileItWasOffline(t *testing.T) {
 	inYard(t, 74, func(t *testing.T, y *yard) {
-		tr := y.tractor("t1")
+		hosted := y.kinds()[0]
+		hosted.Limits["crane"] = kind.Limits{MinCalls: 256}
+		tr := y.park("t1").startWith(hosted).awaitHolding()
 		// A subject has so many actions under way at most, so the last waits unreleased.
 		y.crane.set(func() { y.crane.slow["slow"], y.crane.slow["first"] = true, true })
 		calls := slices.Repeat([]*tesselv1.Call{{Target: "crane", Data: []byte("slow")}}, 256)

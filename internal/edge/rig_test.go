@@ -64,7 +64,7 @@ func inYard(t *testing.T, seed uint64, test func(*testing.T, *yard), prepare ...
 
 func (y *yard) kinds() []kind.Hosted {
 	hosted := builtin.Log(map[string]builtin.Target{"crane": {URL: "http://crane.invalid"}}).Hosted()
-	hosted.Performers, hosted.Limits = map[string]kind.Performer{"crane": y.crane}, nil // It has no timeout.
+	hosted.Performers = map[string]kind.Performer{"crane": y.crane}
 	return []kind.Hosted{hosted}
 }
 
