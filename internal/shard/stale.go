@@ -29,8 +29,12 @@ func (v *view) skippedEpochs(h *head) uint64 {
 	if !v.unmarked(h.SubjectRow) {
 		return 0
 	}
-	a := v.abandonment()
-	return a.Forcings + uint64(a.UnixMs-a.SinceUnixMs)/epochMS
+	return skipOf(v.abandonment())
+}
+
+// skipOf includes the earlier abandonments' skips, since the lost steps may be the ones that made those.
+func skipOf(a *pb.AbandonedRow) uint64 {
+	return a.GetEarlierSkip() + a.GetForcings() + uint64(a.GetUnixMs()-a.GetSinceUnixMs())/epochMS
 }
 
 // lastEpoch is the one that a subject's next follows.

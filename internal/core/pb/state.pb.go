@@ -379,7 +379,9 @@ type AbandonedRow struct {
 	SinceUnixMs int64 `protobuf:"varint,2,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
 	UnixMs      int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// While the work that was pending is being marked as echoes: the key to go on from.
-	MarkFrom      []byte `protobuf:"bytes,4,opt,name=mark_from,json=markFrom,proto3" json:"mark_from,omitempty"`
+	MarkFrom []byte `protobuf:"bytes,4,opt,name=mark_from,json=markFrom,proto3" json:"mark_from,omitempty"`
+	// How many epochs the earlier abandonments had a subject skip.
+	EarlierSkip   uint64 `protobuf:"varint,9,opt,name=earlier_skip,json=earlierSkip,proto3" json:"earlier_skip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,13 @@ func (x *AbandonedRow) GetMarkFrom() []byte {
 		return x.MarkFrom
 	}
 	return nil
+}
+
+func (x *AbandonedRow) GetEarlierSkip() uint64 {
+	if x != nil {
+		return x.EarlierSkip
+	}
+	return 0
 }
 
 // Ouster records the takeovers of one epoch.
@@ -1222,12 +1231,13 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\bforcings\x18\xae\x03 \x01(\x04R\bforcings\x12\"\n" +
 	"\tmarked_at\x18\xaf\x03 \x01(\x04B\x04\xf8\xf3(\x05R\bmarkedAt\x12*\n" +
 	"\rstale_through\x18\xb0\x03 \x01(\x04B\x04\xf8\xf3(\x05R\fstaleThroughB\x11\n" +
-	"\x0f_exact_snapshot\"\x8a\x01\n" +
+	"\x0f_exact_snapshot\"\xad\x01\n" +
 	"\fAbandonedRow\x12\x1a\n" +
 	"\bforcings\x18\x01 \x01(\x04R\bforcings\x12\"\n" +
 	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x1b\n" +
-	"\tmark_from\x18\x04 \x01(\fR\bmarkFrom:\x04\xf8\xf3(\x05\"j\n" +
+	"\tmark_from\x18\x04 \x01(\fR\bmarkFrom\x12!\n" +
+	"\fearlier_skip\x18\t \x01(\x04R\vearlierSkip:\x04\xf8\xf3(\x05\"j\n" +
 	"\x06Ouster\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1c\n" +

@@ -101,6 +101,7 @@ func (m *AbandonedRow) CloneVT() *AbandonedRow {
 	r.Forcings = m.Forcings
 	r.SinceUnixMs = m.SinceUnixMs
 	r.UnixMs = m.UnixMs
+	r.EarlierSkip = m.EarlierSkip
 	if rhs := m.MarkFrom; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -679,6 +680,11 @@ func (m *AbandonedRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EarlierSkip != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierSkip))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.MarkFrom) > 0 {
 		i -= len(m.MarkFrom)
@@ -1548,6 +1554,9 @@ func (m *AbandonedRow) SizeVT() (n int) {
 	l = len(m.MarkFrom)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EarlierSkip != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierSkip))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2798,6 +2807,25 @@ func (m *AbandonedRow) UnmarshalVT(dAtA []byte) error {
 				m.MarkFrom = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierSkip", wireType)
+			}
+			m.EarlierSkip = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierSkip |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5382,6 +5410,25 @@ func (m *AbandonedRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MarkFrom = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierSkip", wireType)
+			}
+			m.EarlierSkip = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierSkip |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
