@@ -103,6 +103,7 @@ func (rc *recovery) markFrom(from rowKey) rowKey {
 	}{
 		{parkedTable.key(), rc.parking.echoParked},
 		{retryTable.key().tag(retryAlarm), rc.echoRetriesOf},
+		{unprovenTable.key(), rc.cutUnproven},
 		{pendingTable.key(), rc.echoPendingAshore},
 		{queueTable.key(), rc.outboxes.echoOutbox},
 		{timerTable.key(), rc.schedule.echoTimers},

@@ -11,7 +11,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -239,20 +238,6 @@ func TestARejectedStaleStepIsNoProofThatItsCommitmentNeverStarted(t *testing.T) 
 	r.okForced(st.Takeover(&pb.Takeover{Subject: job, Epoch: 1}))
 	require.True(t, r.forced(again).Listed)
 	require.Nil(t, r.commitment("c"))
-}
-
-// A leader that was cut off has steps in its log that were never saved, while the others used their positions.
-func TestTheMessageOfAnUnsavedStepThatAnAbandonmentKeepsIsNotDropped(t *testing.T) {
-	knownbug.Expect(t, "it is taken for a repeat")
-	lost, survivor, receiver := newSurvivor(t), newSurvivor(t), newSurvivor(t)
-	for command, r := range map[string]*rig{"lost": lost, "kept": survivor} {
-		r.ok(r.begin(job, runA))
-		r.ok(r.step(job, &entry{Messages: []*tesselv1.Message{{To: other, Command: command}}}))
-	}
-	receiver.ok(st.Deliver(lost.fronts()[0]))
-	survivor.abandon()
-	receiver.ok(st.Deliver(survivor.fronts()[0]))
-	require.Equal(t, 2, len(receiver.inbox(other))+len(receiver.Query(&pb.Query{Query: &pb.Query_Parked{Parked: new(tesselv1.ListParkedRequest)}}).GetParked().GetParked()), "it is taken for a repeat")
 }
 
 func TestEpochsAfterAnAbandonmentAreAboveThoseOfItsLostSteps(t *testing.T) {

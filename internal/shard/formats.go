@@ -121,6 +121,8 @@ const (
 	forcingsResend rule = 4
 	// Work that is pending at an abandonment is an echo. Only this rule writes an AbandonedRow, so what goes by that row needs no other test.
 	abandonmentsEcho rule = 5
+	// The messages of steps that an abandonment keeps, and that may never have been saved, are sent as if they came after it.
+	unprovenStepsAreCut rule = 5
 )
 
 // Snapshots and comparisons.

@@ -52,6 +52,8 @@ type applying struct {
 	wallUnixMS     int64
 	term, forcings uint64
 	format         uint32
+	// unproven is as in pb.Batch.
+	unproven bool
 	// applied gathers what this call of Apply has done.
 	applied Applied
 }
@@ -196,6 +198,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 		m.put(outageTable.key(), encodeNumber(outage))
 	}
 	m.wallUnixMS, m.term, m.forcings = batch.GetWallUnixMs(), batch.GetTerm(), batch.GetForcings()
+	m.unproven = batch.GetUnproven() && m.follows(unprovenStepsAreCut)
 	m.beginBatch(batch)
 	if !oldDeliveriesAreSought.isIn(earlierRules) && m.follows(oldDeliveriesAreSought) {
 		m.outboxes.markSentByFirstRelease()

@@ -156,6 +156,7 @@ func (m *Machine) commit(d *draft, link Link) {
 	m.heads.keep(h)
 	m.applied.Appended = append(m.applied.Appended, h.subject)
 	m.recovery.noteCut(d)
+	m.recovery.noteUnproven(d)
 	m.requests.commitRequest(d)
 	if entry.NewForm {
 		m.noteForms(h.subject, entry)

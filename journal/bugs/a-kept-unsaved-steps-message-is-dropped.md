@@ -1,12 +1,19 @@
-# The message of an unsaved step that an abandonment keeps can be dropped
-
-This is not fixed.
+# The message of an unsaved step that an abandonment keeps could be dropped
 
 - **Found by** a model's test runs on real processes, with two sites. In 3 of 9 runs that each gave up steps two or three times, one or two of some thousands of messages were in their sender's journal and not in their receiver's.
 - **Cause.** The survivor had been cut off while it led, so its log ended with steps that were never saved. A forced recovery keeps those, since it cannot know that.
-  The other two had meanwhile used the same positions, and sent messages from them. Both sorts have the same leaps, so the receiver's mark takes the kept message for a repeat.
-  By a reading of the code, version 4 does the same.
-- **How much is lost.** In the one case that was traced, the caller had retried, and the receiver had the same message from the lost step. Without a retry it is lost, though nobody was told that its step was saved.
-- **Not built.** The marking could give waiting messages the new leaps, and a receiver whose old mark has passed one could park it as `may_repeat`. That needs a field in the parcel, and a receiver of version 4 would apply it twice.
-  To spare the messages that were simply on their way, it should cover only the entries past the survivor's commit point.
-- **Test.** `shard.TestTheMessageOfAnUnsavedStepThatAnAbandonmentKeepsIsNotDropped` is expected to fail.
+  The other two had meanwhile used the same positions, and sent messages from them. Both sorts had the same leaps, so the receiver's mark took the kept message for a repeat.
+- **The rest of its kind.** The journal's cut came after the kept steps, though the histories part before them. So a mark from a lost step at a kept position did not count as lost.
+  A kept message above that mark, or a later echo, could then be taken as new though it repeated the lost one.
+- **Fix.** The forced recovery flags the batches past the survivor's commit point as unproven, and the shard notes each journal's first entry in them.
+  The marking makes a cut there, and gives the waiting messages from there the new leaps and an echo. The cut remembers that echo, for when the journal sends them again.
+  Receivers are unchanged: they already park an echo if they have a mark from behind a cut. It is a rule of format 5.
+- **Options, by reasoning alone.**
+  - A flag in the parcel. A receiver of version 4 would not know it, and it leaves the cut in the wrong place.
+  - Treating every waiting message so. A survivor that merely lagged would have its whole backlog parked, where marks drop it rightly.
+  - The Raft term in each parcel and mark, which would tell most true repeats. It costs every delivery, and changes the marks' rows.
+  - Dropping the unproven entries. Some may have been saved and confirmed.
+- **A wrong first version** set the flag only on the decoded batch. A continuous backup can read across the recovery from the replica's recent log, and would have replayed those batches without it.
+- **Cost.** An unproven step may in fact have been saved, and its message taken. That one was dropped rightly before, and now awaits a ruling.
+- **Not covered.** Unproven batches of format 4 keep their rows, so the fault remains for a leader that was cut off before the finish.
+- **Tests.** `shard.TestTheMessageOfAnUnsavedStepThatAnAbandonmentKeepsIsNotDropped` and `backup.TestTheMessageOfAStepThatACutOffLeaderKeptAwaitsARuling`.

@@ -122,7 +122,9 @@ type Batch struct {
 	// Never in a log: it is applied as the shard is forced to go on, if saved steps may be lost. It is the time of that.
 	AbandonedUnixMs int64 `protobuf:"varint,431,opt,name=abandoned_unix_ms,json=abandonedUnixMs,proto3" json:"abandoned_unix_ms,omitempty"`
 	// It only marks some more of the work that was pending then. No tenure has begun, so its clock accounts for no outage.
-	Marks         bool `protobuf:"varint,432,opt,name=marks,proto3" json:"marks,omitempty"`
+	Marks bool `protobuf:"varint,432,opt,name=marks,proto3" json:"marks,omitempty"`
+	// Never in a log: an abandonment keeps this batch, though the lost servers may have saved others in its place.
+	Unproven      bool `protobuf:"varint,433,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,13 @@ func (x *Batch) GetAbandonedUnixMs() int64 {
 func (x *Batch) GetMarks() bool {
 	if x != nil {
 		return x.Marks
+	}
+	return false
+}
+
+func (x *Batch) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
 	}
 	return false
 }
@@ -2152,7 +2161,7 @@ func (x *Marks) GetSingle() bool {
 
 type Parcel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender's entry, and the parcel's place in it.
+	// The sender's entry, and the parcel's place in it. In a cut, the index counts the unproven entries that were kept from there.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Index    uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// Types that are valid to be assigned to Content:
@@ -3053,7 +3062,7 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xff\x04\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xa2\x05\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -3074,7 +3083,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bexcerpts\x18\xa1\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\bexcerpts\x12\x1b\n" +
 	"\bforcings\x18\xae\x03 \x01(\x04R\bforcings\x121\n" +
 	"\x11abandoned_unix_ms\x18\xaf\x03 \x01(\x03B\x04\xf8\xf3(\x05R\x0fabandonedUnixMs\x12\x1b\n" +
-	"\x05marks\x18\xb0\x03 \x01(\bB\x04\xf8\xf3(\x05R\x05marksB\x0e\n" +
+	"\x05marks\x18\xb0\x03 \x01(\bB\x04\xf8\xf3(\x05R\x05marks\x12!\n" +
+	"\bunproven\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x05R\bunprovenB\x0e\n" +
 	"\f_most_alarms\"\xa8\x02\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +

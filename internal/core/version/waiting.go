@@ -17,4 +17,5 @@ var Waiting = []string{
 
 	// Recovery and membership.
 	"`server abandon` puts pending work in doubt, and refuses dated retries. Until then they run again, and may repeat an action.",
+	"`server abandon` loses no message of the unsaved steps that it keeps. Until then a receiver may drop one as a repeat.",
 }

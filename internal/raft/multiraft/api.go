@@ -50,6 +50,8 @@ type Entry struct {
 	Waiter Waiter
 	// Through is the mark of a machine that has applied this entry and no later one.
 	Through Mark
+	// Unproven says that a forced recovery keeps the entry, and does not know that it was committed.
+	Unproven bool
 }
 
 // Waiter follows a proposal. Each one is either handed to Apply or abandoned, exactly once.

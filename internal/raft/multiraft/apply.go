@@ -161,7 +161,7 @@ func (b *applyBatch) add(job applyJob) {
 				b.through.Members = m.appendTo(nil)
 			}
 		case fresh && len(e.GetData()) > 0:
-			b.entries = append(b.entries, Entry{e.GetIndex(), e.GetData(), waiter, b.through})
+			b.entries = append(b.entries, Entry{Index: e.GetIndex(), Data: e.GetData(), Waiter: waiter, Through: b.through})
 		case waiter != nil:
 			waiter.Abandon()
 		}
@@ -189,11 +189,14 @@ func (a *applier) install(mark Mark, state io.Reader) error {
 }
 
 // leap applies entries whether or not they are committed, and makes a far later mark durable with them.
-func (a *applier) leap(entries []*raftpb.Entry, to Mark) error {
+func (a *applier) leap(entries []*raftpb.Entry, commit uint64, to Mark) error {
 	g := a.group
 	return a.turn.with(g.ctx, func() error {
 		batch := applyBatch{through: a.mark}
 		batch.add(applyJob{request: &raftpb.Message{Entries: entries}})
+		for i := range batch.entries {
+			batch.entries[i].Unproven = batch.entries[i].Index > commit
+		}
 		if err := g.machine.Apply(batch.entries, to); err != nil {
 			return err
 		}

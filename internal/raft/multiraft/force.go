@@ -324,7 +324,7 @@ func (g *Group) leap(s *survey, loss Loss, last []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := g.applier.leap(kept, mark); err != nil {
+	if err := g.applier.leap(kept, s.commit, mark); err != nil {
 		if g.ctx.Err() == nil {
 			g.engine.fail(fmt.Errorf("force group %d: %w", g.log.id, err))
 		}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
@@ -14,6 +16,18 @@ func (r *Replica) Marks() bool { return r.formatToWrite() >= 5 }
 // Abandoned returns the entry that tells the shard of its loss, as it is forced to go on.
 func (r *Replica) Abandoned(unixMS int64) []byte {
 	return pb.Encode(&pb.Batch{Format: r.formatToWrite(), AbandonedUnixMs: unixMS, MostAlarms: new(uint32(0))})
+}
+
+// tellUnproven flags the batches that an abandonment keeps without proof. It adds that to their entries too, which a backup may replay.
+func tellUnproven(entries []multiraft.Entry, batches []*pb.Batch) {
+	if len(batches) == 0 || batches[len(batches)-1].AbandonedUnixMs == 0 {
+		return
+	}
+	for i, entry := range entries {
+		if batches[i].Unproven = entry.Unproven; entry.Unproven {
+			entries[i].Data = slices.Concat(entry.Data, pb.Encode(&pb.Batch{Unproven: true}))
+		}
+	}
 }
 
 // nextMarking proposes one batch at a time. No tenure begins until the last, so no host or courier sees work that is yet to be marked.

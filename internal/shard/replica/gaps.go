@@ -142,11 +142,12 @@ func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept,
 			if forced {
 				lostSince = max(entry.Time.AsTime().UnixMilli(), 1)
 			}
+			echo := shard.EchoOfMessages(entry, gap.Envelope.FromCuts)
 			for i, message := range entry.Messages {
 				if message.To == gap.Envelope.GetTo() && (entry.Position < last.Position || uint32(i) <= last.Index) {
 					parcels = append(parcels, &pb.Parcel{
 						Position: entry.Position, Index: uint32(i), Content: &pb.Parcel_Message{Message: message},
-						Era: last.Era, Leaps: last.Leaps, EchoMs: entry.EchoMs, EchoUntilUnixMs: entry.EchoUntilUnixMs,
+						Era: last.Era, Leaps: last.Leaps, EchoMs: echo.MS, EchoUntilUnixMs: echo.UntilUnixMS,
 						FirstSentIn: firstSentIn, LostSinceUnixMs: lostSince,
 					})
 				}

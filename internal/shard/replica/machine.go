@@ -75,6 +75,7 @@ func (m machine) Apply(entries []multiraft.Entry, through multiraft.Mark) error 
 			return fmt.Errorf("shard %d, entry %d has format %d; this version reads 1 to %d", m.shard, entry.Index, format, shard.BatchFormat)
 		}
 	}
+	tellUnproven(entries, batches)
 	done := 0
 	for i, batch := range batches {
 		if batch.Compare != nil {

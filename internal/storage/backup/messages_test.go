@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
@@ -240,6 +243,36 @@ func TestMessagesInABackupArriveThoughTheirStepsWereAbandoned(t *testing.T) {
 			quay.awaitNote(last)
 		}
 		require.Equal(t, []string{"early", "between", "0", "1", "2", "3", "4", "last", "again"}, quay.notes(dock))
+	})
+}
+
+func TestTheMessageOfAStepThatACutOffLeaderKeptAwaitsARuling(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		y.ship("saved")
+		quay.awaitNote("saved")
+		time.Sleep(5 * time.Second)
+		leader := y.AwaitHealth().Shards[subject.Shard(named("voice"), nodetest.Shards)].Leader
+		others := slices.DeleteFunc(y.Servers(), func(name string) bool { return name == leader })
+		for _, name := range others {
+			y.Net.CutBoth(leader, name)
+		}
+		request, err := y.obey.Request(named("voice"), order{To: dock, Then: &order{Note: "kept"}})
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err = y.Direct(leader).Send(ctx, request)
+		require.Error(t, err)
+		y.Kill(leader)
+		y.ship("lost")
+		quay.awaitNote("lost")
+
+		y.Kill(others...)
+		y.Net.HealAll()
+		y.Start(leader)
+		y.abandonDisks(others...)
+		require.Contains(t, string(quay.awaitHeld(dock).Item.GetMessage().Data), "kept")
+		require.Equal(t, []string{"saved", "lost"}, quay.notes(dock))
 	})
 }
 

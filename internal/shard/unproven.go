@@ -1,0 +1,57 @@
+package shard
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// An abandonment keeps the survivor's whole log. The steps past its commit point are unproven: the lost servers may have
+// saved others at their positions, and a receiver's mark may be from those. So the journal is cut before such steps,
+// and their messages go as echoes from after the cut. A receiver that has heard from those positions holds them for a ruling.
+
+func unprovenKey(subject string) rowKey { return unprovenTable.key().last(subject) }
+
+// noteUnproven records a journal's first unproven entry.
+func (rc *recovery) noteUnproven(d *draft) {
+	if !rc.unproven {
+		return
+	}
+	if _, found := rc.get(unprovenKey(d.head.subject)); !found {
+		rc.write(unprovenKey(d.head.subject), &pb.Parcel{Position: d.entry.Position, Era: rc.restored.GetEpochFloor(), Leaps: pb.Leaps(rc.term)})
+	}
+}
+
+// cutUnproven is part of the marking, so the journal still ends with its unproven entries.
+func (rc *recovery) cutUnproven(h *head, again reecho) {
+	cut := read[pb.Parcel](rc.view, unprovenKey(h.subject))
+	rc.remove(unprovenKey(h.subject))
+	cut.Index = uint32(h.position - cut.Position + 1)
+	cut.Leaps = max(pb.Leaps(rc.term), cut.Leaps+1) // A restore during the marking begins the terms anew.
+	cut.EchoMs, cut.EchoUntilUnixMs = again.echo.Fields()
+	rc.write(cutsKey(h.subject), &pb.Marks{Last: append(rc.cuts(h.subject), cut)})
+	for key, parcel := range rowsUnder[pb.Parcel](rc.view, parcelTable.of(h.subject).tag(toSubject)) {
+		if parcel.Position < cut.Position {
+			continue
+		}
+		h.OutboxBytes -= int64(parcel.SizeVT())
+		parcel.Leaps = cut.Leaps
+		parcel.EchoMs, parcel.EchoUntilUnixMs = again.of(parcel)
+		h.OutboxBytes += int64(parcel.SizeVT())
+		if queueAt([]byte(key)).abroad() {
+			h.Leaps = cut.Leaps
+		}
+		rc.write(rowKey(key), parcel)
+	}
+	rc.save(h)
+}
+
+// EchoOfMessages is the echo of an entry's messages, for sending them again from a journal with some cuts.
+func EchoOfMessages(entry *tesselv1.Entry, cuts []*pb.Parcel) Echo {
+	echo := EchoIn(entry)
+	for _, cut := range cuts {
+		if entry.Position >= cut.Position && entry.Position-cut.Position < uint64(cut.Index) {
+			echo = echo.Join(EchoIn(cut))
+		}
+	}
+	return echo
+}
