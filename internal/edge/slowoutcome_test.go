@@ -110,6 +110,8 @@ func (s punctiliousState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Ref
 func (y *yard) stopWithLateCalls(calls int, takes time.Duration, online bool) (_ *tractor, ids []string) {
 	tr, kinds := y.park("t1"), y.kinds()
 	kinds[0].Kind = punctilious{kinds[0].Kind, takes}
+	// All must be under way before their deadline, and none ends to show that the crane has room.
+	kinds[0].Limits["crane"] = kind.Limits{MinCalls: calls}
 	y.crane.set(func() { y.crane.slow["job"] = true })
 	deadline := time.Now().Add(10 * time.Second)
 	call := &tesselv1.Call{Target: "crane", Data: []byte("job"), Deadline: timestamppb.New(deadline)}
