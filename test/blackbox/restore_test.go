@@ -213,7 +213,7 @@ func (m *machine) rewind(report restoreReport) {
 	m.t.Logf("the backup is of %v, has %d entries, and is known to lack %d", restored.Taken, restored.Entries, restored.Lost)
 	old, away := m.record, func(subject string) bool { return siteOf(subject) != home }
 	m.record = record{Requests: map[string]request{}, Endings: map[string]ending{}, Calls: old.Calls, Closed: old.Closed, Signer: old.Signer, ClockSkew: old.ClockSkew,
-		Restored: restored}
+		OrderlyStops: old.OrderlyStops, Restored: restored}
 	for _, d := range old.Discards {
 		m.Discards = append(m.Discards, discard{Text: d.Text})
 	}
