@@ -193,6 +193,8 @@ func TestConsoleFindsAndKeepsItsPlace(t *testing.T) {
 		}
 		return end
 	}
+	// A check that keeps failing adds one entry, which must not come between those that are counted.
+	await(t, "the failing check is recorded", func() bool { return strings.Contains(s.describe(subject).Owes[0].LastFailure, "its check") })
 	end := grow(130)
 	b.open(api, subjectPage(subject))
 	b.awaitEntries(end-49, end)
