@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/netip"
 	"net/url"
 	"os"
 	"os/exec"
@@ -21,6 +21,7 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archive/s3"
 )
@@ -104,19 +105,17 @@ func runWeed(t *testing.T) (endpoint string) {
 		"-master.telemetry=false", "-master.volumeSizeLimitMB=512", "-volume.max=100", "-volume.minFreeSpace=0", "-s3.port.iceberg=0",
 		"-filer.localSocket=" + filepath.Join(dir, "filer.sock"), "-s3.localSocket=" + filepath.Join(dir, "s3.sock"),
 	}
-	var held []io.Closer
 	for _, port := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		// A port that was let go could be taken by a connection before the server has bound it.
+		address, release, err := devcluster.ReservePort(0)
 		require.NoError(t, err)
-		held, endpoint = append(held, listener), "http://"+listener.Addr().String()
-		number := listener.Addr().(*net.TCPAddr).Port
+		t.Cleanup(release)
+		endpoint = "http://" + address
+		number := netip.MustParseAddrPort(address).Port()
 		args = append(args, fmt.Sprintf("-%s=%d", port, number))
 		if part, ok := strings.CutSuffix(port, ".port.grpc"); ok { // No flag moves these sockets.
 			t.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", part, number)) })
 		}
-	}
-	for _, listener := range held {
-		require.NoError(t, listener.Close())
 	}
 	weed := exec.CommandContext(t.Context(), "weed", args...)
 	weed.Dir = dir
