@@ -54,7 +54,7 @@ const (
 
 // Spans.
 const (
-	// helpAfter is how long turns wait behind others before one more goroutine takes them.
+	// helpAfter is how long turns wait behind others before the crew's size is looked at.
 	helpAfter = time.Millisecond
 	closeWait = 2 * time.Second
 	// A turn that lasts hungAfter is named. Its handler is given up after giveUpAfter, or sooner if a hand-over waits for it.

@@ -114,6 +114,17 @@ func (h *Host) leaveCore(place *corePlace) {
 	h.cores.leave(place, h.clock.Uptime())
 }
 
+// spare is how many cores one crew may use for quick turns: half of them, or none while any goroutine waits for one.
+func (s *coreShare) spare() int {
+	if s.read == nil {
+		return 0
+	}
+	if count, waiting := s.read(); waiting == 0 {
+		return count / 2
+	}
+	return 0
+}
+
 func (s *coreShare) longestWait(like likeness, now time.Duration) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()

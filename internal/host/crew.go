@@ -8,7 +8,8 @@ import (
 )
 
 // crew gives a table's subjects their turns. Usually one goroutine does, so the table, the queue to its
-// shard and all that was fetched ahead stay in one core's cache. Others join it while turns wait for long.
+// shard and all that was fetched ahead stay in one core's cache. Others join it while handlers hold it up, or while
+// cores are idle. On full cores more goroutines would end no more turns, and Raft would wait behind them all.
 type crew struct {
 	due     fifo.Queue[*incarnation]
 	members []*member
@@ -17,10 +18,13 @@ type crew struct {
 	// wake is for the one that is parked, if parked is set.
 	wake   chan struct{}
 	parked bool
-	// watch runs while watching is set, and turnsEnded counts from its start.
+	// watch runs while watching is set. watches counts its starts, and turnsEnded counts from the last.
 	watch      *time.Timer
 	watching   bool
+	watches    uint64
 	turnsEnded int
+	// surplus is how many should stop working, though turns wait.
+	surplus int
 	// admitting says that a member is putting subjects in line, and will start the watch if it needs one.
 	admitting bool
 }
@@ -58,15 +62,14 @@ func (t *table) watchCrew() {
 	if c.watching {
 		return
 	}
-	if c.watching, c.turnsEnded = true, 0; c.watch == nil {
+	if c.watching, c.watches, c.turnsEnded = true, c.watches+1, 0; c.watch == nil {
 		c.watch = time.AfterFunc(helpAfter, t.sendHelp)
 	} else {
 		c.watch.Reset(helpAfter)
 	}
 }
 
-// sendHelp does for a crew that is held up whatever needs no handler. It adds a
-// goroutine if turns still wait, and doubles those at work if most of them are stuck.
+// sendHelp does for a crew that is held up whatever needs no handler, and sets its size.
 func (t *table) sendHelp() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -79,7 +82,9 @@ func (t *table) sendHelp() {
 	if c.working == 0 {
 		return
 	}
-	for range min(max(c.working-c.turnsEnded, 1), c.due.Len()) {
+	lacking := t.lacking()
+	c.surplus = max(-lacking, 0)
+	for range min(lacking, c.due.Len()) {
 		if t.host.helpers.Add(1) > maxHelpers {
 			t.host.helpers.Add(-1)
 			break
@@ -92,6 +97,31 @@ func (t *table) sendHelp() {
 	}
 }
 
+// lacking is how many more goroutines the crew needs, which may be negative. One that gets on is enough.
+func (t *table) lacking() int {
+	c := &t.crew
+	slowTurns := c.turnsEnded < c.working*int(helpAfter/slowStep)
+	var inHandlers, stuckElsewhere int
+	for _, m := range c.members {
+		switch stuck := m.movedIn != c.watches; {
+		case !m.atWork:
+		case m.calls.Running() != 0 && (stuck || slowTurns):
+			inHandlers++
+		case stuck:
+			stuckElsewhere++
+		}
+	}
+	// One that has yet to get a core counts as free, since another would only queue behind it.
+	free := c.working - inHandlers - stuckElsewhere
+	switch {
+	case free == 0:
+		return max(inHandlers-c.turnsEnded, 1)
+	case slowTurns:
+		return 0
+	}
+	return min(max(t.host.cores.spare(), 1)-free, 1)
+}
+
 // work runs the turns that are due, and then parks unless another goroutine has.
 func (t *table) work() {
 	c, m := &t.crew, newMember()
@@ -100,7 +130,9 @@ func (t *table) work() {
 	t.mu.Lock()
 	c.members = append(c.members, m)
 	for {
+		m.atWork = true
 		t.runBatches(m)
+		m.atWork = false
 		t.stopWorking()
 		if c.parked || t.closed {
 			t.mu.Unlock()
@@ -115,7 +147,7 @@ func (t *table) work() {
 
 func (t *table) stopWorking() {
 	c := &t.crew
-	c.working--
+	c.working, c.surplus = c.working-1, max(c.surplus-1, 0)
 	if c.working > 0 {
 		t.host.helpers.Add(-1)
 	} else if c.watching {
@@ -129,7 +161,11 @@ func (t *table) runBatches(m *member) {
 	kit := t.host.takeKit()
 	kit.draft.CountCalls(&m.calls)
 	for c := &t.crew; ; {
-		switch {
+		switch m.movedIn = c.watches; {
+		case c.surplus > 0 && c.working > 1:
+			t.watchCrew()
+			t.host.kits.Put(kit)
+			return
 		case len(t.arrivals) > 0:
 			c.admitting = true
 			t.admitArrivals(kit)

@@ -26,6 +26,9 @@ type member struct {
 	// serving is nil between turns, and turns counts those that it began.
 	serving *incarnation
 	turns   uint64
+	// atWork is unset until it has a core, and while it is parked. movedIn is the crew's watch in which it last took something up.
+	atWork  bool
+	movedIn uint64
 
 	// It has been at the same turn and call for seenFor. That counts the watch's looks, so a frozen process adds nothing.
 	seenTurn, seenCall uint64
@@ -130,7 +133,7 @@ func (t *table) giveUp(m *member, after time.Duration) {
 		return
 	}
 	a, ran := m.serving, m.seenFor
-	m.serving, m.givenUp, m.returned = nil, true, make(chan struct{})
+	m.serving, m.atWork, m.givenUp, m.returned = nil, false, true, make(chan struct{})
 	// This goroutine takes the member's place, so that a stop does not wait for the handler.
 	go func() {
 		defer t.host.goroutines.Done()
