@@ -31,6 +31,8 @@ type plan struct {
 	program, fault     string
 	serverCores        int
 	tractors, workers  int
+	faultCount         int
+	cold, together     bool
 	every, down        time.Duration
 	actionTime         time.Duration
 	dir                string
@@ -71,6 +73,9 @@ func parse(args []string) (*plan, error) {
 	flags.IntVar(&p.workers, "workers", 0, "with --local: run the bays on so many workers")
 	flags.IntVar(&p.tractors, "tractors", 0, "with --local: also send 20 requests a second to each of so many tractors")
 	flags.StringVar(&p.fault, "fault", "freeze", "with --local: kill or freeze, for each server and worker in turn")
+	flags.IntVar(&p.faultCount, "faults", 0, "with --local: make so many faults, and measure for as long as they take")
+	flags.BoolVar(&p.cold, "cold", false, "with --fault kill: drop the victim's files from the page cache, as a loss of power does")
+	flags.BoolVar(&p.together, "together", false, "with --local: hit all processes at once, and report how soon after their return the load is calm")
 	flags.DurationVar(&p.every, "every", 10*time.Second, "with --local: the time from one fault to the next")
 	flags.DurationVar(&p.down, "down", 2*time.Second, "with --local: how long a fault lasts")
 	flags.StringVar(&p.dir, "dir", "", "with --local: keep the logs and data in this folder")
@@ -80,14 +85,21 @@ func parse(args []string) (*plan, error) {
 	switch {
 	case (p.program == "") == (len(p.servers) == 0):
 		return nil, errors.New("give either --local or --server")
-	case p.program == "" && p.serverCores+p.workers+p.tractors > 0:
-		return nil, errors.New("--server-cores, --workers and --tractors need --local")
+	case p.program == "" && p.serverCores+p.workers+p.tractors+p.faultCount > 0, p.program == "" && p.together:
+		return nil, errors.New("--server-cores, --workers, --tractors, --faults and --together need --local")
+	case p.cold && (p.program == "" || p.fault != "kill"):
+		return nil, errors.New("--cold needs --local and --fault kill")
+	case p.faultCount > 0 && flags.Changed("duration"):
+		return nil, errors.New("give either --faults or --duration")
 	case p.fault != "kill" && p.fault != "freeze":
 		return nil, fmt.Errorf("--fault is %q; it must be kill or freeze", p.fault)
 	case p.down < leastOutage+2*pollEvery || p.every <= p.down+aftermath/2:
 		return nil, fmt.Errorf("--down must be at least %v, and --every over %v longer", leastOutage+2*pollEvery, aftermath/2)
-	case min(p.commitEvery, p.owing, p.httpRate, p.bays, p.bayKiB, p.serverCores, p.workers, p.tractors) < 0 || p.owing > p.Subjects:
+	case min(p.commitEvery, p.owing, p.httpRate, p.bays, p.bayKiB, p.serverCores, p.workers, p.tractors, p.faultCount) < 0 || p.owing > p.Subjects:
 		return nil, errors.New("no count may be negative, and --owing may not pass --subjects")
+	}
+	if p.faultCount > 0 {
+		p.Duration = firstFaultAfter + time.Duration(p.faultCount)*p.every
 	}
 	return p, p.Check()
 }

@@ -34,6 +34,15 @@ func TestAFaultIsChargedWithTheWaitsAroundIt(t *testing.T) {
 	require.Contains(t, out.String(), "client faults=2 median_ms=8000 worst_ms=8000\n")
 }
 
+func TestALoadIsCalmOnceItsLastSlowRequestIsAnswered(t *testing.T) {
+	start, ms := time.Unix(1000, 0), time.Millisecond
+	var waits timeline
+	for due, took := range map[time.Duration]time.Duration{0: 700 * ms, 900 * ms: 300 * ms, 2000 * ms: 50 * ms, 4000 * ms: 2000 * ms} {
+		waits.add("", start.Add(due), start.Add(due+took))
+	}
+	require.Equal(t, 1200*ms, waits.calmAfter(start, 3*time.Second))
+}
+
 func TestARepeatedOrUnaskedCallFailsTheRun(t *testing.T) {
 	c := &crane{actions: map[string]*action{
 		"twice":   {subject: "s/log/a", calls: 2},
@@ -48,6 +57,7 @@ func TestBadFlagsAreRefused(t *testing.T) {
 	for _, args := range [][]string{
 		{}, {"--local", "x", "--server", "y"}, {"--local", "x", "--fault", "cut"}, {"--local", "x", "--down", "1ms"},
 		{"--local", "x", "--owing", "200001"}, {"--server", "y", "--tractors", "1"},
+		{"--local", "x", "--cold"}, {"--server", "y", "--together"}, {"--local", "x", "--faults", "2", "--duration", "9s"},
 	} {
 		_, err := parse(args)
 		require.Error(t, err, args)

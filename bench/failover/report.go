@@ -78,8 +78,36 @@ func report(out io.Writer, faults []fault, callers []*caller, actions *timeline,
 	}
 	fmt.Fprintf(out, "never started and in doubt: %d\n", doubts)
 	for i, waits := range columns {
-		if slices.Sort(waits); len(waits) > 0 {
-			fmt.Fprintf(out, "%s faults=%d median_ms=%d worst_ms=%d\n", names[i], len(waits), waits[len(waits)/2].Milliseconds(), slices.Max(waits).Milliseconds())
+		summarize(out, names[i], waits)
+	}
+}
+
+// calmWait is the longest wait of a load that is calm.
+const calmWait = 100 * time.Millisecond
+
+// calmAfter says how long after a time the last slow request was answered, of those that were due within a span of it.
+func (t *timeline) calmAfter(from time.Time, span time.Duration) (took time.Duration) {
+	for _, slots := range t.longest {
+		for due := -prelude; due < span; due += slot {
+			if wait := slots[slotOf(from.Add(due))]; wait > calmWait {
+				took = max(took, due+wait)
+			}
 		}
+	}
+	return took
+}
+
+// reportCalm is for a site that came back whole at some times, and then stayed up for a while.
+func reportCalm(out io.Writer, returns []time.Time, up time.Duration, waits *timeline) {
+	var took []time.Duration
+	for _, at := range returns {
+		took = append(took, waits.calmAfter(at, up-2*calmWait))
+	}
+	summarize(out, "calm", took)
+}
+
+func summarize(out io.Writer, name string, waits []time.Duration) {
+	if slices.Sort(waits); len(waits) > 0 {
+		fmt.Fprintf(out, "%s faults=%d median_ms=%d worst_ms=%d\n", name, len(waits), waits[len(waits)/2].Milliseconds(), slices.Max(waits).Milliseconds())
 	}
 }

@@ -75,6 +75,9 @@ func (p *plan) run(ctx context.Context, out io.Writer) error {
 	faults := seen.faults(from, until)
 	actions, doubts, err := crane.audit(ctx, c.API(), faults)
 	report(out, faults, callers, actions, doubts)
+	if p.together {
+		reportCalm(out, own.returns, p.every-p.down, &callers[0].waits)
+	}
 	for _, caller := range callers {
 		err = errors.Join(err, caller.figures.Err())
 	}

@@ -5,13 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
+
+const firstFaultAfter = time.Second
 
 // site is three servers on this machine, and their workers.
 type site struct {
@@ -20,6 +25,8 @@ type site struct {
 	// victims has the servers and then the workers.
 	victims []*devcluster.Process
 	seen    *outages
+	// returns has the times at which all processes were brought back together.
+	returns []time.Time
 	err     error
 	release func()
 }
@@ -78,25 +85,47 @@ func (s *site) close() {
 	s.release()
 }
 
-// makeFaults hits each process in turn, for as long as the load will outlast the fault.
+// makeFaults hits each process in turn, or all together, for as long as the load will outlast the fault.
 func (s *site) makeFaults(ctx context.Context, until time.Time) {
-	next := time.Now().Add(time.Second)
+	next := time.Now().Add(firstFaultAfter)
 	for n := 0; s.err == nil && next.Add(s.down).Before(until) && syncx.Sleep(ctx, time.Until(next)); n++ {
-		next = next.Add(s.every)
-		turn := n % len(s.victims)
-		victim := s.victims[turn]
-		if turn >= devcluster.Size {
-			s.seen.add(victim.Name, time.Now(), 1)
+		victims, began := s.victims, time.Now()
+		if turn := n % len(victims); !s.together {
+			if victims = victims[turn : turn+1]; turn >= devcluster.Size {
+				s.seen.add(victims[0].Name, began, 1)
+			}
 		}
-		mend := victim.Start
-		if s.fault == "freeze" {
-			s.err, mend = victim.Freeze(), victim.Thaw
-		} else {
-			victim.Kill()
+		s.err = forEach(victims, s.hit)
+		if syncx.Sleep(ctx, time.Until(began.Add(s.down))); s.together {
+			s.returns = append(s.returns, time.Now())
 		}
-		syncx.Sleep(ctx, s.down)
-		s.err = errors.Join(s.err, mend())
+		s.err, next = errors.Join(s.err, forEach(victims, s.mend)), next.Add(s.every)
 	}
+}
+
+func forEach(victims []*devcluster.Process, do func(*devcluster.Process) error) error {
+	var all errgroup.Group
+	for _, victim := range victims {
+		all.Go(func() error { return do(victim) })
+	}
+	return all.Wait()
+}
+
+func (s *site) hit(victim *devcluster.Process) error {
+	if s.fault == "freeze" {
+		return victim.Freeze()
+	}
+	if victim.Kill(); s.cold && s.cluster.Server(victim.Name) != nil {
+		return dropFromPageCache(filepath.Join(s.cluster.Dir, victim.Name))
+	}
+	return nil
+}
+
+func (s *site) mend(victim *devcluster.Process) error {
+	if s.fault == "freeze" {
+		return victim.Thaw()
+	}
+	return victim.Start()
 }
 
 // failure reports a fault that could not be made, or a process that ended by itself. s may be nil.
