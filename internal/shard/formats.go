@@ -133,4 +133,6 @@ const (
 	writesLeaveATrail rule = 4
 	// No timer or retry fires in the batch of a comparison.
 	comparisonsFireNothing rule = 4
+	// The trail counts the changes to deferred rows, and not their writes.
+	rowsAreWrittenBack rule = 5
 )

@@ -72,6 +72,9 @@ func (h *head) pending() bool { return h.InboxItems > 0 || h.UnsettledItems > 0 
 // save stores a head's row and brings the indexes into line with it.
 func (c *common) save(h *head) {
 	row := c.encode(h.SubjectRow)
+	if c.defers() {
+		c.noteRow(subjectTable.key().last(h.subject), row)
+	}
 	c.put(subjectTable.key().last(h.subject), row)
 	if h.row.size == 0 && len(row) > 0 {
 		c.put(nameTable.key().last(h.subject), nil)

@@ -54,6 +54,8 @@ type applying struct {
 	format         uint32
 	// unproven is as in pb.Batch.
 	unproven bool
+	// mirrors says that this is a Mirror's machine.
+	mirrors bool
 	// applied gathers what this call of Apply has done.
 	applied Applied
 }
@@ -65,13 +67,12 @@ type common struct {
 	applying
 	// reachedUnixMS is the wall clock of the last batch that had one, or 0 before format 5. Any history that the shard loses comes after it.
 	reachedUnixMS int64
-	// mirrors says that this is a Mirror's machine.
-	mirrors bool
 	// spare is nil between calls of Apply.
 	spare    *spares
 	archived uint64
 	// restored is nil unless the shard's site comes from a backup.
-	restored *pb.Restoration
+	restored  *pb.Restoration
+	deferrers []deferrer
 }
 
 // Machine applies one shard's log. It is not safe for concurrent use.
@@ -79,7 +80,6 @@ type common struct {
 // It judges commands, and has its parts carry them out. A part calls only those above it here, and never the machine.
 type Machine struct {
 	common
-	trail trail
 	rules uint32
 
 	alarms      alarmIndex
@@ -137,6 +137,15 @@ func (m *Machine) assemble(v *view) {
 // and keeps about cacheBytes of rows in memory. After an error, neither the
 // machine nor what it wrote in this call may be used.
 func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (Applied, error) {
+	applied, err := m.ApplyDeferring(tables, batches, cacheBytes)
+	if err != nil {
+		return Applied{}, err
+	}
+	return applied, m.WriteBack(tables, Everything)
+}
+
+// ApplyDeferring is Apply, but the tables may lack some changes until WriteBack.
+func (m *Machine) ApplyDeferring(tables Tables, batches []*pb.Batch, cacheBytes int) (Applied, error) {
 	m.tables, m.trail.Tables, m.out, m.spare = tables, tables, &m.trail, sparePool.Get().(*spares)
 	defer func() {
 		sparePool.Put(m.spare)
@@ -151,7 +160,7 @@ func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (App
 			m.applied.Results[i] = m.applyBatch(batch, cacheBytes)
 		}
 		// Replicas differ in how many batches they apply at once, so these writes leave no trail.
-		m.trail.counts = false
+		m.trail.follow(0)
 		if m.clock != clock || m.reachedUnixMS != reached {
 			m.saveClocks()
 		}
@@ -189,9 +198,12 @@ func (m *Machine) HeadBytes() int {
 }
 
 func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
+	if !rowsAreWrittenBack.isIn(batch.GetFormat()) {
+		m.writeBack(Everything)
+	}
+	m.trail.follow(batch.GetFormat())
 	m.commitments.open.beginBatch(min(cacheBytes/8, mostOpenBytes))
 	earlierRules := m.rules
-	m.trail.counts = LeavesTrail(batch.GetFormat())
 	m.adoptRules(batch.GetFormat())
 	m.advanceClock(batch.GetClockMs())
 	if outage := batch.GetOutageMs(); outage > 0 {

@@ -35,6 +35,15 @@ func query(tables Reader, memo *Memo, q *pb.Query) (answer *pb.Answer, err error
 	return answer, err
 }
 
+// ScopeOf is what a query mostly reads of the rows that a machine defers.
+func ScopeOf(q *pb.Query) Scope {
+	scope := Scope{Subject: q.Subject()}
+	if asked := q.GetOutcome(); asked.GetSequence() != 0 {
+		scope.Lane = asked.RequestId
+	}
+	return scope
+}
+
 // Refused makes an answer of a refusal.
 func Refused(why *tesselv1.Refusal) *pb.Answer {
 	return &pb.Answer{Answer: &pb.Answer_Refusal{Refusal: why}}

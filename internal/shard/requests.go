@@ -28,6 +28,9 @@ func (k rowKey) request(generation uint64, subject string, sequence uint64, name
 	return k[:0].tag(byte(requestTable)).number(generation).text(subject).number(sequence).last(name)
 }
 
+// laneNameAt is where a lane's name starts in its key.
+const laneNameAt = 1 + numberBytes + 1 + numberBytes
+
 // recall finds a row in either generation that is kept, and says in which.
 func (v *view) recall(subject string, sequence uint64, name string) (*pb.RequestRow, uint64) {
 	now, key := generation(v.clock), requestTable.key()
@@ -235,6 +238,7 @@ func (rq *requestStore) commitRequest(d *draft) {
 func (rq *requestStore) advanceLane(h *head, id *tesselv1.RequestID, digest, position uint64, contested bool) {
 	rq.lanes.set(hashmap.OfString(id.Name), lane{id.Sequence, generation(rq.clock)})
 	rq.spare.request = pb.RequestRow{Subject: h.subject, Sequence: id.Sequence, Digest: digest, Position: position, Contested: contested}
+	rq.note(requestTable, h.subject, id.Name, generation(rq.clock), id.Sequence, digest, position)
 	rq.writeRequest("", 0, id.Name)
 }
 
@@ -243,6 +247,7 @@ func (rq *requestStore) renewLane(name string) {
 	row, filed := rq.recall("", 0, name)
 	if now := generation(rq.clock); row != nil && filed != now {
 		rq.lanes.set(hashmap.OfString(name), lane{row.Sequence, now})
+		rq.note(requestTable, row.Subject, name, now, row.Sequence, row.Digest, row.Position)
 		rq.write(requestTable.key().request(now, "", 0, name), row)
 	}
 }

@@ -41,6 +41,8 @@ func readRow[T any, P decodable[T]](r *rowReader, key rowKey) P {
 type rowWriter struct {
 	out                      Tables
 	lentKey, value, encoding []byte
+	// trail is what out is while a batch is applied.
+	trail trail
 }
 
 // rowStore is how each part of a machine reaches its own rows.

@@ -14,24 +14,53 @@ func LeavesTrail(rules uint32) bool { return writesLeaveATrail.isIn(rules) }
 // a replica has ever applied its log otherwise than the rest, wherever in the shard that was.
 //
 // The sum does not depend on their order. But which rows a batch writes is part of its
-// format, even if it writes what they held, and no cache may spare a write. Nor may a map's
+// format, even if it writes what they held. Nor may a map's
 // order decide what is written on the way, as when a head is saved for each of several changes.
+//
+// Replicas differ in when they write a deferred row. So from format 5 those writes do not count, and whoever changes such a row notes that instead.
+// Verdicts do not count, since replicas may differ in whether they can tell that an old step is a repeat.
 type trail struct {
 	Tables
 	// counts is false during a batch of an earlier format, which earlier releases may have applied too.
 	counts bool
-	sum    uint64
+	// notes says that the batch follows rowsAreWrittenBack.
+	notes bool
+	sum   uint64
 }
 
-func (t *trail) add(change uint64, key, value []byte) {
-	if t.counts {
-		t.mix(xxhash.Sum64(key)+change, xxhash.Sum64(value))
+func (t *trail) follow(format uint32) {
+	t.counts, t.notes = LeavesTrail(format), rowsAreWrittenBack.isIn(format)
+}
+
+// noteRow counts a change that gives a deferred row this value.
+func (w *rowWriter) noteRow(key rowKey, value []byte) {
+	if w.trail.notes {
+		w.trail.sum += mix(xxhash.Sum64(key), xxhash.Sum64(value))
 	}
 }
 
-func (t *trail) mix(a, b uint64) {
+// note is noteRow for a row that is not encoded. The numbers are what the change made of it, and must not depend on what is cached.
+func (w *rowWriter) note(in table, subject, name string, numbers ...uint64) {
+	if !w.trail.notes {
+		return
+	}
+	const odd = 0x9e3779b97f4a7c15
+	change := xxhash.Sum64String(name)
+	for _, n := range numbers {
+		change = mix(change^n, odd)
+	}
+	w.trail.sum += mix(xxhash.Sum64String(subject)+uint64(in), change)
+}
+
+func (t *trail) add(change uint64, key, value []byte) {
+	if t.counts && (!t.notes || !deferred(key)) {
+		t.sum += mix(xxhash.Sum64(key)+change, xxhash.Sum64(value))
+	}
+}
+
+func mix(a, b uint64) uint64 {
 	high, low := bits.Mul64(a, b)
-	t.sum += high ^ low
+	return high ^ low
 }
 
 func (t *trail) Put(key, value []byte) {
@@ -57,7 +86,7 @@ func (t *trail) Append(subject string, link Link) {
 	t.Tables.Append(subject, link)
 }
 
-// Trail is the sum of all that batches of format 4 and later have written.
+// Trail is the sum of all that batches of format 4 and later have changed.
 func (m *Machine) Trail() uint64 { return m.trail.sum }
 
 func (m *Machine) loadTrail() {

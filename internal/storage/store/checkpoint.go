@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/store/indexdelta"
 	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
 )
@@ -35,9 +36,9 @@ func (s *Shard) awaitTurn(work func() error) error {
 
 // flush writes a checkpoint, while Apply goes on in a new table.
 func (s *Shard) flush() error {
-	last, size := s.freeze()
+	last, size, err := s.freeze()
 	if last == nil {
-		return nil
+		return err
 	}
 	before := s.saved
 	saved, slips, err := s.save(last)
@@ -57,15 +58,20 @@ func (s *Shard) flush() error {
 
 // freeze sets aside what was applied since the last checkpoint, if anything was,
 // and returns the last state in which that was active.
-func (s *Shard) freeze() (last *state, size int64) {
+func (s *Shard) freeze() (last *state, size int64, _ error) {
 	successor := s.state.Load().active.Table.Successor()
-	s.change(func(next *state) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.writeBack(shard.Everything); err != nil {
+		return nil, 0, err
+	}
+	s.switchTo(func(next *state) {
 		if s.unsaved {
 			last, size, s.unsaved = s.state.Load(), s.activeBytes.Swap(0), false
 			next.frozen, next.active, next.beforeActive = last.active, successor.View(), last.count()
 		}
 	})
-	return last, size
+	return last, size, nil
 }
 
 // save puts the active table's entries on the tape and its amendments on a slip, and then all else in the database, at once.

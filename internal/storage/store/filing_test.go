@@ -111,7 +111,7 @@ func TestAReaderMayFindTheDatabaseAheadOfItsSlips(t *testing.T) {
 	r.record(w, 1, 1)
 	want := r.Query(st.Load(job)).String()
 	// This is a checkpoint up to the moment before the shard's state is replaced.
-	last, _ := r.freeze()
+	last, _, _ := r.freeze()
 	_, left, err := r.save(last)
 	require.NoError(t, err)
 	require.Empty(t, left)

@@ -27,7 +27,7 @@ func Damaged(err error) bool {
 // Inspect runs look on the shard as it stands when look is called, while Apply
 // goes on. An error from look fails the store.
 func (s *Shard) Inspect(look func(shard.Reader) error) error {
-	_, err := read(s, func(tables shard.Reader) (struct{}, error) { return struct{}{}, look(tables) })
+	_, err := readWithin(s.store.ended, s, shard.Everything, func(tables shard.Reader) (struct{}, error) { return struct{}{}, look(tables) })
 	return err
 }
 

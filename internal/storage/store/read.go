@@ -58,11 +58,7 @@ func (s *state) eachTable(do func(*memtable.Table)) {
 
 // readLive runs look on the shard as it stands, without its segments. If that shows damage, the store fails.
 func (s *Shard) readLive(look func(shard.Reader, *disk) error) error {
-	now, d, err := s.pin()
-	if err != nil {
-		return err
-	}
-	return s.unpin(now, d, look(now.active.Over(now.frozen.Over(d)), d))
+	return s.readWritten(shard.Everything, func(p pinned) error { return look(p.tables(), p.disk) }, s.unpin)
 }
 
 // Near is the context of a read that waits for no source but this server's disk, which is read though the context has ended.
@@ -72,17 +68,18 @@ var Near = func() context.Context {
 	return ctx
 }()
 
-// read runs ask on the shard as it stands. Entries in a segment that cannot be reached make it refuse as unavailable.
+// read runs ask on the shard as it stands, and again if it comes upon a deferred row.
+// Entries in a segment that cannot be reached make it refuse as unavailable.
 func read[T any](s *Shard, ask func(shard.Reader) (T, error)) (T, error) {
-	return readWithin(s.store.ended, s, ask)
+	return readWithin(s.store.ended, s, shard.Scope{}, ask)
 }
 
-func readWithin[T any](ctx context.Context, s *Shard, ask func(shard.Reader) (T, error)) (answer T, _ error) {
-	if err := s.readLive(func(tables shard.Reader, d *disk) (err error) {
-		d.ctx = ctx
-		answer, err = ask(tables)
+func readWithin[T any](ctx context.Context, s *Shard, scope shard.Scope, ask func(shard.Reader) (T, error)) (answer T, _ error) {
+	if err := s.readWritten(scope, func(p pinned) (err error) {
+		p.disk.ctx = ctx
+		answer, err = ask(p.tables())
 		return err
-	}); err != nil {
+	}, s.unpin); err != nil {
 		return *new(T), err
 	}
 	return answer, nil
@@ -101,7 +98,7 @@ const (
 
 // Excerpt reads what a command lacked.
 func (s *Shard) Excerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, error) {
-	return readWithin(ctx, s, func(r shard.Reader) (*pb.Excerpt, error) { return shard.Excerpt(r, lack) })
+	return readWithin(ctx, s, shard.Scope{Subject: lack.Subject}, func(r shard.Reader) (*pb.Excerpt, error) { return shard.Excerpt(r, lack) })
 }
 
 // Query is Ask for a query that needs no old entries, or one that may wait for them as long as the store is open.
@@ -194,14 +191,12 @@ func (s *Shard) Peek(q *pb.Query) *pb.Answer {
 }
 
 // query ends its read with unpin.
-func (s *Shard) query(ctx context.Context, q *pb.Query, unpin func(*state, *disk, error) error) (*pb.Answer, error) {
-	now, d, err := s.pin()
-	if err != nil {
-		return nil, err
-	}
-	d.ctx, d.paged = ctx, q.GetJournal() != nil
-	answer, err := now.memo.Query(now.active.Over(now.frozen.Over(d)), q)
-	if err = unpin(now, d, err); err != nil {
+func (s *Shard) query(ctx context.Context, q *pb.Query, unpin func(*state, *disk, error) error) (answer *pb.Answer, _ error) {
+	if err := s.readWritten(shard.ScopeOf(q), func(p pinned) (err error) {
+		p.disk.ctx, p.disk.paged = ctx, q.GetJournal() != nil
+		answer, err = p.memo.Query(p.tables(), q)
+		return err
+	}, unpin); err != nil {
 		return nil, err
 	}
 	return answer, nil
@@ -212,7 +207,7 @@ func (s *Shard) Authority(subject string) (*pb.Authority, error) {
 	if cached := recall(s, func(m *shard.Machine) *pb.Authority { return m.CachedAuthority(subject) }); cached != nil {
 		return cached, nil
 	}
-	return read(s, func(r shard.Reader) (*pb.Authority, error) { return shard.Authority(r, subject) })
+	return readWithin(s.store.ended, s, shard.Scope{Subject: subject}, func(r shard.Reader) (*pb.Authority, error) { return shard.Authority(r, subject) })
 }
 
 // CachedAuthority is Authority for a subject that is in memory, and otherwise nil. It never waits.

@@ -19,7 +19,7 @@ import (
 type Applied = shard.Applied
 
 // Shard is one replica's state. It is safe for concurrent use: readers see
-// whole calls of Apply only, and never hold one up.
+// whole calls of Apply only, and hold one up only for work in memory.
 type Shard struct {
 	store *Store
 	id    uint32
@@ -37,6 +37,7 @@ type Shard struct {
 	unsaved bool
 	// recalling lets one reader at a time wait for writing, so that Apply never queues behind many.
 	recalling diskLock
+	wishes    wishes
 
 	// switching keeps the tables and the tape from being replaced while a reader pins them.
 	switching diskLock
@@ -65,6 +66,8 @@ type state struct {
 	anyDue    bool
 	// headBytes is what the machine's cached heads take.
 	headBytes int
+	// unwritten says that the machine has changes which active lacks.
+	unwritten bool
 
 	// active lies over frozen, which lies over the disk. Frozen is there while its
 	// checkpoint is written, and it makes no difference whether the disk has it yet.
@@ -126,13 +129,18 @@ func (s *Shard) summarize(next *state, mark Mark) {
 	next.nextDue, next.anyDue = s.machine.NextDue()
 	next.nextRetry = s.machine.NextRetry()
 	next.archived, next.trail = s.machine.Archived(), s.machine.Trail()
-	next.headBytes = s.machine.HeadBytes()
+	next.headBytes, next.unwritten = s.machine.HeadBytes(), s.machine.Unwritten()
 }
 
 // change replaces the state between two calls of Apply, while no reader is pinning it.
 func (s *Shard) change(edit func(next *state)) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	s.switchTo(edit)
+}
+
+// switchTo is change under writing.
+func (s *Shard) switchTo(edit func(next *state)) {
 	s.switching.Lock()
 	defer s.switching.Unlock()
 	next := *s.state.Load()
@@ -181,24 +189,29 @@ func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err e
 	err = s.unlessGone(func() error {
 		next := *s.state.Load()
 		d, active := s.store.diskOf(&next), next.active.Table
-		result, err := s.machine.Apply(tables{active.Live().Over(next.frozen.Over(d)), active}, batches, int(s.store.headRoom()))
+		result, err := s.machine.ApplyDeferring(tables{active.Live().Over(next.frozen.Over(d)), active}, batches, int(s.store.headRoom()))
 		if err = errors.Join(err, d.close()); err != nil {
 			return err
 		}
 		next.active = active.View()
 		next.history = withSegments(next.history, s.id, result.Sealed)
 		s.summarize(&next, through)
-		s.state.Store(&next)
-		size := int64(active.Bytes())
-		// A table that shrinks is counted at its largest.
-		if more := size - s.activeBytes.Load(); more > 0 {
-			s.activeBytes.Store(size)
-			s.store.memory.take(more, size)
-		}
+		s.publish(&next)
 		applied, s.unsaved = result, true
 		return nil
 	})
 	return applied, err
+}
+
+// publish shows readers a state whose active table has grown, under writing.
+func (s *Shard) publish(next *state) {
+	s.state.Store(next)
+	size := int64(next.active.Table.Bytes())
+	// A table that shrinks is counted at its largest.
+	if more := size - s.activeBytes.Load(); more > 0 {
+		s.activeBytes.Store(size)
+		s.store.memory.take(more, size)
+	}
 }
 
 // Mark says how much of its log the shard has applied. A read that starts later sees all of that.

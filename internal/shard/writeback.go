@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+)
+
+// From format 5, a machine changes its busiest rows only in memory, and writes them back when it evicts them or is asked to.
+// Whoever reads the tables without the machine asks first, and then finds what writing through would have left.
+
+// Scope is the rows that a reader needs written. The zero Scope has none that a machine defers.
+type Scope struct {
+	All           bool
+	Subject, Lane string
+}
+
+// Everything is the scope of a checkpoint, a digest or a listing.
+var Everything = Scope{All: true}
+
+// deferrer is a cache that may have changes which the tables lack.
+type deferrer interface {
+	unwritten() bool
+	// writeBack writes at least the rows of a scope. It reads none.
+	writeBack(Scope)
+}
+
+// defers reports whether the changes of this batch may stay in memory.
+func (a *applying) defers() bool { return a.follows(rowsAreWrittenBack) && !a.mirrors }
+
+// owner says where a table's keys name the scope of their rows.
+type owner byte
+
+const (
+	writtenThrough owner = iota
+	keyIsSubject
+	keyStartsWithSubject
+	keyEndsWithLane
+	// keyNamesNoScope is for rows that only Everything covers.
+	keyNamesNoScope
+)
+
+// deferredTables has the tables that may lag behind a machine.
+var deferredTables = [256]owner{
+	subjectTable: keyIsSubject,
+	pendingTable: keyIsSubject,
+	requestTable: keyEndsWithLane,
+}
+
+// deferred reports whether a row may lag behind a machine.
+func deferred(key []byte) bool {
+	by := deferredTables[key[0]]
+	return by != writtenThrough && (by != keyEndsWithLane || GroupOf(key) == nil)
+}
+
+func (s Scope) covers(key []byte) bool {
+	switch deferredTables[key[0]] {
+	case keyIsSubject:
+		return string(key[1:]) == s.Subject
+	case keyStartsWithSubject:
+		return bytes.HasPrefix(key, table(key[0]).of(s.Subject))
+	case keyEndsWithLane:
+		return !deferred(key) || string(key[laneNameAt:]) == s.Lane
+	case keyNamesNoScope:
+		return false
+	default:
+		return true
+	}
+}
+
+func (s Scope) coversSpan(from, to []byte) bool {
+	if len(from) == 0 || bytes.Compare(to, []byte{from[0] + 1}) > 0 {
+		return false
+	}
+	if by := deferredTables[from[0]]; by != keyStartsWithSubject {
+		return by == writtenThrough
+	}
+	return s.covers(from) && bytes.Compare(to, table(from[0]).of(s.Subject).end()) <= 0
+}
+
+// ErrUnwritten ends a read that went beyond its scope. It will succeed once Everything is written back.
+var ErrUnwritten = errors.New("the row may not have been written back")
+
+// Confine returns tables that fail with ErrUnwritten rather than show a row that may lag. So too narrow a scope costs only time.
+func (s Scope) Confine(tables Reader) Reader {
+	if s.All {
+		return tables
+	}
+	return &confined{tables, s}
+}
+
+type confined struct {
+	Reader
+	scope Scope
+}
+
+func (c *confined) Get(key []byte) ([]byte, bool, error) {
+	if !c.scope.covers(key) {
+		return nil, false, ErrUnwritten
+	}
+	return c.Reader.Get(key)
+}
+
+func (c *confined) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	if !c.scope.coversSpan(from, to) {
+		return ErrUnwritten
+	}
+	return c.Reader.Scan(from, to, visit)
+}
+
+// Unwritten reports whether the machine has changes that its tables lack.
+func (m *Machine) Unwritten() bool { return slices.ContainsFunc(m.deferrers, deferrer.unwritten) }
+
+// WriteBack brings some rows up to date, between two calls of ApplyDeferring. It reads nothing, and changes no trail.
+func (m *Machine) WriteBack(tables Tables, scope Scope) error {
+	m.out = tables
+	defer func() { m.out = nil }()
+	return guard(func() { m.writeBack(scope) })
+}
+
+func (c *common) writeBack(scope Scope) {
+	for _, d := range c.deferrers {
+		if d.unwritten() {
+			d.writeBack(scope)
+		}
+	}
+}

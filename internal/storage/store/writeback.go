@@ -1,0 +1,112 @@
+package store
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+// pinned is a shard at one moment, whose rows within a scope are up to date.
+type pinned struct {
+	*state
+	disk  *disk
+	scope shard.Scope
+}
+
+func (p pinned) tables() shard.Reader { return p.scope.Confine(p.active.Over(p.frozen.Over(p.disk))) }
+
+// wish is a reader's, for rows that the machine may not have written back.
+type wish struct {
+	pinned
+	err     error
+	granted bool
+}
+
+// wishes lets all who wait be served in one gap between two calls of Apply.
+type wishes struct {
+	mu      sync.Mutex
+	waiting []*wish
+}
+
+func (ws *wishes) add(w *wish) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.waiting = append(ws.waiting, w)
+}
+
+func (ws *wishes) take() (waiting []*wish) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	waiting, ws.waiting = ws.waiting, nil
+	return waiting
+}
+
+// pinWritten is pin for a reader of rows. It may wait for one call of Apply.
+func (s *Shard) pinWritten(scope shard.Scope) (pinned, error) {
+	if needsNone := scope == (shard.Scope{}); needsNone || !s.state.Load().unwritten {
+		now, d, err := s.pin()
+		switch {
+		case err != nil || !now.unwritten:
+			return pinned{now, d, shard.Everything}, err
+		case needsNone:
+			return pinned{now, d, scope}, nil
+		}
+		if err := s.unpin(now, d, nil); err != nil {
+			return pinned{}, err
+		}
+	}
+	w := &wish{pinned: pinned{scope: scope}}
+	s.wishes.add(w)
+	s.recalling.Lock()
+	defer s.recalling.Unlock()
+	if !w.granted {
+		s.grantWishes()
+	}
+	return w.pinned, w.err
+}
+
+func (s *Shard) grantWishes() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	for _, w := range s.wishes.take() {
+		if w.granted, w.err = true, s.writeBack(w.scope); w.err == nil {
+			w.state, w.disk, w.err = s.pin()
+		}
+	}
+}
+
+// writeBack has the machine write some rows to the active table, under writing.
+func (s *Shard) writeBack(scope shard.Scope) error {
+	return s.unlessGone(func() error {
+		now := s.state.Load()
+		if !now.unwritten {
+			return nil
+		}
+		active := now.active.Table
+		if err := s.machine.WriteBack(tables{Table: active}, scope); err != nil {
+			return err
+		}
+		if view, unwritten := active.View(), s.machine.Unwritten(); view != now.active || !unwritten {
+			next := *now
+			next.active, next.unwritten = view, unwritten
+			s.publish(&next)
+		}
+		return nil
+	})
+}
+
+// readWritten runs look with a scope written back. If it goes beyond that, it runs again with everything.
+func (s *Shard) readWritten(scope shard.Scope, look func(pinned) error, unpin func(*state, *disk, error) error) error {
+	p, err := s.pinWritten(scope)
+	if err != nil {
+		return err
+	}
+	if err = look(p); !errors.Is(err, shard.ErrUnwritten) {
+		return unpin(p.state, p.disk, err)
+	}
+	if err := unpin(p.state, p.disk, nil); err != nil {
+		return err
+	}
+	return s.readWritten(shard.Everything, look, unpin)
+}
