@@ -95,7 +95,14 @@ type Call struct {
 	Key      string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Deadline *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Which of several systems behind the target the call is for, such as one crane.
-	Destination   string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
+	Destination string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
+	// The call starts only once this unsettled commitment of the same subject is fulfilled.
+	After string `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
+	// The same for the call before it in this list.
+	AfterPrevious bool `protobuf:"varint,7,opt,name=after_previous,json=afterPrevious,proto3" json:"after_previous,omitempty"`
+	// As in Promise.
+	EarliestStart *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=earliest_start,json=earliestStart,proto3" json:"earliest_start,omitempty"`
+	LatestStart   *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=latest_start,json=latestStart,proto3" json:"latest_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +172,34 @@ func (x *Call) GetDestination() string {
 	return ""
 }
 
+func (x *Call) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *Call) GetAfterPrevious() bool {
+	if x != nil {
+		return x.AfterPrevious
+	}
+	return false
+}
+
+func (x *Call) GetEarliestStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EarliestStart
+	}
+	return nil
+}
+
+func (x *Call) GetLatestStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LatestStart
+	}
+	return nil
+}
+
 var File_tessel_v1_append_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_append_proto_rawDesc = "" +
@@ -174,13 +209,17 @@ const file_tessel_v1_append_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x10.tessel.v1.EventR\x06events\x120\n" +
 	"\x11expected_position\x18\x02 \x01(\x04H\x00R\x10expectedPosition\x88\x01\x01\x121\n" +
 	"\vcommitments\x18\x03 \x03(\v2\x0f.tessel.v1.CallR\vcommitmentsB\x14\n" +
-	"\x12_expected_position\"\xa4\x01\n" +
+	"\x12_expected_position\"\xfb\x02\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x126\n" +
 	"\bdeadline\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12&\n" +
-	"\vdestination\x18\x05 \x01(\tB\x04\xf8\xf3(\x05R\vdestinationB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\vdestination\x18\x05 \x01(\tB\x04\xf8\xf3(\x05R\vdestination\x12\x1a\n" +
+	"\x05after\x18\x06 \x01(\tB\x04\xf8\xf3(\x05R\x05after\x12+\n" +
+	"\x0eafter_previous\x18\a \x01(\bB\x04\xf8\xf3(\x05R\rafterPrevious\x12G\n" +
+	"\x0eearliest_start\x18\b \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x05R\rearliestStart\x12C\n" +
+	"\flatest_start\x18\t \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x05R\vlatestStartB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_append_proto_rawDescOnce sync.Once
@@ -205,11 +244,13 @@ var file_tessel_v1_append_proto_depIdxs = []int32{
 	2, // 0: tessel.v1.Append.events:type_name -> tessel.v1.Event
 	1, // 1: tessel.v1.Append.commitments:type_name -> tessel.v1.Call
 	3, // 2: tessel.v1.Call.deadline:type_name -> google.protobuf.Timestamp
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: tessel.v1.Call.earliest_start:type_name -> google.protobuf.Timestamp
+	3, // 4: tessel.v1.Call.latest_start:type_name -> google.protobuf.Timestamp
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_append_proto_init() }

@@ -22,6 +22,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Term is a condition on an action's start that can fail for good.
+type Term int32
+
+const (
+	Term_TERM_UNSPECIFIED Term = 0
+	// The commitment that it follows is fulfilled.
+	Term_AFTER Term = 1
+	// Its latest start has not come.
+	Term_LATEST_START Term = 2
+)
+
+// Enum value maps for Term.
+var (
+	Term_name = map[int32]string{
+		0: "TERM_UNSPECIFIED",
+		1: "AFTER",
+		2: "LATEST_START",
+	}
+	Term_value = map[string]int32{
+		"TERM_UNSPECIFIED": 0,
+		"AFTER":            1,
+		"LATEST_START":     2,
+	}
+)
+
+func (x Term) Enum() *Term {
+	p := new(Term)
+	*p = x
+	return p
+}
+
+func (x Term) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Term) Descriptor() protoreflect.EnumDescriptor {
+	return file_tessel_v1_commitment_proto_enumTypes[0].Descriptor()
+}
+
+func (Term) Type() protoreflect.EnumType {
+	return &file_tessel_v1_commitment_proto_enumTypes[0]
+}
+
+func (x Term) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Term.Descriptor instead.
+func (Term) EnumDescriptor() ([]byte, []int) {
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{0}
+}
+
 type CommitmentState int32
 
 const (
@@ -61,11 +113,11 @@ func (x CommitmentState) String() string {
 }
 
 func (CommitmentState) Descriptor() protoreflect.EnumDescriptor {
-	return file_tessel_v1_commitment_proto_enumTypes[0].Descriptor()
+	return file_tessel_v1_commitment_proto_enumTypes[1].Descriptor()
 }
 
 func (CommitmentState) Type() protoreflect.EnumType {
-	return &file_tessel_v1_commitment_proto_enumTypes[0]
+	return &file_tessel_v1_commitment_proto_enumTypes[1]
 }
 
 func (x CommitmentState) Number() protoreflect.EnumNumber {
@@ -74,7 +126,7 @@ func (x CommitmentState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CommitmentState.Descriptor instead.
 func (CommitmentState) EnumDescriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{0}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{1}
 }
 
 // Repeat says whether an action may be sent again after an unknown outcome.
@@ -113,11 +165,11 @@ func (x Repeat) String() string {
 }
 
 func (Repeat) Descriptor() protoreflect.EnumDescriptor {
-	return file_tessel_v1_commitment_proto_enumTypes[1].Descriptor()
+	return file_tessel_v1_commitment_proto_enumTypes[2].Descriptor()
 }
 
 func (Repeat) Type() protoreflect.EnumType {
-	return &file_tessel_v1_commitment_proto_enumTypes[1]
+	return &file_tessel_v1_commitment_proto_enumTypes[2]
 }
 
 func (x Repeat) Number() protoreflect.EnumNumber {
@@ -126,7 +178,7 @@ func (x Repeat) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Repeat.Descriptor instead.
 func (Repeat) EnumDescriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{1}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{2}
 }
 
 // Basis is how the end of a commitment is known.
@@ -144,6 +196,8 @@ const (
 	Basis_UNSTARTED Basis = 4
 	// The outside system has closed the key that the application chose, so the action never ran and now cannot.
 	Basis_KEY_CLOSED Basis = 5
+	// An action that starts offline is no longer owed. A tractor may have carried it out in steps that were never saved.
+	Basis_GIVEN_UP Basis = 6
 )
 
 // Enum value maps for Basis.
@@ -155,6 +209,7 @@ var (
 		3: "RULING",
 		4: "UNSTARTED",
 		5: "KEY_CLOSED",
+		6: "GIVEN_UP",
 	}
 	Basis_value = map[string]int32{
 		"BASIS_UNSPECIFIED": 0,
@@ -163,6 +218,7 @@ var (
 		"RULING":            3,
 		"UNSTARTED":         4,
 		"KEY_CLOSED":        5,
+		"GIVEN_UP":          6,
 	}
 )
 
@@ -177,11 +233,11 @@ func (x Basis) String() string {
 }
 
 func (Basis) Descriptor() protoreflect.EnumDescriptor {
-	return file_tessel_v1_commitment_proto_enumTypes[2].Descriptor()
+	return file_tessel_v1_commitment_proto_enumTypes[3].Descriptor()
 }
 
 func (Basis) Type() protoreflect.EnumType {
-	return &file_tessel_v1_commitment_proto_enumTypes[2]
+	return &file_tessel_v1_commitment_proto_enumTypes[3]
 }
 
 func (x Basis) Number() protoreflect.EnumNumber {
@@ -190,7 +246,7 @@ func (x Basis) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Basis.Descriptor instead.
 func (Basis) EnumDescriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{2}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{3}
 }
 
 type Wait_Cause int32
@@ -213,20 +269,26 @@ const (
 	Wait_TURN Wait_Cause = 7
 	// Only a tractor may start it, and none runs its subject.
 	Wait_ON_BOARD Wait_Cause = 8
+	// The commitment that it follows is not fulfilled yet.
+	Wait_PRIOR Wait_Cause = 9
+	// Its earliest start has not come.
+	Wait_TIME Wait_Cause = 10
 )
 
 // Enum value maps for Wait_Cause.
 var (
 	Wait_Cause_name = map[int32]string{
-		0: "CAUSE_UNSPECIFIED",
-		1: "KEY",
-		2: "HOST",
-		3: "LEASE",
-		4: "TRACTOR",
-		5: "BREAKER",
-		6: "PERFORMER",
-		7: "TURN",
-		8: "ON_BOARD",
+		0:  "CAUSE_UNSPECIFIED",
+		1:  "KEY",
+		2:  "HOST",
+		3:  "LEASE",
+		4:  "TRACTOR",
+		5:  "BREAKER",
+		6:  "PERFORMER",
+		7:  "TURN",
+		8:  "ON_BOARD",
+		9:  "PRIOR",
+		10: "TIME",
 	}
 	Wait_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -238,6 +300,8 @@ var (
 		"PERFORMER":         6,
 		"TURN":              7,
 		"ON_BOARD":          8,
+		"PRIOR":             9,
+		"TIME":              10,
 	}
 )
 
@@ -252,11 +316,11 @@ func (x Wait_Cause) String() string {
 }
 
 func (Wait_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tessel_v1_commitment_proto_enumTypes[3].Descriptor()
+	return file_tessel_v1_commitment_proto_enumTypes[4].Descriptor()
 }
 
 func (Wait_Cause) Type() protoreflect.EnumType {
-	return &file_tessel_v1_commitment_proto_enumTypes[3]
+	return &file_tessel_v1_commitment_proto_enumTypes[4]
 }
 
 func (x Wait_Cause) Number() protoreflect.EnumNumber {
@@ -318,7 +382,11 @@ type Commitment struct {
 	// The outside system answered its last call by asking for none before this time.
 	NotBefore *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	// Why its last call was not carried out, or its last check decided nothing. A settlement clears it.
-	LastFailure   string `protobuf:"bytes,25,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
+	LastFailure string `protobuf:"bytes,25,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
+	// The commitment that its promise names in `after` is fulfilled.
+	PriorFulfilled bool `protobuf:"varint,50,opt,name=prior_fulfilled,json=priorFulfilled,proto3" json:"prior_fulfilled,omitempty"`
+	// With cancel_requested: nobody asked, but this term of its promise can no longer be met.
+	Unmet         Term `protobuf:"varint,51,opt,name=unmet,proto3,enum=tessel.v1.Term" json:"unmet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +610,20 @@ func (x *Commitment) GetLastFailure() string {
 	return ""
 }
 
+func (x *Commitment) GetPriorFulfilled() bool {
+	if x != nil {
+		return x.PriorFulfilled
+	}
+	return false
+}
+
+func (x *Commitment) GetUnmet() Term {
+	if x != nil {
+		return x.Unmet
+	}
+	return Term_TERM_UNSPECIFIED
+}
+
 // Promise is what a commitment is for.
 type Promise struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -557,7 +639,14 @@ type Promise struct {
 	// If set, the action is to ask the outside system about this chosen key, which closes the key if it is unused.
 	LooksUp string `protobuf:"bytes,8,opt,name=looks_up,json=looksUp,proto3" json:"looks_up,omitempty"`
 	// Whom the action calls, such as one crane. Each of an action's destinations has its own queue, breaker and limit on calls at once.
-	Destination   string `protobuf:"bytes,9,opt,name=destination,proto3" json:"destination,omitempty"`
+	Destination string `protobuf:"bytes,9,opt,name=destination,proto3" json:"destination,omitempty"`
+	// If set, the action starts only once this commitment of the same subject is fulfilled, and never if it is cancelled.
+	After string `protobuf:"bytes,10,opt,name=after,proto3" json:"after,omitempty"`
+	// The action starts only from the first of these times, and before the second, by the site's clock.
+	EarliestStart *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=earliest_start,json=earliestStart,proto3" json:"earliest_start,omitempty"`
+	LatestStart   *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=latest_start,json=latestStart,proto3" json:"latest_start,omitempty"`
+	// A tractor starts it from a provisional step, with no lease. It must be on board and harmless, and have no key.
+	StartsOffline bool `protobuf:"varint,13,opt,name=starts_offline,json=startsOffline,proto3" json:"starts_offline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +742,34 @@ func (x *Promise) GetDestination() string {
 		return x.Destination
 	}
 	return ""
+}
+
+func (x *Promise) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *Promise) GetEarliestStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EarliestStart
+	}
+	return nil
+}
+
+func (x *Promise) GetLatestStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LatestStart
+	}
+	return nil
+}
+
+func (x *Promise) GetStartsOffline() bool {
+	if x != nil {
+		return x.StartsOffline
+	}
+	return false
 }
 
 // Wait says why a commitment has not started.
@@ -876,7 +993,10 @@ type CommitmentChange struct {
 	//	*CommitmentChange_HandlerRetried
 	//	*CommitmentChange_FreshKey
 	//	*CommitmentChange_Setback
+	//	*CommitmentChange_PriorFulfilled
 	Change isCommitmentChange_Change `protobuf_oneof:"change"`
+	// With cancel_requested: as in Commitment.
+	Unmet Term `protobuf:"varint,17,opt,name=unmet,proto3,enum=tessel.v1.Term" json:"unmet,omitempty"`
 	// Set if the subject's handler for this settlement or missed deadline failed,
 	// so that the step lacks its decision and it will run again. It says why.
 	HandlerFailure string `protobuf:"bytes,11,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
@@ -1044,6 +1164,22 @@ func (x *CommitmentChange) GetSetback() bool {
 	return false
 }
 
+func (x *CommitmentChange) GetPriorFulfilled() bool {
+	if x != nil {
+		if x, ok := x.Change.(*CommitmentChange_PriorFulfilled); ok {
+			return x.PriorFulfilled
+		}
+	}
+	return false
+}
+
+func (x *CommitmentChange) GetUnmet() Term {
+	if x != nil {
+		return x.Unmet
+	}
+	return Term_TERM_UNSPECIFIED
+}
+
 func (x *CommitmentChange) GetHandlerFailure() string {
 	if x != nil {
 		return x.HandlerFailure
@@ -1137,6 +1273,11 @@ type CommitmentChange_Setback struct {
 	Setback bool `protobuf:"varint,21,opt,name=setback,proto3,oneof"`
 }
 
+type CommitmentChange_PriorFulfilled struct {
+	// The same entry fulfils the commitment that it follows.
+	PriorFulfilled bool `protobuf:"varint,22,opt,name=prior_fulfilled,json=priorFulfilled,proto3,oneof"`
+}
+
 func (*CommitmentChange_Open) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_KeyGranted) isCommitmentChange_Change() {}
@@ -1160,6 +1301,8 @@ func (*CommitmentChange_HandlerRetried) isCommitmentChange_Change() {}
 func (*CommitmentChange_FreshKey) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_Setback) isCommitmentChange_Change() {}
+
+func (*CommitmentChange_PriorFulfilled) isCommitmentChange_Change() {}
 
 // FreshKey replaces a key that the runtime made, under which the action never ran and never will.
 type FreshKey struct {
@@ -1235,7 +1378,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xa4\b\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\x80\t\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -1270,7 +1413,9 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\x129\n" +
 	"\n" +
 	"not_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\x12+\n" +
-	"\flast_failure\x18\x19 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\vlastFailure\"\xa2\x02\n" +
+	"\flast_failure\x18\x19 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\vlastFailure\x12-\n" +
+	"\x0fprior_fulfilled\x182 \x01(\bB\x04\xf8\xf3(\x05R\x0epriorFulfilled\x12+\n" +
+	"\x05unmet\x183 \x01(\x0e2\x0f.tessel.v1.TermB\x04\xf8\xf3(\x05R\x05unmet\"\xf9\x03\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -1280,11 +1425,16 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x06repeat\x18\x06 \x01(\x0e2\x11.tessel.v1.RepeatR\x06repeat\x12\x19\n" +
 	"\bon_board\x18\a \x01(\bR\aonBoard\x12\x19\n" +
 	"\blooks_up\x18\b \x01(\tR\alooksUp\x12&\n" +
-	"\vdestination\x18\t \x01(\tB\x04\xf8\xf3(\x05R\vdestination\"\xde\x01\n" +
+	"\vdestination\x18\t \x01(\tB\x04\xf8\xf3(\x05R\vdestination\x12\x1a\n" +
+	"\x05after\x18\n" +
+	" \x01(\tB\x04\xf8\xf3(\x05R\x05after\x12G\n" +
+	"\x0eearliest_start\x18\v \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x05R\rearliestStart\x12C\n" +
+	"\flatest_start\x18\f \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x05R\vlatestStart\x12+\n" +
+	"\x0estarts_offline\x18\r \x01(\bB\x04\xf8\xf3(\x05R\rstartsOffline\"\x80\x02\n" +
 	"\x04Wait\x12+\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x15.tessel.v1.Wait.CauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"}\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"\x9e\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03KEY\x10\x01\x12\b\n" +
@@ -1294,7 +1444,10 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\aBREAKER\x10\x05\x12\r\n" +
 	"\tPERFORMER\x10\x06\x12\b\n" +
 	"\x04TURN\x10\a\x12\f\n" +
-	"\bON_BOARD\x10\b\"M\n" +
+	"\bON_BOARD\x10\b\x12\x0f\n" +
+	"\x05PRIOR\x10\t\x1a\x04\xf8\xf3(\x05\x12\x0e\n" +
+	"\x04TIME\x10\n" +
+	"\x1a\x04\xf8\xf3(\x05\"M\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1305,7 +1458,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05basis\x18\x02 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xc4\x05\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xa2\x06\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -1323,7 +1476,9 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"contradict\x12)\n" +
 	"\x0fhandler_retried\x18\r \x01(\bH\x00R\x0ehandlerRetried\x122\n" +
 	"\tfresh_key\x18\x14 \x01(\v2\x13.tessel.v1.FreshKeyH\x00R\bfreshKey\x12$\n" +
-	"\asetback\x18\x15 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01H\x00R\asetback\x12'\n" +
+	"\asetback\x18\x15 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01H\x00R\asetback\x12/\n" +
+	"\x0fprior_fulfilled\x18\x16 \x01(\bB\x04\xf8\xf3(\x05H\x00R\x0epriorFulfilled\x12+\n" +
+	"\x05unmet\x18\x11 \x01(\x0e2\x0f.tessel.v1.TermB\x04\xf8\xf3(\x05R\x05unmet\x12'\n" +
 	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12&\n" +
 	"\x0foverdue_put_off\x18\x0f \x01(\bR\roverduePutOff\x12\x0e\n" +
 	"\x02by\x18\f \x01(\tR\x02by\x129\n" +
@@ -1335,7 +1490,11 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\aold_key\x18\x01 \x01(\tR\x06oldKey\x12\x17\n" +
 	"\anew_key\x18\x02 \x01(\tR\x06newKey\x12&\n" +
 	"\x05basis\x18\x03 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason*i\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason*?\n" +
+	"\x04Term\x12\x14\n" +
+	"\x10TERM_UNSPECIFIED\x10\x00\x12\t\n" +
+	"\x05AFTER\x10\x01\x12\x10\n" +
+	"\fLATEST_START\x10\x02\x1a\x04\xf8\xf3(\x05*i\n" +
 	"\x0fCommitmentState\x12 \n" +
 	"\x1cCOMMITMENT_STATE_UNSPECIFIED\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\r\n" +
@@ -1345,7 +1504,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x06Repeat\x12\t\n" +
 	"\x05NEVER\x10\x00\x12\x10\n" +
 	"\fDEDUPLICATED\x10\x01\x12\f\n" +
-	"\bHARMLESS\x10\x02*a\n" +
+	"\bHARMLESS\x10\x02*y\n" +
 	"\x05Basis\x12\x15\n" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1356,7 +1515,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x06RULING\x10\x03\x12\r\n" +
 	"\tUNSTARTED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"KEY_CLOSED\x10\x05B/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"KEY_CLOSED\x10\x05\x12\x16\n" +
+	"\bGIVEN_UP\x10\x06\x1a\b\xf8\xf3(\x05\x80\xf4(\x01B/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_commitment_proto_rawDescOnce sync.Once
@@ -1370,47 +1530,52 @@ func file_tessel_v1_commitment_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_commitment_proto_rawDescData
 }
 
-var file_tessel_v1_commitment_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_tessel_v1_commitment_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_tessel_v1_commitment_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tessel_v1_commitment_proto_goTypes = []any{
-	(CommitmentState)(0),          // 0: tessel.v1.CommitmentState
-	(Repeat)(0),                   // 1: tessel.v1.Repeat
-	(Basis)(0),                    // 2: tessel.v1.Basis
-	(Wait_Cause)(0),               // 3: tessel.v1.Wait.Cause
-	(*Commitment)(nil),            // 4: tessel.v1.Commitment
-	(*Promise)(nil),               // 5: tessel.v1.Promise
-	(*Wait)(nil),                  // 6: tessel.v1.Wait
-	(*Release)(nil),               // 7: tessel.v1.Release
-	(*Settlement)(nil),            // 8: tessel.v1.Settlement
-	(*CommitmentChange)(nil),      // 9: tessel.v1.CommitmentChange
-	(*FreshKey)(nil),              // 10: tessel.v1.FreshKey
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(Term)(0),                     // 0: tessel.v1.Term
+	(CommitmentState)(0),          // 1: tessel.v1.CommitmentState
+	(Repeat)(0),                   // 2: tessel.v1.Repeat
+	(Basis)(0),                    // 3: tessel.v1.Basis
+	(Wait_Cause)(0),               // 4: tessel.v1.Wait.Cause
+	(*Commitment)(nil),            // 5: tessel.v1.Commitment
+	(*Promise)(nil),               // 6: tessel.v1.Promise
+	(*Wait)(nil),                  // 7: tessel.v1.Wait
+	(*Release)(nil),               // 8: tessel.v1.Release
+	(*Settlement)(nil),            // 9: tessel.v1.Settlement
+	(*CommitmentChange)(nil),      // 10: tessel.v1.CommitmentChange
+	(*FreshKey)(nil),              // 11: tessel.v1.FreshKey
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
 }
 var file_tessel_v1_commitment_proto_depIdxs = []int32{
-	0,  // 0: tessel.v1.Commitment.state:type_name -> tessel.v1.CommitmentState
-	5,  // 1: tessel.v1.Commitment.promise:type_name -> tessel.v1.Promise
-	7,  // 2: tessel.v1.Commitment.release:type_name -> tessel.v1.Release
-	8,  // 3: tessel.v1.Commitment.settlement:type_name -> tessel.v1.Settlement
-	8,  // 4: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
-	6,  // 5: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
-	8,  // 6: tessel.v1.Commitment.pending_ruling:type_name -> tessel.v1.Settlement
-	11, // 7: tessel.v1.Commitment.not_before:type_name -> google.protobuf.Timestamp
-	11, // 8: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
-	1,  // 9: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
-	3,  // 10: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
-	0,  // 11: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
-	2,  // 12: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
-	5,  // 13: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
-	8,  // 14: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
-	8,  // 15: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
-	10, // 16: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
-	11, // 17: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
-	2,  // 18: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	1,  // 0: tessel.v1.Commitment.state:type_name -> tessel.v1.CommitmentState
+	6,  // 1: tessel.v1.Commitment.promise:type_name -> tessel.v1.Promise
+	8,  // 2: tessel.v1.Commitment.release:type_name -> tessel.v1.Release
+	9,  // 3: tessel.v1.Commitment.settlement:type_name -> tessel.v1.Settlement
+	9,  // 4: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
+	7,  // 5: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
+	9,  // 6: tessel.v1.Commitment.pending_ruling:type_name -> tessel.v1.Settlement
+	12, // 7: tessel.v1.Commitment.not_before:type_name -> google.protobuf.Timestamp
+	0,  // 8: tessel.v1.Commitment.unmet:type_name -> tessel.v1.Term
+	12, // 9: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
+	2,  // 10: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
+	12, // 11: tessel.v1.Promise.earliest_start:type_name -> google.protobuf.Timestamp
+	12, // 12: tessel.v1.Promise.latest_start:type_name -> google.protobuf.Timestamp
+	4,  // 13: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
+	1,  // 14: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
+	3,  // 15: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
+	6,  // 16: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
+	9,  // 17: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
+	9,  // 18: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
+	11, // 19: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
+	0,  // 20: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
+	12, // 21: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
+	3,  // 22: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_commitment_proto_init() }
@@ -1432,13 +1597,14 @@ func file_tessel_v1_commitment_proto_init() {
 		(*CommitmentChange_HandlerRetried)(nil),
 		(*CommitmentChange_FreshKey)(nil),
 		(*CommitmentChange_Setback)(nil),
+		(*CommitmentChange_PriorFulfilled)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_commitment_proto_rawDesc), len(file_tessel_v1_commitment_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -97,7 +97,7 @@ type Entry struct {
 	Takes uint64 `protobuf:"varint,11,opt,name=takes,proto3" json:"takes,omitempty"`
 	// Set on the last entry of an epoch that ends by a planned move.
 	HandOver *HandOver `protobuf:"bytes,12,opt,name=hand_over,json=handOver,proto3" json:"hand_over,omitempty"`
-	// Set if the inbox item was a message or a timer.
+	// Set if the step handles a message or a timer.
 	Cause *Cause `protobuf:"bytes,13,opt,name=cause,proto3" json:"cause,omitempty"`
 	// If not 0 the step is an echo: a site that was restored from a backup may have
 	// taken it before, and then run on for up to this long. No action that it opens is started.
@@ -762,7 +762,9 @@ type Cause struct {
 	From         string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	FromPosition uint64 `protobuf:"varint,3,opt,name=from_position,json=fromPosition,proto3" json:"from_position,omitempty"`
 	// For a timer: its name.
-	Timer         string `protobuf:"bytes,4,opt,name=timer,proto3" json:"timer,omitempty"`
+	Timer string `protobuf:"bytes,4,opt,name=timer,proto3" json:"timer,omitempty"`
+	// For a timer that fired on board, and not through the inbox: the position of the entry that set it.
+	SetAt         uint64 `protobuf:"varint,5,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +825,13 @@ func (x *Cause) GetTimer() string {
 		return x.Timer
 	}
 	return ""
+}
+
+func (x *Cause) GetSetAt() uint64 {
+	if x != nil {
+		return x.SetAt
+	}
+	return 0
 }
 
 // Parking records a failed try of a message, a timer or a queued request.
@@ -1171,7 +1180,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\"\xc7\x05\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xc7\x05\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1225,12 +1234,13 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12,\n" +
-	"\arefusal\x18\x05 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\"p\n" +
+	"\arefusal\x18\x05 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\"\x8d\x01\n" +
 	"\x05Cause\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12#\n" +
 	"\rfrom_position\x18\x03 \x01(\x04R\ffromPosition\x12\x14\n" +
-	"\x05timer\x18\x04 \x01(\tR\x05timer\"\x8f\x01\n" +
+	"\x05timer\x18\x04 \x01(\tR\x05timer\x12\x1b\n" +
+	"\x06set_at\x18\x05 \x01(\x04B\x04\xf8\xf3(\x05R\x05setAt\"\x8f\x01\n" +
 	"\aParking\x12&\n" +
 	"\x05cause\x18\x01 \x01(\v2\x10.tessel.v1.CauseR\x05cause\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.tessel.v1.RequestIDR\arequest\x12,\n" +
@@ -1334,6 +1344,7 @@ func file_tessel_v1_journal_proto_init() {
 	}
 	file_tessel_v1_commitment_proto_init()
 	file_tessel_v1_request_proto_init()
+	file_tessel_v1_since_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -244,6 +244,7 @@ func (m *Cause) CloneVT() *Cause {
 	r.From = m.From
 	r.FromPosition = m.FromPosition
 	r.Timer = m.Timer
+	r.SetAt = m.SetAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1014,6 +1015,11 @@ func (m *Cause) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SetAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetAt))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Timer) > 0 {
 		i -= len(m.Timer)
 		copy(dAtA[i:], m.Timer)
@@ -1619,6 +1625,9 @@ func (m *Cause) SizeVT() (n int) {
 	l = len(m.Timer)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SetAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SetAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3519,6 +3528,25 @@ func (m *Cause) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Timer = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetAt", wireType)
+			}
+			m.SetAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SetAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6165,6 +6193,25 @@ func (m *Cause) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Timer = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetAt", wireType)
+			}
+			m.SetAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SetAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

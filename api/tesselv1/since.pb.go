@@ -55,6 +55,14 @@ var file_tessel_v1_since_proto_extTypes = []protoimpl.ExtensionInfo{
 		Filename:      "tessel/v1/since.proto",
 	},
 	{
+		ExtendedType:  (*descriptorpb.EnumValueOptions)(nil),
+		ExtensionType: (*bool)(nil),
+		Field:         83776,
+		Name:          "tessel.v1.value_advisory",
+		Tag:           "varint,83776,opt,name=value_advisory",
+		Filename:      "tessel/v1/since.proto",
+	},
+	{
 		ExtendedType:  (*descriptorpb.EnumOptions)(nil),
 		ExtensionType: (*uint32)(nil),
 		Field:         83775,
@@ -86,6 +94,10 @@ var (
 var (
 	// optional uint32 value_since = 83775;
 	E_ValueSince = &file_tessel_v1_since_proto_extTypes[3]
+	// A host of an earlier version acts rightly though it only passes the value on.
+	//
+	// optional bool value_advisory = 83776;
+	E_ValueAdvisory = &file_tessel_v1_since_proto_extTypes[4]
 )
 
 // Extension fields to descriptorpb.EnumOptions.
@@ -93,7 +105,7 @@ var (
 	// For each value that has no mark of its own.
 	//
 	// optional uint32 enum_since = 83775;
-	E_EnumSince = &file_tessel_v1_since_proto_extTypes[4]
+	E_EnumSince = &file_tessel_v1_since_proto_extTypes[5]
 )
 
 var File_tessel_v1_since_proto protoreflect.FileDescriptor
@@ -105,7 +117,8 @@ const file_tessel_v1_since_proto_rawDesc = "" +
 	"\badvisory\x12\x1d.google.protobuf.FieldOptions\x18\xc0\x8e\x05 \x01(\bR\badvisory:F\n" +
 	"\rmessage_since\x12\x1f.google.protobuf.MessageOptions\x18\xbf\x8e\x05 \x01(\rR\fmessageSince:D\n" +
 	"\vvalue_since\x12!.google.protobuf.EnumValueOptions\x18\xbf\x8e\x05 \x01(\rR\n" +
-	"valueSince:=\n" +
+	"valueSince:J\n" +
+	"\x0evalue_advisory\x12!.google.protobuf.EnumValueOptions\x18\xc0\x8e\x05 \x01(\bR\rvalueAdvisory:=\n" +
 	"\n" +
 	"enum_since\x12\x1c.google.protobuf.EnumOptions\x18\xbf\x8e\x05 \x01(\rR\tenumSinceB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
@@ -120,11 +133,12 @@ var file_tessel_v1_since_proto_depIdxs = []int32{
 	0, // 1: tessel.v1.advisory:extendee -> google.protobuf.FieldOptions
 	1, // 2: tessel.v1.message_since:extendee -> google.protobuf.MessageOptions
 	2, // 3: tessel.v1.value_since:extendee -> google.protobuf.EnumValueOptions
-	3, // 4: tessel.v1.enum_since:extendee -> google.protobuf.EnumOptions
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	0, // [0:5] is the sub-list for extension extendee
+	2, // 4: tessel.v1.value_advisory:extendee -> google.protobuf.EnumValueOptions
+	3, // 5: tessel.v1.enum_since:extendee -> google.protobuf.EnumOptions
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	0, // [0:6] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
 }
 
@@ -140,7 +154,7 @@ func file_tessel_v1_since_proto_init() {
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_since_proto_rawDesc), len(file_tessel_v1_since_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   0,
-			NumExtensions: 5,
+			NumExtensions: 6,
 			NumServices:   0,
 		},
 		GoTypes:           file_tessel_v1_since_proto_goTypes,

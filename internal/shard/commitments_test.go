@@ -235,6 +235,7 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	unhandled := st.Settle("c", fulfilled, byRuling)
 	unhandled.HandlerFailure, unhandled.OverduePutOff, unhandled.NotBefore = "it panicked", true, timestamppb.Now()
 	for _, change := range (changes{freshKey(1), st.Doubt("c"), st.HandBack("c"), st.Release("c"), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
+		commitment.OnPrior(c, fulfilled), commitment.CallOff(c, tesselv1.Term_LATEST_START),
 		unhandled, commitment.Setback("c", "HTTP 404", nil), st.Contradict("c", cancelled, byLookup), st.Overdue("c")}) {
 		input, before := c, c.String()
 		c = commitment.Fold(input, job, change, at)

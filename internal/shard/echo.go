@@ -106,6 +106,9 @@ func (c *common) latestEcho(h *head) int64 {
 // setBy is SetBy for the shard's own row.
 func (sc *timerStore) setBy(d *draft, timer *tesselv1.Timer) *tesselv1.SetTimer {
 	entry := d.entry
+	if sc.mirrors && d.live[entry.Run].GetHost().GetVersion() >= 4 {
+		return HeldAs(entry, timer)
+	}
 	if sc.undated(entry) {
 		entry = &tesselv1.Entry{Position: entry.Position, Time: entry.Time, EchoMs: entry.EchoMs, EchoUntilUnixMs: sc.echoDate(d)}
 	}
@@ -305,7 +308,7 @@ func (d *draft) checkEcho() *tesselv1.Refusal {
 	if d.entry.EndsEcho != nil && !proto.Equal(d.entry.EndsEcho, d.taken.GetEndEcho()) {
 		return wrongState("only an operator's ruling ends an echo")
 	}
-	if fired := d.taken.GetTimer(); fired != nil {
+	if fired := d.fired(); fired != nil {
 		if set := d.timers.find(fired.Name).before; set.GetSetAt() == fired.SetAt {
 			least = max(least, set.GetEchoMs())
 		}

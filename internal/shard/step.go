@@ -23,6 +23,8 @@ type draft struct {
 	stale bool
 	// firstRules says that commitmentsAreStrict does not apply.
 	firstRules bool
+	// knowsTerms says that startsHaveTerms does.
+	knowsTerms bool
 	// mayWait says that its writer keeps the step if there is no room for it yet.
 	mayWait bool
 	// live has the runs that had not ended before this step.
@@ -77,7 +79,7 @@ func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
 	}
 	d := m.spare.newDraft()
 	d.head, d.entry, d.mayWait, d.live, d.firstRules = h, entry, mayWait, m.live, !m.follows(commitmentsAreStrict)
-	d.granted, d.firstSentUnixMS = step.Granted, step.FirstSentUnixMs
+	d.granted, d.firstSentUnixMS, d.knowsTerms = step.Granted, step.FirstSentUnixMs, m.follows(startsHaveTerms)
 	d.byTractor = m.live[entry.Run].GetHost().IsTractor()
 	if entry.Begin != nil {
 		d.byTractor = entry.Begin.Host.IsTractor()
@@ -132,7 +134,9 @@ func (m *Machine) check(d *draft) *pb.Result {
 	if refused := m.commitments.draft(d); refused != nil {
 		return refuse(refused)
 	}
-	m.schedule.draftTimers(d)
+	if refused := m.schedule.draftTimers(d); refused != nil {
+		return refuse(refused)
+	}
 	m.outboxes.draftMessages(d)
 	if d.stale {
 		m.recovery.echoStale(d)
@@ -146,7 +150,7 @@ func (m *Machine) check(d *draft) *pb.Result {
 
 // onlyRecords reports whether an entry leaves its subject's row as it is.
 func onlyRecords(e *tesselv1.Entry) bool {
-	return e.Begin == nil && e.HandOver == nil && e.Takes == 0 && e.Parked == nil && len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
+	return e.Begin == nil && e.HandOver == nil && e.Takes == 0 && e.Parked == nil && e.Cause.GetSetAt() == 0 && len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
 }
 
 func (m *Machine) commit(d *draft, link Link) {

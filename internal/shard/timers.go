@@ -28,8 +28,11 @@ func (sc *timerStore) editTimer(d *draft, name string) *edit[tesselv1.SetTimer] 
 	})
 }
 
-func (sc *timerStore) draftTimers(d *draft) {
-	if fired := d.taken.GetTimer(); fired != nil && d.entry.Parked == nil {
+func (sc *timerStore) draftTimers(d *draft) *tesselv1.Refusal {
+	if refused := sc.checkFiring(d); refused != nil {
+		return refused
+	}
+	if fired := d.fired(); fired != nil && d.entry.Parked == nil {
 		if e := sc.editTimer(d, fired.Name); e.after.GetSetAt() == fired.SetAt {
 			e.after = nil
 		}
@@ -41,6 +44,7 @@ func (sc *timerStore) draftTimers(d *draft) {
 			e.after = sc.setBy(d, timer)
 		}
 	}
+	return nil
 }
 
 func weighTimer(set *tesselv1.SetTimer) usage {

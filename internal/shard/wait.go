@@ -24,6 +24,8 @@ func (v *view) explained(h *head, c *tesselv1.Commitment) *tesselv1.Commitment {
 		wait.Cause, wait.Reason = tesselv1.Wait_ON_BOARD, "only a tractor may start it, and "+holder.Name+" runs its subject"
 	case c.AwaitingKey:
 		wait.Cause, wait.Reason = tesselv1.Wait_KEY, "its key is not granted yet"
+	case commitment.AwaitsPrior(c):
+		wait.Cause, wait.Reason = tesselv1.Wait_PRIOR, "it follows commitment "+c.Promise.After+", which is not fulfilled"
 	case quiet > 0:
 		wait.Cause, wait.Reason = tesselv1.Wait_LEASE, fmt.Sprintf("an earlier host of its subject may start an action for up to %v more", quiet)
 	case holder.IsTractor():

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
@@ -98,6 +99,9 @@ func (a *applying) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 	}
 	if e.Cause != nil {
 		refused = cmp.Or(refused, checkCause(e.Cause))
+		if !a.follows(startsHaveTerms) {
+			e.Cause.SetAt = 0 // As a replica of that format's release does not see it.
+		}
 	}
 	for _, event := range e.Events {
 		refused = cmp.Or(refused, checkName("an event's type", event.Type))
@@ -130,6 +134,9 @@ func (a *applying) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refu
 	if change.Failure != "" && !a.follows(failuresAreNoted) {
 		change.Failure = "" // As a replica of that format's release does not see it.
 	}
+	if change.Unmet != 0 && !a.follows(startsHaveTerms) {
+		change.Unmet = 0
+	}
 	if refused := checkText("a failure", change.Failure, limits.FailureBytes); refused != nil {
 		return refused
 	}
@@ -138,6 +145,10 @@ func (a *applying) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refu
 		return a.checkPromise(c.Open)
 	case *tesselv1.CommitmentChange_Setback:
 		if c.Setback && a.follows(failuresAreNoted) {
+			return nil
+		}
+	case *tesselv1.CommitmentChange_PriorFulfilled:
+		if c.PriorFulfilled && a.follows(startsHaveTerms) {
 			return nil
 		}
 	case *tesselv1.CommitmentChange_Doubt:
@@ -160,6 +171,12 @@ func (a *applying) checkPromise(p *tesselv1.Promise) *tesselv1.Refusal {
 	refused := cmp.Or(checkName("an action's name", p.Action), checkTime(p.Deadline))
 	if a.follows(destinationsAreNames) {
 		refused = cmp.Or(refused, checkName("a destination", p.Destination))
+	}
+	if commitment.HasTerms(p) && a.follows(startsHaveTerms) {
+		if wrong := commitment.CheckTerms(p); wrong != "" {
+			refused = cmp.Or(refused, invalid("%s", wrong))
+		}
+		refused = cmp.Or(refused, checkName("the commitment to follow", p.After))
 	}
 	if p.Key != "" {
 		refused = cmp.Or(refused, checkID("the key", p.Key))

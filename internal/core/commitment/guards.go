@@ -20,6 +20,8 @@ type Step struct {
 	ByTractor bool
 	// FirstRules says that it must get the first release's verdict.
 	FirstRules bool
+	// KnowsTerms says that its format is that one, or later.
+	KnowsTerms bool
 }
 
 // Reasons that more than one rule gives.
@@ -53,6 +55,8 @@ func (s Step) guardRelease(r *Record, _ *Change) string {
 		return releasedAlready
 	case c.AwaitingKey:
 		return awaitsKey
+	case s.releasesAhead(c):
+		return "the commitment that it follows is not fulfilled"
 	default:
 		return unless(s.Entry.HandOver == nil, "a step that hands over may release nothing")
 	}
@@ -81,6 +85,9 @@ func (s Step) guardDoubt(r *Record, _ *Change) string {
 	if c.Release == nil {
 		return notOpenAndReleased
 	}
+	if s.KnowsTerms && s.ByTractor && c.Promise.GetStartsOffline() {
+		return "" // So that it can be repeated after a reboot, with no word from the site.
+	}
 	// Once the run has ended any step may record the doubt, since a tractor that
 	// rebooted offline knows neither the notice nor the reports that wait for it.
 	ended := s.orphaned(r) || s.Live[c.Release.Run] == nil || s.Taken.GetRunEnded().GetRun() == c.Release.Run
@@ -103,6 +110,9 @@ func (s Step) guardFreshKey(r *Record, change *Change) string {
 }
 
 func (s Step) guardWithdrawal(r *Record, change *Change) string {
+	if s.KnowsTerms && r.Commitment.Promise.GetStartsOffline() {
+		return "a tractor may have started it in steps that were never saved"
+	}
 	if r.Commitment.Release == nil {
 		return ""
 	}

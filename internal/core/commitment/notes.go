@@ -31,7 +31,7 @@ func JudgeWish(c *tesselv1.Commitment) (bool, *tesselv1.Refusal) {
 	switch {
 	case Unsettled.Has(c):
 		return !c.CancelRequested, nil
-	case cancels(c.Settlement) && (c.CancelRequested || c.Settlement.Basis == tesselv1.Basis_UNSTARTED):
+	case cancels(c.Settlement) && (c.CancelRequested || isWithdrawal(c.Settlement)):
 		return false, nil
 	default:
 		return false, wrongState("commitment %s is %s, which is final", c.Id, c.State)

@@ -84,7 +84,7 @@ func HandBack(c *tesselv1.Commitment) *Change {
 // Cancel settles a commitment that has surely never started, and otherwise is RequestCancel.
 func Cancel(c *tesselv1.Commitment, by, reason string) *Change {
 	if withdrawable(c) {
-		return settling(c.Id, unstarted(by, reason))
+		return settling(c.Id, withdrawal(c, by, reason))
 	}
 	return RequestCancel(c, by)
 }
@@ -170,7 +170,7 @@ func OnReport(c *tesselv1.Commitment, report *tesselv1.Report, h Holder) *Change
 		case Released.Has(c), InDoubt.Has(c) && c.EchoMs == 0:
 			return HandBack(c)
 		case c.EchoMs == 0:
-			return OnEvidence(c, unstarted(h.Self().Name, reason))
+			return OnEvidence(c, withdrawal(c, h.Self().Name, reason))
 		}
 	}
 	return nil

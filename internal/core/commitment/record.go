@@ -59,5 +59,7 @@ func copyTo(to, c *tesselv1.Commitment) {
 		Reopened:        c.Reopened,
 		NotBefore:       c.NotBefore,
 		LastFailure:     c.LastFailure,
+		PriorFulfilled:  c.PriorFulfilled,
+		Unmet:           c.Unmet,
 	}
 }

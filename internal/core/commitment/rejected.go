@@ -6,17 +6,17 @@ import "github.com/tessel-freight/tessel/api/tesselv1"
 
 const stepRejected = "it was opened in a provisional step, which was rejected"
 
-// Rejected returns a commitment that a rejected entry opens. It never started, since no release of it was ever saved.
+// Rejected returns a commitment that a rejected entry opens. No release of it was ever saved.
 func Rejected(owner string, opening *Change, entry *tesselv1.Entry) *tesselv1.Commitment {
 	c := Fold(nil, owner, opening, entry)
-	settle(c, unstarted("", stepRejected))
+	settle(c, withdrawal(c, "", stepRejected))
 	return c
 }
 
 // OfRejectedStep reports whether a commitment is listed although no journal has the step that opened it.
 func OfRejectedStep(c *tesselv1.Commitment) bool {
 	s := c.GetSettlement()
-	return s.GetBasis() == tesselv1.Basis_UNSTARTED && s.By == "" && s.Reason == stepRejected
+	return isWithdrawal(s) && s.By == "" && s.Reason == stepRejected
 }
 
 // Salvage returns the report that a change in a rejected step amounts to, or nil. If the change is a release that goes

@@ -32,11 +32,13 @@ const (
 	unknown move = iota
 	open
 	grantKey
+	passPrior
 	release
 	handBack
 	doubt
 	takeFreshKey
 	withdraw
+	giveUp
 	settleByReport
 	settleByLookup
 	closeKey
@@ -53,8 +55,9 @@ var transitions = [...]transition{
 	unknown: {otherwise: "the change is of an unknown kind"},
 
 	// One with a chosen key is Claiming until its grant.
-	open:     {from: Absent, to: Waiting},
-	grantKey: {from: Claiming | InDoubt, otherwise: notGranted, guard: Step.guardGrant, effect: stopClaiming},
+	open:      {from: Absent, to: Waiting},
+	grantKey:  {from: Claiming | InDoubt, otherwise: notGranted, guard: Step.guardGrant, effect: stopClaiming},
+	passPrior: {from: Unsettled, guard: Step.guardPrior, effect: notePrior},
 
 	release:  {from: Unreleased | InDoubt, to: Released, otherwise: releasedAlready, guard: Step.guardRelease, effect: countRepeat},
 	handBack: {from: Released | InDoubt, to: Waiting, otherwise: notReleased, guard: Step.guardHandBack, effect: noteHandBack},
@@ -63,6 +66,7 @@ var transitions = [...]transition{
 	takeFreshKey: {from: InDoubt, to: Waiting, otherwise: "it is not in doubt", guard: Step.guardFreshKey, effect: changeKey},
 
 	withdraw:       {from: Unsettled, to: Settled, guard: Step.guardWithdrawal},
+	giveUp:         {from: Unsettled, to: Settled, guard: Step.guardGivingUp},
 	settleByReport: {from: Unsettled, to: Settled, guard: Step.guardReport},
 	settleByLookup: {from: InDoubt, to: Settled, otherwise: "only a commitment in doubt is settled by a lookup"},
 	closeKey:       {from: InDoubt, to: Settled, otherwise: notClosable, guard: Step.guardClosing},
@@ -81,6 +85,8 @@ func moveOf(change *Change) move {
 		return open
 	case *tesselv1.CommitmentChange_KeyGranted:
 		return grantKey
+	case *tesselv1.CommitmentChange_PriorFulfilled:
+		return passPrior
 	case *tesselv1.CommitmentChange_Release:
 		return release
 	case *tesselv1.CommitmentChange_HandBack:
@@ -110,6 +116,8 @@ func settlingBy(basis tesselv1.Basis) move {
 	switch basis {
 	case tesselv1.Basis_UNSTARTED:
 		return withdraw
+	case tesselv1.Basis_GIVEN_UP:
+		return giveUp
 	case tesselv1.Basis_LOOKUP:
 		return settleByLookup
 	case tesselv1.Basis_KEY_CLOSED:
@@ -239,10 +247,13 @@ func changeKey(c *tesselv1.Commitment, change *Change) {
 	c.Repeats, c.HandedBack = 0, false
 }
 
+func markUnwanted(c *tesselv1.Commitment, change *Change) {
+	c.CancelRequested, c.Unmet = true, change.Unmet
+}
+
 func stopClaiming(c *tesselv1.Commitment, _ *Change)   { c.AwaitingKey = false }
 func noteHandBack(c *tesselv1.Commitment, _ *Change)   { c.HandedBack = c.HandedBack || InDoubt.Has(c) }
 func noteDoubt(c *tesselv1.Commitment, change *Change) { c.Doubt = change.GetDoubt() }
-func markUnwanted(c *tesselv1.Commitment, _ *Change)   { c.CancelRequested = true }
 func markOverdue(c *tesselv1.Commitment, _ *Change)    { c.Overdue = true }
 func markContradicted(c *tesselv1.Commitment, change *Change) {
 	c.Contradiction = change.GetContradict()

@@ -925,6 +925,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.HolderSilent = m.HolderSilent
 	r.EpochFloor = m.EpochFloor
 	r.MoveWaits = m.MoveWaits
+	r.ReachedUnixMs = m.ReachedUnixMs
 	r.SiteFormat = m.SiteFormat
 	if rhs := m.Settled; rhs != nil {
 		tmpContainer := make([]*tesselv1.Commitment, len(rhs))
@@ -3760,6 +3761,11 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.ReachedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReachedUnixMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.MoveWaits {
 		i--
 		if m.MoveWaits {
@@ -5860,6 +5866,9 @@ func (m *Standing) SizeVT() (n int) {
 	}
 	if m.MoveWaits {
 		n += 2
+	}
+	if m.ReachedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReachedUnixMs))
 	}
 	if len(m.SilentDocked) > 0 {
 		for _, e := range m.SilentDocked {
@@ -10922,6 +10931,25 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MoveWaits = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachedUnixMs", wireType)
+			}
+			m.ReachedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReachedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 240:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SilentDocked", wireType)
@@ -17723,6 +17751,25 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MoveWaits = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachedUnixMs", wireType)
+			}
+			m.ReachedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReachedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 240:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SilentDocked", wireType)

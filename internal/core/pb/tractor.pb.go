@@ -1494,6 +1494,67 @@ func (x *Waits) GetUntilUnixSeconds() map[string]int64 {
 	return nil
 }
 
+// KeptTime is a time that the site's clock had reached at an uptime of one boot of a tractor's computer.
+type KeptTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReachedUnixMs int64                  `protobuf:"varint,1,opt,name=reached_unix_ms,json=reachedUnixMs,proto3" json:"reached_unix_ms,omitempty"`
+	Machine       string                 `protobuf:"bytes,2,opt,name=machine,proto3" json:"machine,omitempty"`
+	UptimeNs      int64                  `protobuf:"varint,3,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptTime) Reset() {
+	*x = KeptTime{}
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptTime) ProtoMessage() {}
+
+func (x *KeptTime) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptTime.ProtoReflect.Descriptor instead.
+func (*KeptTime) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *KeptTime) GetReachedUnixMs() int64 {
+	if x != nil {
+		return x.ReachedUnixMs
+	}
+	return 0
+}
+
+func (x *KeptTime) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *KeptTime) GetUptimeNs() int64 {
+	if x != nil {
+		return x.UptimeNs
+	}
+	return 0
+}
+
 // Replay is how far a tractor's replay has come.
 type Replay struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1508,7 +1569,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1581,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1594,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{15}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Replay) GetSnapshot() *tesselv1.Snapshot {
@@ -1570,7 +1631,7 @@ type MarkFile struct {
 
 func (x *MarkFile) Reset() {
 	*x = MarkFile{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[16]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1643,7 @@ func (x *MarkFile) String() string {
 func (*MarkFile) ProtoMessage() {}
 
 func (x *MarkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[16]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1656,7 @@ func (x *MarkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFile.ProtoReflect.Descriptor instead.
 func (*MarkFile) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{16}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MarkFile) GetNumber() uint64 {
@@ -1760,7 +1821,11 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x12until_unix_seconds\x18\x01 \x03(\v2+.tessel.cluster.Waits.UntilUnixSecondsEntryR\x10untilUnixSeconds\x1aC\n" +
 	"\x15UntilUnixSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"c\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"o\n" +
+	"\bKeptTime\x12&\n" +
+	"\x0freached_unix_ms\x18\x01 \x01(\x03R\rreachedUnixMs\x12\x18\n" +
+	"\amachine\x18\x02 \x01(\tR\amachine\x12\x1b\n" +
+	"\tuptime_ns\x18\x03 \x01(\x03R\buptimeNs:\x04\xf8\xf3(\x05\"c\n" +
 	"\x06Replay\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
@@ -1783,7 +1848,7 @@ func file_tessel_cluster_tractor_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_tractor_proto_rawDescData
 }
 
-var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Up)(nil),                   // 0: tessel.cluster.Up
 	(*RequestQuestion)(nil),      // 1: tessel.cluster.RequestQuestion
@@ -1800,62 +1865,63 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Checkpoint)(nil),           // 12: tessel.cluster.Checkpoint
 	(*Deaths)(nil),               // 13: tessel.cluster.Deaths
 	(*Waits)(nil),                // 14: tessel.cluster.Waits
-	(*Replay)(nil),               // 15: tessel.cluster.Replay
-	(*MarkFile)(nil),             // 16: tessel.cluster.MarkFile
-	nil,                          // 17: tessel.cluster.Deaths.ByInputEntry
-	nil,                          // 18: tessel.cluster.Waits.UntilUnixSecondsEntry
-	(*Command)(nil),              // 19: tessel.cluster.Command
-	(*Query)(nil),                // 20: tessel.cluster.Query
-	(*tesselv1.SendRequest)(nil), // 21: tessel.v1.SendRequest
-	(*Result)(nil),               // 22: tessel.cluster.Result
-	(*Answer)(nil),               // 23: tessel.cluster.Answer
-	(*tesselv1.Receipt)(nil),     // 24: tessel.v1.Receipt
-	(*tesselv1.Refusal)(nil),     // 25: tessel.v1.Refusal
-	(*tesselv1.Code)(nil),        // 26: tessel.v1.Code
-	(*tesselv1.Breaker)(nil),     // 27: tessel.v1.Breaker
-	(*tesselv1.Snapshot)(nil),    // 28: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),      // 29: tessel.v1.Report
-	(*Base)(nil),                 // 30: tessel.cluster.Base
-	(*Remembered)(nil),           // 31: tessel.cluster.Remembered
-	(*tesselv1.InboxItem)(nil),   // 32: tessel.v1.InboxItem
-	(*tesselv1.Commitment)(nil),  // 33: tessel.v1.Commitment
-	(*tesselv1.RequestID)(nil),   // 34: tessel.v1.RequestID
+	(*KeptTime)(nil),             // 15: tessel.cluster.KeptTime
+	(*Replay)(nil),               // 16: tessel.cluster.Replay
+	(*MarkFile)(nil),             // 17: tessel.cluster.MarkFile
+	nil,                          // 18: tessel.cluster.Deaths.ByInputEntry
+	nil,                          // 19: tessel.cluster.Waits.UntilUnixSecondsEntry
+	(*Command)(nil),              // 20: tessel.cluster.Command
+	(*Query)(nil),                // 21: tessel.cluster.Query
+	(*tesselv1.SendRequest)(nil), // 22: tessel.v1.SendRequest
+	(*Result)(nil),               // 23: tessel.cluster.Result
+	(*Answer)(nil),               // 24: tessel.cluster.Answer
+	(*tesselv1.Receipt)(nil),     // 25: tessel.v1.Receipt
+	(*tesselv1.Refusal)(nil),     // 26: tessel.v1.Refusal
+	(*tesselv1.Code)(nil),        // 27: tessel.v1.Code
+	(*tesselv1.Breaker)(nil),     // 28: tessel.v1.Breaker
+	(*tesselv1.Snapshot)(nil),    // 29: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),      // 30: tessel.v1.Report
+	(*Base)(nil),                 // 31: tessel.cluster.Base
+	(*Remembered)(nil),           // 32: tessel.cluster.Remembered
+	(*tesselv1.InboxItem)(nil),   // 33: tessel.v1.InboxItem
+	(*tesselv1.Commitment)(nil),  // 34: tessel.v1.Commitment
+	(*tesselv1.RequestID)(nil),   // 35: tessel.v1.RequestID
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	4,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
 	1,  // 1: tessel.cluster.Up.answered:type_name -> tessel.cluster.RequestQuestion
-	19, // 2: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
-	20, // 3: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
-	21, // 4: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
-	22, // 5: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
-	23, // 6: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
-	24, // 7: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
-	25, // 8: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
+	20, // 2: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
+	21, // 3: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
+	22, // 4: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
+	23, // 5: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
+	24, // 6: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
+	25, // 7: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
+	26, // 8: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
 	1,  // 9: tessel.cluster.Down.question:type_name -> tessel.cluster.RequestQuestion
-	26, // 10: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
-	27, // 11: tessel.cluster.TractorLink.failing:type_name -> tessel.v1.Breaker
+	27, // 10: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
+	28, // 11: tessel.cluster.TractorLink.failing:type_name -> tessel.v1.Breaker
 	4,  // 12: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
 	4,  // 13: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
 	7,  // 14: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
 	8,  // 15: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
-	28, // 16: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
-	29, // 17: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
+	29, // 16: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
+	30, // 17: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
 	9,  // 18: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
-	30, // 19: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
+	31, // 19: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
 	10, // 20: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
 	11, // 21: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
-	31, // 22: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
-	31, // 23: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
-	32, // 24: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	33, // 25: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	32, // 22: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
+	32, // 23: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
+	33, // 24: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	34, // 25: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
 	11, // 26: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	30, // 27: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	31, // 27: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
 	9,  // 28: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	16, // 29: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
-	34, // 30: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
-	17, // 31: tessel.cluster.Deaths.by_input:type_name -> tessel.cluster.Deaths.ByInputEntry
-	18, // 32: tessel.cluster.Waits.until_unix_seconds:type_name -> tessel.cluster.Waits.UntilUnixSecondsEntry
-	28, // 33: tessel.cluster.Replay.snapshot:type_name -> tessel.v1.Snapshot
+	17, // 29: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
+	35, // 30: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
+	18, // 31: tessel.cluster.Deaths.by_input:type_name -> tessel.cluster.Deaths.ByInputEntry
+	19, // 32: tessel.cluster.Waits.until_unix_seconds:type_name -> tessel.cluster.Waits.UntilUnixSecondsEntry
+	29, // 33: tessel.cluster.Replay.snapshot:type_name -> tessel.v1.Snapshot
 	34, // [34:34] is the sub-list for method output_type
 	34, // [34:34] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name
@@ -1894,7 +1960,7 @@ func file_tessel_cluster_tractor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_tractor_proto_rawDesc), len(file_tessel_cluster_tractor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

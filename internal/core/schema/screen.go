@@ -82,7 +82,8 @@ func (b builder) field(d protoreflect.FieldDescriptor) *field {
 		f.inner = b.screen(d.Message())
 	case d.Enum() != nil:
 		for i := range d.Enum().Values().Len() {
-			if value := d.Enum().Values().Get(i); ValueSince(value) > b.version {
+			value := d.Enum().Values().Get(i)
+			if passes := b.passesAdvisory && proto.GetExtension(value.Options(), tesselv1.E_ValueAdvisory).(bool); !passes && ValueSince(value) > b.version {
 				f.values[uint64(value.Number())] = value.FullName()
 			}
 		}
