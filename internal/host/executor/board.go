@@ -29,7 +29,7 @@ func (c *Call) Enter() <-chan struct{} {
 	defer d.unlock()
 	if d.running < d.calls() && d.passes(c) {
 		d.running++
-		d.join(c)
+		d.limit.begin(c, d.pool.executor.now())
 		return nil
 	}
 	if d.entering == nil {

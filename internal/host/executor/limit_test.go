@@ -159,6 +159,7 @@ func TestATargetWhoseCallsTakeUnevenTimesKeepsUp(t *testing.T) {
 						to.mu.Unlock()
 					}
 					h.owed.Wait()
+					t.Logf("%d behind", behind)
 					require.Less(t, behind, 50, "calls had not started within a second")
 				})
 			})
@@ -235,12 +236,12 @@ func requireKeepsUp(t *testing.T, takes func(since time.Duration) time.Duration)
 			to.mu.Unlock()
 		}
 		h.owed.Wait()
+		t.Logf("%d behind", behind)
 		require.Less(t, behind, 15*15, "calls wait for a target that has room")
 	})
 }
 
 func TestATargetThatBecomesSlowerKeepsUp(t *testing.T) {
-	knownbug.Expect(t, "calls wait for a target that has room")
 	requireKeepsUp(t, func(since time.Duration) time.Duration {
 		if since < 15*time.Second {
 			return 20 * time.Millisecond
@@ -250,7 +251,6 @@ func TestATargetThatBecomesSlowerKeepsUp(t *testing.T) {
 }
 
 func TestASlowTargetThatSometimesHangsKeepsUp(t *testing.T) {
-	knownbug.Expect(t, "calls wait for a target that has room")
 	calls := 0
 	requireKeepsUp(t, func(time.Duration) time.Duration {
 		if calls++; calls%10 == 0 {
@@ -261,7 +261,6 @@ func TestASlowTargetThatSometimesHangsKeepsUp(t *testing.T) {
 }
 
 func TestQuickAnswersDoNotHideAQueue(t *testing.T) {
-	knownbug.Expect(t, "calls time out in the queue")
 	synctest.Test(t, func(t *testing.T) {
 		calls := 0
 		to := newTarget(1, func() time.Duration {
