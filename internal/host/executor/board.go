@@ -29,7 +29,7 @@ func (c *Call) Enter() <-chan struct{} {
 	defer d.unlock()
 	if d.running < d.calls() && d.passes(c) {
 		d.running++
-		d.limit.begin(c, d.pool.executor.now())
+		d.join(c)
 		return nil
 	}
 	if d.entering == nil {

@@ -21,7 +21,8 @@ type Call struct {
 
 	// savedAt is when it was started, and saveTook is how long its release took before that.
 	savedAt, saveTook time.Duration
-	beganAt           time.Duration
+	// crowdBefore is its crowd's total as it began.
+	beganAt, crowdBefore time.Duration
 	// number counts its destination's calls.
 	number uint64
 	// given means that its slot is given back, and kept that this was offered to its own subject.
@@ -46,8 +47,17 @@ func (c *Call) Begin() bool {
 	if d.isHeld() || d.breaker.open && c.era != d.breaker.era {
 		return false
 	}
-	d.limit.begin(c, d.pool.executor.now())
+	d.join(c)
 	return true
+}
+
+func (d *destination) join(c *Call) {
+	c.beganAt = d.pool.executor.now()
+	d.crowd.begun++
+	d.limit.begunAt, c.number = c.beganAt, d.crowd.begun
+	if c.crowdBefore = d.crowd.add(1, c.beganAt); d.crowd.calls == 1 {
+		d.limit.heardAt = c.beganAt
+	}
 }
 
 // Leave undoes Begin or Enter.
@@ -55,15 +65,16 @@ func (c *Call) Leave() {
 	d := c.seat.at
 	d.lock()
 	defer d.unlock()
-	d.part(c, false, d.pool.executor.now())
+	d.part(c, d.pool.executor.now())
 }
 
-func (d *destination) part(c *Call, answered bool, now time.Duration) {
-	d.limit.end(c, answered, now)
+// part returns how many calls were under way on average.
+func (d *destination) part(c *Call, now time.Duration) (beside float64) {
 	if d.pool.executor.OnBoard {
 		d.running--
 		d.admit()
 	}
+	return max(float64(d.crowd.add(-1, now)-c.crowdBefore)/float64(max(now-c.beganAt, 1)), 1)
 }
 
 // Performance is one call of a performer.
@@ -106,7 +117,8 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {
 		d.unlock()
 		return
 	}
-	d.part(c, answered(result), now)
+	beside := d.part(c, now)
+	d.limit.heardAt = now
 	if result.RetryAfter > 0 && !e.Unguarded {
 		d.hold.extend(result, now)
 	}
@@ -120,7 +132,7 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {
 	d.give(c)
 	d.catchUp.saves.Add(c.saveTook, d.catchUp.on && !d.breaker.open)
 	if answered(result) {
-		d.answered(c, now)
+		d.answered(c, beside, now)
 		d.countCancels(of, result, now)
 	} else if !e.Unguarded {
 		d.failed(c, result, now)
@@ -131,7 +143,7 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {
 	d.logChange(before, after)
 }
 
-func (d *destination) answered(c *Call, now time.Duration) {
+func (d *destination) answered(c *Call, beside float64, now time.Duration) {
 	took := now - c.beganAt
 	switch {
 	case c.era != d.breaker.era:
@@ -142,6 +154,9 @@ func (d *destination) answered(c *Call, now time.Duration) {
 	default:
 		d.breaker.answered(now)
 		d.catchUp.count(d.queue.Len(), d.limit.most, now)
+	}
+	if !c.probe {
+		d.limit.add(c, &d.crowd, beside)
 	}
 	if !d.breaker.open && d.queue.Len()+d.offered == 0 {
 		d.catchUp.on = false

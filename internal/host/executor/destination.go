@@ -27,6 +27,7 @@ type destination struct {
 	moved bool
 
 	limit   limit
+	crowd   crowd
 	breaker breaker
 	hold    hold
 	catchUp catchUp
@@ -126,8 +127,8 @@ func (d *destination) calls() int {
 	if d.breaker.open {
 		return d.limit.most // Only probes get slots, and they must not wait for calls that hang.
 	}
-	if d.limit.crowd.calls > d.limit.first && !d.limit.fixed {
-		d.limit.heedSilence(d.pool.executor.now())
+	if d.crowd.calls > d.limit.first && !d.limit.fixed {
+		d.limit.heedSilence(d.crowd.calls, d.pool.executor.now())
 	}
 	return max(d.catchUp.within(d.limit.calls), d.limit.least)
 }
@@ -194,11 +195,8 @@ func (d *destination) watch() {
 	if d.breaker.open && d.pool.executor.now() >= d.breaker.probeAt {
 		d.admit()
 	}
-	d.limit.review(d.pool.executor.now())
 	if d.running >= d.calls() && d.limit.widenIfStalled(d.pool.executor.now()) {
 		d.catchUp.widen(d.limit.step)
-	}
-	if d.running < d.calls() {
 		d.staff()
 		d.admit()
 	}

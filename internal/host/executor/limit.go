@@ -11,35 +11,68 @@ const (
 	slack = 500 * time.Millisecond
 	// Calls that can time out start with few at once, since a target's queue would put them in doubt. Others may last for hours.
 	firstTimed, firstUntimed = 4, 16
+	// The averages are over at least this many calls.
+	fewestSamples = 8
+	// Uneven calls need more: unevenSamples for each unit of their variance over their mean's square, up to mostSamples.
+	unevenSamples, unevenFrom, mostSamples = 100, 20, 1000
+	// The usual time is first taken over firstRounds, since the quickest calls end first.
+	firstRounds = 1.5
+	// measuredRounds outlasts another host's rise to a queue and its fall.
+	measuredRounds = 10
+	// No other host's queue makes calls take mostExcess times what is allowed.
+	mostExcess = 3
 	// While no call ends, more are let go after at least shortestStall, and at most longestStall unless calls are usually slower.
 	shortestStall, longestStall = time.Second, 5 * time.Second
 )
 
 // limit finds how many calls at once a destination takes without queueing them. It has no clock or lock.
 //
-// It grows with each round until calls take twice their usual time. That may be a queue, or a target that has become slower,
-// and only trying tells which: it halves for as long as that makes calls quicker, and undoes the halving that did not.
-// See journal/calls-at-once.md.
+// By Little's law, n calls at once that each take t show a rate of n/t. The limit is what that rate would finish in
+// the time allowed, which is twice a call's usual time, or the slack. So it doubles while more calls take no longer, and
+// stops where they queue, whichever host's calls make that queue. See journal/calls-at-once.md.
 type limit struct {
 	// It begins at first, and goes below that only for fear of the timeout. A stall adds step.
 	calls, least, first, most, step int
 	fixed                           bool
 	timeout                         time.Duration
-	shared                          *shared
 
-	crowd crowd
-	round round
-	// recent is the last round's pace, and usual the best since the limit last stopped halving.
-	recent, usual time.Duration
-	// While it halves, whole is the limit before, and wholePace the pace at that, once its calls have ended.
-	whole     int
-	wholePace time.Duration
+	samples int
+	// age counts the first rounds. In a round, each of the calls under way ends once.
+	age float64
+	// Until it is settled, the usual time is the recent one.
+	settled bool
+	// uneven means that its calls were so while few were under way, and so not because of a queue.
+	uneven bool
+	quick  quickShare
+	// recent is the average time of a call, and beside the average number under way.
+	recent time.Duration
+	beside float64
+	// inTurn is recent for the calls that no later one overtook. A queue delays those too, and calls that are slow by their nature do not.
+	inTurn time.Duration
+	// spent is the time under way for each call that ends. Unlike recent, it does not rise when only the slow ones are left.
+	spent, spentUntil time.Duration
+	// newest is when the latest of those began, and begunAt when any call last did.
+	newest, begunAt time.Duration
+	// variance, in seconds squared, is taken from one call to the next, so that a queue which grows does not count.
+	variance float64
+	last     time.Duration
+	// usual is the time of a call that does not queue, or 0 while that is being measured.
+	usual  time.Duration
+	shared *shared
+	// Unless usual is confirmed by two measurements, it may hold a wait behind other hosts' calls. doubted is the one before.
+	confirmed bool
+	doubted   time.Duration
+	// A measurement has lasted so many rounds of calls, and lowest is its result so far.
+	rounds float64
+	lowest time.Duration
 	// heardAt is when a call last ended, or the present ones began.
-	heardAt, begunAt, widenedAt time.Duration
+	heardAt, widenedAt time.Duration
 }
 
 // shared is what an action's destinations know together, since they may well share a queue.
 type shared struct {
+	// best is the lowest that any one's recent time has been.
+	best time.Duration
 	// heardAt is when a call was last answered, and newest is when the latest of those that are answered began.
 	heardAt, newest time.Duration
 }
@@ -68,78 +101,103 @@ func (p *Pool) newLimit(named bool) limit {
 // startOver is for a destination that is back from an outage.
 func (l *limit) startOver() { l.calls = min(l.calls, l.first) }
 
-func (l *limit) begin(c *Call, now time.Duration) {
-	if l.crowd.calls == 0 {
-		l.heardAt = now
+func (l *limit) allowed() time.Duration { return min(max(slack, 2*l.usual), l.ceiling()) }
+
+// ceiling keeps calls well within their timeout.
+func (l *limit) ceiling() time.Duration {
+	if l.timeout == 0 {
+		return math.MaxInt64
 	}
-	l.crowd = crowd{l.crowd.calls + 1, l.crowd.begun + 1}
-	c.beganAt, c.number, l.begunAt = now, l.crowd.begun, now
-	l.round.peak = max(l.round.peak, l.crowd.calls)
+	return (l.shared.best + l.timeout) / 2
 }
 
-// end learns only from answers. Calls that get none are the breaker's matter.
-func (l *limit) end(c *Call, answered bool, now time.Duration) {
-	l.crowd.calls, l.heardAt = l.crowd.calls-1, now
-	if answered {
-		l.shared.heardAt, l.shared.newest = now, max(l.shared.newest, c.beganAt)
-	}
-	l.round.add(c, answered, now)
-	l.review(now)
-}
-
-// allowed is how long calls may take: twice the usual, but only half of the way from there to the timeout.
-func (l *limit) allowed() time.Duration {
-	allowed := max(slack, 2*l.usual)
-	if l.timeout > 0 {
-		return min(allowed, (l.usual+l.timeout)/2)
-	}
-	return allowed
-}
-
-// review changes the limit if a round is over.
-func (l *limit) review(now time.Duration) {
-	r := l.round
-	if l.fixed || r.seconds == 0 || r.calls > 0 && now-r.heardAt < max(slack, l.recent) {
+// add counts a call that was answered, and had so many under way on average.
+func (l *limit) add(c *Call, all *crowd, beside float64) {
+	if l.fixed {
 		return
 	}
-	l.round = newRound(l.crowd, now)
-	switch pace := r.ownPace(); {
-	case l.whole == 0:
-		l.recent = r.pace()
-		if l.usual = min(cmp.Or(l.usual, l.recent), l.recent); l.recent > l.allowed() {
-			l.halve(r.peak)
-		} else {
-			l.grow(r.peak)
-		}
-	case l.wholePace == 0:
-		l.wholePace = max(pace, 1)
-	case pace > l.wholePace*7/8:
-		l.calls, l.usual, l.recent, l.whole, l.wholePace = l.whole, pace, pace, 0, 0
-	case pace > slack:
-		l.halve(r.peak)
+	began, now, took := c.beganAt, all.at, all.at-c.beganAt
+	l.quick.add(c.number, took, now)
+	l.shared.heardAt, l.shared.newest = now, max(l.shared.newest, began)
+	if l.samples++; l.samples > 1 {
+		change := (took - l.last).Seconds()
+		l.variance += (change*change/2 - l.variance) / min(float64(l.samples-1), unevenSamples)
+	}
+	samples, round, mean := float64(l.samples), max(fewestSamples, beside), max(l.recent, slack).Seconds()
+	needed := min(unevenSamples*l.variance/(mean*mean), mostSamples)
+	weight := min(samples, round)
+	if l.uneven || !l.settled {
+		weight = min(samples, max(round, needed))
+	}
+	l.recent, l.last = l.recent+time.Duration(float64(took-l.recent)/weight), took
+	l.spent, l.spentUntil = l.spent+time.Duration(float64(all.total-l.spentUntil-l.spent)/weight), all.total
+	l.beside += (beside - l.beside) / min(samples, round)
+	if began >= l.newest {
+		l.inTurn, l.newest = l.inTurn+time.Duration(float64(took-l.inTurn)/min(samples, round)), began
+	}
+	l.learn(beside, needed)
+	allowed := l.allowed()
+	growth := min(float64(allowed)/float64(max(l.pace(), 1)), float64(l.ceiling())/float64(max(l.recent, 1)))
+	if l.quick.most && l.recent > slack/2 {
+		growth = 2
+	}
+	fits := int(min(math.Ceil(l.beside*growth), float64(l.most)))
+	switch {
+	case l.pace() > l.ceiling():
+		l.calls = max(min(l.calls, fits-1), l.least)
+	case growth < 1:
+		l.calls = min(l.calls, max(fits-1, l.first))
+	case took > l.ceiling(), l.timeout > 0 && float64(l.recent)*(1+1/l.beside) > float64(l.timeout), l.age < firstRounds && l.recent > slack/2:
+	case fits > l.calls:
+		l.calls++
 	default:
-		l.whole, l.wholePace = 0, 0
+		l.calls = min(l.calls, max(fits, l.first))
 	}
 }
 
-// grow goes no further than calls would stay within their timeout if each new one only queued.
-func (l *limit) grow(used int) {
-	fits := float64(used) * min(float64(l.allowed())/float64(l.recent), 2)
-	l.calls = min(max(l.calls, int(math.Ceil(fits-0.5))), l.most)
+// pace is how long calls take, less what no queue explains. Some queues are unfair, so the order of answers excuses half at most.
+func (l *limit) pace() time.Duration {
+	switch {
+	case l.quick.most:
+		return min(l.recent, slack)
+	case l.uneven:
+		return min(l.recent, max(l.inTurn, min(l.recent, l.spent)/2))
+	}
+	return l.recent
 }
 
-func (l *limit) halve(used int) {
-	floor := l.first
-	if l.timeout > 0 && l.recent > l.timeout/2 {
-		floor = l.least
+// learn keeps the usual time. Calls that take longer bring the limit down to the first. If they then stay slow, the target has become so.
+// A host that took others' queue for the usual time would outbid them, and they it. So one that then meets a queue measures again.
+func (l *limit) learn(beside, needed float64) {
+	if l.shared.best = min(cmp.Or(l.shared.best, l.recent), l.recent); !l.settled {
+		l.usual, l.lowest, l.age = l.recent, l.recent, l.age+1/beside
+		l.settled, l.uneven = l.age >= firstRounds && float64(l.samples) >= needed, needed > unevenFrom
+		return
 	}
-	l.whole, l.wholePace, l.calls = l.calls, 0, min(l.calls, max(used/2, floor))
+	l.usual = min(l.usual, l.recent)
+	if !l.confirmed && l.usual > slack/2 && l.pace() > l.usual*7/4 {
+		l.doubted, l.usual = l.usual, 0
+	}
+	if l.pace() <= l.allowed() || beside > float64(l.first)+0.5 {
+		l.rounds, l.lowest = 0, math.MaxInt64
+		return
+	}
+	// Other hosts keep a queue near what is allowed. So the further calls are beyond that, the sooner the target is believed.
+	excess := float64(l.pace()) / float64(max(l.allowed(), l.doubted))
+	if l.rounds, l.lowest = l.rounds+excess/beside, min(l.lowest, max(l.recent, l.last)); l.rounds < measuredRounds {
+		return
+	}
+	l.usual, l.confirmed, l.doubted = l.lowest, (l.lowest-l.doubted).Abs() < l.doubted/4, 0
+	l.uneven = l.uneven || l.confirmed && needed > unevenFrom
+	if excess > mostExcess {
+		l.shared.best, l.recent = l.usual, l.usual
+	}
 }
 
 // heedSilence adds no calls to those that have stopped ending.
-func (l *limit) heedSilence(now time.Duration) {
+func (l *limit) heedSilence(running int, now time.Duration) {
 	if now-l.heardAt > max(slack, 2*l.recent) && l.widenedAt < l.heardAt {
-		l.calls = min(l.calls, l.crowd.calls)
+		l.calls = min(l.calls, running)
 	}
 }
 
@@ -153,4 +211,40 @@ func (l *limit) widenIfStalled(now time.Duration) bool {
 	}
 	l.calls, l.widenedAt = min(l.calls+l.step, l.most), now
 	return true
+}
+
+// crowd follows how many calls are under way, so that each can tell the average during its own time.
+type crowd struct {
+	calls int
+	begun uint64
+	// total adds up their times until at. It may wrap around, since only differences count.
+	total, at time.Duration
+}
+
+func (c *crowd) add(calls int, now time.Duration) (total time.Duration) {
+	if now > c.at {
+		c.total, c.at = c.total+time.Duration(c.calls)*(now-c.at), now
+	}
+	c.calls += calls
+	return c.total
+}
+
+// quickShare tells whether most calls end well within the slack, however long the rest take. It counts calls as they begin, since the slow ones end late and together.
+type quickShare struct {
+	most bool
+	// quick and all fade over about quickSamples calls. through is the number of the latest call that was quick, and at is when one last was.
+	quick, all float64
+	through    uint64
+	at         time.Duration
+}
+
+const quickSamples = 256
+
+func (q *quickShare) add(number uint64, took, now time.Duration) {
+	if took < slack/2 {
+		begun := float64(max(number, q.through) - q.through)
+		fade := quickSamples / (quickSamples + begun)
+		q.quick, q.all, q.through, q.at = (q.quick+1)*fade, (q.all+begun)*fade, max(number, q.through), now
+	}
+	q.most = now-q.at < 2*slack && q.quick > q.all*2/3
 }

@@ -250,6 +250,19 @@ func TestATargetThatBecomesSlowerKeepsUp(t *testing.T) {
 	})
 }
 
+func TestATargetThatSlowsToOverHalfOfItsTimeoutGetsItsCallsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slows := time.Now().Add(100 * time.Millisecond)
+		to := newTarget(5000, func() time.Duration {
+			if time.Now().Before(slows) {
+				return 20 * time.Millisecond
+			}
+			return 6 * time.Second
+		})
+		require.Less(t, drain(t, to, timed, 1, 5000, 0), 5*time.Minute)
+	})
+}
+
 func TestASlowTargetThatSometimesHangsKeepsUp(t *testing.T) {
 	calls := 0
 	requireKeepsUp(t, func(time.Duration) time.Duration {
