@@ -62,11 +62,11 @@ On fake time, with a fair queue, the longest call is then 7.8 s where it was 63.
 **This is not cured.** Three hosts' first calls to 100 destinations are 7.5 s of that gateway's work. A limit for the whole target would cure it, but until something answers, a gateway's queue and cranes that hang look alike,
 so hung ones would hold up a sound one. That was not built. Such a target should name no destinations, or fewer.
 
-## What is still misjudged
+## Three more targets
 
-Further runs on real processes found three targets, and each has a test that is expected to fail. The first two are worse than in version 4, and `min_calls` is their remedy.
+Further runs on real processes found three targets. The first two were worse than in version 4. The third is still misjudged.
 
-| Target, with a timeout of 10 s | Now | Version 4 |
+| Target, with a timeout of 10 s | Then | Version 4 |
 | --- | --- | --- |
 | No queue; at 15 a second, calls go from 20 ms to 3 s | Waits reach 63 s | 0.3 s |
 | No queue; calls take 1 s, and a tenth hang | Waits reach 88 s | 6 to 16 s |
@@ -75,6 +75,29 @@ Further runs on real processes found three targets, and each has a test that is 
 The limit had by then gained a rule for each counter-example, so a replacement was tried: "Try a limit of as many calls as were lately answered". It counts the answers of the last half of the timeout, and has no usual time.
 On fake time it cured the first two, and not the third. But a target that queues then holds five seconds of work: the longest call was 5.8 s in place of about 1, 10.1 s with 20 hosts, and 33 s in an unfair queue.
 That turns waits into doubts, which need a person, so it was not kept. It is far simpler, and with a shorter span that a target's own quickest calls lengthen it may yet be the better start.
+
+### A second replacement, which failed too
+
+"Try a limit that halves to learn whether calls queue" has half the code. It goes by rounds, weights each answer by its time so that quick ones hide nothing, and halves for as long as that makes calls quicker.
+A variant of it shrank in proportion, and took a round's longest call for the usual time. All figures are on fake time, the worst of those shown in eight runs or more.
+
+| | Halving | In proportion | "Try believing a much slower target sooner" | Chosen |
+| --- | --- | --- | --- | --- |
+| Slows to 3 s: calls behind, at 15 a second | 81 | 85 | 236 | 211 |
+| A tenth hang: the same | 167 | 167 | 167 | 167 |
+| A fifth queue: the longest call | 7 s | 7 s | 79 s | 79 s |
+| Uneven calls: behind after a minute | 600 | 5,486 | 0 | 0 |
+| 3 hosts share 8 workers of 100 ms: the longest call | 11 s | 1.3 s | 1.2 s | 1.2 s |
+| 5 hosts that begin 10 s apart | 12 s | 12 s | 3 s | 3 s |
+
+I expected one host's experiment to settle the matter, and for one host it does. But when one of n hosts halves, the queue shrinks by only 1/2n, and the others take that room. It concludes that the target has become slower, and they outbid each other up to the timeout.
+So a simple rule needs hosts that tell each other a destination's usual time. That is the next thing to try, and not a further estimator.
+
+The old limit stays, with one rule fewer and one more. A call that gets no answer no longer counts as slow, which alone cured the second row; the breaker deals with those.
+And a host whose few calls take three times what is allowed forgets what it had learned, since no other host's queue does that. The wait in the first row is then 14 s, most of it the rounds of doubling.
+
+A target that answers 400 or 404 to most payloads was taken for dead after three. Those answers now get the breaker's whole patience from the start, so a proxy with no route costs 67 harmless calls in place of 3.
+On real processes the longest waits are now 15 s for the target that slows, 11.5 s for the one that hangs, and 0.7 s where four payloads in five are refused, which was 101 s.
 
 ## Calls that do not end
 
@@ -85,5 +108,5 @@ So while none ends, a Go performer gets 16 more each second, and a target, whose
 
 - A cold host needs a round of calls for each doubling. Two tests of stops start 35 calls of 700 ms within 150 ms, which no host can know to be safe. `min_calls` lets a target say so, and those tests use it.
 - The first calls of three hosts are twelve. One worker that takes 500 ms reached 9.5 s of its 10, and a slower one needs `max_calls`.
-- A target that slows a hundredfold is held to 4 calls for ten rounds. One that was quick, and now takes over half of its timeout, stays at one call until the timeout is raised. The status then shows it as slow.
+- A target that slows up to sixfold is held to 4 calls for ten rounds. One that so comes over half of the way from its best time to its timeout stays at one call until the timeout is raised. The status then shows it as slow.
 - A Go performer that hangs until a timeout of its own of 10 s gets about 160 more calls meanwhile.

@@ -300,21 +300,25 @@ func (to *sickTarget) Do(ctx context.Context, _ *tesselv1.Commitment) kind.Resul
 }
 
 func TestAStreamOfRefusedPayloadsHoldsUpNoSoundOne(t *testing.T) {
-	refusePayloads(t, 20)
-	refusePayloads(t, 50)
+	refusePayloads(t, 20, false)
+	refusePayloads(t, 50, false)
 }
 
 func TestATargetThatRefusesMostPayloadsFromTheStartIsNotTakenForDead(t *testing.T) {
-	knownbug.Expect(t, "sound ones wait")
-	refusePayloads(t, 80)
+	refusePayloads(t, 80, true)
 }
 
-func refusePayloads(t *testing.T, percent int) {
+func TestAPerformerThatPutsOffMostPayloadsFromTheStartIsNotTakenForDead(t *testing.T) {
+	knownbug.Expect(t, "sound ones wait")
+	refusePayloads(t, 80, false)
+}
+
+func refusePayloads(t *testing.T, percent int, answers bool) {
 	t.Run(fmt.Sprint(percent), func(t *testing.T) {
 		run(t, func(t *testing.T, s *site) {
 			a, to := s.startWith(func(c *tesselv1.Commitment) kind.Result {
 				if len(c.Promise.Data) > 0 {
-					return kind.Result{Ending: kind.NotSent}
+					return kind.Result{Ending: kind.NotSent, Refused: answers}
 				}
 				return kind.Result{Ending: kind.Done}
 			})

@@ -96,6 +96,8 @@ type Result struct {
 	RetryAfter time.Duration
 	// Unreadable goes with NotSent: the payload does not decode, which says nothing of the outside system.
 	Unreadable bool
+	// Refused goes with NotSent: the answer may mean this payload alone, or every call.
+	Refused bool
 }
 
 // Ending classifies a Result. Its zero value is the safe one.

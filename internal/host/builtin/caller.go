@@ -69,6 +69,7 @@ func (c *caller) Do(ctx context.Context, commitment *tesselv1.Commitment) kind.R
 	if result.Ending == kind.NotSent || answer.status == http.StatusServiceUnavailable {
 		result.RetryAfter = answer.retryAfter
 	}
+	result.Refused = result.Ending == kind.NotSent && (answer.status == http.StatusBadRequest || answer.status == http.StatusNotFound)
 	return result
 }
 

@@ -13,6 +13,7 @@ const (
 	// strikesToOpen is how many commitments must fail in a row.
 	strikesToOpen = 3
 	// A destination that refuses some payloads and takes others may refuse up to mostPatience more, for patienceLife after it last showed that.
+	// An answer that may mean the payload gets as many from the start.
 	mostPatience, patienceLife = 64, time.Minute
 	// A breaker that closes after fewer failed probes than this had opened in vain.
 	probesInVain = 5
@@ -48,7 +49,9 @@ func (b *breaker) failed(c *Call, result kind.Result, now time.Duration) (opened
 				b.doubts++
 			}
 		}
-		if now > b.patientUntil {
+		if result.Refused {
+			b.patience = mostPatience
+		} else if now > b.patientUntil {
 			b.patience = 0
 		}
 		if b.strikes < strikesToOpen+b.patience && b.doubts < strikesToOpen && result.RetryAfter <= 0 {

@@ -35,7 +35,15 @@ type limit struct {
 	calls, least, first, most, step int
 	fixed                           bool
 	timeout                         time.Duration
+	shared                          *shared
 
+	learned
+	// heardAt is when a call last ended, or the present ones began, and begunAt when any call last did.
+	heardAt, begunAt, widenedAt time.Duration
+}
+
+// learned is what a destination's answers have shown of it.
+type learned struct {
 	samples int
 	// age counts the first rounds. In a round, each of the calls under way ends once.
 	age float64
@@ -51,22 +59,19 @@ type limit struct {
 	inTurn time.Duration
 	// spent is the time under way for each call that ends. Unlike recent, it does not rise when only the slow ones are left.
 	spent, spentUntil time.Duration
-	// newest is when the latest of those began, and begunAt when any call last did.
-	newest, begunAt time.Duration
+	// newest is when the latest of those began.
+	newest time.Duration
 	// variance, in seconds squared, is taken from one call to the next, so that a queue which grows does not count.
 	variance float64
 	last     time.Duration
 	// usual is the time of a call that does not queue, or 0 while that is being measured.
-	usual  time.Duration
-	shared *shared
+	usual time.Duration
 	// Unless usual is confirmed by two measurements, it may hold a wait behind other hosts' calls. doubted is the one before.
 	confirmed bool
 	doubted   time.Duration
 	// A measurement has lasted so many rounds of calls, and lowest is its result so far.
 	rounds float64
 	lowest time.Duration
-	// heardAt is when a call last ended, or the present ones began.
-	heardAt, widenedAt time.Duration
 }
 
 // shared is what an action's destinations know together, since they may well share a queue.
@@ -117,6 +122,9 @@ func (l *limit) add(c *Call, all *crowd, beside float64) {
 		return
 	}
 	began, now, took := c.beganAt, all.at, all.at-c.beganAt
+	if l.changed(beside) {
+		l.learned, l.shared.best = learned{spentUntil: all.total - took}, 0
+	}
 	l.quick.add(c.number, took, now)
 	l.shared.heardAt, l.shared.newest = now, max(l.shared.newest, began)
 	if l.samples++; l.samples > 1 {
@@ -147,7 +155,7 @@ func (l *limit) add(c *Call, all *crowd, beside float64) {
 		l.calls = max(min(l.calls, fits-1), l.least)
 	case growth < 1:
 		l.calls = min(l.calls, max(fits-1, l.first))
-	case took > l.ceiling(), l.timeout > 0 && float64(l.recent)*(1+1/l.beside) > float64(l.timeout), l.age < firstRounds && l.recent > slack/2:
+	case took > l.ceiling(), l.age < firstRounds && l.recent > slack/2:
 	case fits > l.calls:
 		l.calls++
 	default:
@@ -182,16 +190,15 @@ func (l *limit) learn(beside, needed float64) {
 		l.rounds, l.lowest = 0, math.MaxInt64
 		return
 	}
-	// Other hosts keep a queue near what is allowed. So the further calls are beyond that, the sooner the target is believed.
-	excess := float64(l.pace()) / float64(max(l.allowed(), l.doubted))
-	if l.rounds, l.lowest = l.rounds+excess/beside, min(l.lowest, max(l.recent, l.last)); l.rounds < measuredRounds {
-		return
+	if l.rounds, l.lowest = l.rounds+1/beside, min(l.lowest, l.recent); l.rounds >= measuredRounds {
+		l.usual, l.confirmed, l.doubted = l.lowest, (l.lowest-l.doubted).Abs() < l.doubted/4, 0
+		l.uneven = l.uneven || l.confirmed && needed > unevenFrom
 	}
-	l.usual, l.confirmed, l.doubted = l.lowest, (l.lowest-l.doubted).Abs() < l.doubted/4, 0
-	l.uneven = l.uneven || l.confirmed && needed > unevenFrom
-	if excess > mostExcess {
-		l.shared.best, l.recent = l.usual, l.usual
-	}
+}
+
+// changed reports whether even few calls are slower than a queue of other hosts' calls would make them.
+func (l *limit) changed(beside float64) bool {
+	return beside <= float64(l.first)+0.5 && l.pace() > mostExcess*max(slack, 2*l.usual, 2*l.doubted)
 }
 
 // heedSilence adds no calls to those that have stopped ending.

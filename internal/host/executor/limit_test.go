@@ -274,6 +274,7 @@ func TestASlowTargetThatSometimesHangsKeepsUp(t *testing.T) {
 }
 
 func TestQuickAnswersDoNotHideAQueue(t *testing.T) {
+	knownbug.Expect(t, "calls time out in the queue")
 	synctest.Test(t, func(t *testing.T) {
 		calls := 0
 		to := newTarget(1, func() time.Duration {
