@@ -108,6 +108,7 @@ func (rc *recovery) markFrom(from rowKey) rowKey {
 		{queueTable.key(), rc.outboxes.echoOutbox},
 		{timerTable.key(), rc.schedule.echoTimers},
 	} {
+		rc.writeBack(Everything)
 		for subject := rc.nextSubjectIn(work.index, from); subject != ""; subject = rc.nextSubjectIn(work.index, from) {
 			if done.items >= markRows || done.bytes >= markBytes {
 				return slices.Clone(work.index).last(subject)

@@ -4,8 +4,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
-// cache keeps what steps need of some rows. Writes go
-// through to the tables, so what it holds never changes an answer. A nil cache holds nothing.
+// cache keeps what steps need of some rows. What it holds never changes an answer.
 type cache[V any] struct {
 	rows hashmap.Map[stamped[V]]
 	// now counts batches.
@@ -15,13 +14,12 @@ type cache[V any] struct {
 type stamped[V any] struct {
 	row V
 	set uint32
+	// change is the row's place in deferring.changes, counted from 1, or 0 if the tables have it.
+	change uint32
 }
 
 // get returns nil if the row is not there. The pointer is good until the cache changes.
 func (c *cache[V]) get(key hashmap.Print) *V {
-	if c == nil {
-		return nil
-	}
 	if kept := c.rows.Get(key); kept != nil {
 		return &kept.row
 	}
@@ -29,22 +27,13 @@ func (c *cache[V]) get(key hashmap.Print) *V {
 }
 
 func (c *cache[V]) set(key hashmap.Print, row V) {
-	if c != nil {
-		*c.rows.Add(key) = stamped[V]{row, c.now}
-	}
+	kept := c.rows.Add(key)
+	kept.row, kept.set = row, c.now
 }
 
 // evictionSample is how many rows are compared to pick one to drop. Sampling
 // spares each step the upkeep of an order.
 const evictionSample = 6
-
-// trim ends a batch, and drops rows that have not been set lately.
-func (c *cache[V]) trim(bytes int) {
-	c.now++
-	for c.rows.Len() > max(bytes, 0)/c.rows.BytesPerKey() {
-		c.rows.Delete(c.stalest())
-	}
-}
 
 // stalest picks a row to drop. There must be one.
 func (c *cache[V]) stalest() (stalest hashmap.Print) {

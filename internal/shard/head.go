@@ -15,9 +15,8 @@ type head struct {
 	tip
 	subject string
 	print   hashmap.Print
-	// What the indexes say of the subject, so that save writes only changes.
-	indexedRun     uint64
-	indexedPending bool
+	// saved is its listing when it was last saved, so that only changes are written.
+	saved listing
 }
 
 // head returns a subject's head, which is at position 0 if it does not exist.
@@ -32,7 +31,7 @@ func (v *view) headOf(subject string, key hashmap.Print) *head {
 	if !v.heads.recall(h) {
 		v.readHead(h)
 	}
-	h.indexedRun, h.indexedPending = h.Run, h.pending()
+	h.saved = h.listing()
 	return h
 }
 
@@ -60,6 +59,11 @@ func (h *head) decode(row []byte) {
 }
 
 func (v *view) subjectRow(subject string) *pb.SubjectRow {
+	if v.heads != nil {
+		if cached := v.heads.cached.get(hashmap.OfString(subject)); cached != nil {
+			return decode[pb.SubjectRow](cached.row.bytes[:cached.row.size])
+		}
+	}
 	if row := read[pb.SubjectRow](v, subjectTable.key().last(subject)); row != nil {
 		return row
 	}
@@ -69,34 +73,45 @@ func (v *view) subjectRow(subject string) *pb.SubjectRow {
 // pending reports whether the subject has work for a holder.
 func (h *head) pending() bool { return h.InboxItems > 0 || h.UnsettledItems > 0 || h.AwaitsHost }
 
+func (h *head) listing() listing { return listing{h.Run, h.pending()} }
+
 // save stores a head's row and brings the indexes into line with it.
 func (c *common) save(h *head) {
-	row := c.encode(h.SubjectRow)
-	if c.defers() {
-		c.noteRow(subjectTable.key().last(h.subject), row)
-	}
-	c.put(subjectTable.key().last(h.subject), row)
+	row, change := c.encode(h.SubjectRow), relisting{h.saved, h.listing()}
+	c.noteRow(subjectTable.key().last(h.subject), row)
 	if h.row.size == 0 && len(row) > 0 {
 		c.put(nameTable.key().last(h.subject), nil)
 	}
 	h.row.set(row)
-	c.heads.keep(h)
-	moved, pending := h.Run != h.indexedRun, h.pending()
-	if moved && h.indexedRun != 0 {
-		c.remove(heldTable.key().number(h.indexedRun).last(h.subject))
+	if c.defers() && h.row.fits() {
+		unwritten, first := c.heads.cached.change(h.print, h.subject, h.tip)
+		if unwritten.now = change.now; first {
+			unwritten.written = change.written
+		}
+	} else {
+		c.heads.keep(h)
+		c.writeHead(h.subject, row, change)
+	}
+	moved := h.Run != h.saved.run
+	if moved && h.saved.run != 0 {
+		c.remove(heldTable.key().number(h.saved.run).last(h.subject))
 	}
 	if moved && h.Run != 0 {
 		c.put(heldTable.key().number(h.Run).last(h.subject), nil)
 	}
+	h.saved = change.now
+}
+
+func (w *rowWriter) writeHead(subject string, row []byte, r relisting) {
+	w.put(subjectTable.key().last(subject), row)
 	switch {
-	case pending && !h.indexedPending:
-		c.insert(pendingTable.key().last(h.subject), encodeNumber(h.Run))
-	case pending && moved:
-		c.put(pendingTable.key().last(h.subject), encodeNumber(h.Run))
-	case !pending && h.indexedPending:
-		c.remove(pendingTable.key().last(h.subject))
+	case r.now.pending && !r.written.pending:
+		w.insert(pendingTable.key().last(subject), encodeNumber(r.now.run))
+	case r.now.pending && r.now.run != r.written.run:
+		w.put(pendingTable.key().last(subject), encodeNumber(r.now.run))
+	case !r.now.pending && r.written.pending:
+		w.remove(pendingTable.key().last(subject))
 	}
-	h.indexedRun, h.indexedPending = h.Run, pending
 }
 
 // stir tells the caller of Apply that a subject needs its holder, or a new one.

@@ -29,15 +29,33 @@ func (r *shortRow) set(row []byte) {
 
 func (r *shortRow) fits() bool { return int(r.size) <= len(r.bytes) }
 
+// listing is what the indexes say of a subject.
+type listing struct {
+	run     uint64
+	pending bool
+}
+
+// relisting is a change that the index of pending subjects has yet to show.
+type relisting struct{ written, now listing }
+
 // heads gives a machine's commands their heads. A nil one caches nothing.
 type heads struct {
-	cached *cache[tip]
+	cached deferring[tip, relisting]
 	// A command has one copy of each head. Most need only the first, whose memory is reused.
 	first    head
 	firstRow pb.SubjectRow
 	others   map[string]*head
 	names    strings.Builder
 }
+
+func newHeads(out *rowWriter) *heads {
+	hs := new(heads)
+	hs.cached.write = func(subject string, t *tip, r *relisting) { out.writeHead(subject, t.row.bytes[:t.row.size], *r) }
+	return hs
+}
+
+func (hs *heads) unwritten() bool       { return hs.cached.unwritten() }
+func (hs *heads) writeBack(scope Scope) { hs.cached.writeNamed(scope.All, scope.Subject) }
 
 // namesBytes is the size of one allocation for many subjects' names.
 const namesBytes = 2 << 10
@@ -105,6 +123,6 @@ func (hs *heads) keep(h *head) {
 	case h.row.fits():
 		hs.cached.set(h.print, h.tip)
 	default:
-		hs.cached.rows.Delete(h.print)
+		hs.cached.evict(h.print)
 	}
 }

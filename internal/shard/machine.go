@@ -116,8 +116,9 @@ func Open(tables Reader) (*Machine, error) {
 
 // assemble gives a view its caches, and each part what it needs of the others.
 func (m *Machine) assemble(v *view) {
-	v.heads, v.lanes, v.commitments.open = &heads{cached: new(cache[tip])}, new(cache[lane]), new(openCommitments)
-	m.view = v
+	v.heads, v.lanes, v.commitments.open = newHeads(&m.rowWriter), newLanes(&m.rowWriter), new(openCommitments)
+	v.timerCache = new(timerCache)
+	m.view, m.trail.Tables, m.deferrers = v, v.timerCache, []deferrer{v.heads, v.lanes}
 	rows := rowStore{&v.rowReader, &m.rowWriter}
 	m.alarms = alarmIndex{rows, dueBound{unixMS: earliest, loose: true}}
 	m.retries = retryIndex{rowStore: rows, clock: &v.clock}
@@ -146,10 +147,10 @@ func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (App
 
 // ApplyDeferring is Apply, but the tables may lack some changes until WriteBack.
 func (m *Machine) ApplyDeferring(tables Tables, batches []*pb.Batch, cacheBytes int) (Applied, error) {
-	m.tables, m.trail.Tables, m.out, m.spare = tables, tables, &m.trail, sparePool.Get().(*spares)
+	m.tables, m.timerCache.Tables, m.out, m.spare = tables, tables, &m.trail, sparePool.Get().(*spares)
 	defer func() {
 		sparePool.Put(m.spare)
-		m.tables, m.trail.Tables, m.out, m.applied, m.spare = nil, nil, nil, Applied{}, nil
+		m.tables, m.timerCache.Tables, m.out, m.applied, m.spare = nil, nil, nil, Applied{}, nil
 		// They point into the last batch, and queries from memory would read them.
 		m.history.excerpts = nil
 	}()
@@ -238,10 +239,15 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 		m.fireRetries()
 	}
 	m.heads.endCommand()
+	m.trim(cacheBytes)
+	return results
+}
+
+func (m *Machine) trim(cacheBytes int) {
 	laneBytes := min(cacheBytes/4, mostLaneBytes)
 	m.lanes.trim(laneBytes)
-	m.heads.cached.trim(cacheBytes - laneBytes - m.commitments.open.bytes)
-	return results
+	m.timerCache.trim(cacheBytes / 4)
+	m.heads.cached.trim(cacheBytes - laneBytes - m.commitments.open.bytes - m.timerCache.bytes)
 }
 
 // applyCommand, like the rules that it calls, returns nil if it has neither an objection nor anything to add.

@@ -88,6 +88,17 @@ func (m *Machine) CachedQuery(q *pb.Query) (answer *pb.Answer) {
 	return answer
 }
 
+// Warm brings into memory what CachedQuery needs to load a subject. It takes what ApplyDeferring does, and may evict other rows.
+func (m *Machine) Warm(tables Tables, subject string, cacheBytes int) error {
+	m.tables, m.out = tables, tables
+	defer func() { m.tables, m.out = nil, nil }()
+	return guard(func() {
+		defer m.heads.endCommand()
+		m.cacheTimers(m.head(subject))
+		m.trim(cacheBytes)
+	})
+}
+
 // QuickQuery is CachedQuery, but may also look rows up with get, which must show the tables as the last Apply left them.
 func (m *Machine) QuickQuery(get func(key []byte) ([]byte, bool, error), q *pb.Query) (answer *pb.Answer) {
 	m.fromMemory(lookups{get: get}, func() { answer = m.answer(q) })

@@ -9,7 +9,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // Request ids are filed under the generation of the shard's clock in which they
@@ -17,8 +16,11 @@ import (
 func generation(clock uint64) uint64 { return clock / uint64(limits.RequestMemory.Milliseconds()) }
 
 func (m *Machine) advanceClock(clock uint64) {
-	if now := generation(clock); now > generation(m.clock) && now > 1 {
-		m.out.Discard(requestTable.key(), requestTable.key().number(now-1))
+	if now := generation(clock); now > generation(m.clock) {
+		m.lanes.writeBack(Everything) // A lane has a row in each generation, and the cache holds one.
+		if now > 1 {
+			m.out.Discard(requestTable.key(), requestTable.key().number(now-1))
+		}
 	}
 	m.clock = max(m.clock, clock)
 }
@@ -28,9 +30,6 @@ func (k rowKey) request(generation uint64, subject string, sequence uint64, name
 	return k[:0].tag(byte(requestTable)).number(generation).text(subject).number(sequence).last(name)
 }
 
-// laneNameAt is where a lane's name starts in its key.
-const laneNameAt = 1 + numberBytes + 1 + numberBytes
-
 // recall finds a row in either generation that is kept, and says in which.
 func (v *view) recall(subject string, sequence uint64, name string) (*pb.RequestRow, uint64) {
 	now, key := generation(v.clock), requestTable.key()
@@ -38,26 +37,6 @@ func (v *view) recall(subject string, sequence uint64, name string) (*pb.Request
 		return row, now
 	}
 	return read[pb.RequestRow](v, key.request(now-1, subject, sequence, name)), now - 1
-}
-
-// lane is what a cache keeps of a lane's row.
-type lane struct{ sequence, generation uint64 }
-
-// newest returns the sequence of a lane's newest request, or 0 if there is none.
-func (v *view) newest(name string) uint64 {
-	key := hashmap.OfString(name)
-	var l lane
-	if cached := v.lanes.get(key); cached != nil {
-		l = *cached
-	} else {
-		row, generation := v.recall("", 0, name)
-		l = lane{row.GetSequence(), generation}
-		v.lanes.set(key, l)
-	}
-	if l.generation+1 < generation(v.clock) {
-		return 0
-	}
-	return l.sequence
 }
 
 // memory is what a shard knows of a request id.
@@ -77,7 +56,7 @@ func (v *view) remember(h *head, id *tesselv1.RequestID) memory {
 	var known memory
 	if id.Sequence > 0 {
 		if known.newest = v.newest(id.Name); known.newest == id.Sequence {
-			row, _ := v.recall("", 0, id.Name)
+			row, _ := v.laneRow(id.Name)
 			if row.GetSubject() == h.subject {
 				known.row = row
 				if row.Position == 0 {
@@ -236,19 +215,13 @@ func (rq *requestStore) commitRequest(d *draft) {
 }
 
 func (rq *requestStore) advanceLane(h *head, id *tesselv1.RequestID, digest, position uint64, contested bool) {
-	rq.lanes.set(hashmap.OfString(id.Name), lane{id.Sequence, generation(rq.clock)})
-	rq.spare.request = pb.RequestRow{Subject: h.subject, Sequence: id.Sequence, Digest: digest, Position: position, Contested: contested}
-	rq.note(requestTable, h.subject, id.Name, generation(rq.clock), id.Sequence, digest, position)
-	rq.writeRequest("", 0, id.Name)
+	rq.setLane(id.Name, &pb.RequestRow{Subject: h.subject, Sequence: id.Sequence, Digest: digest, Position: position, Contested: contested})
 }
 
 // renewLane keeps a lane for as long as a row that one of its requests has to itself, which is found only by way of it.
 func (rq *requestStore) renewLane(name string) {
-	row, filed := rq.recall("", 0, name)
-	if now := generation(rq.clock); row != nil && filed != now {
-		rq.lanes.set(hashmap.OfString(name), lane{row.Sequence, now})
-		rq.note(requestTable, row.Subject, name, now, row.Sequence, row.Digest, row.Position)
-		rq.write(requestTable.key().request(now, "", 0, name), row)
+	if row, filed := rq.laneRow(name); row != nil && filed != generation(rq.clock) {
+		rq.setLane(name, row)
 	}
 }
 

@@ -104,6 +104,7 @@ func (rc *recovery) restore(r *pb.Restoration, backupRules uint32) {
 	rc.setRestoration(r)
 	rc.setArchived(r.Archived)
 	markAll := func(index table, mark func(*head, reecho)) {
+		rc.writeBack(Everything)
 		for _, subject := range rc.subjectsIn(index.key()) {
 			mark(rc.head(subject), again)
 			rc.heads.endCommand()

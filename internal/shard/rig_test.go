@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,11 +58,21 @@ type rig struct {
 	clock      uint64
 	wall       int64
 	last       shard.Applied
+	// log has its batches, until logBytes is over mostLogBytes.
+	log      [][]byte
+	logBytes int
 }
+
+const mostLogBytes = 16 << 10
 
 func newRig(t testing.TB) *rig {
 	r := &rig{TB: t, tables: newMemory(), cacheBytes: 1 << 30}
 	r.reopen()
+	t.Cleanup(func() {
+		if !t.Failed() {
+			requireWritingBackChangesNothing(t, r.log, rand.New(rand.NewPCG(uint64(len(r.log)), 4)))
+		}
+	})
 	return r
 }
 
@@ -72,6 +83,9 @@ func (r *rig) reopen() {
 }
 
 func (r *rig) apply(batch *pb.Batch) []*pb.Result {
+	if r.logBytes += batch.SizeVT(); r.logBytes <= mostLogBytes {
+		r.log = append(r.log, pb.Encode(batch))
+	}
 	var err error
 	r.last, err = r.machine.Apply(r.tables, []*pb.Batch{batch}, r.cacheBytes)
 	require.NoError(r, err)

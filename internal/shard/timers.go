@@ -9,9 +9,7 @@ func timerKey(subject, name string) rowKey { return timerTable.of(subject).last(
 
 // timers visits a subject's timers by name.
 func (v *view) timers(h *head, visit func(*tesselv1.SetTimer) bool) {
-	if h.TimerItems > 0 {
-		v.scanUnder(timerTable.of(h.subject), func(_, value []byte) bool { return visit(decode[tesselv1.SetTimer](value)) })
-	}
+	v.timerRows(h, func(value []byte) bool { return visit(decode[tesselv1.SetTimer](value)) })
 }
 
 // timerStore keeps timers, and puts what falls due in inboxes.

@@ -46,7 +46,8 @@ type view struct {
 	clock       uint64
 	live        map[uint64]*pb.RunRow
 	heads       *heads
-	lanes       *cache[lane]
+	lanes       *lanes
+	timerCache  *timerCache
 	history     history
 	memo        *Memo
 }

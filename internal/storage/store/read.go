@@ -183,11 +183,27 @@ func (s *Shard) outcomeFromMemory(q *pb.Query) *pb.Answer {
 
 // Peek is Query for one who can do without an answer, and gets nil instead of a refusal. Damage that it meets does not fail
 // the store: every follower would meet the same, and stop a shard that its leader still serves.
+// A subject that is loaded so has a standby here, so it stays in memory for its successor.
 func (s *Shard) Peek(q *pb.Query) *pb.Answer {
 	ctx, cancel := context.WithTimeout(s.store.ended, describeTime)
 	defer cancel()
 	answer, _ := s.query(ctx, q, func(now *state, d *disk, outcome error) error { return errors.Join(outcome, s.unpin(now, d, nil)) })
+	if answer.GetImage() != nil {
+		s.warm(q.Subject())
+	}
 	return answer
+}
+
+// warm readies the machine for a subject's next load. The rows that it needs have just been read, so Apply waits for no disk.
+func (s *Shard) warm(subject string) {
+	recall(s, func(m *shard.Machine) *struct{} {
+		now := s.state.Load()
+		d := s.store.diskOf(now)
+		// Only a read can fail, which changes nothing.
+		_ = errors.Join(m.Warm(now.writable(d), subject, int(s.store.headRoom())), d.close())
+		s.showWritten(now)
+		return nil
+	})
 }
 
 // query ends its read with unpin.

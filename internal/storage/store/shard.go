@@ -176,6 +176,10 @@ type tables struct {
 	*memtable.Table
 }
 
+func (s *state) writable(d *disk) tables {
+	return tables{s.active.Table.Live().Over(s.frozen.Over(d)), s.active.Table}
+}
+
 // Apply applies batches, which take the shard's log up to through. It keeps
 // nothing that points into them. It waits only if the disk has fallen far behind.
 func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err error) {
@@ -189,7 +193,7 @@ func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err e
 	err = s.unlessGone(func() error {
 		next := *s.state.Load()
 		d, active := s.store.diskOf(&next), next.active.Table
-		result, err := s.machine.ApplyDeferring(tables{active.Live().Over(next.frozen.Over(d)), active}, batches, int(s.store.headRoom()))
+		result, err := s.machine.ApplyDeferring(next.writable(d), batches, int(s.store.headRoom()))
 		if err = errors.Join(err, d.close()); err != nil {
 			return err
 		}

@@ -83,17 +83,21 @@ func (s *Shard) writeBack(scope shard.Scope) error {
 		if !now.unwritten {
 			return nil
 		}
-		active := now.active.Table
-		if err := s.machine.WriteBack(tables{Table: active}, scope); err != nil {
-			return err
+		err := s.machine.WriteBack(tables{Table: now.active.Table}, scope)
+		if err == nil {
+			s.showWritten(now)
 		}
-		if view, unwritten := active.View(), s.machine.Unwritten(); view != now.active || !unwritten {
-			next := *now
-			next.active, next.unwritten = view, unwritten
-			s.publish(&next)
-		}
-		return nil
+		return err
 	})
+}
+
+// showWritten publishes what the machine has written back since the present state.
+func (s *Shard) showWritten(now *state) {
+	if view, unwritten := now.active.Table.View(), s.machine.Unwritten(); view != now.active || unwritten != now.unwritten {
+		next := *now
+		next.active, next.unwritten = view, unwritten
+		s.publish(&next)
+	}
 }
 
 // readWritten runs look with a scope written back. If it goes beyond that, it runs again with everything.

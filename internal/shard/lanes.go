@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"strings"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+)
+
+// laneNameAt is where a lane's name starts in its key.
+const laneNameAt = 1 + numberBytes + 1 + numberBytes
+
+// lane is what most requests need of their lane's row.
+type lane struct{ sequence, generation uint64 }
+
+// laneRequest is the rest of that row.
+type laneRequest struct {
+	subject          textSpan
+	digest, position uint64
+	contested        bool
+}
+
+// lanes makes every write of a lane's row.
+type lanes struct {
+	deferring[lane, laneRequest]
+	row pb.RequestRow
+}
+
+func newLanes(out *rowWriter) *lanes {
+	ls := new(lanes)
+	ls.write = func(name string, l *lane, r *laneRequest) {
+		ls.row = pb.RequestRow{Subject: ls.lendText(r.subject), Sequence: l.sequence, Digest: r.digest, Position: r.position, Contested: r.contested}
+		out.write(requestTable.key().request(l.generation, "", 0, name), &ls.row)
+	}
+	return ls
+}
+
+func (ls *lanes) writeBack(scope Scope) { ls.writeNamed(scope.All, scope.Lane) }
+
+// laneRow is recall for a lane.
+func (v *view) laneRow(name string) (*pb.RequestRow, uint64) {
+	if v.lanes != nil {
+		if l, r := v.lanes.changed(hashmap.OfString(name)); l != nil {
+			return &pb.RequestRow{Subject: strings.Clone(v.lanes.lendText(r.subject)), Sequence: l.sequence, Digest: r.digest, Position: r.position, Contested: r.contested}, l.generation
+		}
+	}
+	return v.recall("", 0, name)
+}
+
+// newest returns the sequence of a lane's newest request, or 0 if there is none.
+func (v *view) newest(name string) uint64 {
+	if v.lanes == nil {
+		row, _ := v.laneRow(name)
+		return row.GetSequence()
+	}
+	key := hashmap.OfString(name)
+	switch cached := v.lanes.get(key); {
+	case cached == nil:
+		row, generation := v.laneRow(name)
+		v.lanes.set(key, lane{row.GetSequence(), generation})
+		return row.GetSequence()
+	case cached.generation+1 < generation(v.clock):
+		return 0
+	default:
+		return cached.sequence
+	}
+}
+
+// setLane files a lane's newest request under the present generation. It does not keep the row.
+func (rq *requestStore) setLane(name string, row *pb.RequestRow) {
+	key, now := hashmap.OfString(name), generation(rq.clock)
+	request, _ := rq.lanes.change(key, name, lane{row.Sequence, now})
+	*request = laneRequest{rq.lanes.keepText(row.Subject), row.Digest, row.Position, row.Contested}
+	if !rq.defers() {
+		rq.lanes.writeOne(key)
+		return
+	}
+	contested := uint64(0)
+	if row.Contested {
+		contested = 1
+	}
+	rq.note(requestTable, row.Subject, name, now, row.Sequence, row.Digest, row.Position, contested)
+}

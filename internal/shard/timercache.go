@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+)
+
+// A subject with more timers than this, or a larger one, is left to the tables.
+const (
+	mostCachedTimers     = 16
+	mostCachedTimerBytes = 1 << 10
+)
+
+// timerCache passes a machine's writes on, and keeps copies of timers' rows, so that a successor's load needs no scan.
+// It sees every write, so what it has is current. It may lack some of a subject's timers, which their count shows.
+type timerCache struct {
+	Tables
+	// held has each subject's by name.
+	held  cache[[]timerRow]
+	bytes int
+}
+
+type timerRow struct {
+	name  string
+	value []byte
+}
+
+func (c *timerCache) Put(key, value []byte) {
+	if table(key[0]) == timerTable {
+		c.follow(key, value)
+	}
+	c.Tables.Put(key, value)
+}
+
+func (c *timerCache) Delete(key []byte) {
+	if table(key[0]) == timerTable {
+		c.follow(key, nil)
+	}
+	c.Tables.Delete(key)
+}
+
+// follow takes nil for a row that is gone.
+func (c *timerCache) follow(key, value []byte) {
+	subject, name, _ := bytes.Cut(key[1:], []byte{0})
+	of := hashmap.Of(subject)
+	rows, row := c.take(of), timerRow{name: string(name)}
+	i, found := slices.BinarySearchFunc(rows, row, func(a, b timerRow) int { return strings.Compare(a.name, b.name) })
+	if found {
+		rows = slices.Delete(rows, i, i+1)
+	}
+	if value != nil && len(value) <= mostCachedTimerBytes && len(rows) < mostCachedTimers {
+		row.value = bytes.Clone(value)
+		rows = slices.Insert(rows, i, row)
+	}
+	if len(rows) > 0 {
+		c.held.set(of, rows)
+		c.bytes += c.weigh(rows)
+	}
+}
+
+func (c *timerCache) take(of hashmap.Print) (rows []timerRow) {
+	if held := c.held.get(of); held != nil {
+		rows = *held
+		c.bytes -= c.weigh(rows)
+		c.held.rows.Delete(of)
+	}
+	return rows
+}
+
+func (c *timerCache) weigh(rows []timerRow) int {
+	const rowBytes = 56
+	size := c.held.rows.BytesPerKey() + cap(rows)*rowBytes
+	for _, row := range rows {
+		size += len(row.name) + len(row.value)
+	}
+	return size
+}
+
+func (c *timerCache) trim(room int) {
+	for c.held.now++; c.bytes > room; {
+		c.take(c.held.stalest())
+	}
+}
+
+// timerRows visits the rows of a subject's timers by name. visit does not keep them.
+func (v *view) timerRows(h *head, visit func(value []byte) bool) {
+	rows, complete := v.cachedTimers(h)
+	if !complete {
+		v.scanUnder(timerTable.of(h.subject), func(_, value []byte) bool { return visit(value) })
+		return
+	}
+	for _, row := range rows {
+		if !visit(row.value) {
+			return
+		}
+	}
+}
+
+func (v *view) cachedTimers(h *head) (rows []timerRow, complete bool) {
+	if v.timerCache != nil && h.TimerItems > 0 {
+		if held := v.timerCache.held.get(h.print); held != nil {
+			rows = *held
+		}
+	}
+	return rows, int64(len(rows)) == h.TimerItems
+}
+
+func (v *view) cacheTimers(h *head) {
+	if _, complete := v.cachedTimers(h); complete || h.TimerItems > mostCachedTimers {
+		return
+	}
+	prefix := timerTable.of(h.subject)
+	v.scan(prefix, prefix.end(), func(key, value []byte) bool {
+		v.timerCache.follow(key, value)
+		return true
+	})
+}
