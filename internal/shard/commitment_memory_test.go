@@ -130,6 +130,9 @@ func TestTheCommitmentsInMemoryAreBounded(t *testing.T) {
 		}
 		r.ok(r.begin(fmt.Sprint("site/job/many", n), runA, opens...))
 	}
+	require.Equal(t, 5001, inMemory())
+	r.cacheBytes = 3 << 20
+	r.tick()
 	require.InDelta(t, 2500, inMemory(), 1000)
 	r.cacheBytes = 0
 	r.tick()
@@ -153,4 +156,50 @@ func TestARefusedStepLeavesAHeldCommitmentAsItWas(t *testing.T) {
 	waiting(r)
 	r.refused(refusal.WrongState, r.change(job, st.Release("c"), st.Grant("c")))
 	r.ok(r.change(job, st.Release("c")))
+}
+
+func TestASuccessorLoadsWhatIsOwedFromMemory(t *testing.T) {
+	r := newRig(t)
+	var opens changes
+	for i := range 40 {
+		opens = append(opens, plain(fmt.Sprint("c", i)))
+	}
+	r.ok(r.begin(job, runA, opens...))
+	// The machine reads them back by itself.
+	r.reopen()
+	r.ok(r.change(job, st.Release("c30"), st.Settle("c3", cancelled, unstarted)))
+	position, hash, _ := r.tables.Head(job)
+	load := &pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: job, After: position, AfterHash: hash[:]}}}
+	cached := r.machine.CachedQuery(load)
+	require.Len(t, cached.GetImage().GetCommitments(), 39)
+	require.True(t, same(r.Query(load), cached))
+}
+
+// watched notes the table of each row that is set.
+type watched struct {
+	*memory
+	set []byte
+}
+
+func (w *watched) Insert(key, value []byte) { w.Put(key, value) }
+
+func (w *watched) Put(key, value []byte) {
+	w.set = append(w.set, key[0])
+	w.memory.Put(key, value)
+}
+
+func TestACommitmentThatSettlesSoonIsNeverWrittenAsOpen(t *testing.T) {
+	r, tables := newRig(t), &watched{memory: newMemory()}
+	m, err := shard.Open(tables)
+	require.NoError(t, err)
+	apply := func(command *pb.Command) string {
+		r.ok(command)
+		tables.set = nil
+		_, err := m.ApplyDeferring(tables, []*pb.Batch{st.Batch(0, 0, command)}, 1<<20)
+		require.NoError(t, err)
+		return string(slices.DeleteFunc(slices.Sorted(slices.Values(tables.set)), func(table byte) bool { return strings.IndexByte("KRcou", table) < 0 }))
+	}
+	require.Empty(t, apply(r.begin(job, runA, plain("c"))))
+	require.Empty(t, apply(r.change(job, st.Release("c"))))
+	require.Equal(t, "Kco", apply(r.change(job, st.Settle("c", fulfilled, byReport))))
 }

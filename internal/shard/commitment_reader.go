@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"slices"
+	"strings"
+
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/internal/core/commitment"
@@ -15,15 +18,15 @@ type commitmentReader struct {
 
 // find returns nil if there is no such commitment.
 func (r commitmentReader) find(subject, id string) *commitment.Record {
-	if held := r.open.get(subject, id); held != nil {
-		return decode[commitment.Record](held.encoded)
+	if held := r.open.get(nameOf(subject, id)); held != nil {
+		return held.clone()
 	}
 	return readRow[commitment.Record](r.rows, keyRoom().commitment(subject, id))
 }
 
 // owes reports whether a commitment exists and is unsettled.
 func (r commitmentReader) owes(subject, id string) bool {
-	return r.open.get(subject, id) != nil || isUnsettled(r.find(subject, id))
+	return r.open.get(nameOf(subject, id)) != nil || isUnsettled(r.find(subject, id))
 }
 
 // named returns a commitment that an index or an inbox item names.
@@ -37,28 +40,55 @@ func (r commitmentReader) named(subject, id string) *commitment.Record {
 
 // unsettled visits a subject's open and in-doubt commitments, in order of opening.
 func (r commitmentReader) unsettled(h *head, visit func(*commitment.Record) bool) {
-	left := h.UnsettledItems
-	if left == 0 {
-		return
+	held, more := r.open.of(h.print), true
+	next := held.oldest
+	// The table has all that are unwritten, so the index is read only for those that it lacks.
+	if lacking := h.UnsettledItems - held.count; lacking > 0 {
+		r.rows.scan(unsettledTable.of(h.subject).number(h.UnsettledFloor+1), unsettledTable.of(h.subject).end(), func(key, id []byte) bool {
+			ordinal := decodeNumber(key[len(key)-numberBytes:])
+			for ; more && next != nil && next.ordinal < ordinal; next = next.newer {
+				more = visit(next.clone())
+			}
+			if more && (next == nil || next.ordinal > ordinal) {
+				more, lacking = visit(r.named(h.subject, string(id))), lacking-1
+			}
+			return more && lacking > 0
+		})
 	}
-	r.rows.scan(unsettledTable.of(h.subject).number(h.UnsettledFloor+1), unsettledTable.of(h.subject).end(), func(_, id []byte) bool {
-		left--
-		return visit(r.named(h.subject, string(id))) && left > 0
-	})
+	for ; more && next != nil; next = next.newer {
+		more = visit(next.clone())
+	}
 }
 
-// releasedTo returns a subject's unsettled commitments that are released to a run.
+// releasedTo returns a subject's unsettled commitments that are released to a run, by id.
 func (r commitmentReader) releasedTo(run uint64, subject string) (rows []*commitment.Record) {
 	r.rows.scanUnder(releaseTable.key().number(run).text(subject), func(id, _ []byte) bool {
 		rows = append(rows, r.named(subject, string(id)))
 		return true
 	})
+	for _, held := range r.open.unwrittenOf(subject) {
+		if held.isReleasedTo(run) {
+			rows = append(rows, held.clone())
+		}
+	}
+	slices.SortFunc(rows, func(a, b *commitment.Record) int { return strings.Compare(a.Commitment.Id, b.Commitment.Id) })
 	return rows
 }
 
 // owing lists the subjects for which releasedTo has any, in order.
 func (r commitmentReader) owing(run uint64) []string {
-	return r.rows.subjectsIn(releaseTable.key().number(run))
+	subjects := r.rows.subjectsIn(releaseTable.key().number(run))
+	for held := range r.open.allUnwritten() {
+		if held.isReleasedTo(run) {
+			subjects = append(subjects, strings.Clone(held.commitment.Subject))
+		}
+	}
+	slices.Sort(subjects)
+	return slices.Compact(subjects)
+}
+
+func (r *unwrittenRecord) isReleasedTo(run uint64) bool {
+	return r.commitment.Release != nil && r.commitment.Release.Run == run
 }
 
 // list visits part of an index from a key on. visit does not keep the key.

@@ -10,30 +10,40 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
-// commitmentStore makes every write of commitments and their indexes. It keeps the open ones in memory too, and writes
-// through, so that fences, snapshots, digests and copies find everything in the tables, and the trail has every change.
+// commitmentStore makes every write of commitments and their indexes. From format 5 a new commitment stays
+// in memory until it is settled, evicted or asked for. One that has rows is written through.
 type commitmentStore struct {
 	commitmentReader
 	out *rowWriter
 	*applying
 	alarms  *alarmIndex
 	retries *retryIndex
+	// refillFrom is how far the unsettled commitments have been read since the machine was opened. It is nil at the end.
+	refillFrom rowKey
 }
 
 // expect is a hint that a commitment will be changed shortly. It returns what openCommitments.prefetch needs, a little later.
-func (s *commitmentStore) expect(subject, id string) hashmap.Print {
-	s.out.out.Expect(s.out.lendKey(keyRoom().commitment(subject, id)))
-	name := hashmap.OfString(id)
-	s.open.held.rows.Expect(name)
-	return name
+func (s *commitmentStore) expect(step *preparedStep, change *commitment.Change) hashmap.Print {
+	if change.GetOpen() != nil {
+		s.out.out.Expect(s.out.lendKey(keyRoom().commitment(step.Subject, change.Id)))
+	}
+	id := hashmap.OfString(change.Id)
+	s.open.unwritten.rows.Expect(id)
+	s.open.written.rows.Expect(id)
+	s.open.bySubject.Expect(step.print)
+	return id
 }
 
 // borrow is find without a copy. The record must not be changed, and is good until the next draft.
-func (s *commitmentStore) borrow(subject, id string, room *recordRoom) *commitment.Record {
-	if held := s.open.get(subject, id); held != nil {
-		return &held.record
+func (s *commitmentStore) borrow(h *head, id string, room *recordRoom) *commitment.Record {
+	switch held := s.open.get(h.nameOf(id)); {
+	case held == nil:
+	case held.unwritten != nil:
+		return &held.unwritten.record
+	default:
+		return room.records.take().decode(held.encoded)
 	}
-	if encoded, found := s.rows.get(keyRoom().commitment(subject, id)); found {
+	if encoded, found := s.rows.get(keyRoom().commitment(h.subject, id)); found {
 		return room.records.take().decode(encoded)
 	}
 	return nil
@@ -63,19 +73,45 @@ func (s *commitmentStore) addRejected(h *head, opening *commitment.Change, entry
 	s.raiseUnsettledFloor(h)
 }
 
-// store replaces a record, or nil, by another, and brings the indexes into line.
+// store replaces a record, or nil, by another.
 func (s *commitmentStore) store(h *head, before, after *commitment.Record) {
 	c := after.Commitment
-	key, id := keyRoom().commitment(h.subject, c.Id), []byte(c.Id)
-	if encoded := s.out.write(key, after); isUnsettled(after) {
-		s.open.keep(c.Id, encoded)
-	} else {
-		s.open.drop(c.Id)
-		s.applied.Settled = append(s.applied.Settled, subject.HashOf(c.Id))
-	}
+	s.out.note(commitmentTable, h.subject, c.Id, after.Ordinal, uint64(commitment.PhaseOf(c)), uint64(c.State), c.Release.GetPosition())
+	s.alarms.move(deadlineKey(before), deadlineKey(after), 0)
 	if before == nil {
 		h.Opened = after.Ordinal
-		s.out.put(openedTable.of(h.subject).number(after.Ordinal), id)
+	}
+	if !isUnsettled(after) {
+		s.applied.Settled = append(s.applied.Settled, subject.HashOf(c.Id))
+	}
+	name, written := h.nameOf(c.Id), before
+	held := s.open.get(name)
+	switch s.open.drop(held); {
+	case held == nil || held.unwritten == nil:
+	case c.IdempotencyKey != before.Commitment.IdempotencyKey:
+		s.writeRows(nil, before) // It stays listed under its earlier key.
+	default:
+		written = nil
+	}
+	if written != nil || !s.defers() || !s.open.keepUnwritten(name, after) {
+		s.write(name, written, after)
+	}
+	s.open.trim(s.writeUnwritten)
+}
+
+// write is writeRows, and holds a copy of a row that is unsettled.
+func (s *commitmentStore) write(name heldName, before, after *commitment.Record) {
+	if encoded := s.writeRows(before, after); isUnsettled(after) {
+		s.open.keepWritten(name, after.Ordinal, encoded)
+	}
+}
+
+// writeRows turns the rows of one record, or of none, into those of another. It returns the record as rowWriter.encode does.
+func (s *commitmentStore) writeRows(before, after *commitment.Record) []byte {
+	c := after.Commitment
+	id := []byte(c.Id)
+	if before == nil {
+		s.out.put(openedTable.of(c.Subject).number(after.Ordinal), id)
 	}
 	if c.IdempotencyKey != before.GetCommitment().GetIdempotencyKey() {
 		s.out.put(keyedTable.of(c.IdempotencyKey).text(c.Subject).number(after.Ordinal), id)
@@ -84,13 +120,20 @@ func (s *commitmentStore) store(h *head, before, after *commitment.Record) {
 	s.out.moveIndex(keyRoom().release(before), keyRoom().release(after), nil)
 	s.out.reindex(doubtKey(before), doubtKey(after), id)
 	s.out.reindex(byDeadlineKey(before), byDeadlineKey(after), id)
-	s.alarms.move(deadlineKey(before), deadlineKey(after), 0)
+	return s.out.write(keyRoom().commitment(c.Subject, c.Id), after)
 }
 
-// amend stores a record whose change no index shows. It leaves memory, since a sweep may amend any number.
+// amend stores a record whose change no index shows, and no journal.
 func (s *commitmentStore) amend(row *commitment.Record) {
-	s.out.write(keyRoom().commitment(row.Commitment.Subject, row.Commitment.Id), row)
-	s.open.drop(row.Commitment.Id)
+	c := row.Commitment
+	name, written := nameOf(c.Subject, c.Id), row
+	held := s.open.get(name)
+	if s.open.drop(held); held != nil && held.unwritten != nil {
+		written = nil
+	}
+	s.out.noteRow(keyRoom().commitment(c.Subject, c.Id), s.out.encode(row))
+	s.write(name, written, row)
+	s.open.trim(s.writeUnwritten)
 }
 
 // amendUnsettled amends each of a subject's unsettled commitments that change reports to have changed.
@@ -131,9 +174,17 @@ func (s *commitmentStore) raiseUnsettledFloor(h *head) {
 		h.UnsettledFloor = h.Opened
 		return
 	}
+	held := s.open.of(h.print)
+	if held.count == h.UnsettledItems {
+		h.UnsettledFloor = held.oldest.ordinal - 1
+		return
+	}
 	for probes := 0; probes < floorProbes && h.UnsettledFloor < h.Opened; probes++ {
 		if h.Opened-h.UnsettledFloor == uint64(h.UnsettledItems) {
 			return // None above it is settled.
+		}
+		if held.count > 0 && held.oldest.ordinal == h.UnsettledFloor+1 {
+			return
 		}
 		if _, unsettled := s.rows.get(unsettledTable.of(h.subject).number(h.UnsettledFloor + 1)); unsettled {
 			return

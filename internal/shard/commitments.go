@@ -13,7 +13,7 @@ func (d *draft) facts() commitment.Step {
 }
 
 func (s *commitmentStore) edit(d *draft, id string) *edit[commitment.Record] {
-	return d.commitments.touch(id, func() *commitment.Record { return s.borrow(d.head.subject, id, d.room) })
+	return d.commitments.touch(id, func() *commitment.Record { return s.borrow(d.head, id, d.room) })
 }
 
 // draft checks a step's changes, and works out the records that they leave. It changes nothing.

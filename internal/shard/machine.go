@@ -123,7 +123,8 @@ func (m *Machine) assemble(v *view) {
 	m.alarms = alarmIndex{rows, dueBound{unixMS: earliest, loose: true}}
 	m.retries = retryIndex{rowStore: rows, clock: &v.clock}
 	m.keys = keyRegistry{rows, &m.applying}
-	m.commitments = commitmentStore{v.commitments, &m.rowWriter, &m.applying, &m.alarms, &m.retries}
+	m.commitments = commitmentStore{v.commitments, &m.rowWriter, &m.applying, &m.alarms, &m.retries, unsettledTable.key()}
+	m.deferrers = append(m.deferrers, &m.commitments)
 	c := &m.common
 	m.inboxes = inboxStore{common: c}
 	m.parking = parkingStore{common: c, inboxes: &m.inboxes, retries: &m.retries}
@@ -203,7 +204,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 		m.writeBack(Everything)
 	}
 	m.trail.follow(batch.GetFormat())
-	m.commitments.open.beginBatch(min(cacheBytes/8, mostOpenBytes))
+	m.commitments.beginBatch(cacheBytes / 4)
 	earlierRules := m.rules
 	m.adoptRules(batch.GetFormat())
 	m.advanceClock(batch.GetClockMs())

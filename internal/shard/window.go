@@ -111,6 +111,6 @@ func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *entryDecoder)
 		m.lanes.rows.Expect(hashmap.OfString(id.Name))
 	}
 	if changes := s.entry.Commitments; len(changes) > 0 {
-		s.changed = m.commitments.expect(step.Subject, changes[0].Id)
+		s.changed = m.commitments.expect(s, changes[0])
 	}
 }

@@ -45,6 +45,14 @@ var deferredTables = [256]owner{
 	subjectTable: keyIsSubject,
 	pendingTable: keyIsSubject,
 	requestTable: keyEndsWithLane,
+
+	commitmentTable: keyStartsWithSubject,
+	openedTable:     keyStartsWithSubject,
+	unsettledTable:  keyStartsWithSubject,
+	doubtTable:      keyStartsWithSubject,
+	releaseTable:    keyNamesNoScope,
+	keyedTable:      keyNamesNoScope,
+	deadlineTable:   keyNamesNoScope,
 }
 
 // deferred reports whether a row may lag behind a machine.

@@ -150,7 +150,7 @@ var limitSources = map[string]string{
 	"Reads a second for followers that are new or idle":                                     "api/gateway.leastPolls",
 	"Lines that wait for the log's reader":                                                  "platform/logqueue.mostWaiting platform/logqueue.flushTime",
 	"Snapshots that a host is saving":                                                       "host.hostSnapshotBytes host.shardSnapshotBytes",
-	"Open commitments that a replica holds decoded":                                         "shard.mostOpenBytes shard.mostHeldBytes",
+	"Open commitments that a replica holds in memory":                                       "shard.mostUnwrittenBytes shard.mostHeldBytes",
 
 	"Founding servers, at least": "node/config.minServers",
 	"Shards":                     "core/limits.Shards",
