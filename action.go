@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/subject"
@@ -13,12 +11,12 @@ import (
 
 // ActionType is the handle of an action of the kind with state S. Its payload is an A.
 type ActionType[S, A any] struct {
-	kind    *Kind[S]
-	schema  *schema[A]
-	settled func(*Decision, S, Outcome[A])
-	overdue func(*Decision, S, Owed[A])
-	onBoard bool
-	repeat  tesselv1.Repeat
+	kind                   *Kind[S]
+	schema                 *schema[A]
+	settled                func(*Decision, S, Outcome[A])
+	overdue                func(*Decision, S, Owed[A])
+	onBoard, startsOffline bool
+	repeat                 tesselv1.Repeat
 }
 
 // actionHandlers is an ActionType without its payload's type.
@@ -37,6 +35,9 @@ type Owed[A any] struct {
 	// Key, Destination and Deadline are zero unless the commitment was given them.
 	Key, Destination string
 	Deadline         time.Time
+	// So are these terms of its start.
+	After               string
+	NotBefore, NotAfter time.Time
 }
 
 // Outcome is how a commitment ended.
@@ -44,6 +45,8 @@ type Outcome[A any] struct {
 	Owed[A]
 	// Fulfilled is false if the commitment was cancelled.
 	Fulfilled bool
+	// Expired says that it was cancelled because its [NotAfter] time came.
+	Expired bool
 	// Basis is how the end is known, and By is the host or operator that said so.
 	Basis  Basis
 	By     string
@@ -82,7 +85,7 @@ func (a *ActionType[S, A]) Deduplicated() *ActionType[S, A] {
 func (a *ActionType[S, A]) Harmless() *ActionType[S, A] { return a.declare(tesselv1.Repeat_HARMLESS) }
 
 func (a *ActionType[S, A]) declare(repeat tesselv1.Repeat) *ActionType[S, A] {
-	if a.repeat != tesselv1.Repeat_NEVER || a.kind.inUse.Load() {
+	if implied := a.startsOffline && repeat == a.repeat; a.repeat != tesselv1.Repeat_NEVER && !implied || a.kind.inUse.Load() {
 		a.kind.must(fmt.Errorf("%s is declared Deduplicated or Harmless once, before the kind is first used", a.schema))
 	}
 	a.repeat = repeat
@@ -99,13 +102,7 @@ type OweOption func(*tesselv1.Promise) error
 
 // Deadline marks the commitment overdue if it is still unsettled then. The zero time means none.
 func Deadline(by time.Time) OweOption {
-	return func(p *tesselv1.Promise) error {
-		if by.IsZero() {
-			return nil
-		}
-		p.Deadline = timestamppb.New(by)
-		return p.Deadline.CheckValid()
-	}
+	return func(p *tesselv1.Promise) error { return setTime(&p.Deadline, by) }
 }
 
 // Key claims an idempotency key for the whole site, across all kinds. Of the
@@ -130,7 +127,7 @@ func Destination(name string) OweOption {
 // only after the decision is saved. Unless it is declared otherwise, it takes effect at most once.
 func (a *ActionType[S, A]) Owe(d *Decision, payload A, options ...OweOption) string {
 	data, _ := encodeOwn(d, a.schema, payload)
-	open := kind.Open{ID: d.in.NewID(), Promise: &tesselv1.Promise{Action: a.Name(), Version: a.schema.version, Data: data, OnBoard: a.onBoard, Repeat: a.repeat}}
+	open := kind.Open{ID: d.in.NewID(), Promise: &tesselv1.Promise{Action: a.Name(), Version: a.schema.version, Data: data, OnBoard: a.onBoard, Repeat: a.repeat, StartsOffline: a.startsOffline}}
 	for _, option := range options {
 		d.check(option(open.Promise))
 	}
@@ -150,11 +147,10 @@ func (a *ActionType[S, A]) Decode(c *Commitment) (Owed[A], error) {
 		return Owed[A]{}, fmt.Errorf("commitment %q is for action %q, not %q", c.GetId(), promise.GetAction(), a.Name())
 	}
 	payload, err := a.schema.read(promise.Version, promise.Data)
-	owed := Owed[A]{ID: c.Id, Payload: payload, Key: promise.Key, Destination: promise.Destination}
-	if promise.Deadline != nil {
-		owed.Deadline = promise.Deadline.AsTime()
-	}
-	return owed, err
+	return Owed[A]{
+		ID: c.Id, Payload: payload, Key: promise.Key, Destination: promise.Destination, Deadline: timeOf(promise.Deadline),
+		After: promise.After, NotBefore: timeOf(promise.EarliestStart), NotAfter: timeOf(promise.LatestStart),
+	}, err
 }
 
 func (a *ActionType[S, A]) handleSettled(d *Decision, state *S) error {
@@ -167,7 +163,7 @@ func (a *ActionType[S, A]) handleSettled(d *Decision, state *S) error {
 	}
 	end := d.in.Settled.Settlement
 	a.settled(d, *state, Outcome[A]{
-		Owed: owed, Fulfilled: end.GetState() == Fulfilled,
+		Owed: owed, Fulfilled: end.GetState() == Fulfilled, Expired: end.GetState() == Cancelled && d.in.Settled.Unmet == tesselv1.Term_LATEST_START,
 		Basis: end.GetBasis(), By: end.GetBy(), Reason: end.GetReason(), Answer: end.GetData(),
 	})
 	return nil

@@ -38,7 +38,7 @@ func (d *Decision) Name() string { return d.in.Subject[len(d.Site())+len(d.kind)
 // Position is that of the last entry in the journal before this step.
 func (d *Decision) Position() uint64 { return d.in.Position }
 
-// Now is the site's wall time, or on a tractor its own. It may jump.
+// Now is the site's wall time. On a tractor it is that one's own, kept within what it knows of the site's. It may jump.
 func (d *Decision) Now() time.Time { return d.in.Now }
 
 // From is the id of the subject that sent the command, or empty if none did.

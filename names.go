@@ -47,4 +47,6 @@ const (
 	Unstarted = tesselv1.Basis_UNSTARTED
 	// KeyClosed means that the outside system has closed the commitment's [Key], so its action never ran and now cannot.
 	KeyClosed = tesselv1.Basis_KEY_CLOSED
+	// GivenUp is [Unstarted] for an action that starts offline, which a tractor may have carried out in steps that were never saved.
+	GivenUp = tesselv1.Basis_GIVEN_UP
 )

@@ -37,16 +37,17 @@ type cluster struct {
 	dropping atomic.Pointer[string]
 
 	// mu orders the shard's writes.
-	mu       sync.Mutex
-	boards   map[string]*board
-	commands int
-	allowed  int
-	failure  error
+	mu         sync.Mutex
+	boards     map[string]*board
+	startTimes []startTime
+	commands   int
+	allowed    int
+	failure    error
 }
 
-func startCluster(t testing.TB, kinds []kind.Hosted, fleet *fleet) (*cluster, error) {
+func startCluster(t testing.TB, kinds []kind.Hosted, fleet *fleet, clock *clock) (*cluster, error) {
 	log := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-	c := &cluster{kinds: kinds, log: log, clock: newClock(), fleet: fleet, boards: map[string]*board{}, allowed: maxCommands}
+	c := &cluster{kinds: kinds, log: log, clock: clock, fleet: fleet, boards: map[string]*board{}, allowed: maxCommands}
 	var err error
 	if c.shard, err = openReplica(log, nil); err != nil {
 		return nil, err
@@ -57,9 +58,13 @@ func startCluster(t testing.TB, kinds []kind.Hosted, fleet *fleet) (*cluster, er
 
 func (c *cluster) startHost() {
 	c.boots++
-	self := &tesselv1.Host{Name: "host", Class: tesselv1.HostClass_SERVER, Boot: c.boots, LeaseMs: uint32(time.Minute.Milliseconds())}
+	// It has no class, since it stands for servers and tractors alike.
+	self := &tesselv1.Host{Name: "host", Boot: c.boots, LeaseMs: uint32(time.Minute.Milliseconds())}
 	c.link = &link{cluster: c, stirred: syncx.NewBell(), cut: make(chan struct{})}
-	c.host = host.New(host.Config{Self: self, Shards: 1, Kinds: c.kinds, Cluster: c.link, Clock: c.clock, Log: c.log, WithoutBreakers: true, MayStart: c.mayStart})
+	c.host = host.New(host.Config{
+		Self: self, Shards: 1, Kinds: c.kinds, Cluster: c.link, Clock: c.clock, Log: c.log, WithoutBreakers: true,
+		MayStart: c.mayStart, OnBoard: func(subject string) bool { return c.fleet.of(subject).onItsOwn() },
+	})
 	c.link.running.Go(c.link.run)
 }
 
@@ -109,6 +114,7 @@ func (c *cluster) tick() {
 	defer c.mu.Unlock()
 	c.commands = 0
 	c.apply(nil)
+	c.tickOwnClocks()
 	c.deliverAll()
 	for after := ""; ; {
 		subjects, err := c.shard.Pending(after, limits.PageItems)
@@ -125,6 +131,7 @@ func (c *cluster) tick() {
 func (c *cluster) submit(command *pb.Command) *pb.Result {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.noteStartTimes(command.GetStep())
 	if result := c.record(command); result != nil {
 		return result
 	}

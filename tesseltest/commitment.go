@@ -45,7 +45,6 @@ func (s *Site) Disconnect() { s.outside.setDown(true) }
 func (s *Site) Reconnect() {
 	s.t.Helper()
 	s.outside.setDown(false)
-	s.outside.startKept(func(subject string) bool { return s.Now().Before(s.fleet.of(subject).leaseEnd) })
 	s.settle()
 	for _, unsent := range s.outside.takeUnsent() {
 		c := &Commitment{s, unsent.Subject, unsent.Id}

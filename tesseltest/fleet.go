@@ -12,6 +12,8 @@ import (
 // tractor is how a subject's tractor stands. The zero value is one that holds its subject, and is heard.
 type tractor struct {
 	silent bool
+	// stocking says that it is taking its releases ahead, which a real one has done before it falls silent.
+	stocking bool
 	// leaseEnd is set while it is silent.
 	leaseEnd time.Time
 	// A server runs the subject for good after a takeover, and until the tractor is back after a lapse.
@@ -27,11 +29,13 @@ func (t tractor) ashore() bool { return t.takenOver || t.lapsed }
 // offline reports whether the subject goes on with no link.
 func (t tractor) offline() bool { return t.silent && !t.ashore() }
 
+func (t tractor) onItsOwn() bool { return t.offline() || t.stocking }
+
 func (t tractor) mayStart(c *tesselv1.Commitment, now time.Time) bool {
 	if t.ashore() {
 		return !c.Promise.OnBoard && (!t.hadReleases || !now.Before(t.leaseEnd))
 	}
-	return !t.silent
+	return !t.silent || c.Promise.StartsOffline
 }
 
 // fleet has each subject's tractor. Only the test's goroutine changes it.

@@ -12,6 +12,7 @@ import (
 
 // outside performs every action, as the test directs. Its evidence is by idempotency key, keeping by subject, and the rest by commitment id.
 type outside struct {
+	clock    *clock
 	mu       sync.Mutex
 	down     bool
 	unsent   map[string]*tesselv1.Commitment
@@ -34,8 +35,9 @@ type call struct {
 
 var notSent = kind.Result{Ending: kind.NotSent, Reason: "connection refused"}
 
-func newOutside() *outside {
+func newOutside(clock *clock) *outside {
 	return &outside{
+		clock:    clock,
 		unsent:   map[string]*tesselv1.Commitment{},
 		started:  map[string]int{},
 		calls:    map[string]*call{},
@@ -50,10 +52,10 @@ func (o *outside) Do(_ context.Context, c *tesselv1.Commitment) kind.Result { re
 func (o *outside) start(c *tesselv1.Commitment) <-chan kind.Result {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	k := &call{Commitment: c, result: make(chan kind.Result, 1), kept: o.down}
+	k := &call{Commitment: c, result: make(chan kind.Result, 1), kept: o.down || !mayBegin(c, o.clock.Now())}
 	o.calls[c.Id] = k
 	delete(o.unsent, c.Id)
-	if !o.down {
+	if !k.kept {
 		o.started[c.Id]++
 	} else if !o.keeping[c.Subject] {
 		o.finish(k, notSent)
@@ -135,13 +137,13 @@ func (o *outside) keeps(id string) bool {
 	return slices.ContainsFunc(o.keptCalls(), func(c *tesselv1.Commitment) bool { return c.Id == id })
 }
 
-func (o *outside) startKept(hasLease func(subject string) bool) {
-	o.each(func(k *call) {
-		if k.kept && hasLease(k.Subject) {
-			k.kept = false
-			o.started[k.Id]++
-		}
-	})
+func (o *outside) startKept(id string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.down {
+		o.calls[id].kept = false
+		o.started[id]++
+	}
 }
 
 // withdraw ends a call that is kept.

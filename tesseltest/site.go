@@ -58,7 +58,7 @@ func Run(t *testing.T, kinds []Kind, test func(t *testing.T, site *Site)) {
 }
 
 func newSite(t testing.TB, kinds []Kind) *Site {
-	s := &Site{t: t, outside: newOutside(), kinds: map[string]bool{}, fleet: &fleet{tractors: map[string]tractor{}}, lease: limits.TractorLease}
+	s := &Site{t: t, outside: newOutside(newClock()), kinds: map[string]bool{}, fleet: &fleet{tractors: map[string]tractor{}}, lease: limits.TractorLease}
 	s.auditor = &auditor{fleet: s.fleet}
 	var hosted []kind.Hosted
 	for _, k := range kinds {
@@ -74,7 +74,7 @@ func newSite(t testing.TB, kinds []Kind) *Site {
 		hosted = append(hosted, h)
 	}
 	var err error
-	s.cluster, err = startCluster(t, hosted, s.fleet)
+	s.cluster, err = startCluster(t, hosted, s.fleet, s.outside.clock)
 	s.must(err)
 	t.Cleanup(func() {
 		s.cluster.cutOff()
@@ -137,7 +137,7 @@ func (s *Site) Advance(span time.Duration) {
 			next = start.Add(time.Duration(max(due, now+1)) * time.Millisecond)
 		}
 		before := s.Now()
-		s.cluster.clock.set(s.nextByPresence(s.nextLapse(next)))
+		s.cluster.clock.set(s.nextByPresence(s.nextLapse(s.cluster.nextOwnTime(next))))
 		s.lapseLeases(before)
 		s.settle()
 	}
@@ -165,7 +165,7 @@ func (s *Site) settle() {
 	s.t.Helper()
 	s.cluster.tick()
 	synctest.Wait()
-	for s.fireByPresence() || s.withdrawCancelled() {
+	for s.fireByPresence() || s.seeToKept() {
 		synctest.Wait()
 	}
 	// Fake time passes, so that code which reads it gives itself away.

@@ -12,8 +12,9 @@ import (
 // Silence takes the tractor of a subject offline. Until then each counts as heard. As on a real tractor:
 //
 //   - Its requests run on board, and are provisional. The site's reading calls show the subject as the tractor has it.
-//   - Its timers, deadlines, rulings and parked work wait for the link, and so do messages to and from it.
-//   - No new action starts. One that is under way can end, and one that was put off can start.
+//   - Its timers and deadlines fire on board. Rulings and parked work wait for the link, and so do messages to and from it.
+//   - No new action starts, unless it is declared StartsOffline. One that is under way can end.
+//     One that was put off can start, and so can one that waited for another or for its time.
 //   - After a whole lease a server runs the subject, as after [Site.TakeOver], until the tractor is heard.
 func (s *Site) Silence(subject string) {
 	s.t.Helper()
@@ -28,12 +29,18 @@ func (s *Site) Silence(subject string) {
 	s.settle()
 }
 
-// keepReleases has a subject keep the releases of what it has put off, as a tractor does. This host would hand them back between tries.
+// keepReleases has a subject keep the releases of what it has put off, and take others ahead, as a tractor does. This host would hand them back between tries.
 func (s *Site) keepReleases(subject string) {
 	s.t.Helper()
 	for _, id := range s.outside.keepReleases(subject) {
 		c := &Commitment{s, subject, id}
 		s.await("an action to be tried again", func() bool { return s.outside.keeps(id) || c.State() != tessel.Open || !s.cluster.mayStart(c.Saved()) })
+	}
+	if slices.ContainsFunc(s.image(subject).GetCommitments(), func(c *tesselv1.Commitment) bool { return !mayBegin(c, s.Now()) }) {
+		s.fleet.change(subject, func(t *tractor) { t.stocking = true })
+		s.resume(subject)
+		s.settle()
+		s.fleet.change(subject, func(t *tractor) { t.stocking = false })
 	}
 }
 
@@ -146,16 +153,4 @@ func (s *Site) lapseLeases(since time.Time) {
 		s.bringAshore(subject, "the lease of its tractor lapsed")
 		s.resume(subject)
 	}
-}
-
-// withdrawCancelled gives back the releases that offline tractors keep for commitments which they no longer want. It reports whether there were any.
-func (s *Site) withdrawCancelled() (some bool) {
-	s.t.Helper()
-	for _, kept := range s.outside.keptCalls() {
-		if c := (&Commitment{s, kept.Subject, kept.Id}); s.fleet.of(kept.Subject).offline() && c.Saved().CancelRequested {
-			s.outside.withdraw(kept.Id)
-			some = true
-		}
-	}
-	return some
 }

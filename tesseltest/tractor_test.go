@@ -33,6 +33,11 @@ type order struct {
 	Drive  bool
 	By     time.Duration
 	Cancel bool
+	// Lift opens one that follows the last drive, if that is unsettled. It starts From one time and Until another, if those are set.
+	Lift        bool
+	From, Until time.Duration
+	// Brake opens one that starts offline: at once, or in the overdue handler if the order is a drive.
+	Brake bool
 }
 
 type haulerState struct{ Owes string }
@@ -43,8 +48,17 @@ var (
 	owes    = tessel.Event(haulers, "owes", func(s *haulerState, id string) { s.Owes = id })
 	drive   = tessel.Action(haulers, "drive", func(d *tessel.Decision, _ haulerState, o tessel.Outcome[string]) {
 		wrote.Record(d, map[bool]string{true: "fulfilled", false: "cancelled"}[o.Fulfilled])
-	}).OnBoard().OnOverdue(func(d *tessel.Decision, _ haulerState, _ tessel.Owed[string]) { wrote.Record(d, "overdue") })
-	obey *tessel.CommandType[order, tessel.None]
+		owes.Record(d, "")
+	}).OnBoard().OnOverdue(func(d *tessel.Decision, _ haulerState, o tessel.Owed[string]) {
+		if wrote.Record(d, "overdue"); o.Payload == "brake" {
+			brake.Owe(d, "")
+		}
+	})
+	lift = tessel.Action(haulers, "lift", func(d *tessel.Decision, _ haulerState, o tessel.Outcome[string]) {
+		wrote.Record(d, map[[2]bool]string{{true, false}: "lifted", {false, false}: "no lift", {false, true}: "expired"}[[2]bool{o.Fulfilled, o.Expired}])
+	}).OnBoard()
+	brake = tessel.Action[haulerState, string](haulers, "brake", nil).StartsOffline()
+	obey  *tessel.CommandType[order, tessel.None]
 )
 
 func init() {
@@ -59,10 +73,20 @@ func init() {
 		if o.Tell != "" {
 			obey.Tell(d, o.Tell, order{Text: "told"})
 		}
-		if o.Drive && o.By > 0 {
-			owes.Record(d, drive.Owe(d, o.Text, tessel.Deadline(d.Now().Add(o.By))))
-		} else if o.Drive {
-			owes.Record(d, drive.Owe(d, o.Text))
+		in := func(span time.Duration) (at time.Time) {
+			if span > 0 {
+				at = d.Now().Add(span)
+			}
+			return at
+		}
+		if o.Drive {
+			s.Owes = drive.Owe(d, map[bool]string{true: "brake"}[o.Brake], tessel.Deadline(in(o.By)))
+			owes.Record(d, s.Owes)
+		} else if o.Brake {
+			brake.Owe(d, "", tessel.NotBefore(in(o.From)))
+		}
+		if o.Lift {
+			lift.Owe(d, "", tessel.After(s.Owes), tessel.NotBefore(in(o.From)), tessel.NotAfter(in(o.Until)))
 		}
 		if o.Cancel {
 			d.Cancel(s.Owes)
@@ -131,30 +155,104 @@ const (
 )
 
 var silences = map[string]func(play){
-	"a timer waits for the link": func(p play) {
+	"a timer fires on board, and its action waits for the link": func(p play) {
 		p.send(hauler, order{Text: "accept", After: 8 * time.Second}, saved)
 		p.silence()
 		p.pass(10 * time.Second)
-		p.want("accept", 0)
+		p.want("accept, halt", 0)
 		p.hear()
 		p.want("accept, halt", 1)
 	},
-	"a timer that is set offline comes after the messages that waited": func(p play) {
+	"a timer that is set offline comes before the messages that wait ashore": func(p play) {
 		p.silence()
 		p.send(hauler, order{Text: "accept", After: time.Second}, provisional)
 		p.pass(5 * time.Second)
 		p.send(office, order{Tell: hauler}, saved)
-		p.want("accept", 0)
+		p.want("accept, halt", 0)
 		p.hear()
-		p.want("accept, told, halt", 1)
+		p.want("accept, halt, told", 1)
 	},
-	"a deadline waits for the link": func(p play) {
-		p.send(hauler, order{Text: "go", Drive: true, By: 8 * time.Second}, saved)
+	"a deadline passes on board, and its handler brakes": func(p play) {
+		p.send(hauler, order{Text: "go", Drive: true, By: 8 * time.Second, Brake: true}, saved)
+		p.silence()
+		p.want("go", 1)
+		p.pass(10 * time.Second)
+		p.want("go, overdue", 2)
+		p.hear()
+		p.want("go, overdue", 2)
+	},
+	"a deadline passes after a power cut too": func(p play) {
+		p.send(hauler, order{Text: "go", Drive: true, By: 8 * time.Second, Brake: true}, saved)
+		p.silence()
+		p.cutPower()
+		p.want("go", 1)
+		p.pass(10 * time.Second)
+		p.want("go, overdue", 2)
+	},
+	"it brakes at a time, and again after a power cut": func(p play) {
+		p.silence()
+		p.send(hauler, order{Text: "stop", Brake: true, From: 5 * time.Second}, provisional)
+		p.want("stop", 0)
+		p.pass(5 * time.Second)
+		p.want("stop", 1)
+		p.cutPower()
+		p.want("stop, doubt", 2)
+	},
+	"a lift follows its drive offline": func(p play) {
+		p.send(hauler, order{Text: "go", Drive: true, Lift: true}, saved)
+		p.silence()
+		p.want("go", 1)
+		p.arrive()
+		p.want("go, fulfilled", 2)
+		p.hear()
+		p.want("go, fulfilled", 2)
+	},
+	"a lift follows its drive after a silence": func(p play) {
+		p.send(hauler, order{Text: "go", Drive: true, Lift: true}, saved)
+		p.silence()
+		p.hear()
+		p.want("go", 1)
+		p.arrive()
+		p.want("go, fulfilled", 2)
+	},
+	"a lift is cancelled with its drive": func(p play) {
+		p.block(true)
+		p.send(hauler, order{Text: "go", Drive: true, Lift: true}, saved)
+		p.silence()
+		p.send(hauler, order{Text: "stay", Cancel: true}, provisional)
+		p.block(false)
+		p.want("go, stay, cancelled, no lift", 0)
+	},
+	"a lift starts at its time offline, and is not expired while it runs": func(p play) {
+		p.send(hauler, order{Text: "plan", Lift: true, From: 8 * time.Second, Until: 9 * time.Second}, saved)
+		p.silence()
+		p.want("plan", 0)
+		p.pass(10 * time.Second)
+		p.want("plan", 1)
+	},
+	"a lift starts at its time online": func(p play) {
+		p.send(hauler, order{Text: "plan", Lift: true, From: 2 * lease, Until: 2*lease + time.Second}, saved)
+		p.pass(2*lease - 2*time.Second)
+		p.want("plan", 0)
+		p.pass(10 * time.Second)
+		p.want("plan", 1)
+	},
+	"a lift expires offline": func(p play) {
+		p.send(hauler, order{Text: "go", Drive: true, Lift: true, Until: 8 * time.Second}, saved)
 		p.silence()
 		p.pass(10 * time.Second)
-		p.want("go", 1)
+		p.arrive()
+		p.want("go, expired, fulfilled", 1)
 		p.hear()
-		p.want("go, overdue", 1)
+		p.want("go, expired, fulfilled", 1)
+	},
+	"a power cut puts a lift that was released ahead in doubt, and it does not expire": func(p play) {
+		p.send(hauler, order{Text: "plan", Lift: true, From: 8 * time.Second, Until: 9 * time.Second}, saved)
+		p.silence()
+		p.cutPower()
+		p.pass(15 * time.Second)
+		p.hear()
+		p.want("plan, doubt", 0)
 	},
 	"a late end is flagged first": func(p play) {
 		p.send(hauler, order{Text: "go", Drive: true, By: 8 * time.Second}, saved)
@@ -253,7 +351,7 @@ var silences = map[string]func(play){
 		p.silence()
 		p.send(hauler, order{Text: "lost"}, provisional)
 		p.pass(lease / 2)
-		p.want("go, lost", 1)
+		p.want("go, lost, halt", 1)
 		p.pass(lease)
 		p.arrive()
 		p.want("go, halt ashore, doubt", 1)
@@ -293,7 +391,7 @@ func randomDay(p play, seed uint64) (seen []string) {
 			did, silent = "silence", true
 			p.silence()
 		case choice < 6 && !driven:
-			did, driven = send(hauler, order{Text: "go", Drive: true}), true
+			did, driven = send(hauler, order{Text: "go", Drive: true, Lift: seed >= 24}), true
 		case choice < 6 && p.starts() > 0 && !ended:
 			did, ended = "arrive", true
 			p.arrive()
@@ -324,7 +422,7 @@ func randomDay(p play, seed uint64) (seen []string) {
 
 func TestRandomDaysGoAlikeInTheRigAndOnATractor(t *testing.T) {
 	longtest.Only(t)
-	for seed := range uint64(24) {
+	for seed := range uint64(48) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var onTractor []string

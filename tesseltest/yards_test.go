@@ -75,7 +75,8 @@ const settleTime = 1500 * time.Millisecond
 func onRealTractor(t *testing.T, story func(play)) {
 	synctest.Test(t, func(t *testing.T) {
 		y := &realYard{Site: nodetest.NewSite(t, nodetest.NewNetwork(1), tesseltest.SiteName, 3), disk: vfs.NewCrashableMem(), arrived: make(chan struct{})}
-		bound, err := haulers.Bind(drive.With(tessel.Performer[string]{Do: y.drive}))
+		lasting := tessel.Performer[string]{Do: y.last}
+		bound, err := haulers.Bind(drive.With(tessel.Performer[string]{Do: y.drive}), lift.With(lasting), brake.With(lasting))
 		require.NoError(t, err)
 		y.kinds = []kind.Hosted{bound.Hosted()}
 		y.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = y.kinds, 1 }
@@ -88,12 +89,20 @@ func onRealTractor(t *testing.T, story func(play)) {
 }
 
 func (y *realYard) drive(ctx context.Context, _ tessel.Call[string]) ([]byte, error) {
+	return y.perform(ctx, y.arrived)
+}
+
+func (y *realYard) last(ctx context.Context, _ tessel.Call[string]) ([]byte, error) {
+	return y.perform(ctx, nil)
+}
+
+func (y *realYard) perform(ctx context.Context, done <-chan struct{}) ([]byte, error) {
 	if y.blocked.Load() {
 		return nil, tessel.NotSent(errors.New("the lane is blocked"))
 	}
 	y.started.Add(1)
 	select {
-	case <-y.arrived:
+	case <-done:
 		return nil, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()

@@ -165,7 +165,7 @@ func (t *Tractor) start(site string) (err error) {
 		Standing: t.standing, Woken: t.ledger.stewardDue.Ring, Credited: t.ledger.uploadDue.Ring, Has: t.ledger.hasUnsaved,
 	})
 	t.host = host.New(host.Config{
-		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: watchedShard{localShard{t.ledger, t.uplink}, t.deaths, waits}, Clock: cfg.Env.Clock, Log: cfg.Log,
+		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: watchedShard{localShard{t.ledger, t.uplink}, t.deaths, waits}, Clock: t.ledger.clock, Log: cfg.Log,
 		Format: t.ledger.Format,
 	})
 	t.code.watch(t.host)
@@ -174,6 +174,10 @@ func (t *Tractor) start(site string) (err error) {
 		t.uplink.Close()
 		t.host.Close()
 	})
+	if t.ledger.hasWork() {
+		t.host.Wake(cfg.Subject)
+	}
+	t.tasks.Go(t.keepTime)
 	t.tasks.Go(t.sync)
 	t.tasks.Go(t.keepSilentWhileStranded)
 	t.tasks.Go(func(ctx context.Context) { keys.Follow(ctx, cfg.Log) })

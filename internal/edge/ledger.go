@@ -27,6 +27,7 @@ type ledger struct {
 	self   *tesselv1.Host
 	data   *datadir.Folder
 	spool  *spool.Spool
+	clock  *siteClock
 	tasks  *syncx.Group
 	queued queuedIDs
 	// changed fires when an entry is flushed, saved or rejected, or the lease is renewed.

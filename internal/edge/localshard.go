@@ -270,9 +270,11 @@ func (s localShard) SiteTime() time.Time {
 }
 
 // AwaitStart implements host.Provisional.
-func (s localShard) AwaitStart(ctx context.Context, release *tesselv1.Release) bool {
+func (s localShard) AwaitStart(ctx context.Context, c *tesselv1.Commitment) bool {
+	release := c.Release
 	return s.await(ctx, func() bool {
-		return s.mayStart() && release.Run == s.run && release.Position > s.begunAt && release.Position <= s.saved
+		may := s.mayStart() && release.Position <= s.saved || c.Promise.StartsOffline && s.holds() && release.Position <= s.flushed
+		return may && release.Run == s.run && release.Position > s.begunAt
 	})
 }
 

@@ -134,7 +134,7 @@ func (s *steward) stir() {
 	s.ledger.mu.Lock()
 	release := s.ledger.takeReleaseWish()
 	s.ledger.mu.Unlock()
-	if s.host.Wake(s.cfg.Subject); release {
+	if s.host.Wake(s.cfg.Subject); release || s.ledger.clock.untilAwaited() > 0 {
 		s.host.Resume(s.cfg.Subject)
 	}
 }
@@ -190,11 +190,13 @@ func (s *steward) look(ctx context.Context, now glance) (*pb.Standing, error) {
 	if tidy {
 		ask.Tractor = s.cfg.Name
 	}
+	asked := s.cfg.Env.Clock.Uptime()
 	answer, err := s.session.Query(ctx, &pb.Query{Query: &pb.Query_Standing{Standing: ask}, Relaxed: !tidy})
 	standing := answer.GetStanding()
 	if err != nil || standing == nil {
 		return nil, errors.Join(err, errors.New("the shard did not say how the tractor stands"))
 	}
+	s.ledger.clock.hear(standing, asked)
 	s.ledger.noteFloor(standing.EpochFloor)
 	s.ledger.noteFormat(standing.SiteFormat)
 	if standing.Inbox != nil {

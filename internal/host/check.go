@@ -43,7 +43,7 @@ func (a *incarnation) startChecks() {
 		}
 		repeats := a.repeats(c, action)
 		// A closed key makes a check safe at any time. The quiet time only spares an earlier run, and not past the deadline.
-		if !repeats && !action.canCheck || a.quiet() && (repeats || !c.Overdue) {
+		if !repeats && !action.canCheck || a.quiet() && (repeats || !c.Overdue) && !c.Promise.StartsOffline {
 			continue
 		}
 		if r := a.retries[c.Id]; !r.inDoubt {

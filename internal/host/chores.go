@@ -22,7 +22,7 @@ type commitments struct {
 	retries  map[string]retry
 	checking map[string]bool
 	findings []*finding
-	// Until firstCheckAt the subject stays in memory, since the wait for a first check begins anew with each load.
+	// Until firstCheckAt the subject stays in memory, since the wait for a first check begins anew with each load. lookAgainIn uses that too.
 	firstCheckAt time.Duration
 
 	seats executor.Seats
@@ -68,6 +68,7 @@ func (a *incarnation) stepChores() {
 	a.startChecks()
 	f := a.draftStep(choreCause{})
 	a.handBackOrphans()
+	a.disownEarlierReleases()
 	a.draftSetbacks()
 	a.draft.Tidy()
 	if !a.draft.Empty() {

@@ -60,6 +60,8 @@ type Config struct {
 	WithoutBreakers bool
 	// MayStart is for a rig whose one host stands for servers and tractors. It says which actions may be released, until the next Resume. It may be nil.
 	MayStart func(*tesselv1.Commitment) bool
+	// OnBoard is for the same rig. It says which subjects fire their own timers and release ahead.
+	OnBoard func(subject string) bool
 }
 
 // Memory says when idle subjects leave memory. A zero field takes its default.
@@ -109,7 +111,11 @@ type Host struct {
 	// ashore has those that owe an action which only a tractor may start.
 	ashore refusal.Recent
 
+	// failedTimers is the set of alarms that a tractor leaves to the inbox.
+	failedTimers sync.Map
+
 	mayStart func(*tesselv1.Commitment) bool
+	onBoard  func(subject string) bool
 	inquire  func(ctx context.Context, host, subject, commitment string) bool
 	executor *executor.Executor
 
@@ -164,7 +170,7 @@ func New(config Config) *Host {
 	}
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
 	h.trialRoom, h.startedAt, h.build, h.markTrial = semaphore.NewWeighted(mostTrials), h.clock.Uptime(), config.Build, config.MarkTrial
-	h.mayStart = config.MayStart
+	h.mayStart, h.onBoard = config.MayStart, config.OnBoard
 	h.inquire = config.Inquire
 	if config.Cores != nil {
 		h.cores.read, h.cores.places = config.Cores, map[coreLane][]*corePlace{}

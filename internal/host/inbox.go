@@ -186,6 +186,9 @@ func (a *incarnation) stepInbox() bool {
 }
 
 func (a *incarnation) noteParked(item *tesselv1.InboxItem, position uint64) {
+	if fired := item.GetTimer(); fired != nil && a.onBoard() {
+		a.leaveToInbox(alarm{a.id, fired.Name, fired.SetAt})
+	}
 	if a.parked == nil {
 		a.parked = map[shard.Sender]bool{}
 	}

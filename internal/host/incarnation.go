@@ -145,7 +145,7 @@ func (a *incarnation) step() bool {
 		a.stepChores()
 		return true
 	}
-	return a.stepRequest() || a.stepBegin()
+	return a.stepAlarm() || a.stepRequest() || a.stepBegin()
 }
 
 // rest gives back what a subject no longer needs at the end of a turn.

@@ -64,6 +64,8 @@ type lease struct {
 	saveTook time.Duration
 	// unconfirmed means that the commitment has been in doubt or may have been cancelled, so the shard must first say that no ruling or cancel waits.
 	unconfirmed bool
+	// priorFulfilled is as in the commitment, for one that was released ahead.
+	priorFulfilled bool
 }
 
 // awaitLease returns true while the run's lease on the subject holds. Otherwise it returns the shard's denial, if there is one.
@@ -73,7 +75,7 @@ func (a *incarnation) awaitLease(ctx context.Context, at *attempt) (holds bool, 
 	if a.table.host.provisional != nil {
 		return a.awaitStart(ctx, at)
 	}
-	for tries := 0; ctx.Err() == nil && a.table.run.Load() == at.commitment.Release.Run; tries++ {
+	for tries := 0; ctx.Err() == nil && a.table.run.Load() == at.commitment.Release.Run && a.inTime(at.commitment); tries++ {
 		if at.covers(a.uptime()) {
 			return true, nil
 		}
@@ -106,7 +108,7 @@ func (a *incarnation) leaseHolds(at *attempt) bool {
 		return false
 	}
 	defer at.leaseMu.Unlock()
-	return a.table.run.Load() == at.commitment.Release.Run && at.covers(a.uptime())
+	return a.table.run.Load() == at.commitment.Release.Run && a.inTime(at.commitment) && at.covers(a.uptime())
 }
 
 func (l *lease) covers(now time.Duration) bool { return !l.unconfirmed && now < l.asked+l.length }

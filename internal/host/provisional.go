@@ -21,8 +21,16 @@ type Provisional interface {
 	// MoveWaits reports whether a move will come to the inbox once the items that are there now are taken.
 	MoveWaits() bool
 	// AwaitStart returns true once the shard has saved a release and the run's
-	// lease holds. It returns false only when ctx ends.
-	AwaitStart(ctx context.Context, release *tesselv1.Release) bool
+	// lease holds, or for an action that starts offline, once it is flushed. It returns false only when ctx ends.
+	AwaitStart(ctx context.Context, released *tesselv1.Commitment) bool
+	// AwaitPrior is the same for a flushed step which fulfils the commitment that one follows.
+	AwaitPrior(ctx context.Context, id string) bool
+	// MayExpire reports whether no other host can have started a commitment that this one has not.
+	MayExpire(c *tesselv1.Commitment) bool
+	// AwaitsTime says how soon the host needs narrow bounds on the site's time.
+	AwaitsTime(wait time.Duration)
+	Linked() bool
+	SpoolFull() bool
 	// SiteTime is a time that the site's clock has reached. The host's own may be wrong by any amount.
 	SiteTime() time.Time
 	// Confirm puts a question to the shard itself. It returns nil only when ctx ends.
@@ -111,14 +119,15 @@ func (a *incarnation) onlyEnds() bool {
 // awaitStart is awaitLease for a provisional cluster.
 func (a *incarnation) awaitStart(ctx context.Context, at *attempt) (holds bool, denied *pb.Result) {
 	p := a.table.host.provisional
-	for p.AwaitStart(ctx, at.commitment.Release) {
-		if !at.unconfirmed {
+	for p.AwaitStart(ctx, at.commitment) {
+		if at.unconfirmed {
+			if result := p.Confirm(ctx, a.confirmation(at)); result == nil || result.Verdict != pb.Verdict_ACCEPTED {
+				return false, result
+			}
+			at.unconfirmed = false
+		} else if a.awaitTerms(ctx, at) {
 			return true, nil
 		}
-		if result := p.Confirm(ctx, a.confirmation(at)); result == nil || result.Verdict != pb.Verdict_ACCEPTED {
-			return false, result
-		}
-		at.unconfirmed = false
 	}
 	return false, nil
 }

@@ -27,13 +27,13 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	} else if action == nil {
 		a.noteUnperformed(c, "this host has no target or performer for it")
 	}
-	if action == nil || mayHaveRun && !a.repeats(c, action) || a.quiet() || a.rests(c, doCall) || a.delayed(c.Id) {
+	if action == nil || mayHaveRun && !a.repeats(c, action) || a.rests(c, doCall) || a.delayed(c.Id) {
 		return false
 	}
 	if a.checking[c.Id] && (mayHaveRun || c.Promise.Key != "") {
 		return false // The check could close the key under the call.
 	}
-	if p := a.table.host.provisional; !a.mayStart(c) || p != nil && !p.MayRelease() || a.askedToWait(c) {
+	if !a.siteAdmits(c) || !a.mayStart(c) || !a.termsAdmit(c) || a.askedToWait(c) {
 		return false
 	}
 	if len(a.releasing) == stepReleases {
@@ -66,7 +66,7 @@ func (a *incarnation) noteReleases(f *flight, released []*tesselv1.Commitment) {
 		if h := a.table.host; h.provisional != nil {
 			at.wanted, at.unwant = context.WithCancel(h.ctx)
 			// The site may have saved a cancel while it waited, and a tractor has only the front of its inbox.
-			at.unconfirmed = at.unconfirmed || c.OpenedAt != c.Release.Position
+			at.unconfirmed = (at.unconfirmed || c.OpenedAt != c.Release.Position) && !c.Promise.StartsOffline
 		}
 	}
 	f.releases, a.attempts, a.releasing = a.releasing, append(a.attempts, a.releasing...), nil
@@ -156,18 +156,15 @@ func (a *incarnation) launch() {
 		return
 	}
 	a.ready = nil
-	switch h := a.table.host; {
-	case a.quiet():
-		// Only the result of the epoch's first step told of the quiet time.
-		for _, at := range ready {
-			a.withdraw(at)
-		}
-	case h.provisional != nil:
+	if a.quiet() { // Only the result of the epoch's first step told of the quiet time.
+		ready = a.withdrawLeased(ready)
+	}
+	if h := a.table.host; h.provisional != nil {
 		for _, at := range ready {
 			pause := at.pause
 			h.goroutines.Go(func() { a.performOnBoard(at, pause) })
 		}
-	default:
+	} else if len(ready) > 0 {
 		executor.Start(ready)
 	}
 }

@@ -8,8 +8,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -151,6 +153,9 @@ func (b backend) Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answ
 func (n *lifetime) explain(commitments ...*tesselv1.Commitment) {
 	for _, c := range commitments {
 		wait := c.GetWait()
+		if cause := wait.GetCause(); (cause == tesselv1.Wait_TURN || cause == tesselv1.Wait_TRACTOR) && commitment.TooEarly(c.Promise, n.clock.Now()) {
+			wait.Cause, wait.Reason = tesselv1.Wait_TIME, "its earliest start is "+c.Promise.EarliestStart.AsTime().Format(time.RFC3339)
+		}
 		if wait.GetCause() == tesselv1.Wait_TRACTOR {
 			blameTarget(c, n.fleet.FailingOn(wait.Host, c.Subject))
 		}

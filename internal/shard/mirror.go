@@ -72,6 +72,9 @@ func (r *Mirror) Holder() uint64 { return r.h.Run }
 // InboxEmpty reports whether all that was stocked has been taken.
 func (r *Mirror) InboxEmpty() bool { return r.h.InboxItems == 0 }
 
+// HasWork reports whether a timer is set, or a commitment unsettled.
+func (r *Mirror) HasWork() bool { return r.h.TimerItems+r.h.UnsettledItems > 0 }
+
 // Waits reports whether a request has been stocked, and not yet taken.
 func (r *Mirror) Waits(id *tesselv1.RequestID) bool { return r.m.waiting(r.h, aboutRequest(id)) != nil }
 

@@ -66,7 +66,8 @@ func (pk *parkingStore) discard(h *head, id uint64, why *tesselv1.Refusal) *pb.R
 	}
 	pk.evict(h, sender, row)
 	var result *pb.Result
-	if pk.follows(discardsYieldToTractors) && row.Item.GetRequest() != nil && pk.mayRunOnBoard(h) {
+	triedOnBoard := pk.follows(discardsYieldToTractors) && row.Item.GetRequest() != nil || pk.follows(startsHaveTerms) && row.Item.GetTimer() != nil
+	if triedOnBoard && pk.mayRunOnBoard(h) {
 		result = &pb.Result{QueuedAs: row.Item.Sequence} // A retry on board may come before the discard, or have done.
 	}
 	if next := pk.firstParked(h, sender); next == nil || next.Id > row.Id {

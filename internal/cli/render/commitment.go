@@ -35,7 +35,9 @@ func flags(c *tesselv1.Commitment) (flags []string) {
 	if to := c.Promise.GetDestination(); to != "" {
 		flags = append(flags, "to "+Text(to))
 	}
-	if c.Promise.GetOnBoard() {
+	if c.Promise.GetStartsOffline() {
+		flags = append(flags, "starts offline")
+	} else if c.Promise.GetOnBoard() {
 		flags = append(flags, "on board only")
 	}
 	if key := c.Promise.GetLooksUp(); key != "" {
@@ -51,7 +53,7 @@ func flags(c *tesselv1.Commitment) (flags []string) {
 		flags = append(flags, "overdue")
 	}
 	if c.CancelRequested {
-		flags = append(flags, "cancel requested")
+		flags = append(flags, calledOff[c.Unmet])
 	}
 	if c.PendingRuling != nil {
 		flags = append(flags, "ruling pending")
@@ -65,6 +67,12 @@ func flags(c *tesselv1.Commitment) (flags []string) {
 	return flags
 }
 
+var calledOff = map[tesselv1.Term]string{
+	tesselv1.Term_TERM_UNSPECIFIED: "cancel requested",
+	tesselv1.Term_AFTER:            "follows one that was cancelled",
+	tesselv1.Term_LATEST_START:     "past its latest start",
+}
+
 // Commitment shows all that is known of a commitment.
 func Commitment(c *tesselv1.Commitment) string {
 	var s sheet
@@ -75,6 +83,13 @@ func Commitment(c *tesselv1.Commitment) string {
 	s.add("key", Text(c.IdempotencyKey))
 	if deadline := c.Promise.GetDeadline(); deadline != nil {
 		s.add("deadline", moment(deadline))
+	}
+	s.add("after", Text(c.Promise.GetAfter()))
+	if earliest := c.Promise.GetEarliestStart(); earliest != nil {
+		s.add("not before", moment(earliest))
+	}
+	if latest := c.Promise.GetLatestStart(); latest != nil {
+		s.add("not after", moment(latest))
 	}
 	s.add("opened", fmt.Sprintf("at position %d", c.OpenedAt))
 	if c.Release != nil {
@@ -130,6 +145,8 @@ func change(c *tesselv1.CommitmentChange) string {
 		return "opened: " + named(what.Open.GetAction(), what.Open.GetData())
 	case *tesselv1.CommitmentChange_KeyGranted:
 		return "was granted its key"
+	case *tesselv1.CommitmentChange_PriorFulfilled:
+		return "follows one that is now fulfilled"
 	case *tesselv1.CommitmentChange_Release:
 		return "released to this host"
 	case *tesselv1.CommitmentChange_HandBack:
@@ -143,6 +160,9 @@ func change(c *tesselv1.CommitmentChange) string {
 	case *tesselv1.CommitmentChange_Settle:
 		return settlement(what.Settle)
 	case *tesselv1.CommitmentChange_CancelRequested:
+		if c.Unmet != 0 {
+			return "called off: " + calledOff[c.Unmet]
+		}
 		return "asked to cancel by " + Text(c.By)
 	case *tesselv1.CommitmentChange_Overdue:
 		return "overdue"

@@ -38,13 +38,7 @@ type estimate struct {
 type bounds struct{ earliest, latest time.Time }
 
 func (b bounds) clamp(t time.Time) time.Time {
-	if t.Before(b.earliest) {
-		return b.earliest
-	}
-	if t.After(b.latest) {
-		return b.latest
-	}
-	return t
+	return env.Bounds{Earliest: b.earliest, Latest: b.latest}.Clamp(t)
 }
 
 func (b bounds) contains(inner bounds) bool {

@@ -70,6 +70,18 @@ func New(own env.Clock, m *transport.Mesh, r *membership.Roster, servers func() 
 // Checked closes once some server has answered.
 func (k *Keeper) Checked() <-chan struct{} { return k.checked }
 
+// Bounds is for env.BoundsOf. A clock that no server has checked bounds nothing, unless there is only one.
+func (k *Keeper) Bounds() env.Bounds {
+	median, now := k.median.Load(), env.Bounds{Earliest: k.Reached(), Latest: k.Now()}
+	if median == nil && k.servers() > 1 {
+		return env.Unbounded
+	}
+	if median != nil {
+		now.Latest = slices.MaxFunc([]time.Time{now.Latest, median.latest.Add(time.Since(k.began))}, time.Time.Compare)
+	}
+	return now
+}
+
 // Run asks the servers, and reports this process's skew, until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	ticker := time.NewTicker(askEvery)

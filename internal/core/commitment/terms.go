@@ -16,7 +16,7 @@ const KnowsTerms = 5
 func HasTerms(p *tesselv1.Promise) bool { return p.After != "" || Timed(p) || p.StartsOffline }
 
 // Timed reports whether a promise has an earliest or a latest start.
-func Timed(p *tesselv1.Promise) bool { return p.EarliestStart != nil || p.LatestStart != nil }
+func Timed(p *tesselv1.Promise) bool { return p.GetEarliestStart() != nil || p.GetLatestStart() != nil }
 
 // CheckTerms says what is wrong with a promise's terms, or returns "". Times that leave no room for a start are not: it expires.
 func CheckTerms(p *tesselv1.Promise) string {

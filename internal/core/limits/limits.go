@@ -58,6 +58,10 @@ const (
 	UnsettledBytes = 4 << 20
 	Timers         = 1_000
 	TimerBytes     = 1 << 20
+	// Followers counts the unsettled commitments that follow another. One step may have to mark them all.
+	Followers = 256
+	// ReleasedAhead counts those that a tractor holds released before their turn.
+	ReleasedAhead = 32
 	// OutboxItems and OutboxBytes count messages that are not yet delivered.
 	OutboxItems = 100_000
 	OutboxBytes = 64 << 20

@@ -1829,8 +1829,9 @@ type Standing struct {
 	EpochFloor uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// An operator's move is in the inbox, perhaps behind this page.
 	MoveWaits bool `protobuf:"varint,9,opt,name=move_waits,json=moveWaits,proto3" json:"move_waits,omitempty"`
-	// With inbox: a time that the site's had surely come to.
-	ReachedUnixMs int64 `protobuf:"varint,10,opt,name=reached_unix_ms,json=reachedUnixMs,proto3" json:"reached_unix_ms,omitempty"`
+	// A time that the site's had surely come to, and one that it had surely not.
+	ReachedUnixMs   int64 `protobuf:"varint,10,opt,name=reached_unix_ms,json=reachedUnixMs,proto3" json:"reached_unix_ms,omitempty"`
+	UnreachedUnixMs int64 `protobuf:"varint,11,opt,name=unreached_unix_ms,json=unreachedUnixMs,proto3" json:"unreached_unix_ms,omitempty"`
 	// As SiteMap.active_format. Set by the server that the tractor is linked to.
 	SiteFormat    uint32 `protobuf:"varint,500,opt,name=site_format,json=siteFormat,proto3" json:"site_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1940,6 +1941,13 @@ func (x *Standing) GetMoveWaits() bool {
 func (x *Standing) GetReachedUnixMs() int64 {
 	if x != nil {
 		return x.ReachedUnixMs
+	}
+	return 0
+}
+
+func (x *Standing) GetUnreachedUnixMs() int64 {
+	if x != nil {
+		return x.UnreachedUnixMs
 	}
 	return 0
 }
@@ -2916,7 +2924,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vinbox_after\x18\x03 \x01(\x04R\n" +
 	"inboxAfter\x12$\n" +
 	"\rsilent_docked\x18\xf0\x01 \x01(\bR\fsilentDocked\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\x89\x04\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xbf\x04\n" +
 	"\bStanding\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -2931,7 +2939,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
 	"move_waits\x18\t \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\tmoveWaits\x120\n" +
 	"\x0freached_unix_ms\x18\n" +
-	" \x01(\x03B\b\xf8\xf3(\x05\x80\xf4(\x01R\rreachedUnixMs\x12*\n" +
+	" \x01(\x03B\b\xf8\xf3(\x05\x80\xf4(\x01R\rreachedUnixMs\x124\n" +
+	"\x11unreached_unix_ms\x18\v \x01(\x03B\b\xf8\xf3(\x05\x80\xf4(\x01R\x0funreachedUnixMs\x12*\n" +
 	"\vsite_format\x18\xf4\x03 \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\n" +
 	"siteFormat\"Z\n" +
 	"\bGetNeeds\x12\x18\n" +

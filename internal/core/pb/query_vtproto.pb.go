@@ -926,6 +926,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.EpochFloor = m.EpochFloor
 	r.MoveWaits = m.MoveWaits
 	r.ReachedUnixMs = m.ReachedUnixMs
+	r.UnreachedUnixMs = m.UnreachedUnixMs
 	r.SiteFormat = m.SiteFormat
 	if rhs := m.Settled; rhs != nil {
 		tmpContainer := make([]*tesselv1.Commitment, len(rhs))
@@ -3761,6 +3762,11 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.UnreachedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachedUnixMs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.ReachedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReachedUnixMs))
 		i--
@@ -5869,6 +5875,9 @@ func (m *Standing) SizeVT() (n int) {
 	}
 	if m.ReachedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReachedUnixMs))
+	}
+	if m.UnreachedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreachedUnixMs))
 	}
 	if len(m.SilentDocked) > 0 {
 		for _, e := range m.SilentDocked {
@@ -10946,6 +10955,25 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReachedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachedUnixMs", wireType)
+			}
+			m.UnreachedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17766,6 +17794,25 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReachedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachedUnixMs", wireType)
+			}
+			m.UnreachedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -12,6 +12,8 @@ var Waiting = []string{
 	"An outcome or overdue handler that hangs gets its one more try, even if a move had cut it short before.",
 
 	// Tractors.
+	"A tractor fires timers and deadlines on board. Until then they wait for its link.",
+	"An action can start after another, at a time, before a latest start, or offline.",
 
 	// Raft and replicas.
 

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -54,6 +55,13 @@ func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Ou
 	for _, call := range request.Commitments {
 		promise := &tesselv1.Promise{
 			Action: call.Target, Destination: call.Destination, Data: call.Data, Key: call.Key, Deadline: call.Deadline, Repeat: s.kind.repeats[call.Target],
+			After: call.After, EarliestStart: call.EarliestStart, LatestStart: call.LatestStart,
+		}
+		if s.kind.offline[call.Target] {
+			promise.OnBoard, promise.StartsOffline = true, true
+		}
+		if call.AfterPrevious {
+			promise.After = out.Opens[len(out.Opens)-1].ID
 		}
 		out.Opens = append(out.Opens, kind.Open{ID: in.NewID(), Promise: promise})
 	}
@@ -75,7 +83,7 @@ func (l *logKind) check(request *tesselv1.Append) error {
 		}
 	}
 	for i, call := range request.Commitments {
-		if err := l.checkCall(call); err != nil {
+		if err := cmp.Or(l.checkCall(call), l.checkTerms(call, i == 0)); err != nil {
 			return fmt.Errorf("commitments[%d]: %w", i, err)
 		}
 	}
@@ -107,8 +115,25 @@ func (l *logKind) checkCall(call *tesselv1.Call) error {
 	if call.Key != "" {
 		badKey = subject.CheckName("its key", call.Key)
 	}
-	known := tesselv1.Call{Target: call.Target, Destination: call.Destination, Data: call.Data, Key: call.Key, Deadline: call.Deadline}
+	known := tesselv1.Call{
+		Target: call.Target, Destination: call.Destination, Data: call.Data, Key: call.Key, Deadline: call.Deadline,
+		After: call.After, AfterPrevious: call.AfterPrevious, EarliestStart: call.EarliestStart, LatestStart: call.LatestStart,
+	}
 	return errors.Join(badKey, badDestination, checkKnown(call.SizeVT(), known.SizeVT()))
+}
+
+func (l *logKind) checkTerms(call *tesselv1.Call, first bool) error {
+	switch earliest, latest := call.EarliestStart, call.LatestStart; {
+	case call.AfterPrevious && (first || call.After != ""):
+		return errors.New("after_previous needs a call before it, and excludes after")
+	case earliest != nil && !earliest.IsValid(), latest != nil && !latest.IsValid():
+		return errors.New("its earliest_start or latest_start is no valid time")
+	case earliest != nil && latest != nil && !earliest.AsTime().Before(latest.AsTime()):
+		return errors.New("its earliest_start must be before its latest_start")
+	case call.Key != "" && l.offline[call.Target]:
+		return fmt.Errorf("target %q starts offline, so its calls take no key", call.Target)
+	}
+	return nil
 }
 
 // checkKnown refuses a field from a newer API, which may be a condition that this code would ignore.

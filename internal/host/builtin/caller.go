@@ -40,6 +40,8 @@ type Target struct {
 	CancelOn []int
 	// Repeat says whether a call may be sent again after an unknown outcome.
 	Repeat tesselv1.Repeat
+	// StartsOffline is as for a Go action, and overrides Repeat.
+	StartsOffline bool
 }
 
 // caller performs the commitments to one target.

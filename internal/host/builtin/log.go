@@ -23,10 +23,13 @@ const (
 
 // Log returns the kind "log". Each target is an action, under the target's name.
 func Log(targets map[string]Target) tessel.Hostable {
-	l := &logKind{targets: map[string]kind.Performer{}, repeats: map[string]tesselv1.Repeat{}, limits: map[string]kind.Limits{}}
+	l := &logKind{targets: map[string]kind.Performer{}, repeats: map[string]tesselv1.Repeat{}, limits: map[string]kind.Limits{}, offline: map[string]bool{}}
 	for name, target := range targets {
 		l.targets[name], l.repeats[name] = newCaller(target), target.Repeat
 		l.limits[name] = kind.Limits{MinCalls: target.MinCalls, MaxCalls: target.MaxCalls, Timeout: cmp.Or(target.Timeout, defaultTimeout)}
+		if target.StartsOffline {
+			l.offline[name], l.repeats[name] = true, tesselv1.Repeat_HARMLESS
+		}
 		if target.Counts {
 			l.targets[name] = new(Counter)
 		}
@@ -38,6 +41,8 @@ type logKind struct {
 	targets map[string]kind.Performer
 	repeats map[string]tesselv1.Repeat
 	limits  map[string]kind.Limits
+	// offline has the targets that start offline.
+	offline map[string]bool
 }
 
 func (l *logKind) Hosted() kind.Hosted {

@@ -82,7 +82,7 @@ func (d *Draft) take(change *commitment.Change) {
 	case *tesselv1.CommitmentChange_Contradict:
 		// The view holds unsettled commitments only, so it does not change.
 		d.step.Entry.Commitments = append(d.step.Entry.Commitments, change)
-	case *tesselv1.CommitmentChange_Open, *tesselv1.CommitmentChange_KeyGranted:
+	case *tesselv1.CommitmentChange_Open, *tesselv1.CommitmentChange_KeyGranted, *tesselv1.CommitmentChange_PriorFulfilled:
 		d.change(change)
 		d.releasable = append(d.releasable, change.Id)
 	case *tesselv1.CommitmentChange_Release:
@@ -140,7 +140,7 @@ func (d *Draft) cancelUnwanted() {
 		if d.view.spoiled || i >= maxCancels {
 			d.take(commitment.RequestCancel(c, d.host.Self().Name))
 		} else {
-			d.take(commitment.Cancel(c, d.host.Self().Name, "cancelled on request"))
+			d.take(commitment.Cancel(c, d.host.Self().Name, commitment.WhyUnwanted(c)))
 		}
 	}
 }

@@ -53,6 +53,9 @@ func (d *Draft) record(r Request) *tesselv1.Handled {
 // If the handler fails the change stands, and says so. The shard then asks for it to run again.
 func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) {
 	c := d.changeFrom(before, change)
+	if change.GetSettle() != nil {
+		d.tellFollowers(c)
+	}
 	if c.State.Settled() && before.GetOverduePutOff() {
 		d.catchUpOverdue(before)
 	}
@@ -101,7 +104,7 @@ func (d *Draft) failed(refused *tesselv1.Refusal, own bool) bool {
 	switch {
 	case d.in.Settled != nil, d.in.Overdue != nil:
 		return true
-	case d.step.Entry.Takes != 0:
+	case d.step.Entry.Takes != 0, d.in.Timer != "":
 		return !own
 	default:
 		// A caller's mistake is only the caller's business.
@@ -122,7 +125,7 @@ func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
 	d.in.OnBoard, d.out = d.host.Self().IsTractor(), kind.Output{}
 	// A commitment that this step opened has another id at each try, so the handler that opened it answers for it.
 	if d.in.Settled.GetOpenedAt() != d.step.Entry.Position {
-		if deadly := d.host.Deciding(&d.in, d.step.Entry.Takes != 0); deadly != nil {
+		if deadly := d.host.Deciding(&d.in, d.step.Entry.Takes != 0 || d.in.Timer != ""); deadly != nil {
 			return deadly, false, nil
 		}
 	}
@@ -170,7 +173,7 @@ func (d *Draft) add(out *kind.Output) {
 	entry.Messages = extend(entry.Messages, out.Messages)
 	entry.Timers = extend(entry.Timers, out.Timers)
 	for _, timer := range out.Timers {
-		d.view.putTimer(shard.SetBy(entry, timer))
+		d.view.putTimer(shard.HeldAs(entry, timer))
 	}
 	for _, open := range out.Opens {
 		d.take(commitment.Promise(open.ID, open.Promise))

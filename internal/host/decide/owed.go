@@ -16,6 +16,7 @@ type owed struct {
 	// places is nil while the list is short.
 	places       map[string]int
 	count, bytes int
+	terms        termCounts
 }
 
 // find returns -1 for a commitment that is not owed.
@@ -46,6 +47,7 @@ func (o *owed) put(c *tesselv1.Commitment) {
 		o.list[place] = c
 	default:
 		o.list, o.count, o.bytes = append(o.list, c), o.count+1, o.bytes+c.Promise.SizeVT()
+		o.terms.add(c.Promise, 1)
 		if o.places != nil {
 			o.places[c.Id] = len(o.list) - 1
 		} else if len(o.list) > fewOwed {
@@ -58,6 +60,7 @@ func (o *owed) remove(place int) {
 	c := o.list[place]
 	delete(o.places, c.Id)
 	o.list[place], o.count, o.bytes = nil, o.count-1, o.bytes-c.Promise.SizeVT()
+	o.terms.add(c.Promise, -1)
 	if o.count == 0 {
 		*o = owed{}
 	} else if len(o.list) > 2*o.count+fewOwed {

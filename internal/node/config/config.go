@@ -118,6 +118,8 @@ type Target struct {
 	CancelOn []int `yaml:"cancel_on,omitempty"`
 	// Repeat is a key of Repeats.
 	Repeat string `yaml:"repeat,omitempty"`
+	// StartsOffline has a tractor, and no server, call it with no link and no lease.
+	StartsOffline bool `yaml:"starts_offline,omitempty"`
 }
 
 // CounterURL in place of a target's URL names an action in the process, which only numbers its calls.

@@ -7,7 +7,9 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // logClockEvery bounds the time that a restart can take from an idle shard's clock while work is pending.
@@ -67,6 +69,15 @@ func (r *Replica) withExpiries(t *tenure, answer *pb.Answer) *pb.Answer {
 		if request.QueuedMs > max(page.OutageMs, t.outage) || expires.Before(request.Expires.AsTime()) {
 			request.Expires = timestamppb.New(expires)
 		}
+	}
+	return answer
+}
+
+// withBounds tells a tractor the site's time.
+func (r *Replica) withBounds(q *pb.Query, answer *pb.Answer) *pb.Answer {
+	if standing := answer.GetStanding(); standing != nil && q.GetStanding().GetVersion() >= commitment.KnowsTerms {
+		now := env.BoundsOf(r.Clock)
+		standing.ReachedUnixMs, standing.UnreachedUnixMs = max(now.Earliest.UnixMilli(), 0), now.Latest.UnixMilli()+1
 	}
 	return answer
 }

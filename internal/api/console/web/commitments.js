@@ -11,14 +11,24 @@ export const stateBadge = state => badge(word(state), tones[state]);
 
 export const settlement = s => [soft(`${word(s.basis)}${s.by ? ' by ' : ''}`, said(s.by)), s.reason && [': ', said(s.reason)]];
 
+export const unmet = { AFTER: 'follows one that was cancelled', LATEST_START: 'past its latest start' };
+
+const terms = ({ after, earliest_start: earliest, latest_start: latest, starts_offline: offline } = {}) => [
+  after && el('div', soft('after ', el('code', said(after)))),
+  earliest && el('div', soft('earliest start ', relative(earliest))),
+  latest && el('div', soft('latest start ', relative(latest))),
+  offline && el('div', soft('starts offline')),
+];
+
 function standing(c) {
   const deadline = c.promise?.deadline;
   const late = !c.settlement && (c.overdue ? badge('overdue', 'warn') : deadline && overdueAfter(deadline));
   const waits = c.wait?.reason ?? (c.awaiting_key ? 'waits for its key' : c.release ? 'released to its host' : 'not yet released');
   return [
-    stateBadge(c.state), c.provisional && badge('provisional', 'warn'), late, !c.settlement && c.cancel_requested && badge('cancel requested'),
+    stateBadge(c.state), c.provisional && badge('provisional', 'warn'), late, !c.settlement && c.cancel_requested && badge(unmet[c.unmet] ?? 'cancel requested'),
     el('div', c.settlement ? settlement(c.settlement) : soft(said(c.state === 'IN_DOUBT' ? c.doubt : waits))),
     c.promise?.destination && el('div', soft('to ', said(c.promise.destination))),
+    ...terms(c.promise),
     c.last_failure && el('div', badge('last try', 'warn'), said(c.last_failure)),
     c.pending_ruling && el('div', badge('ruling pending', 'warn'), word(c.pending_ruling.state), ', ', settlement(c.pending_ruling)),
     c.contradiction && el('div', badge('contradicted', 'bad'), word(c.contradiction.state), ', ', settlement(c.contradiction)),

@@ -1,5 +1,5 @@
 // What one journal entry holds, a line for each part.
-import { settlement, stateBadge } from './commitments.js';
+import { settlement, stateBadge, unmet } from './commitments.js';
 import { badge, el, said, soft } from './dom.js';
 import { host, moment, named, payload, subjectLink } from './words.js';
 
@@ -14,6 +14,8 @@ function change(c) {
   if (c.handler_retried) return 'its handler ran again';
   if (c.fresh_key) return ['never ran, and goes on under the key ', el('code', said(c.fresh_key.new_key)), ': ', said(c.fresh_key.reason)];
   if (c.key_granted) return 'was granted its key';
+  if (c.prior_fulfilled) return 'follows one that is now fulfilled';
+  if (unmet[c.unmet]) return `called off: ${unmet[c.unmet]}`;
   if (c.release) return 'released to this host';
   if (c.hand_back) return ['handed back unstarted', c.failure && [': ', said(c.failure)]];
   if (c.setback) return ['was tried in vain: ', said(c.failure)];
@@ -22,9 +24,9 @@ function change(c) {
 
 const refusal = ({ code, reason }) => [badge('refused', 'bad'), said(code), ': ', said(reason)];
 
-const causeLine = ({ command, from, from_position: position, timer }) => from
+const causeLine = ({ command, from, from_position: position, timer, set_at: setAt }) => from
   ? line('message', 'from ', subjectLink(from), ` #${position}: `, said(command))
-  : line('timer', said(timer), ' fired: ', said(command));
+  : line('timer', said(timer), Number(setAt) ? ' fired on board: ' : ' fired: ', said(command));
 
 const parkedLines = ({ cause = {}, failure }) => [
   cause.from || cause.timer ? causeLine(cause) : line('request', said(cause.command)),

@@ -1,0 +1,48 @@
+package edge
+
+import (
+	"context"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+)
+
+// AwaitPrior implements host.Provisional.
+func (s localShard) AwaitPrior(ctx context.Context, id string) bool {
+	var recordedBy uint64
+	return s.await(ctx, func() bool {
+		if recordedBy == 0 && s.holds() && s.mirror.Commitment(id).GetPriorFulfilled() {
+			recordedBy = s.head
+		}
+		return recordedBy != 0 && s.flushed >= recordedBy
+	})
+}
+
+// MayExpire implements host.Provisional. A server may have started the action after a takeover that an abandonment
+// has lost, and this tractor's steps would then be saved all the same. No server can while the tractor has both release and lease.
+func (s localShard) MayExpire(c *tesselv1.Commitment) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return c.Promise.OnBoard || s.mayStart() && (c.Release != nil || s.inTouch())
+}
+
+// Linked implements host.Provisional.
+func (s localShard) Linked() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.online
+}
+
+// SpoolFull implements host.Provisional.
+func (s localShard) SpoolFull() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.spoolFull()
+}
+
+// hasWork reports whether the subject may have to act though no request or item comes.
+func (l *ledger) hasWork() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.holds() && l.Format() >= commitment.KnowsTerms && l.mirror.HasWork()
+}

@@ -1,0 +1,121 @@
+package host
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+)
+
+// A tractor fires its subject's timers and deadlines itself, once the site's clock has surely come to them.
+
+const (
+	// inboxGrace lets the shard's own item come first over a good link, which saves the step that would clear it.
+	inboxGrace = 25 * time.Millisecond
+	// longestAlarm bounds what is lost to a clock that is set, or a machine that is suspended.
+	longestAlarm = time.Minute
+	// recheck is how soon to look again at what no event announces.
+	recheck = time.Second
+)
+
+// alarm is a timer as it was set, or else a commitment's deadline. It is the cause of the step that handles it.
+type alarm struct {
+	subject, name string
+	setAt         uint64
+}
+
+func (a *incarnation) onBoard() bool {
+	h := a.table.host
+	return h.provisional != nil && h.Format() >= commitment.KnowsTerms || h.onBoard != nil && h.onBoard(a.id)
+}
+
+// stepAlarm takes a step that only time calls for, or arranges a turn for the next.
+func (a *incarnation) stepAlarm() bool {
+	return a.view.Timed() && a.stepExpiry() || a.onBoard() && a.stepDue()
+}
+
+func (a *incarnation) stepDue() bool {
+	next, due, found := a.nextAlarm()
+	if !found {
+		return false
+	}
+	p, now := a.table.host.provisional, env.BoundsOf(a.table.host.clock)
+	if p != nil && p.Linked() {
+		due = due.Add(inboxGrace)
+	}
+	switch {
+	case now.Earliest.Before(due):
+		a.lookAgainAt(due, now)
+		return false
+	case next.setAt > a.saved: // A timer that keeps setting itself in the past must leave room for requests.
+		a.lookAgainIn(moment)
+		return false
+	case next.setAt != 0 && p != nil && p.SpoolFull():
+		a.lookAgainIn(recheck)
+		return false
+	}
+	f := a.draftStep(next)
+	if next.setAt == 0 {
+		a.draft.MissDeadline(a.view.Commitment(next.name))
+	} else if !a.draft.Fire(a.view.Timer(next.name)) {
+		a.endDeciding()
+		if a.leaveToInbox(next); a.view.Spoiled() {
+			a.discard()
+		}
+		return true
+	}
+	a.takeOff(f)
+	return true
+}
+
+// nextAlarm has the order in which the shard would fire them.
+func (a *incarnation) nextAlarm() (next alarm, due time.Time, found bool) {
+	consider := func(other alarm, at time.Time) {
+		if !found || cmp.Or(at.Compare(due), cmp.Compare(min(other.setAt, 1), min(next.setAt, 1)), strings.Compare(other.name, next.name)) < 0 {
+			if _, failed := a.table.host.failedTimers.Load(other); !failed {
+				next, due, found = other, at, true
+			}
+		}
+	}
+	for set := range a.view.Timers() {
+		if set.Timer.When == nil {
+			consider(alarm{a.id, set.Timer.Name, set.SetAt}, set.Timer.Due.AsTime())
+		}
+	}
+	for _, c := range a.view.Owed(func(c *tesselv1.Commitment) bool { return c.Promise.Deadline != nil && !c.Overdue }) {
+		consider(alarm{subject: a.id, name: c.Id}, c.Promise.Deadline.AsTime())
+	}
+	return next, due, found
+}
+
+// leaveToInbox is for a timer whose handler has failed. The shard parks it, and spaces its tries.
+func (a *incarnation) leaveToInbox(timer alarm) {
+	failed := &a.table.host.failedTimers
+	for key := range failed.Range {
+		if old := key.(alarm); old.subject == a.id && a.view.Timer(old.name).GetSetAt() != old.setAt {
+			failed.Delete(old)
+		}
+	}
+	failed.Store(timer, nil)
+	delete(a.refusals, timer)
+}
+
+// lookAgainAt makes sure of a turn, with its chores, once the site's clock has come to a time.
+func (a *incarnation) lookAgainAt(at time.Time, now env.Bounds) {
+	wait := at.Sub(now.Earliest)
+	if p := a.table.host.provisional; p != nil {
+		p.AwaitsTime(wait)
+	}
+	a.lookAgainIn(wait)
+}
+
+// lookAgainIn keeps the subject in memory if nothing else would bring it back in time. A shard's leader reminds a server of it, but slowly.
+func (a *incarnation) lookAgainIn(wait time.Duration) {
+	h, at := a.table.host, a.uptime()+min(max(wait, time.Millisecond), longestAlarm)
+	if a.setAlarm(at); h.provisional != nil || wait < h.memory.Idle && !h.overBudget() {
+		a.firstCheckAt = max(a.firstCheckAt, at+longestAlarm)
+	}
+}

@@ -1,0 +1,138 @@
+package host
+
+import (
+	"context"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+)
+
+// A server releases a commitment once its terms are met. A tractor may have no link by then,
+// so it takes the release ahead, and its attempt waits. An action that starts offline needs no such thing.
+
+// termsAdmit reports whether a commitment's terms let it be released now. If time may change that, it arranges to look again.
+func (a *incarnation) termsAdmit(c *tesselv1.Commitment) bool {
+	promise, h := c.Promise, a.table.host
+	if !commitment.HasTerms(promise) {
+		return true
+	}
+	now := env.BoundsOf(h.clock)
+	waits := func(c *tesselv1.Commitment) bool {
+		return commitment.AwaitsPrior(c) || commitment.TooEarly(c.Promise, now.Earliest)
+	}
+	switch ahead := a.onBoard() && !promise.StartsOffline; {
+	case commitment.TooLate(promise, now.Latest), commitment.Timed(promise) && now == env.Unbounded:
+		a.lookAgainIn(recheck) // The bounds may narrow.
+	case !waits(c):
+		return true
+	case !ahead && commitment.AwaitsPrior(c):
+	case !ahead:
+		a.lookAgainAt(promise.EarliestStart.AsTime(), now)
+	case h.provisional != nil && commitment.TooEarly(promise, now.Earliest.Add(h.lease())):
+		// It could not start without a link in between, and a crash would put it in doubt.
+		a.lookAgainAt(promise.EarliestStart.AsTime().Add(-h.lease()), now)
+	case len(a.view.Owed(func(c *tesselv1.Commitment) bool { return commitment.Released.Has(c) && waits(c) })) < limits.ReleasedAhead:
+		return true
+	default:
+		a.lookAgainIn(recheck)
+	}
+	return false
+}
+
+// siteAdmits reports whether a release would be saved soon, and no earlier run may still start an action.
+func (a *incarnation) siteAdmits(c *tesselv1.Commitment) bool {
+	if c.Promise.StartsOffline {
+		return !a.table.endingActions.Load()
+	}
+	p := a.table.host.provisional
+	return !a.quiet() && (p == nil || p.MayRelease())
+}
+
+// withdrawLeased withdraws the attempts that need a lease, and returns the rest.
+func (a *incarnation) withdrawLeased(ready []*attempt) (rest []*attempt) {
+	for _, at := range ready {
+		if at.commitment.Promise.StartsOffline {
+			rest = append(rest, at)
+		} else {
+			a.withdraw(at)
+		}
+	}
+	return rest
+}
+
+// inTime is checked with each lease.
+func (a *incarnation) inTime(c *tesselv1.Commitment) bool {
+	return c.Promise.LatestStart == nil || !commitment.TooLate(c.Promise, env.BoundsOf(a.table.host.clock).Latest)
+}
+
+// awaitTerms reports whether those of an attempt on board are met. If not it waits a while, and the lease must then be checked again.
+func (a *incarnation) awaitTerms(ctx context.Context, at *attempt) bool {
+	h, c := a.table.host, at.commitment
+	switch now := env.BoundsOf(h.clock); {
+	case commitment.AwaitsPrior(c) && !at.priorFulfilled:
+		at.priorFulfilled = h.provisional.AwaitPrior(ctx, c.Id)
+	case commitment.TooEarly(c.Promise, now.Earliest):
+		wait := c.Promise.EarliestStart.AsTime().Sub(now.Earliest)
+		h.provisional.AwaitsTime(wait)
+		syncx.Sleep(ctx, min(max(wait, moment), recheck))
+	case commitment.TooLate(c.Promise, now.Latest):
+		syncx.Sleep(ctx, recheck) // The bounds may narrow. If not, its expiry ends ctx.
+	default:
+		return true
+	}
+	return false
+}
+
+// expiryCause is the cause of the steps that stepExpiry takes.
+type expiryCause struct{}
+
+// stepExpiry calls off the commitments that could still start, though their latest starts have surely come.
+func (a *incarnation) stepExpiry() bool {
+	p, now := a.table.host.provisional, env.BoundsOf(a.table.host.clock)
+	var expired []*tesselv1.Commitment
+	for _, c := range a.view.Owed(func(c *tesselv1.Commitment) bool { return c.Promise.LatestStart != nil && !c.CancelRequested }) {
+		switch {
+		case !commitment.TooLate(c.Promise, now.Earliest):
+			a.lookAgainAt(c.Promise.LatestStart.AsTime(), now)
+		case !commitment.Due(c) && !a.awaitsStart(c):
+		case p != nil && !p.MayExpire(c):
+			a.lookAgainIn(recheck)
+		case len(expired) < stepReleases:
+			expired = append(expired, c)
+		}
+	}
+	if expired == nil {
+		return false
+	}
+	f := a.draftStep(expiryCause{})
+	for _, c := range expired {
+		a.draft.Expire(c)
+	}
+	a.takeOff(f)
+	return true
+}
+
+// awaitsStart reports whether this host has a commitment's release, and no call under way.
+func (a *incarnation) awaitsStart(c *tesselv1.Commitment) bool {
+	for _, at := range a.attempts {
+		if at.commitment.Id == c.Id && !at.claimed.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// disownEarlierReleases lets a tractor that has rebooted in a lane repeat the actions that start offline.
+func (a *incarnation) disownEarlierReleases() {
+	if !a.onBoard() {
+		return
+	}
+	for _, c := range a.view.Owed(commitment.Released.Has) {
+		if c.Promise.StartsOffline && c.Release.Run != a.run {
+			a.draft.Disown(c)
+		}
+	}
+}
