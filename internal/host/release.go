@@ -62,11 +62,11 @@ func (a *incarnation) noteReleases(f *flight, released []*tesselv1.Commitment) {
 	}
 	for i, c := range released {
 		at := a.releasing[i]
-		at.commitment, at.unconfirmed, at.trial = c, c.Doubt != "", a.trialOfCall(c, doCall)
+		at.commitment, at.unconfirmed, at.trial = c, c.Doubt != "" && !c.Promise.StartsOffline, a.trialOfCall(c, doCall)
 		if h := a.table.host; h.provisional != nil {
 			at.wanted, at.unwant = context.WithCancel(h.ctx)
 			// The site may have saved a cancel while it waited, and a tractor has only the front of its inbox.
-			at.unconfirmed = (at.unconfirmed || c.OpenedAt != c.Release.Position) && !c.Promise.StartsOffline
+			at.unconfirmed = at.unconfirmed || c.OpenedAt != c.Release.Position && !c.Promise.StartsOffline
 		}
 	}
 	f.releases, a.attempts, a.releasing = a.releasing, append(a.attempts, a.releasing...), nil

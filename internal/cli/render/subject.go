@@ -148,6 +148,9 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 }
 
 func cause(c *tesselv1.Cause) string {
+	if c.SetAt != 0 {
+		return fmt.Sprintf("timer %s fired on board: %s", Text(c.Timer), Text(c.Command))
+	}
 	if c.From == "" {
 		return fmt.Sprintf("timer %s fired: %s", Text(c.Timer), Text(c.Command))
 	}
