@@ -48,8 +48,14 @@ func (s *Site) Reconnect() {
 	s.settle()
 	for _, unsent := range s.outside.takeUnsent() {
 		c := &Commitment{s, unsent.Subject, unsent.Id}
-		s.await("an action to be tried again", func() bool { return c.Starts() > 0 || c.State() != tessel.Open || !s.cluster.mayStart(unsent) })
+		s.await("an action to be tried again", func() bool { return c.Starts() > 0 || !c.isDue() })
 	}
+}
+
+// isDue reports whether only the outside system can keep its action from starting.
+func (c *Commitment) isDue() bool {
+	saved := c.Saved()
+	return saved.State == tessel.Open && c.site.cluster.mayStart(saved) && mayBegin(saved, c.site.Now())
 }
 
 // Saved returns the commitment as the shard has it, or its tractor while that is silent. An action's Decode gives its payload.

@@ -34,7 +34,7 @@ func (s *Site) keepReleases(subject string) {
 	s.t.Helper()
 	for _, id := range s.outside.keepReleases(subject) {
 		c := &Commitment{s, subject, id}
-		s.await("an action to be tried again", func() bool { return s.outside.keeps(id) || c.State() != tessel.Open || !s.cluster.mayStart(c.Saved()) })
+		s.await("an action to be tried again", func() bool { return s.outside.keeps(id) || !c.isDue() })
 	}
 	if slices.ContainsFunc(s.image(subject).GetCommitments(), func(c *tesselv1.Commitment) bool { return !mayBegin(c, s.Now()) }) {
 		s.fleet.change(subject, func(t *tractor) { t.stocking = true })
