@@ -68,9 +68,10 @@ func (a *incarnation) stepChores() {
 	a.startChecks()
 	f := a.draftStep(choreCause{})
 	a.handBackOrphans()
-	a.disownEarlierReleases()
 	a.draftSetbacks()
-	a.draft.Tidy()
+	if !a.disownEarlierReleases() { // A doubt withdraws any release of the same step.
+		a.draft.Tidy()
+	}
 	if !a.draft.Empty() {
 		a.takeOff(f)
 		// One step settles only so many.

@@ -126,13 +126,15 @@ func (a *incarnation) awaitsStart(c *tesselv1.Commitment) bool {
 }
 
 // disownEarlierReleases lets a tractor that has rebooted in a lane repeat the actions that start offline.
-func (a *incarnation) disownEarlierReleases() {
+func (a *incarnation) disownEarlierReleases() (some bool) {
 	if !a.onBoard() {
-		return
+		return false
 	}
 	for _, c := range a.view.Owed(commitment.Released.Has) {
 		if c.Promise.StartsOffline && c.Release.Run != a.run {
 			a.draft.Disown(c)
+			some = true
 		}
 	}
+	return some
 }
