@@ -24,15 +24,14 @@ type flight struct {
 	outcomes, releases []*attempt
 	changes            []*tesselv1.CommitmentChange
 	finding            *finding
-	asked              time.Duration
-	result             atomic.Pointer[pb.Result]
+	// round is its proposal's, if it releases anything.
+	round  *round
+	result atomic.Pointer[pb.Result]
 
 	// These are what it needs of its entry. receipt is nil if that answers no request.
 	position, epoch, run uint64
 	bytes                int32
-	// leaseMS is as in pb.Step.
-	leaseMS           uint32
-	handsOver, vetoed bool
+	handsOver, vetoed    bool
 	// answers says that it takes a message.
 	answers bool
 	receipt *tesselv1.Receipt
@@ -137,12 +136,7 @@ func (a *incarnation) submit(f *flight, step *decide.Step) {
 		f.receipt = entry.Receipt()
 	}
 	a.inFlight.push(f)
-	if len(f.releases) > 0 {
-		f.asked = a.uptime()
-		f.leaseMS = a.table.longerLease(f.asked)
-	}
-	sent := step.Command.GetStep()
-	sent.Validity, sent.LeaseMs = a.validity(f), f.leaseMS
+	step.Command.GetStep().Validity = a.validity(f)
 	a.table.submitStep(&step.Command, a, f)
 }
 

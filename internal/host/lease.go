@@ -54,6 +54,25 @@ func (t *table) longerLease(now time.Duration) uint32 {
 	return uint32(wanted.Milliseconds())
 }
 
+// round times the saving of one proposal's releases. Their leases all count from before the first was proposed.
+type round struct {
+	run         uint64
+	asked, took time.Duration
+	// leaseMS is as in pb.Step.
+	leaseMS uint32
+}
+
+func (t *table) beginRound(run uint64) *round {
+	now := t.host.clock.Uptime()
+	return &round{run: run, asked: now, leaseMS: t.longerLease(now)}
+}
+
+// endRound comes before any of its flights has a result.
+func (t *table) endRound(r *round) {
+	r.took = t.host.clock.Uptime() - r.asked
+	t.leases.note(r.run, r.asked, r.took)
+}
+
 // lease is an attempt's leave to start. It is counted from when the host asked for it.
 type lease struct {
 	// leaseMu is for a performer that asks from several goroutines.

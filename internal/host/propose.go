@@ -15,6 +15,8 @@ type proposal struct {
 	bytes   int
 	// large is how many of those count in largeSteps.
 	large int64
+	// round is nil unless a step releases anything.
+	round *round
 }
 
 // waiter is a subject's step, or else what to call with another command's result.
@@ -62,9 +64,15 @@ func (t *table) addCommand(c *pb.Command, w waiter) {
 	if o.open == nil {
 		o.open = &proposal{table: t, commands: make([][]byte, 0, o.usual), waiters: make([]waiter, 0, o.usual)}
 	}
+	p := o.open
+	if f := w.flight; f != nil && len(f.releases) > 0 {
+		if p.round == nil {
+			p.round = t.beginRound(f.run)
+		}
+		f.round, c.GetStep().LeaseMs = p.round, p.round.leaseMS
+	}
 	command := o.allot(c.SizeVT())
 	_, _ = c.MarshalToSizedBufferVT(command) // It cannot fail.
-	p := o.open
 	p.commands, p.waiters, p.bytes = append(p.commands, command), append(p.waiters, w), p.bytes+len(command)
 	if size := int64(len(command)); size >= largeStepBytes && w.flight != nil && w.flight.request != nil {
 		p.large += size
@@ -105,6 +113,9 @@ func (t *table) propose() {
 // land takes a proposal's results, on the goroutine that brought them. It runs no handler.
 func (p *proposal) land(results []*pb.Result) {
 	t, kit := p.table, p.table.host.takeKit()
+	if p.round != nil {
+		t.endRound(p.round)
+	}
 	if p.large > 0 {
 		t.mu.Lock()
 		t.outgoing.large.landed(p.large, t.host.clock.Uptime())

@@ -123,11 +123,10 @@ func (a *incarnation) releasesSaved(f *flight, result *pb.Result) {
 		a.table.host.releases.Add(int64(change))
 	}
 	for _, at := range f.releases {
-		at.saved, at.endedAt = true, a.uptime()
+		at.saved, at.endedAt = true, f.round.asked+f.round.took
 		at.unconfirmed = at.unconfirmed || result.CancelWaits
-		at.asked, at.saveTook, at.releaseTook = f.asked, at.endedAt-f.asked, at.endedAt-f.asked
-		at.length = max(a.table.host.lease(), time.Duration(f.leaseMS)*time.Millisecond)
-		a.table.leases.note(f.run, at.asked, at.saveTook)
+		at.asked, at.saveTook, at.releaseTook = f.round.asked, f.round.took, f.round.took
+		at.length = max(a.table.host.lease(), time.Duration(f.round.leaseMS)*time.Millisecond)
 		if at.claimed.Load() {
 			a.record(at, kind.Result{Ending: kind.NotSent})
 		} else {
