@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -67,10 +66,7 @@ func (a *incarnation) shed(wait time.Duration, why func() *tesselv1.Refusal) {
 			shed.push(r)
 		}
 	}
-	if spared.first != nil {
-		spared.last.next = a.waiting.first
-		a.waiting = requestList{spared.first, cmp.Or(a.waiting.last, spared.last)}
-	}
+	a.waiting.prepend(spared)
 	for r := shed.pop(); r != nil; r = shed.pop() {
 		a.refuse(r, why())
 	}

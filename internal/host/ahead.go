@@ -1,6 +1,8 @@
 package host
 
 import (
+	"cmp"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
@@ -36,6 +38,7 @@ func (a *incarnation) Prefetch(depth int) {
 		fallthrough
 	default:
 		a.mail.requests.first.Prefetch(depth - 2)
+		a.mail.called.first.Prefetch(depth - 2)
 	}
 }
 
@@ -54,10 +57,34 @@ func (r *request) Prefetch(depth int) {
 	}
 }
 
+// Prefetch implements prefetch.Chain, for an attempt whose outcome is about to be recorded, or nil.
+func (at *attempt) Prefetch(depth int) {
+	switch {
+	case at == nil:
+	case depth == 0:
+		prefetch.Value(at)
+	case depth == 1:
+		prefetch.Value(at.commitment)
+	default:
+		prefetch.Value(at.commitment.Release)
+		prefetch.Value(at.commitment.Promise)
+		prefetch.Text(at.commitment.Id)
+	}
+}
+
+// prefetchCall fetches what the end of a call needs, while its lease is checked.
+func (at *attempt) prefetchCall() {
+	prefetch.Value(at.commitment)
+	prefetch.Value(at.of)
+}
+
 // prefetch fetches what a flight needs to land.
 func (f *flight) prefetch() {
 	prefetch.Value(f.work)
 	prefetch.Value(f.request)
 	prefetch.Value(f.receipt)
+	if at := cmp.Or(f.releases.first, f.outcomes.first); at != nil {
+		prefetch.Value(at)
+	}
 	f.view.Prefetch(0)
 }

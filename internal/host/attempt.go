@@ -10,16 +10,21 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host/executor"
 )
 
 // attempt is the one start that a release allows. It is made only by the step
 // that writes the release, never from an image, so no reload can repeat it.
+// Its own methods run outside its subject's turn.
 type attempt struct {
-	of         *incarnation
-	commitment *tesselv1.Commitment
-	action     *action
+	of    *incarnation
+	table *table
+	// next is for the list of its stage, and the others are for openAttempts.
+	next, older, newer *attempt
+	commitment         *tesselv1.Commitment
+	action             *action
 	// claimed decides between starting the action and withdrawing it: the first to set it wins.
 	claimed atomic.Bool
 	call    executor.Call
@@ -28,6 +33,8 @@ type attempt struct {
 	trial *callTrial
 	// lapsed means that the performer was told that it had no lease, so its result says nothing of its target.
 	lapsed atomic.Bool
+	// result is that of its last call.
+	result kind.Result
 
 	// releaseTook is how long its release took to save. On a tractor, endedAt is when its call ended, or else when that was saved.
 	releaseTook, endedAt time.Duration
@@ -54,14 +61,15 @@ func (at *attempt) Withdraw() { at.of.tell(func() { at.of.withdraw(at) }) }
 
 // Perform implements executor.Job. It starts the action, if the lease holds and it is not withdrawn first.
 func (at *attempt) Perform() {
-	a, ctx := at.of, at.of.table.host.ctx
+	at.prefetchCall()
+	ctx := at.table.host.ctx
 	trial := at.takeTrial(ctx)
-	if holds, denied := a.awaitLease(ctx, at); !holds || !at.call.Begin() {
+	if holds, denied := at.awaitLease(ctx); !holds || !at.call.Begin() {
 		trial.end(false)
-		a.tell(func() { a.leaseDenied(at, denied) })
+		at.forgo(denied)
 		return
 	}
-	a.call(at, trial)
+	at.makeCall(trial)
 }
 
 // takeTrial begins the trial of a first try, if it has one.
@@ -72,26 +80,40 @@ func (at *attempt) takeTrial(ctx context.Context) *callTrial {
 	return trial
 }
 
-// call calls the performer, unless a withdrawal has come first.
-func (a *incarnation) call(at *attempt, trial *callTrial) {
+// makeCall calls the performer, unless a withdrawal has come first.
+func (at *attempt) makeCall(trial *callTrial) {
 	if at.claimed.Swap(true) {
 		trial.end(false)
 		at.call.Leave()
 		return
 	}
-	h := a.table.host
-	h.actions.Add(1)
-	leased := kind.WithLease(h.ctx, func(ctx context.Context) error { return a.checkLease(ctx, at) })
+	t, h := at.table, at.table.host
+	t.ending.actions.Add(1)
+	leased := kind.WithLease(h.ctx, at.checkLease)
 	at.call.Do(leased, executor.Performance{Commitment: at.commitment, Call: at.action.Do, Excused: at.lapsed.Load}, func(result kind.Result) {
 		trial.end(true)
-		a.keepWait(at.commitment, result.RetryAfter)
-		h.actions.Add(-1)
+		at.keepWait(result.RetryAfter)
+		t.ending.actions.Add(-1)
 		if h.provisional != nil {
-			at.endedAt = a.uptime()
+			at.endedAt = h.clock.Uptime()
 		}
-		a.tell(func() { a.end(at, result) })
+		at.result = result
+		at.mailResult()
 	})
 }
+
+func (at *attempt) mailResult() {
+	t, a := at.table, at.of
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !a.gone {
+		t.schedule(a)
+		a.mail.called.push(at)
+	}
+}
+
+// forgo is for one that got no lease, or no room. denied may be nil.
+func (at *attempt) forgo(denied *pb.Result) { at.of.tell(func() { at.of.leaseDenied(at, denied) }) }
 
 // await returns the zero value if ctx ends first.
 func await[T any](ctx context.Context, c <-chan T) (value T) {

@@ -172,7 +172,7 @@ func (h *Host) StillAtWork(ctx context.Context, ask *pb.AskAtWork) bool {
 // AtWork says whether this host has a call of a commitment under way, or is about to. done must not block.
 func (h *Host) AtWork(subject, commitment string, done func(bool)) {
 	awake := h.table(subject).visitIfAwake(subject, func(a *incarnation) {
-		done(slices.ContainsFunc(a.attempts, func(at *attempt) bool { return at.commitment.Id == commitment }))
+		done(a.attempts.has(commitment))
 	})
 	if !awake {
 		done(false)

@@ -10,12 +10,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/executor"
 )
 
-// commitments is a subject's work on what it owes.
+// commitments is a subject's work on what it owes, besides its calls.
 type commitments struct {
-	// attempts have not ended, and those in ready wait only to be launched.
-	attempts, ready []*attempt
-	// ended holds attempts of this epoch whose outcomes need a step.
-	ended   []*attempt
 	grants  []*grant
 	orphans []*tesselv1.Commitment
 	// retries is keyed by commitment: when to release it again or, in doubt, to check it.
@@ -25,9 +21,6 @@ type commitments struct {
 	// Until firstCheckAt the subject stays in memory, since the wait for a first check begins anew with each load. lookAgainIn uses that too.
 	firstCheckAt time.Duration
 
-	seats executor.Seats
-	// releasing has the attempts of the step that is being drafted.
-	releasing []*attempt
 	// These are keyed by commitment.
 	failed          map[string]failedCalls
 	unsavedSetbacks map[string]setback

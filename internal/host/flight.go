@@ -21,7 +21,7 @@ type flight struct {
 	cause   any
 	request *request
 	// outcomes are the attempts whose ends it records, and releases those that it allows.
-	outcomes, releases []*attempt
+	outcomes, releases attemptList
 	changes            []*tesselv1.CommitmentChange
 	finding            *finding
 	// round is its proposal's, if it releases anything.
@@ -39,7 +39,7 @@ type flight struct {
 
 // flightList is a subject's flights, in the order of their steps.
 type flightList struct {
-	first, last  *flight
+	list[flight, *flight]
 	count, bytes int32
 }
 
@@ -47,19 +47,12 @@ type flightList struct {
 func (l *flightList) Len() int { return int(l.count) }
 
 func (l *flightList) push(f *flight) {
-	if l.first == nil {
-		l.first = f
-	} else {
-		l.last.next = f
-	}
-	l.last, l.count, l.bytes = f, l.count+1, l.bytes+f.bytes
+	l.list.push(f)
+	l.count, l.bytes = l.count+1, l.bytes+f.bytes
 }
 
 func (l *flightList) pop() *flight {
-	f := l.first
-	if l.first, f.next = f.next, nil; l.first == nil {
-		l.last = nil
-	}
+	f := l.list.pop()
 	l.count, l.bytes = l.count-1, l.bytes-f.bytes
 	return f
 }
@@ -92,8 +85,8 @@ func (a *incarnation) flightsFull() bool {
 // race, so it gets a second try first.
 func (a *incarnation) draftStep(cause any) *flight {
 	a.beginDeciding()
-	f := &flight{work: a.work, view: a.view, cause: cause}
-	a.drafted = f
+	f := a.kit.draftFlight()
+	f.work, f.view, f.cause = a.work, a.view, cause
 	a.draft.Start(a.view, a, a.kit.stepTime())
 	if a.refusedForGood(cause) {
 		refused := a.refusals[cause]
@@ -128,8 +121,8 @@ func (a *incarnation) takeOffFrom(place *corePlace, f *flight) {
 
 func (a *incarnation) submit(f *flight, step *decide.Step) {
 	entry := &step.Entry
-	f.changes = entry.Commitments
-	a.noteChanges(f.changes)
+	f.changes, a.kit.drafted = entry.Commitments, nil
+	a.noteChanges(f)
 	f.position, f.epoch, f.run, f.bytes, f.handsOver = entry.Position, entry.Epoch, entry.Run, int32(len(step.Raw)), entry.HandOver != nil
 	// A refusal from the inbox may only clear the copy of a request that ran on a tractor, so repeats must ask for the first result.
 	if f.request != nil && (entry.Takes == 0 || entry.Request.Refusal == nil) {
@@ -146,12 +139,12 @@ func (a *incarnation) submit(f *flight, step *decide.Step) {
 func (a *incarnation) landAlone(kit *kit) ending {
 	a.kit = kit
 	a.land()
-	a.kit = nil
 	settled := a.view != nil && !a.fenced && !a.choresDue && !a.woken && !a.moreItems && a.wakesRead == a.wakes
 	if settled && a.leaving == nil && !a.before(a.quietUntil) {
 		a.launch()
 	}
-	return a.rest(!settled || len(a.ready) > 0 || a.busyBesideCalls())
+	a.kit = nil
+	return a.rest(!settled || !a.ready.empty() || a.busyBesideCalls())
 }
 
 // land deals with the results that have come, in the order of their steps.
@@ -167,6 +160,7 @@ func (a *incarnation) land() {
 		} else {
 			a.rejected(f, result)
 		}
+		a.table.host.spareFlight(f)
 	}
 	if a.broken {
 		a.broken = false

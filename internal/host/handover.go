@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -66,14 +65,12 @@ func (a *incarnation) leave() {
 			a.draft.Take(wish, nil)
 		}
 		a.handBackOrphans()
-		a.ended = slices.DeleteFunc(a.ended, func(at *attempt) bool {
-			if !at.report.GetUnstarted() || !a.current(at) {
-				return false // It goes by a report.
-			}
+		// The others go by reports.
+		unstarted := a.ended.extract(func(at *attempt) bool { return at.report.GetUnstarted() && a.current(at) })
+		for at := range unstarted.drain() {
 			a.draft.Report(a.view.Commitment(at.commitment.Id), at.report)
-			f.outcomes = append(f.outcomes, at)
-			return true
-		})
+			f.outcomes.push(at)
+		}
 		a.draft.HandOver(a.leaving.to, a.leaving.reason)
 		a.takeOff(f)
 		a.discard()

@@ -125,8 +125,8 @@ type Host struct {
 	// helpers counts the goroutines that give turns beyond the first of each table.
 	helpers atomic.Int32
 	cores   coreShare
-	// kits are lent to the goroutines that give turns.
-	kits sync.Pool
+	// kits are lent to the goroutines that give turns, and flights to steps.
+	kits, flights sync.Pool
 
 	// sweptAt is the uptime at the last sweep. It dates requests without a system call.
 	sweptAt  atomic.Int64
@@ -153,8 +153,8 @@ type Host struct {
 
 	fencedWrites, loads, snapshots atomic.Uint64
 	// snapshotting is the bytes of the snapshots that are on their way.
-	snapshotting                    atomic.Int64
-	awake, bytes, actions, releases atomic.Int64
+	snapshotting atomic.Int64
+	awake, bytes atomic.Int64
 }
 
 // New starts a host.
@@ -232,9 +232,10 @@ func (h *Host) Runs() []uint64 {
 func (h *Host) Stats() Stats {
 	stats := Stats{
 		StepsSaved: h.stepsSaved(), FencedWrites: h.fencedWrites.Load(), Loads: h.loads.Load(), Snapshots: h.snapshots.Load(), HandlerFailures: h.failures.total.Load(),
-		Awake: h.awake.Load(), Bytes: h.bytes.Load(), Actions: h.actions.Load(), Releases: h.releases.Load(), WarmLoads: h.warmLoads.Load(),
+		Awake: h.awake.Load(), Bytes: h.bytes.Load(), WarmLoads: h.warmLoads.Load(),
 	}
 	for _, t := range h.tables {
+		stats.Actions, stats.Releases = stats.Actions+t.ending.actions.Load(), stats.Releases+t.ending.releases.Load()
 		stats.Standbys += int64(t.standbys.count())
 	}
 	return stats

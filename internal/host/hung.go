@@ -177,7 +177,7 @@ func (t *table) finishTurn(a *incarnation, why *tesselv1.Refusal, hurried bool) 
 
 // dropStep takes back the step that was being decided. Its input is decided again, with why in place of the handler.
 func (a *incarnation) dropStep(why *tesselv1.Refusal, hurried bool) {
-	f := a.drafted
+	f := a.kit.drafted
 	a.HandlerFailed(decide.Failure{Handler: a.draft.Handler(), Why: why})
 	a.noteReleases(f, a.draft.Step().Released)
 	a.undo(f)

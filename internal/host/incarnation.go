@@ -71,7 +71,7 @@ func (a *incarnation) endTurn(ready bool) ending {
 	a.seats.EndTurn()
 	a.endTrial()
 	a.kit.deliver()
-	a.kit, a.draft, a.drafted = nil, nil, nil
+	a.kit, a.draft = nil, nil
 	return a.rest(ready)
 }
 
@@ -85,6 +85,9 @@ func (a *incarnation) receive(m mail) {
 	}
 	for r := m.requests.pop(); r != nil; r = m.requests.pop() {
 		a.admit(r)
+	}
+	for at := m.called.pop(); at != nil; at = m.called.pop() {
+		a.end(at, at.result)
 	}
 	for _, note := range m.notes {
 		note()
@@ -125,7 +128,7 @@ func (a *incarnation) advance() bool {
 // step sees to the most pressing thing, and reports whether there was one that could be.
 func (a *incarnation) step() bool {
 	switch {
-	case len(a.ended) > 0 && a.mayTakeOutcome(a.ended[0]):
+	case !a.ended.empty() && a.mayTakeOutcome(a.ended.first):
 		return a.stepOutcome()
 	case a.onlyEnds():
 		return false
@@ -173,14 +176,14 @@ func (a *incarnation) rest(ready bool) ending {
 
 // busy reports whether dropping the subject from memory would lose something.
 func (a *incarnation) busy() bool {
-	return a.inFlight.Len() > 0 || len(a.attempts) > 0 || a.busyBesideCalls()
+	return a.inFlight.Len() > 0 || !a.attempts.empty() || a.busyBesideCalls()
 }
 
 // busyBesideCalls is busy, but for the subject's flights and attempts, whose ends bring their own turns.
 func (a *incarnation) busyBesideCalls() bool {
 	return a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.trial != nil || a.wantsView() ||
 		a.reading || a.items.Len() > 0 || a.asked != nil || a.alarm != nil && (a.before(a.firstCheckAt) || a.quietEndsSoon()) ||
-		len(a.ended)+len(a.findings)+len(a.checking) > 0 || a.seats.Waiting()
+		!a.ended.empty() || len(a.findings)+len(a.checking) > 0 || a.seats.Waiting()
 }
 
 // quietEndsSoon keeps a subject in memory. A load would begin its wait anew, since an idle shard's clock stands still.
@@ -228,10 +231,9 @@ func (a *incarnation) lose() {
 	a.refusals, a.findings = nil, nil
 	a.forgetAllTries()
 	a.stopAlarm()
-	for _, at := range a.ended {
-		a.post(at)
+	for at := range a.ended.drain() {
+		at.post()
 	}
-	a.ended = nil
 	a.refuseAll(a.moving())
 	a.depart(nil)
 }

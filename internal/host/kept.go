@@ -41,38 +41,43 @@ func (a *incarnation) keepRelease(at *attempt, result kind.Result) bool {
 	}
 	at.lapsed.Store(false)
 	at.claimed.Store(false)
-	a.ready = append(a.ready, at)
+	a.ready.push(at)
 	return true
 }
 
-// performOnBoard makes one try, in a goroutine of its own.
-func (a *incarnation) performOnBoard(at *attempt, pause time.Duration) {
+// startOnBoard makes one try, in a goroutine of its own.
+func (at *attempt) startOnBoard() {
+	pause := at.pause
+	at.table.host.goroutines.Go(func() { at.performOnBoard(pause) })
+}
+
+func (at *attempt) performOnBoard(pause time.Duration) {
 	resume := time.After(pause)
 	// The site has its last word before any wait, during which the link may go.
-	if holds, denied := a.awaitLease(at.wanted, at); !holds {
-		a.tell(func() { a.leaseDenied(at, denied) })
+	if holds, denied := at.awaitLease(at.wanted); !holds {
+		at.forgo(denied)
 		return
 	}
 	await(at.wanted, resume)
-	a.awaitEarlierWait(at)
+	at.awaitEarlierWait()
 	at.call.AwaitTarget(at.wanted)
 	trial := at.takeTrial(at.wanted)
-	if holds, denied := a.awaitLeave(at.wanted, at); !holds {
+	if holds, denied := at.awaitLeave(at.wanted); !holds {
 		trial.end(false)
-		a.tell(func() { a.leaseDenied(at, denied) })
+		at.forgo(denied)
 		return
 	}
-	a.call(at, trial)
+	at.makeCall(trial)
 }
 
 // awaitLeave waits until a try has both its lease and room for its call. If either took a while, its target may have asked for a wait meanwhile.
-func (a *incarnation) awaitLeave(ctx context.Context, at *attempt) (holds bool, denied *pb.Result) {
-	for began := a.uptime(); ; {
-		if holds, denied = a.awaitLease(ctx, at); !holds {
+func (at *attempt) awaitLeave(ctx context.Context) (holds bool, denied *pb.Result) {
+	for began := at.uptime(); ; {
+		if holds, denied = at.awaitLease(ctx); !holds {
 			return false, denied
 		}
-		if !a.before(began+moment) && at.call.AwaitTarget(ctx) {
-			began = a.uptime()
+		if at.uptime() >= began+moment && at.call.AwaitTarget(ctx) {
+			began = at.uptime()
 		} else if full := at.call.Enter(); full != nil {
 			await(ctx, full)
 		} else {
@@ -90,15 +95,15 @@ func waitName(p *tesselv1.Promise) string {
 }
 
 // keepWait makes a target's wait outlast a power cut, for all that is owed to it.
-func (a *incarnation) keepWait(c *tesselv1.Commitment, wait time.Duration) {
-	if p := a.table.host.provisional; p != nil && wait > briefWait {
-		p.KeepWait(waitName(c.Promise), p.SiteTime().Add(wait))
+func (at *attempt) keepWait(wait time.Duration) {
+	if p := at.table.host.provisional; p != nil && wait > briefWait {
+		p.KeepWait(waitName(at.commitment.Promise), p.SiteTime().Add(wait))
 	}
 }
 
 // awaitEarlierWait sits out what is left of a wait from before the tractor started. The site's time is known once an action may start.
-func (a *incarnation) awaitEarlierWait(at *attempt) {
-	p := a.table.host.provisional
+func (at *attempt) awaitEarlierWait() {
+	p := at.table.host.provisional
 	if until, found := p.EarlierWait(waitName(at.commitment.Promise)); found {
 		syncx.Sleep(at.wanted, leftOfWait(until, p.SiteTime()))
 	}

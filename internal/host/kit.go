@@ -6,12 +6,15 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/host/executor"
 )
 
 // kit is what a goroutine lends to each subject whose turn it runs.
 type kit struct {
 	host  *Host
 	draft decide.Draft
+	// drafted is the draft's flight, until that takes off.
+	drafted *flight
 	// input is the one that answers for the handler which is running.
 	input kind.Input
 	// now is for the turn's first step, and zero once that has used it.
@@ -24,6 +27,8 @@ type kit struct {
 	// replies are not yet delivered, and answered is the weight of their requests.
 	replies  reply.Buffer
 	answered int64
+	// starting has the attempts that were launched, and that the executor does not have yet.
+	starting []*attempt
 }
 
 func (h *Host) takeKit() *kit {
@@ -40,6 +45,26 @@ func (k *kit) deliver() {
 		k.answered = 0
 		k.replies.Flush()
 	}
+	if len(k.starting) > 0 {
+		executor.Start(k.starting)
+		clear(k.starting)
+		k.starting = k.starting[:0]
+	}
+}
+
+// draftFlight returns an empty flight. One that has just landed is still in the processor's cache.
+func (k *kit) draftFlight() *flight {
+	if k.drafted != nil {
+		*k.drafted = flight{}
+	} else if k.drafted, _ = k.host.flights.Get().(*flight); k.drafted == nil {
+		k.drafted = new(flight)
+	}
+	return k.drafted
+}
+
+func (h *Host) spareFlight(f *flight) {
+	*f = flight{}
+	h.flights.Put(f)
 }
 
 // stepTime is the wall time of a step.

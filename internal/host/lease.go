@@ -88,28 +88,28 @@ type lease struct {
 }
 
 // awaitLease returns true while the run's lease on the subject holds. Otherwise it returns the shard's denial, if there is one.
-func (a *incarnation) awaitLease(ctx context.Context, at *attempt) (holds bool, denied *pb.Result) {
+func (at *attempt) awaitLease(ctx context.Context) (holds bool, denied *pb.Result) {
 	at.leaseMu.Lock()
 	defer at.leaseMu.Unlock()
-	if a.table.host.provisional != nil {
-		return a.awaitStart(ctx, at)
+	if at.table.host.provisional != nil {
+		return at.awaitStart(ctx)
 	}
-	for tries := 0; ctx.Err() == nil && a.table.run.Load() == at.commitment.Release.Run && a.inTime(at.commitment); tries++ {
-		if at.covers(a.uptime()) {
+	for tries := 0; ctx.Err() == nil && at.table.run.Load() == at.commitment.Release.Run && at.inTime(); tries++ {
+		if at.covers(at.uptime()) {
 			return true, nil
 		}
 		if tries > 0 {
 			await(ctx, time.After(reloadBackoff.After(tries)))
 		}
 		// A lease must outlast its own answer. One slow answer may be a freeze, so it grows by steps.
-		length := max(min(2*at.saveTook, max(4*at.length, longestUnaskedLease), limits.MaxExtendedLease).Truncate(time.Millisecond), a.table.host.lease())
-		confirm := a.confirmation(at)
+		length := max(min(2*at.saveTook, max(4*at.length, longestUnaskedLease), limits.MaxExtendedLease).Truncate(time.Millisecond), at.table.host.lease())
+		confirm := at.confirmation()
 		confirm.LeaseMs = uint32(length.Milliseconds())
-		asked := a.uptime()
-		if result := a.table.confirm(ctx, confirm); result == nil || result.Verdict != pb.Verdict_ACCEPTED {
+		asked := at.uptime()
+		if result := at.table.confirm(ctx, confirm); result == nil || result.Verdict != pb.Verdict_ACCEPTED {
 			return false, result
 		}
-		at.asked, at.length, at.saveTook, at.unconfirmed = asked, length, a.uptime()-asked, false
+		at.asked, at.length, at.saveTook, at.unconfirmed = asked, length, at.uptime()-asked, false
 	}
 	return false, nil
 }
@@ -122,21 +122,23 @@ func (t *table) confirm(ctx context.Context, confirm *pb.Confirm) *pb.Result {
 }
 
 // leaseHolds is awaitLease for the usual case, in which there is nothing to wait for.
-func (a *incarnation) leaseHolds(at *attempt) bool {
-	if a.table.host.provisional != nil || !at.leaseMu.TryLock() {
+func (at *attempt) leaseHolds() bool {
+	if at.table.host.provisional != nil || !at.leaseMu.TryLock() {
 		return false
 	}
 	defer at.leaseMu.Unlock()
-	return a.table.run.Load() == at.commitment.Release.Run && a.inTime(at.commitment) && at.covers(a.uptime())
+	return at.table.run.Load() == at.commitment.Release.Run && at.inTime() && at.covers(at.uptime())
 }
+
+func (at *attempt) uptime() time.Duration { return at.table.host.clock.Uptime() }
 
 func (l *lease) covers(now time.Duration) bool { return !l.unconfirmed && now < l.asked+l.length }
 
 func (h *Host) lease() time.Duration { return time.Duration(h.self.LeaseMs) * time.Millisecond }
 
-func (a *incarnation) confirmation(at *attempt) *pb.Confirm {
+func (at *attempt) confirmation() *pb.Confirm {
 	c := at.commitment
-	confirm := &pb.Confirm{Run: c.Release.Run, Subject: a.id}
+	confirm := &pb.Confirm{Run: c.Release.Run, Subject: at.of.id}
 	if at.unconfirmed {
 		confirm.Commitment, confirm.ReleasedAt = c.Id, c.Release.Position
 	}
@@ -146,8 +148,8 @@ func (a *incarnation) confirmation(at *attempt) *pb.Confirm {
 var errLeaseLapsed = errors.New("this host's lease on the subject has lapsed")
 
 // checkLease is awaitLease for a performer that is about to send.
-func (a *incarnation) checkLease(ctx context.Context, at *attempt) error {
-	if ctx.Err() == nil && a.leaseHolds(at) {
+func (at *attempt) checkLease(ctx context.Context) error {
+	if ctx.Err() == nil && at.leaseHolds() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaseCheckWait)
@@ -155,7 +157,7 @@ func (a *incarnation) checkLease(ctx context.Context, at *attempt) error {
 	if at.wanted != nil {
 		defer context.AfterFunc(at.wanted, cancel)()
 	}
-	if holds, _ := a.awaitLease(ctx, at); holds {
+	if holds, _ := at.awaitLease(ctx); holds {
 		return nil
 	}
 	at.lapsed.Store(true)

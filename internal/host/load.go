@@ -53,7 +53,7 @@ type load struct {
 }
 
 func (a *incarnation) wantsView() bool {
-	return a.view == nil && (a.stale || a.woken || a.waiting.first != nil || len(a.ended)+len(a.ready) > 0)
+	return a.view == nil && (a.stale || a.woken || a.waiting.first != nil || a.waitForView())
 }
 
 func (a *incarnation) halted() bool { return a.before(a.haltedUntil) }
@@ -78,7 +78,7 @@ func (a *incarnation) load(bare bool) {
 		a.setAlarm(a.loadAt)
 		return
 	}
-	urgent := bare || a.waiting.first != nil || len(a.ended)+len(a.ready) > 0
+	urgent := bare || a.waiting.first != nil || a.waitForView()
 	l := a.loading
 	if l == nil {
 		l = &load{a: a, strict: bare || a.failures > 1, bare: bare, wakes: a.wakes}

@@ -65,7 +65,7 @@ func (t *table) addCommand(c *pb.Command, w waiter) {
 		o.open = &proposal{table: t, commands: make([][]byte, 0, o.usual), waiters: make([]waiter, 0, o.usual)}
 	}
 	p := o.open
-	if f := w.flight; f != nil && len(f.releases) > 0 {
+	if f := w.flight; f != nil && !f.releases.empty() {
 		if p.round == nil {
 			p.round = t.beginRound(f.run)
 		}

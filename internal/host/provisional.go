@@ -90,9 +90,9 @@ func (h *Host) EndActions(ctx context.Context, subject string) {
 		t.hurry(subject)
 		await(ctx, withdrawn)
 	}
-	for t.ending.attempts.Load() > 0 || h.releases.Load() > 0 {
+	for t.ending.attempts.Load() > 0 || t.ending.releases.Load() > 0 {
 		// Until then, a handler that is only slow holds nothing up.
-		if end, ends := ctx.Deadline(); h.actions.Load() == 0 || ends && time.Until(end) < lastOutcomesTime {
+		if end, ends := ctx.Deadline(); t.ending.actions.Load() == 0 || ends && time.Until(end) < lastOutcomesTime {
 			t.hurry(subject)
 		}
 		if !syncx.Sleep(ctx, endPoll) {
@@ -113,19 +113,19 @@ func (a *incarnation) spareHandler(at *attempt) {
 
 // onlyEnds reports whether a tractor's stop waits for nothing but this subject's turns.
 func (a *incarnation) onlyEnds() bool {
-	return a.table.endingActions.Load() && a.table.host.actions.Load() == 0
+	return a.table.endingActions.Load() && a.table.ending.actions.Load() == 0
 }
 
 // awaitStart is awaitLease for a provisional cluster.
-func (a *incarnation) awaitStart(ctx context.Context, at *attempt) (holds bool, denied *pb.Result) {
-	p := a.table.host.provisional
+func (at *attempt) awaitStart(ctx context.Context) (holds bool, denied *pb.Result) {
+	p := at.table.host.provisional
 	for p.AwaitStart(ctx, at.commitment) {
 		if at.unconfirmed {
-			if result := p.Confirm(ctx, a.confirmation(at)); result == nil || result.Verdict != pb.Verdict_ACCEPTED {
+			if result := p.Confirm(ctx, at.confirmation()); result == nil || result.Verdict != pb.Verdict_ACCEPTED {
 				return false, result
 			}
 			at.unconfirmed = false
-		} else if a.awaitTerms(ctx, at) {
+		} else if at.awaitTerms(ctx) {
 			return true, nil
 		}
 	}

@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -11,7 +10,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/host/executor"
 )
 
 // This file follows a release from the step that writes it to the step or
@@ -36,13 +34,13 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	if !a.siteAdmits(c) || !a.mayStart(c) || !a.termsAdmit(c) || a.askedToWait(c) {
 		return false
 	}
-	if len(a.releasing) == stepReleases {
+	if len(a.draft.Step().Released) == stepReleases {
 		a.choresDue = true
 		return false
 	}
 	call, taken := a.seats.Take(action.calls, a, c, a.failed[c.Id].count)
 	if taken {
-		a.releasing = append(a.releasing, &attempt{of: a, action: action, call: call, unwant: func() {}})
+		a.kit.drafted.releases.push(&attempt{of: a, table: a.table, action: action, call: call, unwant: func() {}})
 		a.table.ending.attempts.Add(1)
 	}
 	return taken
@@ -57,11 +55,9 @@ func (a *incarnation) mayStart(c *tesselv1.Commitment) bool {
 }
 
 func (a *incarnation) noteReleases(f *flight, released []*tesselv1.Commitment) {
-	if len(released) == 0 {
-		return
-	}
-	for i, c := range released {
-		at := a.releasing[i]
+	for i, at := 0, f.releases.first; at != nil; i, at = i+1, at.next {
+		c := released[i]
+		a.attempts.add(at)
 		at.commitment, at.unconfirmed, at.trial = c, c.Doubt != "" && !c.Promise.StartsOffline, a.trialOfCall(c, doCall)
 		if h := a.table.host; h.provisional != nil {
 			at.wanted, at.unwant = context.WithCancel(h.ctx)
@@ -69,12 +65,11 @@ func (a *incarnation) noteReleases(f *flight, released []*tesselv1.Commitment) {
 			at.unconfirmed = at.unconfirmed || c.OpenedAt != c.Release.Position && !c.Promise.StartsOffline
 		}
 	}
-	f.releases, a.attempts, a.releasing = a.releasing, append(a.attempts, a.releasing...), nil
 }
 
 // noteChanges acts on what a step that is about to be submitted does to commitments.
-func (a *incarnation) noteChanges(changes []*tesselv1.CommitmentChange) {
-	for _, change := range changes {
+func (a *incarnation) noteChanges(f *flight) {
+	for _, change := range f.changes {
 		switch change.Change.(type) {
 		case *tesselv1.CommitmentChange_Doubt:
 			r := a.retries[change.Id]
@@ -94,7 +89,8 @@ func (a *incarnation) noteChanges(changes []*tesselv1.CommitmentChange) {
 			a.choresDue = true
 		case *tesselv1.CommitmentChange_Settle:
 			a.forgetTries(change.Id)
-			if change.GetSettle().Basis != tesselv1.Basis_UNSTARTED && len(a.attempts) > 0 {
+			byLastCall := !f.outcomes.empty() && f.outcomes.first.commitment.Id == change.Id
+			if change.GetSettle().Basis != tesselv1.Basis_UNSTARTED && !byLastCall {
 				a.withdrawFrom(change.Id) // A ruling, or the success of an earlier call, can overtake a release.
 			}
 		}
@@ -102,11 +98,9 @@ func (a *incarnation) noteChanges(changes []*tesselv1.CommitmentChange) {
 }
 
 func (a *incarnation) withdrawFrom(id string) {
-	if i := slices.IndexFunc(a.attempts, func(at *attempt) bool { return at.commitment.Id == id }); i >= 0 {
-		for _, at := range slices.Clone(a.attempts[i:]) {
-			if at.commitment.Id == id {
-				a.withdraw(at)
-			}
+	for at := range a.attempts.all() {
+		if at.commitment.Id == id {
+			a.withdraw(at)
 		}
 	}
 }
@@ -119,10 +113,8 @@ func (a *incarnation) releasesSaved(f *flight, result *pb.Result) {
 		a.table.listeners.giveUpChanged(f.changes)
 	}
 	f.reportGrant(true)
-	if change := len(f.releases) - len(f.outcomes); change != 0 {
-		a.table.host.releases.Add(int64(change))
-	}
-	for _, at := range f.releases {
+	for at := f.releases.pop(); at != nil; at = f.releases.pop() {
+		a.table.ending.releases.Add(1)
 		at.saved, at.endedAt = true, f.round.asked+f.round.took
 		at.unconfirmed = at.unconfirmed || result.CancelWaits
 		at.asked, at.saveTook, at.releaseTook = f.round.asked, f.round.took, f.round.took
@@ -130,8 +122,11 @@ func (a *incarnation) releasesSaved(f *flight, result *pb.Result) {
 		if at.claimed.Load() {
 			a.record(at, kind.Result{Ending: kind.NotSent})
 		} else {
-			a.ready = append(a.ready, at)
+			a.ready.push(at)
 		}
+	}
+	for f.outcomes.pop() != nil {
+		a.table.ending.releases.Add(-1)
 	}
 }
 
@@ -139,32 +134,26 @@ func (a *incarnation) releasesSaved(f *flight, result *pb.Result) {
 func (a *incarnation) undo(f *flight) {
 	f.reportGrant(false)
 	a.table.listeners.giveUpChanged(f.changes)
-	for _, at := range f.releases {
+	for at := range f.releases.drain() {
 		a.drop(at)
 	}
-	a.ended = append(a.ended, f.outcomes...)
+	a.ended.extend(f.outcomes.take())
 	if f.finding != nil {
 		a.findings = append(a.findings, f.finding)
 	}
 }
 
-// launch starts the attempts whose releases are saved.
+// launch starts the attempts whose releases are saved. The kit hands a whole proposal's to the executor at once.
 func (a *incarnation) launch() {
-	ready := a.ready
-	if ready == nil {
-		return
-	}
-	a.ready = nil
-	if a.quiet() { // Only the result of the epoch's first step told of the quiet time.
-		ready = a.withdrawLeased(ready)
-	}
-	if h := a.table.host; h.provisional != nil {
-		for _, at := range ready {
-			pause := at.pause
-			h.goroutines.Go(func() { a.performOnBoard(at, pause) })
+	for at := a.ready.pop(); at != nil; at = a.ready.pop() {
+		switch h := a.table.host; {
+		case a.quiet() && !at.commitment.Promise.StartsOffline:
+			a.withdraw(at) // Only the result of the epoch's first step told of the quiet time.
+		case h.provisional != nil:
+			at.startOnBoard()
+		default:
+			a.kit.starting = append(a.kit.starting, at)
 		}
-	} else if len(ready) > 0 {
-		executor.Start(ready)
 	}
 }
 
@@ -172,13 +161,13 @@ func (a *incarnation) launch() {
 func (a *incarnation) withdraw(at *attempt) {
 	at.unwant()
 	if !at.claimed.Swap(true) && at.saved {
-		a.ready = without(a.ready, at)
+		a.ready.extract(func(other *attempt) bool { return other == at })
 		a.record(at, kind.Result{Ending: kind.NotSent})
 	}
 }
 
 func (a *incarnation) withdrawAll() {
-	for _, at := range slices.Clone(a.attempts) {
+	for at := range a.attempts.all() {
 		a.withdraw(at)
 	}
 }
@@ -229,15 +218,15 @@ func (a *incarnation) record(at *attempt, result kind.Result) {
 		at.report.Failure = at.failure
 	}
 	if at.commitment.Release.Epoch == a.epoch {
-		a.ended = append(a.ended, at)
+		a.ended.push(at)
 	} else {
-		a.post(at)
+		at.post()
 	}
 }
 
 func (a *incarnation) drop(at *attempt) {
 	at.unwant()
-	a.attempts = without(a.attempts, at)
+	a.attempts.remove(at)
 	a.table.ending.attempts.Add(-1)
 	a.free(&at.call)
 }
@@ -251,19 +240,19 @@ func (a *incarnation) current(at *attempt) bool {
 }
 
 func (a *incarnation) stepOutcome() bool {
-	at := a.ended[0]
+	at := a.ended.first
 	current := a.current(at)
 	// If the step that overtook the release were lost, the release would look like an orphan.
 	if !current && a.inFlight.Len() > 0 {
 		return false
 	}
-	a.ended = a.ended[1:]
+	a.ended.pop()
 	if !current {
-		a.post(at)
+		at.post()
 		return true
 	}
 	f := a.draftStep(at)
-	f.outcomes = []*attempt{at}
+	f.outcomes.push(at)
 	a.spareHandler(at)
 	a.draft.Report(a.view.Commitment(at.commitment.Id), at.report)
 	if at.call.Kept() {
@@ -273,14 +262,15 @@ func (a *incarnation) stepOutcome() bool {
 	return true
 }
 
-func (a *incarnation) post(at *attempt) {
-	h := a.table.host
-	post := &pb.Post{Subject: a.id, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: at.report}}}
-	a.table.submit(&pb.Command{Command: &pb.Command_Post{Post: post}}, func(result *pb.Result) {
+// post sends its report to the subject's inbox.
+func (at *attempt) post() {
+	t, subject := at.table, at.of.id
+	post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: at.report}}}
+	t.submit(&pb.Command{Command: &pb.Command_Post{Post: post}}, func(result *pb.Result) {
 		if result.Verdict != pb.Verdict_ACCEPTED {
-			h.log.Warn("the shard refused a report", "subject", a.id, "commitment", at.commitment.Id, "reason", result.Refusal)
+			t.host.log.Warn("the shard refused a report", "subject", subject, "commitment", at.commitment.Id, "reason", result.Refusal)
 		}
-		h.releases.Add(-1)
+		t.ending.releases.Add(-1)
 	})
 }
 
@@ -289,9 +279,20 @@ func (a *incarnation) post(at *attempt) {
 // A stale image shows false ones, so an orphan is only ever handed back by a
 // step, which the shard then rejects, and never by a report.
 func (a *incarnation) findOrphans() {
+	attempted := map[string]bool{}
+	note := func(at *attempt) {
+		if a.current(at) {
+			attempted[at.commitment.Id] = true
+		}
+	}
+	for at := range a.attempts.all() {
+		note(at)
+	}
+	for at := a.ended.first; at != nil; at = at.next {
+		note(at)
+	}
 	for _, c := range a.view.Owed(commitment.Released.Has) {
-		has := func(at *attempt) bool { return at.commitment.Id == c.Id && a.current(at) }
-		if c.Release.Epoch == a.epoch && !slices.ContainsFunc(a.attempts, has) && !slices.ContainsFunc(a.ended, has) {
+		if c.Release.Epoch == a.epoch && !attempted[c.Id] {
 			a.orphans = append(a.orphans, c)
 		}
 	}

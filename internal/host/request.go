@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -78,9 +77,7 @@ func (a *incarnation) join(r *request) bool {
 		return false
 	}
 	first.repeats.push(r)
-	for repeat := r.repeats.pop(); repeat != nil; repeat = r.repeats.pop() {
-		first.repeats.push(repeat)
-	}
+	first.repeats.extend(r.repeats.take())
 	return true
 }
 
@@ -193,14 +190,7 @@ func (a *incarnation) requestRejected(r *request, result *pb.Result) {
 }
 
 // requeue puts the requests of rejected steps back at the front, in their order.
-func (a *incarnation) requeue() {
-	if a.redo.first == nil {
-		return
-	}
-	a.redo.last.next = a.waiting.first
-	a.waiting = requestList{a.redo.first, cmp.Or(a.waiting.last, a.redo.last)}
-	a.redo = requestList{}
-}
+func (a *incarnation) requeue() { a.waiting.prepend(a.redo.take()) }
 
 // finish answers a request and its repeats. A repeat with other content, or of
 // a request that has no answer, goes on by itself.

@@ -19,6 +19,8 @@ const turnsWait = 100 * time.Millisecond
 type runEnding struct {
 	// attempts counts the releases from when they are decided until their actions have ended.
 	attempts atomic.Int64
+	// actions and releases are this shard's parts of those in Stats.
+	actions, releases atomic.Int64
 	// pinned has the subjects that may be pinned to this host.
 	pinned sync.Map
 }
@@ -42,7 +44,9 @@ func (h *Host) Pinned(shard uint32) (ids []string) {
 func (h *Host) Acting(shard uint32) bool { return h.tables[shard].ending.attempts.Load() > 0 }
 
 // OwesOutcomes is Acting, and also true while any action has ended whose outcome only this host knows.
-func (h *Host) OwesOutcomes(shard uint32) bool { return h.Acting(shard) || h.releases.Load() > 0 }
+func (h *Host) OwesOutcomes(shard uint32) bool {
+	return h.Acting(shard) || slices.ContainsFunc(h.tables, func(t *table) bool { return t.ending.releases.Load() > 0 })
+}
 
 // Retire makes the host take no more of a shard's subjects, for good.
 func (h *Host) Retire(shard uint32) {

@@ -31,7 +31,7 @@ func (a *incarnation) beginDeciding() {
 }
 
 func (a *incarnation) endDeciding() {
-	if a.drafted.request != nil {
+	if a.kit.drafted.request != nil {
 		a.wasQuick = a.kit.began.IsZero() || time.Since(a.kit.began) < helpAfter
 	}
 	left := &a.kind.slowness.stepsLeft

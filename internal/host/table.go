@@ -59,6 +59,8 @@ type table struct {
 // mail is what has come for a subject since its last turn.
 type mail struct {
 	requests requestList
+	// called has the attempts whose calls have ended.
+	called attemptList
 	// notes run in the subject's turn.
 	notes []func()
 	// invited is the run during which Handle or Wake was last called.

@@ -51,26 +51,15 @@ func (a *incarnation) siteAdmits(c *tesselv1.Commitment) bool {
 	return !a.quiet() && (p == nil || p.MayRelease())
 }
 
-// withdrawLeased withdraws the attempts that need a lease, and returns the rest.
-func (a *incarnation) withdrawLeased(ready []*attempt) (rest []*attempt) {
-	for _, at := range ready {
-		if at.commitment.Promise.StartsOffline {
-			rest = append(rest, at)
-		} else {
-			a.withdraw(at)
-		}
-	}
-	return rest
-}
-
 // inTime is checked with each lease.
-func (a *incarnation) inTime(c *tesselv1.Commitment) bool {
-	return c.Promise.LatestStart == nil || !commitment.TooLate(c.Promise, env.BoundsOf(a.table.host.clock).Latest)
+func (at *attempt) inTime() bool {
+	promise := at.commitment.Promise
+	return promise.LatestStart == nil || !commitment.TooLate(promise, env.BoundsOf(at.table.host.clock).Latest)
 }
 
 // awaitTerms reports whether those of an attempt on board are met. If not it waits a while, and the lease must then be checked again.
-func (a *incarnation) awaitTerms(ctx context.Context, at *attempt) bool {
-	h, c := a.table.host, at.commitment
+func (at *attempt) awaitTerms(ctx context.Context) bool {
+	h, c := at.table.host, at.commitment
 	switch now := env.BoundsOf(h.clock); {
 	case commitment.AwaitsPrior(c) && !at.priorFulfilled:
 		at.priorFulfilled = h.provisional.AwaitPrior(ctx, c.Id)
@@ -117,7 +106,7 @@ func (a *incarnation) stepExpiry() bool {
 
 // awaitsStart reports whether this host has a commitment's release, and no call under way.
 func (a *incarnation) awaitsStart(c *tesselv1.Commitment) bool {
-	for _, at := range a.attempts {
+	for at := range a.attempts.all() {
 		if at.commitment.Id == c.Id && !at.claimed.Load() {
 			return true
 		}

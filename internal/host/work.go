@@ -24,18 +24,18 @@ type work struct {
 	invitedIfPinned uint64
 	// kit is nil between turns.
 	kit *kit
-	// draft is nil outside a whole turn, and drafted is the flight for its latest step.
-	draft   *decide.Draft
-	drafted *flight
+	// draft is nil outside a whole turn.
+	draft *decide.Draft
 	// slowSteps counts the latest steps in a row that were slow.
 	slowSteps int
 	requests
 	inFlight flightList
+	calls
 	// duties is nil between turns while all of it is zero.
 	*duties
 }
 
-// duties is the work that plain steps only read, and find to be none.
+// duties is the work that plain steps and commitments only read, and find to be none.
 type duties struct {
 	// fenced means that the subject is lost, and only its flights are awaited.
 	fenced bool
@@ -61,7 +61,7 @@ func (d *duties) none() bool {
 
 // reset forgets all but the mail.
 func (w *work) reset() {
-	w.invited, w.slowSteps, w.requests, w.inFlight = 0, 0, requests{}, flightList{}
+	w.invited, w.slowSteps, w.requests, w.inFlight, w.calls = 0, 0, requests{}, flightList{}, calls{}
 	if !w.none() {
 		*w.duties = duties{}
 	}

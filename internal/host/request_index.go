@@ -1,27 +1,5 @@
 package host
 
-// requestList is a queue that allocates nothing. A request is on one at a time.
-type requestList struct{ first, last *request }
-
-func (l *requestList) push(r *request) {
-	if l.first == nil {
-		l.first = r
-	} else {
-		l.last.next = r
-	}
-	l.last = r
-}
-
-func (l *requestList) pop() *request {
-	r := l.first
-	if r == l.last {
-		*l = requestList{}
-	} else {
-		l.first, r.next = r.next, nil
-	}
-	return r
-}
-
 // requestIndex finds requests by id. Most subjects have one at a time, which needs no map.
 type requestIndex struct {
 	one  *request

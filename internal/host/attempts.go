@@ -1,0 +1,67 @@
+package host
+
+import (
+	"iter"
+
+	"github.com/tessel-freight/tessel/internal/host/executor"
+)
+
+// calls is a subject's attempts. It is all that a commitment needs whose call goes well, and is zero while there are none.
+type calls struct {
+	attempts openAttempts
+	// Those in ready wait only to be launched. Those in ended are of this epoch, and their outcomes need a step.
+	ready, ended attemptList
+	seats        executor.Seats
+}
+
+// waitForView reports whether any can go on only with a view.
+func (c *calls) waitForView() bool { return !c.ready.empty() || !c.ended.empty() }
+
+// openAttempts are those that have not ended, in whatever stage. They end in any order.
+type openAttempts struct{ oldest, newest *attempt }
+
+func (o *openAttempts) empty() bool { return o.oldest == nil }
+
+func (o *openAttempts) add(at *attempt) {
+	if at.older, o.newest = o.newest, at; at.older == nil {
+		o.oldest = at
+	} else {
+		at.older.newer = at
+	}
+}
+
+func (o *openAttempts) remove(at *attempt) {
+	if at.older == nil {
+		o.oldest = at.newer
+	} else {
+		at.older.newer = at.newer
+	}
+	if at.newer == nil {
+		o.newest = at.older
+	} else {
+		at.newer.older = at.older
+	}
+	at.older, at.newer = nil, nil
+}
+
+// all goes from the oldest. The one that it has reached may be removed.
+func (o *openAttempts) all() iter.Seq[*attempt] {
+	return func(yield func(*attempt) bool) {
+		for at := o.oldest; at != nil; {
+			newer := at.newer
+			if !yield(at) {
+				return
+			}
+			at = newer
+		}
+	}
+}
+
+func (o *openAttempts) has(commitment string) bool {
+	for at := range o.all() {
+		if at.commitment.Id == commitment {
+			return true
+		}
+	}
+	return false
+}

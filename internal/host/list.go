@@ -1,0 +1,83 @@
+package host
+
+import "iter"
+
+// list is a queue that allocates nothing. An item is on one at a time: that of the stage which it has reached.
+type list[T any, P linked[T]] struct{ first, last *T }
+
+type linked[T any] interface {
+	*T
+	link() **T
+}
+
+type (
+	requestList = list[request, *request]
+	attemptList = list[attempt, *attempt]
+)
+
+func (r *request) link() **request  { return &r.next }
+func (f *flight) link() **flight    { return &f.next }
+func (at *attempt) link() **attempt { return &at.next }
+
+func (l *list[T, P]) empty() bool { return l.first == nil }
+
+func (l *list[T, P]) push(item *T) { l.extend(list[T, P]{item, item}) }
+
+// extend takes over all of another list, behind its own.
+func (l *list[T, P]) extend(more list[T, P]) {
+	switch {
+	case more.empty():
+	case l.empty():
+		*l = more
+	default:
+		*P(l.last).link(), l.last = more.first, more.last
+	}
+}
+
+// prepend is extend, ahead of its own.
+func (l *list[T, P]) prepend(more list[T, P]) {
+	more.extend(*l)
+	*l = more
+}
+
+// take leaves it empty.
+func (l *list[T, P]) take() (all list[T, P]) {
+	all, *l = *l, all
+	return all
+}
+
+// pop returns nil if it is empty.
+func (l *list[T, P]) pop() *T {
+	item := l.first
+	if item == l.last {
+		*l = list[T, P]{}
+	} else {
+		next := P(item).link()
+		l.first, *next = *next, nil
+	}
+	return item
+}
+
+// extract removes the items that match, and returns them in their order.
+func (l *list[T, P]) extract(matches func(*T) bool) (found list[T, P]) {
+	for item := range l.drain() {
+		if matches(item) {
+			found.push(item)
+		} else {
+			l.push(item)
+		}
+	}
+	return found
+}
+
+// drain takes the items that it has now, so that each can go on any list.
+func (l *list[T, P]) drain() iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		for all := l.take(); !all.empty(); {
+			if !yield(all.pop()) {
+				l.prepend(all)
+				return
+			}
+		}
+	}
+}
