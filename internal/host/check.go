@@ -201,7 +201,7 @@ func (a *incarnation) checked(call *executor.Call, c *tesselv1.Commitment, resul
 	}
 	if evidence := a.table.host.settlement(*result, tesselv1.Basis_LOOKUP); evidence != nil {
 		a.findings = append(a.findings, &finding{c.Id, c.IdempotencyKey, evidence})
-	} else if r.fruitless > checksUnsaved {
+	} else if worthSaving(r.fruitless, checksUnsaved) {
 		a.noteSetback(c.Id, setback{failure: a.table.host.failureOf(kind.Result{Reason: "its check: " + executor.Reason(*result)})})
 	}
 }

@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"math/bits"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -35,8 +34,7 @@ func (a *incarnation) keepRelease(at *attempt, result kind.Result) bool {
 	}
 	at.tries++
 	at.pause = max(keptReleaseBackoff.After(at.tries), result.RetryAfter)
-	// A reason may differ each time, as by a port's number, so it is saved at gaps that double.
-	if result.RetryAfter > briefWait || at.tries > triesUnsaved && bits.OnesCount(uint(at.tries)) == 1 {
+	if result.RetryAfter > briefWait || worthSaving(at.tries, triesUnsaved) {
 		a.noteSetback(at.commitment.Id, at.setback)
 	}
 	at.lapsed.Store(false)

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math/bits"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -26,6 +27,11 @@ func (h *Host) failureOf(result kind.Result) string {
 		return ""
 	}
 	return executor.Reason(result)
+}
+
+// worthSaving spaces setbacks at gaps that double, since a reason may differ each time, as by a port's number.
+func worthSaving(failures, unsaved int) bool {
+	return failures%(unsaved+1) == 0 && bits.OnesCount(uint(failures/(unsaved+1))) == 1
 }
 
 func (a *incarnation) noteSetback(id string, news setback) {

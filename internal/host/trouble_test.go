@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -125,6 +126,23 @@ func TestAFailureIsNotShownOnceItsSubjectHasLeftMemoryAndMoved(t *testing.T) {
 		require.NoError(t, a.HandOver(t.Context(), box, "", "a deploy"))
 		pass(time.Second)
 		require.Empty(t, a.Breakers())
+	})
+}
+
+// resetting fails each check with a reason of its own.
+type resetting struct{ *crane }
+
+func (c resetting) Check(context.Context, *tesselv1.Commitment) kind.Result {
+	return kind.Result{Reason: fmt.Sprint("connection reset on port ", c.checks.Add(1))}
+}
+
+func TestACheckWhoseReasonKeepsChangingCostsFewEntries(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.crane.ends(kind.Unknown)
+		s.start("a", func(cfg *host.Config) { cfg.Kinds[0].Performers["lift"] = resetting{s.crane} }).owe()
+		pass(time.Hour)
+		require.Contains(t, s.describe(box).Owes[0].LastFailure, "connection reset")
+		require.Less(t, len(s.journal(box)), 10)
 	})
 }
 
