@@ -61,6 +61,9 @@ A tractor's releases are saved ahead, so at first its open breaker held none of 
 
 A wait that is heard offline is saved when the link is back. A takeover before that cannot know of it.
 
+The limit on calls at once then made a tractor's burst wait released, and a power cut put 73 of 100 in doubt that were never sent. With no limit on board, a weak or hung target would doubt them in its place.
+With releases only for free slots, as on a server, a second job for a busy crane could not start once the link had gone. So 16 may wait released for room, and the rest wait unreleased.
+
 A tractor also asked the site for its last word on a release only after the target's wait, and so could not start it if the link went meanwhile. It now asks first.
 `edge.TestAnActionThatWasInDoubtStartsOfflineAfterItsTargetsWait` fails without that.
 

@@ -9,10 +9,24 @@ import (
 
 // A tractor's releases are saved ahead, and each has a goroutine that waits for its lease, for its target and for room.
 
+// mostQueued is how many may wait for room, since a power cut puts them in doubt. Those that wait for anything else do not count.
+const mostQueued = 16
+
 // board is a destination's part of that.
 type board struct {
 	// entering is closed when a call may fit. It is nil while none waits.
 	entering chan struct{}
+	// queued counts the calls that wait for that.
+	queued int
+}
+
+func (b *board) setQueued(c *Call, queued bool) {
+	if c.queued {
+		b.queued--
+	}
+	if c.queued = queued; queued {
+		b.queued++
+	}
 }
 
 func (b *board) admit() {
@@ -27,7 +41,8 @@ func (c *Call) Enter() <-chan struct{} {
 	d := c.seat.at
 	d.lock()
 	defer d.unlock()
-	if d.running < d.calls() && d.passes(c) {
+	d.saving.remove(c)
+	if d.setQueued(c, d.running >= d.calls() || !d.passes(c)); !c.queued {
 		d.running++
 		d.join(c)
 		return nil

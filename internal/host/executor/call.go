@@ -28,6 +28,8 @@ type Call struct {
 	// given means that its slot is given back, and kept that this was offered to its own subject.
 	given, kept bool
 	heldBack    bool
+	// queued means that it waits for room on board.
+	queued bool
 }
 
 // Ended reports whether Do has given the slot back.

@@ -117,7 +117,7 @@ func (d *destination) hasRoom(reserved int) bool {
 	case d.breaker.open:
 		return reserved == 0 && d.running < d.limit.most && e.now() >= d.breaker.probeAt
 	case e.OnBoard && !d.pool.checks:
-		return d.used+reserved < d.pool.each
+		return d.used+reserved < d.pool.each && d.running+d.queued+d.saving.young+d.saving.older+reserved < d.calls()+mostQueued
 	}
 	return d.used+reserved-min(d.saving.overdue, d.pool.each) < d.calls()+d.ahead
 }
@@ -150,6 +150,7 @@ func (d *destination) issue(c *Call) {
 
 func (d *destination) give(c *Call) {
 	d.saving.remove(c)
+	d.setQueued(c, false)
 	d.used, d.moved, c.given = d.used-1, true, true
 }
 
