@@ -6,10 +6,12 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/cloneguard"
@@ -181,14 +183,31 @@ func (g *groups) stopControl() {
 	}
 }
 
-func (g *groups) Start(group uint32, founders []multiraft.NodeID) error {
-	if err := g.open(); err != nil {
+// Start opens every shard before any joins its group. The first ones' replay would else hold up the others' answers under
+// the restart rule, and a shard that lacks one at the next failure waits for that server.
+func (g *groups) Start(founders map[uint32][]multiraft.NodeID) error {
+	control, shards := uint32(g.node.cfg.Shards), maps.Clone(founders)
+	delete(shards, control)
+	var opening errgroup.Group
+	for shard := range shards {
+		opening.Go(func() error {
+			_, err := g.state.Shard(shard)
+			return err
+		})
+	}
+	if err := cmp.Or(g.open(), opening.Wait()); err != nil {
 		return err
 	}
-	if !g.isControl(group) {
-		defer g.history.Survey()
-		return g.shards.Add(g.shared, group, founders)
+	defer g.history.Survey()
+	if first, kept := founders[control]; kept {
+		if err := g.startControl(control, first); err != nil {
+			return err
+		}
 	}
+	return g.shards.Add(g.shared, shards)
+}
+
+func (g *groups) startControl(group uint32, founders []multiraft.NodeID) error {
 	r, err := controller.Start(controller.Config{
 		Group: group, Self: g.shared.Self, Engine: g.shared.Engine, Folder: g.data,
 		Maps: g.node.maps, Roster: g.shared.Roster, Clock: g.shared.Clock, Log: g.shared.Log,

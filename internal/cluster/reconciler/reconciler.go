@@ -26,8 +26,8 @@ const eraseEvery = time.Second
 
 // Replicas is a server's copies of the shards and of the control group.
 type Replicas interface {
-	// Start runs a replica. founders is empty unless the group is as it was founded.
-	Start(group uint32, founders []multiraft.NodeID) error
+	// Start runs some groups' replicas together. A group's founders are empty unless it is as it was founded.
+	Start(founders map[uint32][]multiraft.NodeID) error
 	// Holds reports whether a replica runs or is stored.
 	Holds(group uint32) (bool, error)
 	// Erase stops a replica if it runs, and deletes whatever is stored for it.
@@ -113,25 +113,17 @@ func (k *Keeper) keepReplicas(ctx context.Context) {
 		m, changed := k.Maps.Watch()
 		self, first := m.ID(k.Roster.Name()), len(kept) == 0
 		var retry <-chan time.Time
-		for i, p := range m.GetGroups() {
-			// The first pass erases too, in case a crash cut an erasure short.
-			was, known := kept[uint32(i)]
-			if self == 0 || known && was == p.Keeps(self) {
-				continue
+		if self != 0 {
+			settled, err := k.matchReplicas(m, kept)
+			if err == nil && first {
+				err = k.markUsed()
 			}
-			runs, err := k.keepReplica(m, uint32(i), was)
 			if err != nil {
-				k.Fatal(fmt.Errorf("shard %d: %w", i, err))
-				return
-			}
-			if kept[uint32(i)] = runs; runs != p.Keeps(self) {
-				retry = time.After(eraseEvery)
-			}
-		}
-		if first && self != 0 {
-			if err := k.markUsed(); err != nil {
 				k.Fatal(err)
 				return
+			}
+			if !settled {
+				retry = time.After(eraseEvery)
 			}
 		}
 		if m.Server(self).GetState() == tesselv1.ServerState_REMOVED {
@@ -146,21 +138,37 @@ func (k *Keeper) keepReplicas(ctx context.Context) {
 	}
 }
 
-// keepReplica reports whether the replica runs afterwards. One that may not be erased yet does, since others may wait for its answer.
-func (k *Keeper) keepReplica(m *pb.SiteMap, group uint32, runs bool) (bool, error) {
-	if p := m.Groups[group]; p.Keeps(m.ID(k.Roster.Name())) {
-		return true, k.Replicas.Start(group, founders(p))
+// matchReplicas erases the replicas that a map takes away, and then starts the rest. kept says which run, and is empty at
+// first, when it erases too in case a crash cut an erasure short. One that may not be erased yet runs, since others may
+// wait for its answer, and leaves the server unsettled.
+func (k *Keeper) matchReplicas(m *pb.SiteMap, kept map[uint32]bool) (settled bool, err error) {
+	settled, starting := true, map[uint32][]multiraft.NodeID{}
+	for i, p := range m.Groups {
+		group, wanted := uint32(i), p.Keeps(m.ID(k.Roster.Name()))
+		switch runs, known := kept[group]; {
+		case known && runs == wanted:
+		case wanted:
+			kept[group], starting[group] = true, founders(p)
+		default:
+			if kept[group], err = k.eraseIfAllowed(m, group); err != nil {
+				return false, fmt.Errorf("shard %d: %w", group, err)
+			}
+			if settled = settled && !kept[group]; kept[group] && !runs {
+				starting[group] = nil
+			}
+		}
 	}
-	switch holds, err := k.Replicas.Holds(group); {
-	case err != nil:
-		return false, err
-	case !holds || k.Maps.MayErase(m, group):
-		return false, k.Replicas.Erase(group)
-	case runs:
-		return true, nil
-	default:
-		return true, k.Replicas.Start(group, nil)
+	if len(starting) > 0 {
+		err = k.Replicas.Start(starting)
 	}
+	return settled, err
+}
+
+func (k *Keeper) eraseIfAllowed(m *pb.SiteMap, group uint32) (remains bool, _ error) {
+	if holds, err := k.Replicas.Holds(group); err != nil || holds && !k.Maps.MayErase(m, group) {
+		return true, err
+	}
+	return false, k.Replicas.Erase(group)
 }
 
 func (k *Keeper) markUsed() error {

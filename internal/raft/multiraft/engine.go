@@ -128,21 +128,42 @@ func Open(config Config) (*Engine, error) {
 // voters, the preferred leader first, and count only if nothing is stored.
 // With no founders the replica joins empty, once a leader calls AddLearner.
 func (e *Engine) Add(id GroupID, founders []NodeID, m Machine) (*Group, error) {
-	mark := m.Applied()
-	var g *Group
-	err := e.call(func() (err error) {
-		if e.groups[id] != nil {
-			return errors.New("it is already running")
-		}
-		if g, err = newGroup(e, id, slices.Clone(founders), m, mark); err == nil {
-			e.groups[id], e.ordered = g, append(e.ordered, g)
-		}
-		return err
-	})
+	groups, err := e.AddAll([]Addition{{id, founders, m}})
 	if err != nil {
-		return nil, fmt.Errorf("add group %d: %w", id, err)
+		return nil, err
 	}
-	return g, nil
+	return groups[0], nil
+}
+
+// Addition is what Add takes.
+type Addition struct {
+	ID       GroupID
+	Founders []NodeID
+	Machine  Machine
+}
+
+// AddAll is Add for many groups, whose asks under the restart rule then leave together, ahead of any replay.
+// With an error it returns those that it has started.
+func (e *Engine) AddAll(additions []Addition) ([]*Group, error) {
+	marks := make([]Mark, len(additions))
+	for i, a := range additions {
+		marks[i] = a.Machine.Applied()
+	}
+	var groups []*Group
+	err := e.call(func() error {
+		for i, a := range additions {
+			if e.groups[a.ID] != nil {
+				return fmt.Errorf("add group %d: it is already running", a.ID)
+			}
+			g, err := newGroup(e, a.ID, slices.Clone(a.Founders), a.Machine, marks[i])
+			if err != nil {
+				return fmt.Errorf("add group %d: %w", a.ID, err)
+			}
+			e.groups[a.ID], e.ordered, groups = g, append(e.ordered, g), append(groups, g)
+		}
+		return nil
+	})
+	return groups, err
 }
 
 // Holds reports whether a group has a log here, running or not.

@@ -6,6 +6,8 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -100,21 +102,29 @@ func NewSet(shards int, otherSites []string) *Set {
 	}
 }
 
-// Add starts a replica. founders are the shard's first voters, the preferred leader first.
-func (s *Set) Add(cfg *Config, shard uint32, founders []multiraft.NodeID) error {
-	state, err := cfg.Store.Shard(shard)
-	if err != nil {
-		return err
+// Add starts replicas together. founders has each shard's first voters, the preferred leader first.
+func (s *Set) Add(cfg *Config, founders map[uint32][]multiraft.NodeID) error {
+	var replicas []*Replica
+	var additions []multiraft.Addition
+	for _, shard := range slices.Sorted(maps.Keys(founders)) {
+		state, err := cfg.Store.Shard(shard)
+		if err != nil {
+			return err
+		}
+		r := newReplica(cfg, shard, state)
+		r.saves, r.readers, r.otherSites = &s.saves, s.readers, s.otherSites
+		r.comparison.hurry = s.hurry
+		replicas = append(replicas, r)
+		additions = append(additions, multiraft.Addition{ID: multiraft.GroupID(shard), Founders: founders[shard], Machine: machine{r}})
 	}
-	r := newReplica(cfg, shard, state)
-	r.saves, r.readers, r.otherSites = &s.saves, s.readers, s.otherSites
-	r.comparison.hurry = s.hurry
-	if r.group, err = cfg.Engine.Add(multiraft.GroupID(shard), founders, machine{r}); err != nil {
-		return err
+	groups, err := cfg.Engine.AddAll(additions)
+	for i, group := range groups {
+		r := replicas[i]
+		r.group = group
+		s.replicas[r.shard].Store(r)
+		r.tasks.Go(r.run)
 	}
-	s.replicas[shard].Store(r)
-	r.tasks.Go(r.run)
-	return nil
+	return err
 }
 
 // Stop takes a shard's replica out of the set, if it is there.
