@@ -55,7 +55,13 @@ func hearsLeader(view *membership.View) bool {
 }
 
 func (n *lifetime) followReadiness(ctx context.Context) {
-	for goals := map[uint32]uint64{}; !n.hasCaughtUp(n.maps.Map(), n.roster.View(), goals); {
+	for goals, behindAt := map[uint32]uint64{}, time.Now(); ; {
+		caughtUp, everywhere := n.hasCaughtUp(n.maps.Map(), n.roster.View(), goals)
+		if !caughtUp {
+			behindAt = time.Now()
+		} else if everywhere || time.Since(behindAt) >= leaderlessAfter { // An emptied replica causes an election.
+			break
+		}
 		if !syncx.Sleep(ctx, catchUpEvery) {
 			return
 		}
@@ -80,21 +86,24 @@ func (n *lifetime) followReadiness(ctx context.Context) {
 	}
 }
 
-// hasCaughtUp reports whether this server's copy counts in each of its groups that has a leader. goals keeps
-// how far each log was saved when the replica first had all of it, since a busy one is never wholly applied.
-func (n *lifetime) hasCaughtUp(m *pb.SiteMap, view *membership.View, goals map[uint32]uint64) bool {
+// hasCaughtUp reports whether this server's copy counts in each of its groups that has a leader, and whether all have.
+// goals keeps how far each log was saved when the replica first had all of it, since a busy one is never wholly applied.
+func (n *lifetime) hasCaughtUp(m *pb.SiteMap, view *membership.View, goals map[uint32]uint64) (all, everywhere bool) {
 	self := m.ID(n.cfg.Name)
 	// A leader that it has not had the time to hear would pass for none.
 	unmet := func(s *pb.Server) bool { return view.Heard[s.Name].Presence == nil && !n.roster.Silent(s.Name) }
 	if self == 0 || !hearsLeader(view) || slices.ContainsFunc(m.Servers, unmet) {
-		return false
+		return false, false
 	}
-	// If nothing is left out, it also waits until it has told the others, so that the status agrees.
-	all := view.Heard[n.cfg.Name].Recovered || slices.ContainsFunc(view.Leaders, func(l membership.Leader) bool { return l.Term == 0 })
+	all, everywhere = true, !slices.ContainsFunc(view.Leaders, func(l membership.Leader) bool { return l.Term == 0 })
 	for i, place := range m.Groups {
 		group := uint32(i)
 		report, raft := view.Report(group), n.groups.Raft(group)
-		if report == nil || !slices.Contains(place.Want, self) {
+		if !slices.Contains(place.Want, self) {
+			continue
+		}
+		if report == nil {
+			everywhere = false
 			continue
 		}
 		if raft == nil {
@@ -111,5 +120,6 @@ func (n *lifetime) hasCaughtUp(m *pb.SiteMap, view *membership.View, goals map[u
 		}
 		all = all && status.Applied >= goals[group]
 	}
-	return all
+	// If nothing is left out, it also waits until it has told the others, so that the status agrees.
+	return all && (!everywhere || view.Heard[n.cfg.Name].Recovered), everywhere
 }
