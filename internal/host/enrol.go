@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,23 +26,53 @@ func (t *table) enrol(run uint64) error {
 	for e.run.Load() != run && t.run.Load() == run {
 		_, err, _ := e.asking.Do("", func() (any, error) {
 			results := make(chan *pb.Result, 1)
-			t.submit(&pb.Command{Command: &pb.Command_Confirm{Confirm: &pb.Confirm{Run: run, Enrols: h.self}}}, func(r *pb.Result) { results <- r })
-			switch result := await(h.ctx, results); {
-			case result == nil:
-				return nil, h.ctx.Err()
-			case result.Verdict == pb.Verdict_RUN_ENDED:
-				t.endRun(run)
-			case result.Verdict != pb.Verdict_ACCEPTED:
-				return nil, result.Refusal
-			case e.run.Load() != run:
-				e.at.Store(int64(h.clock.Uptime()))
-				e.run.Store(run)
+			t.submit(t.enrolCommand(run), func(r *pb.Result) { results <- r })
+			if result := await(h.ctx, results); result != nil {
+				return nil, t.enrolled(run, result)
 			}
-			return nil, nil
+			return nil, h.ctx.Err()
 		})
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// Enrolment is for a new leader to log with its fences. It returns nil if the host's run is among the live ones.
+// done takes the command's result, or nil if that is unknown.
+func (h *Host) Enrolment(shard uint32, live []*pb.Run) (_ *pb.Command, done func(*pb.Result)) {
+	t := h.tables[shard]
+	run := t.run.Load()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.retired || slices.ContainsFunc(live, func(r *pb.Run) bool { return r.Id == run }) {
+		return nil, nil
+	}
+	t.enrolment.at.Store(int64(h.clock.Uptime())) // A load may find the run live before the result has come.
+	return t.enrolCommand(run), func(result *pb.Result) {
+		if result != nil {
+			_ = t.enrolled(run, result) // After a refusal the first load asks again.
+		}
+	}
+}
+
+// RunEnded says that a shard has ended a run, which may be this host's.
+func (h *Host) RunEnded(shard uint32, run uint64) { h.tables[shard].endRun(run) }
+
+func (t *table) enrolCommand(run uint64) *pb.Command {
+	return &pb.Command{Command: &pb.Command_Confirm{Confirm: &pb.Confirm{Run: run, Enrols: t.host.self}}}
+}
+
+func (t *table) enrolled(run uint64, result *pb.Result) error {
+	switch e := &t.enrolment; {
+	case result.Verdict == pb.Verdict_RUN_ENDED:
+		t.endRun(run)
+	case result.Verdict != pb.Verdict_ACCEPTED:
+		return result.Refusal
+	case e.run.Load() != run:
+		e.at.Store(int64(t.host.clock.Uptime()))
+		e.run.Store(run)
 	}
 	return nil
 }

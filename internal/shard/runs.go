@@ -12,6 +12,9 @@ import (
 // Runs lists the runs that have not been fenced, by id. The list is never changed.
 func (m *Machine) Runs() []*pb.Run { return m.runs.list }
 
+// RunsEnrol reports whether a run must enrol under some rules.
+func RunsEnrol(rules uint32) bool { return runsEnrol.isIn(rules) }
+
 // runStore begins and ends runs, and puts in doubt what they leave released.
 type runStore struct {
 	*common

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -26,6 +27,8 @@ type comparison struct {
 	bookmark atomic.Pointer[pb.Bookmark]
 	// due is the slice that the leader is about to propose.
 	due atomic.Pointer[pb.Slice]
+	// slicedAt is the uptime at which this replica last met a slice in the log.
+	slicedAt atomic.Int64
 	// busy is full while a digest is made.
 	busy chan struct{}
 	// hurried rings when a copy waits for the next slice, and hurry paces those.
@@ -40,6 +43,8 @@ type comparison struct {
 	unvouched, verdictDue atomic.Bool
 	// unprovenInTerm is the last term in which it gave up waiting for a voucher.
 	unprovenInTerm atomic.Uint64
+	// compared has the boot of each follower whose trail this replica, as leader, has had compared.
+	compared map[multiraft.NodeID]uint64
 	// spentTerm is the last whose tenure a doubt has ended. A term has only one.
 	spentTerm atomic.Uint64
 }
@@ -47,6 +52,7 @@ type comparison struct {
 // open takes the rules of the state that the replica found on its disk.
 func (c *comparison) open(rules uint32) {
 	c.busy, c.doubted, c.weighed, c.hurried = make(chan struct{}, 1), syncx.NewBell(), syncx.NewBell(), syncx.NewBell()
+	c.compared = map[multiraft.NodeID]uint64{}
 	c.unvouched.Store(shard.LeavesTrail(rules))
 }
 
@@ -90,8 +96,11 @@ func (r *Replica) digest(index uint64, slice *pb.Slice) {
 	c, lap := &r.comparison, slice.From.GetLap()
 	if slice.From == nil {
 		lap = c.bookmark.Load().GetLap()
-	} else if c.bookmark.Store(slice.To.CloneVT()); len(c.busy) > 0 {
-		return
+	} else {
+		c.slicedAt.Store(int64(r.Clock.Uptime()))
+		if c.bookmark.Store(slice.To.CloneVT()); len(c.busy) > 0 {
+			return
+		}
 	}
 	select {
 	case c.busy <- struct{}{}:

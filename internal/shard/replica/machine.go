@@ -91,9 +91,13 @@ func (m machine) Apply(entries []multiraft.Entry, through multiraft.Mark) error 
 
 func (m machine) apply(entries []multiraft.Entry, batches []*pb.Batch, through multiraft.Mark) error {
 	m.recent.add(m.Applied(), entries, through, m.Clock.Uptime())
+	runs := m.state.Runs()
 	applied, err := m.state.Apply(batches, store.Mark(through))
 	if err != nil {
 		return err
+	}
+	if applied.RunEnded {
+		m.tellEndedRuns(runs)
 	}
 	m.commands.Add(applied.Handled)
 	for i, batch := range batches {

@@ -77,6 +77,7 @@ type tenure struct {
 	// holds counts the backups for which no parcels may be carried.
 	holds atomic.Int32
 
+	takingOver sync.Once
 	// fences is nil unless some are on their way. unheardSince has the runs that may soon need one.
 	fences       atomic.Pointer[fences]
 	unheardSince map[uint64]time.Duration
@@ -126,9 +127,8 @@ func (r *Replica) run(ctx context.Context) {
 func (r *Replica) lead(ctx context.Context, t *tenure) {
 	duties := syncx.NewGroup()
 	defer duties.Stop()
-	// The fence goes out before callers hear of the new leader, so that it lands while their requests are on the way.
-	r.proposeFences(t, r.Roster.View())
-	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireAlarms, r.wakePending, r.wakeInboxes, r.carryParcels, r.countStalled, r.compareSlices, r.raiseRules} {
+	r.takeOver(t)
+	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireAlarms, r.wakePending, r.wakeInboxes, r.carryParcels, r.countStalled, r.compareSlices, r.vouchForReturners, r.raiseRules} {
 		duties.Go(func(ctx context.Context) { duty(ctx, t) })
 	}
 	r.Roster.Lead(r.shard, t.term)
@@ -161,6 +161,7 @@ func (r *Replica) beginTenure(term uint64) *tenure {
 	r.reviewRules(t)
 	t.courier = newCourier(r, t)
 	r.tenure.Store(t)
+	r.takeOver(t)
 	r.ready.Ring()
 	return t
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // askWithRuns tells a lookup or a host which runs are live, and a load whether its own is.
@@ -26,7 +27,7 @@ func (r *Replica) askWithRuns(ctx context.Context, t *tenure, q *pb.Query) *pb.A
 	if held := answer.GetHeld(); held != nil {
 		held.Runs = withoutTractors(runs)
 	}
-	if image, own := answer.GetImage(), q.GetLoad().GetRun(); image != nil && own != 0 && t.format.Load() >= 4 {
+	if image, own := answer.GetImage(), q.GetLoad().GetRun(); image != nil && own != 0 && shard.RunsEnrol(t.format.Load()) {
 		image.MustEnrol = !slices.ContainsFunc(runs, func(run *pb.Run) bool { return run.Id == own })
 	}
 	return answer

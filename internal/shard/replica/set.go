@@ -49,6 +49,9 @@ type Config struct {
 	Wake func(subject string)
 	// Remind tells a subject's holder that it has unsettled commitments. It must not block.
 	Remind func(subject string, holder *tesselv1.Host)
+	// Enrolment and RunEnded are those of this server's host. They must not block, and may be nil.
+	Enrolment func(shard uint32, live []*pb.Run) (*pb.Command, func(*pb.Result))
+	RunEnded  func(shard uint32, run uint64)
 	// Follow takes the commands that a replica has applied, while others may hold its subjects. It must not block, and may be nil.
 	Follow func(shard uint32, commands [][]byte, results []*pb.Result)
 	// Grant offers a key's grant to this server's host; see host.Host.Grant. It may be nil.

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -18,7 +21,43 @@ const (
 	vouchAskEvery = 100 * time.Millisecond
 	// After vouchPatience no other replica has said anything against this one, and the shard goes on.
 	vouchPatience = 2 * time.Second
+	// takeoverTime keeps a comparison out of a new leader's way.
+	takeoverTime = 500 * time.Millisecond
 )
+
+// vouchForReturners has the trails compared once a follower has caught up after a restart, so that it need not wait for that when it must lead.
+func (r *Replica) vouchForReturners(ctx context.Context, _ *tenure) {
+	c := &r.comparison
+	for syncx.Sleep(ctx, takeoverTime); ctx.Err() == nil; {
+		view, changed := r.Roster.Watch()
+		if returned := r.returners(view); len(returned) > 0 && shard.LeavesTrail(r.state.Rules()) {
+			// A replica is judged only by its latest digest, so a slice first gets the time for its verdict.
+			if at := time.Duration(c.slicedAt.Load()); at != 0 && r.Clock.Uptime() < at+vouchPatience {
+				syncx.Sleep(ctx, vouchAskEvery)
+				continue
+			}
+			maps.Copy(c.compared, returned)
+			c.due.CompareAndSwap(nil, new(pb.Slice))
+			r.group.Notify()
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+}
+
+// returners gives the boots of the voters that have recovered, and have not been compared since.
+func (r *Replica) returners(view *membership.View) map[multiraft.NodeID]uint64 {
+	boots := map[multiraft.NodeID]uint64{}
+	for _, id := range r.group.Status().Voters {
+		member := view.Heard[r.Map().Server(uint64(id)).GetName()]
+		if id != r.Self && member.GetRecovered() && r.comparison.compared[id] != member.Link.Boot() {
+			boots[id] = member.Link.Boot()
+		}
+	}
+	return boots
+}
 
 // Weighed says whether the other replicas vouch for this server's latest digest.
 func (s *Set) Weighed(shard uint32, vouched bool) {
