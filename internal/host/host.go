@@ -51,6 +51,9 @@ type Config struct {
 	Build string
 	// MarkTrial leaves a sign that outlasts the process, until unmark is called. It is nil on a host without a disk.
 	MarkTrial func(boot, trial uint64) (unmark func() error, _ error)
+	// MarkSuspect leaves a sign on this host that stands in for a first trial's note, until unmark is called. It returns nil if the note
+	// must be saved, as when a host has died with the same sign. It must be quick, and is nil on a host without a disk.
+	MarkSuspect func(digest uint32) (unmark func())
 	// Replicas is nil on a host that has none, and so keeps no standbys.
 	Replicas Replicas
 	// Inquire asks another host whether it is AtWork on a commitment. It returns false if that host is not heard, and may be nil.
@@ -137,10 +140,11 @@ type Host struct {
 	// slowLoads counts those that have left their places to others.
 	slowLoads atomic.Int32
 	// trialRoom is shared by the trials that follow a death.
-	trialRoom *semaphore.Weighted
-	startedAt time.Duration
-	build     string
-	markTrial func(boot, trial uint64) (unmark func() error, _ error)
+	trialRoom   *semaphore.Weighted
+	startedAt   time.Duration
+	build       string
+	markTrial   func(boot, trial uint64) (unmark func() error, _ error)
+	markSuspect func(digest uint32) (unmark func())
 
 	// follower is nil without Replicas.
 	follower     *follower
@@ -171,6 +175,7 @@ func New(config Config) *Host {
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
 	h.trialRoom, h.startedAt, h.build, h.markTrial = semaphore.NewWeighted(mostTrials), h.clock.Uptime(), config.Build, config.MarkTrial
 	h.mayStart, h.onBoard = config.MayStart, config.OnBoard
+	h.markSuspect = config.MarkSuspect
 	h.inquire = config.Inquire
 	if config.Cores != nil {
 		h.cores.read, h.cores.places = config.Cores, map[coreLane][]*corePlace{}

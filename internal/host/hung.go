@@ -132,12 +132,12 @@ func (t *table) giveUp(m *member, after time.Duration) {
 	if !ended {
 		return
 	}
-	a, ran := m.serving, m.seenFor
+	a := m.serving
 	m.serving, m.atWork, m.givenUp, m.returned = nil, false, true, make(chan struct{})
 	// This goroutine takes the member's place, so that a stop does not wait for the handler.
 	go func() {
 		defer t.host.goroutines.Done()
-		t.leaveBehind(a.id, a.inputSuspect(&a.kit.input), ran, m.returned)
+		t.linger(a.id, a.inputSuspect(&a.kit.input), m.returned)
 		if after < giveUpAfter {
 			t.finishTurn(a, errCutShort, true)
 		} else {

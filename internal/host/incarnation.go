@@ -69,7 +69,7 @@ func (a *incarnation) takeTurn(m mail, kit *kit) ending {
 func (a *incarnation) endTurn(ready bool) ending {
 	a.declineGrants()
 	a.seats.EndTurn()
-	a.endTrial()
+	a.endTrial(ready)
 	a.kit.deliver()
 	a.kit, a.draft = nil, nil
 	return a.rest(ready)

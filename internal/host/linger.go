@@ -13,7 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
-// Code that was given up as hung runs on, and may yet end the process, as by using up its memory. So it stays on a trial of
+// Code that was given up, as hung or for a move, runs on, and may yet end the process, as by using up its memory. So it stays on a trial of
 // its own until it returns. That can be for ever, and every kill meanwhile counts against it. Such trials therefore set
 // no subject aside: only the same code on the same input rests, and fails at once as it would have after hanging.
 
@@ -77,24 +77,15 @@ func (t *table) takeLingering(subject string, image *pb.Image) {
 	l.known.Store(len(l.earlier) > 0)
 }
 
-// leaveBehind is linger for code that was given up after a span. Code that was only hurried first gets the rest of its usual time.
-func (t *table) leaveBehind(subject string, suspect uint64, after time.Duration, returned <-chan struct{}) {
-	if after >= giveUpAfter {
-		t.linger(subject, suspect, returned)
-		return
-	}
-	go func() {
-		select {
-		case <-time.After(giveUpAfter - after):
-			t.linger(subject, suspect, returned)
-		case <-returned:
-		case <-t.host.ctx.Done():
-		}
-	}()
+func (t *table) leaveBehind(subject string, suspect uint64, _ time.Duration, returned <-chan struct{}) {
+	t.linger(subject, suspect, returned)
 }
 
-// linger keeps a suspect on trial until returned is closed.
+// linger keeps a suspect on trial until returned is closed. A host that is stopping begins none, since its end is no death.
 func (t *table) linger(subject string, suspect uint64, returned <-chan struct{}) {
+	if t.hasRetired() {
+		return
+	}
 	h, key := t.host, lingerer{subject, suspect}
 	if note := t.lingering.enter(key, h); note != nil && h.provisional != nil {
 		h.provisional.Calling(suspect)

@@ -14,7 +14,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // fuse stands for code that ends its process some time after it is entered.
@@ -174,7 +173,7 @@ func TestAHandlerThatOnlyHangsIsClearedWhenItReturns(t *testing.T) {
 	})
 }
 
-func TestAHandlerThatAMoveLeftBehindIsBlamedOnceItHasHung(t *testing.T) {
+func TestAHandlerThatAMoveLeftBehindIsBlamedUntilItReturns(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		a := s.start("a")
 		a.save(box, script{Timers: []*tesselv1.Timer{timer("t", 0, script{Sleep: time.Minute})}})
@@ -189,7 +188,7 @@ func TestAHandlerThatAMoveLeftBehindIsBlamedOnceItHasHung(t *testing.T) {
 		pass(20 * time.Second)
 		hung := trials()
 		pass(20 * time.Second)
-		require.Empty(t, early)
+		require.Len(t, early, 1)
 		require.Len(t, hung, 1)
 		require.Empty(t, trials())
 	})
@@ -225,7 +224,7 @@ func TestBothCopiesOfAHandlerThatAMoveLeftBehindCount(t *testing.T) {
 	}
 }
 
-func TestAHandlerThatAMoveLeftBehindLateIsBlamedThirtySecondsAfterItBegan(t *testing.T) {
+func TestAHandlerThatAMoveLeftBehindLateIsBlamedAtOnce(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		defer pass(time.Minute)
 		a := s.start("a")
@@ -235,15 +234,29 @@ func TestAHandlerThatAMoveLeftBehindLateIsBlamedThirtySecondsAfterItBegan(t *tes
 		}
 		pass(18 * time.Second)
 		require.NoError(t, a.HandOver(t.Context(), box, "elsewhere", "balance"))
-		pass(9 * time.Second)
-		require.Empty(t, trials())
-		pass(5 * time.Second)
+		pass(time.Millisecond)
+		require.Len(t, trials(), 1)
+		pass(14 * time.Second)
 		require.Len(t, trials(), 1)
 	})
 }
 
+func TestAHandlerThatAStopLeftBehindIsNotBlamed(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		defer pass(time.Minute)
+		a := s.start("a")
+		a.save(box, script{Timers: []*tesselv1.Timer{timer("t", 0, script{Sleep: time.Minute})}})
+		pass(2 * time.Second)
+		a.Retire(0)
+		_, err := a.Yield(t.Context(), 0)
+		require.NoError(t, err)
+		pass(40 * time.Second) // It waits for an action.
+		s.crash(a)
+		require.Empty(t, s.shard.Query(&pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: box}}}).GetImage().Trials)
+	})
+}
+
 func TestAHandlerThatKillsSoonAfterAMoveLeftItBehindIsBlamed(t *testing.T) {
-	knownbug.Expect(t, "it goes on killing")
 	run(t, func(t *testing.T, s *site) {
 		first := s.start("first")
 		first.save(box, script{Timers: []*tesselv1.Timer{timer("t", time.Second, script{})}})

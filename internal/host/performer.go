@@ -100,6 +100,8 @@ type callTrial struct {
 	of       *incarnation
 	note     *pb.Trial
 	finished atomic.Bool
+	// local is nil if the note is saved.
+	local *trial
 	// long is the suspect that a Do becomes after longAfter. It is 0 for a Check, which has no right to take so long.
 	long       uint64
 	becomeLong *time.Timer
@@ -136,6 +138,8 @@ func (t *callTrial) begin(ctx context.Context) (noted bool) {
 	table, h := t.of.table, t.of.table.host
 	if noted = h.provisional != nil; noted {
 		h.provisional.Calling(t.note.Suspect)
+	} else if t.beginLocally() {
+		noted = t.of.heldBy.Load() != 0
 	} else {
 		ctx, cancel := context.WithTimeout(ctx, noteTime)
 		defer cancel()
@@ -152,6 +156,13 @@ func (t *callTrial) begin(ctx context.Context) (noted bool) {
 		}
 	})
 	return noted
+}
+
+func (t *callTrial) beginLocally() bool {
+	if t.note.Count == 1 {
+		t.local = t.of.table.host.localTrial(t.note)
+	}
+	return t.local != nil
 }
 
 // end says whether the call was made and has returned. If not, its count stays as it was.
@@ -174,6 +185,8 @@ func (t *callTrial) finish(cleared bool) {
 	}
 	if p := a.table.host.provisional; p != nil {
 		p.Called(suspect, cleared)
+	} else if t.local != nil {
+		t.local.unmark()
 	} else {
 		a.table.openTrials.Delete(t.note)
 		a.table.noteTrial(t.note, how, func() {})

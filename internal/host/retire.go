@@ -56,6 +56,12 @@ func (h *Host) Retire(shard uint32) {
 	t.retired = true
 }
 
+func (t *table) hasRetired() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.retired
+}
+
 // Yield hands all of a shard's subjects over with one command, and returns the run that held them. Actions under
 // way finish and report, after which the caller must fence that run. If ctx ends first, the yield still goes on.
 func (h *Host) Yield(ctx context.Context, shard uint32) (run uint64, err error) {

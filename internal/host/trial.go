@@ -27,6 +27,9 @@ import (
 // can reach the next, and the last runs alone. A server also keeps a mark on its disk while the handlers run.
 // If it comes back without one, something else killed it, and that death does not count.
 //
+// Most deaths are no handler's doing, and must cost no round. So a server's first trial is local: a mark on its own disk, and no note.
+// A server that comes back with such marks tells its site, and only then are those subjects' trials saved.
+//
 // An inbox's deadly item is soon its first, but requests and the ends of commitments come in any order, and sound ones must
 // not clear a deadly one's count. So once a trial of those has not ended, each runs on a trial that names it.
 // A busy subject cannot wait for a save before each request, so those that have no count of their own begin their trials together.
@@ -84,6 +87,10 @@ type trial struct {
 	company []*pb.Trial
 	// saved says that handlers may run, and used that some have.
 	saved, used bool
+	// local means that the shard has no note of it.
+	local bool
+	// usedAt is the uptime at which it was first used.
+	usedAt time.Duration
 	// follows is the unended trial of the same input that it goes on from, or nil.
 	follows *pb.Trial
 	// makeWay lets the host's next trial begin.
@@ -216,9 +223,8 @@ func (a *incarnation) suspects(r *request) bool {
 
 // companyFor gives the suspects that wait behind a note's request, as far as one turn may get. A request with a count
 // of its own has no company and is none, so one kill at most counts against it for being near another.
-// Slow requests have none either: they gain little, and a kill would too easily find them on trial again.
 func (a *incarnation) companyFor(note *pb.Trial) (company []uint64) {
-	if note.Input != pb.TrialInput_REQUEST_INPUT || note.Suspect == 0 || !a.wasQuick ||
+	if note.Input != pb.TrialInput_REQUEST_INPUT || note.Suspect == 0 ||
 		len(a.unended) >= mostUnended || unendedTrial(a.unended, note.Input).GetCount() >= deathsInCompany {
 		return nil
 	}
@@ -262,6 +268,9 @@ func (a *incarnation) onTrial(input pb.TrialInput, suspect uint64) bool {
 	if !slices.ContainsFunc(a.unended, func(t *pb.Trial) bool { return t.Input == input }) {
 		suspect = 0
 	}
+	if a.trial == nil && suspect == 0 && unendedTrial(a.unended, input) == nil {
+		a.trial = a.table.host.localTrial(&pb.Trial{Subject: a.id, Input: input})
+	}
 	switch t := a.trial; {
 	case t == nil:
 		own := unendedTrialOf(a.unended, input, suspect)
@@ -276,10 +285,24 @@ func (a *incarnation) onTrial(input pb.TrialInput, suspect uint64) bool {
 		a.trial = a.table.beginTrial(note, cmp.Or(own, unendedTrial(a.unended, input)), a.companyFor(note), pause, func(t *trial) { a.tell(func() { t.saved = true }) })
 		a.trial.follows = own
 	case t.saved && t.covers(input, suspect):
-		t.used = true
+		if !t.used {
+			t.used, t.usedAt = true, a.uptime()
+		}
 		return true
 	}
 	return false
+}
+
+// localTrial returns a first trial whose handlers may run at once, or nil if its note must be saved.
+func (h *Host) localTrial(note *pb.Trial) *trial {
+	if h.markSuspect == nil {
+		return nil
+	}
+	unmark := h.markSuspect(uint32(chain.Digest(note.Subject, "", []byte{byte(note.Input)})) | 1)
+	if unmark == nil {
+		return nil
+	}
+	return &trial{note: note, saved: true, local: true, unmark: unmark}
 }
 
 // beginTrial completes a note that follows the last trial, which may be nil. It calls saved once the handlers may run, unless the host closes first.
@@ -353,8 +376,9 @@ func (h *Host) mark(t *trial) {
 func (t *table) conclude(ended *trial) { t.finishTrial(ended, pb.TrialStage_TRIAL_ENDED) }
 
 func (t *table) finishTrial(ended *trial, how pb.TrialStage) {
-	ended.unmark()
-	t.noteAll(ended, how, ended.makeWay)
+	if ended.unmark(); !ended.local {
+		t.noteAll(ended, how, ended.makeWay)
+	}
 }
 
 // withdrawTrials keeps a planned stop from counting as a death.
@@ -377,6 +401,9 @@ func (l *load) awaitTrial() error {
 	case unendedTrial(l.image.Trials, pb.TrialInput_JOURNAL_INPUT) != nil:
 		return errAwaitsTrial
 	case l.repeats && (h.young() || l.image.AnotherFell) && l.view.Begins() && l.image.Position > 0:
+		if l.trial = h.localTrial(l.trialNote()); l.trial != nil {
+			return nil
+		}
 		saved := make(chan *trial, 1)
 		t.beginTrial(l.trialNote(), nil, nil, true, func(begun *trial) { saved <- begun })
 		if l.trial = await(h.ctx, saved); l.trial == nil {
@@ -433,13 +460,22 @@ func (t *table) savesWithin(span time.Duration) bool {
 	return await(h.ctx, results) != nil && h.clock.Uptime()-asked <= span
 }
 
-// endTrial runs at the end of a turn. One trial covers all of the inbox that was read.
-func (a *incarnation) endTrial() {
+// hasMoreFor reports whether a trial goes on into the next turn. It covers all of the inbox that was read, and its company until others have waited enough.
+func (a *incarnation) hasMoreFor(t *trial, ready bool) bool {
+	if t.note.Input == pb.TrialInput_INBOX_INPUT {
+		return a.items.Len() > 0
+	}
+	r := a.waiting.first
+	return len(t.company) > 0 && ready && r != nil && t.covers(t.note.Input, requestSuspect(r)) && a.before(t.usedAt+aloneFor)
+}
+
+// endTrial runs at the end of a turn, which is ready if another follows at once.
+func (a *incarnation) endTrial(ready bool) {
 	if p := a.table.host.provisional; p != nil {
 		p.Decided()
 	}
 	t := a.trial
-	if t == nil || !t.saved || t.used && t.note.Input == pb.TrialInput_INBOX_INPUT && a.items.Len() > 0 {
+	if t == nil || !t.saved || t.used && a.hasMoreFor(t, ready) {
 		return
 	}
 	if t.used && t.note.Input == pb.TrialInput_INBOX_INPUT {

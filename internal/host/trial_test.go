@@ -15,7 +15,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // leaveOnTrial gives subjects a journal, a queued request and no host, and leaves each with some trials that never ended.
@@ -413,7 +412,6 @@ func TestRequestsInCompanyCountAgainstTheTrialsThatMayRunAtOnce(t *testing.T) {
 }
 
 func TestASubjectWithSlowerRequestsKeepsUpAfterAKillDuringItsTrial(t *testing.T) {
-	knownbug.Expect(t, "it falls behind")
 	run(t, func(t *testing.T, s *site) {
 		id := s.leaveOnTrial(1, pb.TrialInput_REQUEST_INPUT, 1)[0]
 		b, began := s.start("b"), time.Now()

@@ -49,6 +49,7 @@ func TestOnlyAHostWhoseProcessEndedCountsAgainstItsSubject(t *testing.T) {
 				}
 				c := s.Found().Client()
 				host := s.AwaitHealth().Shards[0].Leader
+				s.Running[host].SaveFirstTrials()
 				_, _, err := tell.Send(t.Context(), c, "s/k/a", 0)
 				require.NoError(t, err)
 				time.Sleep(time.Second)
@@ -113,11 +114,44 @@ func TestKillsThatFallOutsideTheHandlersSetNoSubjectAside(t *testing.T) {
 					}
 				}
 				if inHandler > 0 {
-					require.EqualValues(t, limits.Trials, runs.Load(), "it is set aside")
+					require.EqualValues(t, 2+limits.Trials, runs.Load(), "it is set aside, and two died before a mark came back")
 				} else {
 					require.EqualValues(t, kills+1, runs.Load())
 				}
 			})
 		})
 	}
+}
+
+func TestAHandlerThatKillsServersWhichComeBackEmptyIsSetAside(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, victims := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), make(chan string, 16)
+		var tell *tessel.CommandType[int, tessel.None]
+		s.Adjust = func(cfg *node.Config) {
+			k, host := tessel.Define[int]("k"), cfg.Name
+			hit := tessel.Command(k, "hit", func(*tessel.Decision, int, int) error {
+				time.Sleep(5 * time.Second) // The last victim catches up.
+				s.Net.Kill(host)
+				victims <- host
+				return nil
+			})
+			tell = tessel.Command(k, "tell", func(d *tessel.Decision, _ int, _ int) error { hit.Tell(d, "s/k/b", 0); return nil })
+			cfg.Shards, cfg.Kinds = 1, []kind.Hosted{k.Hosted()}
+		}
+		_, _, err := tell.Send(t.Context(), s.Found().Client(), "s/k/a", 0)
+		require.NoError(t, err)
+		for deaths, quiet := 1, false; !quiet; deaths++ {
+			select {
+			case host := <-victims:
+				require.LessOrEqual(t, deaths, 3+limits.Trials, "each server loses one mark at most")
+				s.Kill(host)
+				delete(s.Disks, host)
+				s.Start(host)
+			case <-time.After(30 * time.Second):
+				quiet = true
+			}
+		}
+		s.Await("it to be set aside", warnsOf("set aside", "s/k/b"))
+	})
 }

@@ -96,6 +96,7 @@ func (g *groups) open() error {
 	}
 	n, cfg := g.node, &g.node.cfg
 	self := multiraft.NodeID(n.maps.Map().ID(cfg.Name))
+	n.noteEmptyFolder()
 	engine, err := multiraft.Open(multiraft.Config{
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
 		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Low: g.lowOnRoom, Spend: g.allowance.Spend, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,

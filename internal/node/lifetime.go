@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -58,6 +59,10 @@ type lifetime struct {
 	rescuer    *recovery.Rescuer
 	room       room
 	readiness  readiness
+
+	// suspects is nil on a worker. forgetfulUntil is an uptime.
+	suspects       *datadir.Suspects
+	forgetfulUntil atomic.Int64
 
 	failed syncx.Failure
 	// closed ends when the lifetime has.
@@ -151,6 +156,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	presence.Actions = actionNames(cfg.Kinds)
 	presence.Code = kind.Describe(cfg.Kinds)
 	var markTrial func(boot, trial uint64) (func() error, error)
+	var markSuspect func(digest uint32) func()
 	var replicas host.Replicas
 	if data != nil {
 		following, err := data.OpenFollowing()
@@ -159,6 +165,11 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 		}
 		n.parts.Add(following.Close)
 		markTrial, replicas = data.MarkTrial, ownReplicas{following, n}
+		if n.suspects, err = data.OpenSuspects(); err != nil {
+			return err
+		}
+		n.parts.Add(n.suspects.Close)
+		markSuspect, presence.DiedIn = n.markSuspect, n.suspects.Left
 		presence.DiedOnTrial, err = data.DiedOnTrial()
 		if err != nil {
 			return err
@@ -192,7 +203,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	awake, _ := cfg.cacheShares()
 	n.inquiries = &inquiries{node: n}
 	n.host = host.New(host.Config{
-		Inquire: n.inquiries.ask, Build: kind.Describe(nil).Build, MarkTrial: markTrial, Replicas: replicas, Cores: cfg.Env.Cores,
+		Inquire: n.inquiries.ask, Build: kind.Describe(nil).Build, MarkTrial: markTrial, MarkSuspect: markSuspect, Replicas: replicas, Cores: cfg.Env.Cores,
 		Format: n.roster.Format, HostOfCommand: func(kind, command string) string { return n.roster.View().HostOfCommand(kind, command) },
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},

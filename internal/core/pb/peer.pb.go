@@ -44,6 +44,8 @@ type Presence struct {
 	StoppedBoots []uint64 `protobuf:"fixed64,7,rep,packed,name=stopped_boots,json=stoppedBoots,proto3" json:"stopped_boots,omitempty"`
 	// The latest lifetimes of this server that ended while they ran a trial's handlers.
 	DiedOnTrial []uint64 `protobuf:"fixed64,180,rep,packed,name=died_on_trial,json=diedOnTrial,proto3" json:"died_on_trial,omitempty"`
+	// What its last lifetime had marked as it ended, in order. Each is a digest of a subject and a TrialInput.
+	DiedIn      []uint32 `protobuf:"fixed32,181,rep,packed,name=died_in,json=diedIn,proto3" json:"died_in,omitempty"`
 	PeerAddress string   `protobuf:"bytes,8,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	Rack        string   `protobuf:"bytes,9,opt,name=rack,proto3" json:"rack,omitempty"`
 	// Of the newest site map that it has. Both are 0 until it has one.
@@ -208,6 +210,13 @@ func (x *Presence) GetStoppedBoots() []uint64 {
 func (x *Presence) GetDiedOnTrial() []uint64 {
 	if x != nil {
 		return x.DiedOnTrial
+	}
+	return nil
+}
+
+func (x *Presence) GetDiedIn() []uint32 {
+	if x != nil {
+		return x.DiedIn
 	}
 	return nil
 }
@@ -1461,7 +1470,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xbd\x11\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xe1\x11\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1473,7 +1482,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x1b\n" +
 	"\bstopping\x18\xd4\x02 \x01(\bR\bstopping\x12#\n" +
 	"\rstopped_boots\x18\a \x03(\x06R\fstoppedBoots\x12#\n" +
-	"\rdied_on_trial\x18\xb4\x01 \x03(\x06R\vdiedOnTrial\x12!\n" +
+	"\rdied_on_trial\x18\xb4\x01 \x03(\x06R\vdiedOnTrial\x12\"\n" +
+	"\adied_in\x18\xb5\x01 \x03(\aB\b\xf8\xf3(\x05\x80\xf4(\x01R\x06diedIn\x12!\n" +
 	"\fpeer_address\x18\b \x01(\tR\vpeerAddress\x12\x12\n" +
 	"\x04rack\x18\t \x01(\tR\x04rack\x12\x17\n" +
 	"\asite_id\x18\n" +

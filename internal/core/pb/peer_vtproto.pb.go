@@ -86,6 +86,11 @@ func (m *Presence) CloneVT() *Presence {
 		copy(tmpContainer, rhs)
 		r.DiedOnTrial = tmpContainer
 	}
+	if rhs := m.DiedIn; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DiedIn = tmpContainer
+	}
 	if rhs := m.Upgrades; rhs != nil {
 		tmpContainer := make(map[uint32]*ShardUpgrade, len(rhs))
 		for k, v := range rhs {
@@ -686,6 +691,17 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xc2
+	}
+	if len(m.DiedIn) > 0 {
+		for iNdEx := len(m.DiedIn) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.DiedIn[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiedIn)*4))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xaa
 	}
 	if len(m.DiedOnTrial) > 0 {
 		for iNdEx := len(m.DiedOnTrial) - 1; iNdEx >= 0; iNdEx-- {
@@ -2358,6 +2374,9 @@ func (m *Presence) SizeVT() (n int) {
 	}
 	if len(m.DiedOnTrial) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DiedOnTrial)*8)) + len(m.DiedOnTrial)*8
+	}
+	if len(m.DiedIn) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DiedIn)*4)) + len(m.DiedIn)*4
 	}
 	if m.Lineage != nil {
 		l = m.Lineage.SizeVT()
@@ -4285,6 +4304,58 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiedOnTrial", wireType)
+			}
+		case 181:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.DiedIn = append(m.DiedIn, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.DiedIn) == 0 {
+					m.DiedIn = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.DiedIn = append(m.DiedIn, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiedIn", wireType)
 			}
 		case 200:
 			if wireType != 2 {
@@ -8753,6 +8824,58 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiedOnTrial", wireType)
+			}
+		case 181:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.DiedIn = append(m.DiedIn, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.DiedIn) == 0 {
+					m.DiedIn = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.DiedIn = append(m.DiedIn, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiedIn", wireType)
 			}
 		case 200:
 			if wireType != 2 {

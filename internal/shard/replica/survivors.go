@@ -48,11 +48,11 @@ func (r *Replica) withSurvivors(ctx context.Context, answer *pb.Answer) *pb.Answ
 	return answer
 }
 
-// hasAlibi reports whether a server has come back without the mark that it would have left in the trial's handlers.
+// hasAlibi reports whether a server has come back with its folder, and without the mark that it would have left in the trial's handlers.
 func (r *Replica) hasAlibi(host *tesselv1.Host, trial *pb.Trial) bool {
-	member, heard := r.Roster.View().Heard[host.GetName()]
+	member := r.Roster.View().Heard[host.GetName()]
 	return slices.Contains(trial.Alibis, host.GetBoot()) ||
-		heard && slices.Contains(trial.Marking, host.GetBoot()) && !slices.Contains(member.DiedOnTrial, host.GetBoot())
+		slices.Contains(member.GetStoppedBoots(), host.GetBoot()) && slices.Contains(trial.Marking, host.GetBoot()) && !slices.Contains(member.DiedOnTrial, host.GetBoot())
 }
 
 // mayHaveDied counts a worker that is a suspect, since its end would show no sooner than its silence.
