@@ -81,7 +81,7 @@ func (t *table) admitSome(batch *arrival, first, count int, kit *kit) {
 		r := &requests[i]
 		if refused == nil {
 			r.send, r.replyTo, r.index, r.since = send, batch.replyTo, int32(first+i), batch.at
-			r.weight = int32(len(send.Data) + requestWeight)
+			r.weight, r.awaits = int32(len(send.Data)+requestWeight), send.AwaitSettlementMs > 0
 			refused = t.deliver(a, r, batch.placed, onHost+added)
 		}
 		if refused != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -33,12 +34,33 @@ func (c later) Propose(shard uint32, commands [][]byte, done func([]*pb.Result))
 type awaiting struct {
 	instant
 	*host.Host
-	holds []func(*tesselv1.Receipt)
+	holds []*settling.Held
+	open  *sync.WaitGroup
 }
 
 func (w *awaiting) Receive(replies []reply.Reply) {
 	for _, r := range replies {
-		w.holds[r.Index](r.Receipt)
+		w.holds[r.Index].Answered(r.Receipt, (*told)(w), r.Index)
+	}
+}
+
+type told awaiting
+
+func (w *told) Receive(replies []reply.Reply) {
+	for _, r := range replies {
+		if s := r.Receipt.Settlements; len(s) != 1 || s[0].State != tesselv1.CommitmentState_FULFILLED {
+			panic(r.Receipt)
+		}
+		w.open.Done()
+	}
+}
+
+// reportCPU gives a figure that holds on a busy machine too.
+func reportCPU(b *testing.B) (stop func()) {
+	used := env.Real().CPUTime
+	before := used()
+	return func() {
+		b.ReportMetric(float64(used()-before)*float64(runtime.GOMAXPROCS(0))/float64(b.N), "cpu-ns/op")
 	}
 }
 
@@ -67,21 +89,17 @@ func BenchmarkKeptCommitment(b *testing.B) {
 		h.Handle(&tesselv1.SendRequest{Subject: ids[i], Command: "append.proto", Data: pb.Encode(&tesselv1.Append{Events: event})}, func(*tesselv1.Receipt) { open.Done() })
 		open.Wait()
 	}
-	told := func(r *tesselv1.Receipt) {
-		if len(r.Settlements) != 1 || r.Settlements[0].State != tesselv1.CommitmentState_FULFILLED {
-			b.Error(r)
-		}
-		open.Done()
-	}
 	data, random := pb.Encode(&tesselv1.Append{Events: event, Commitments: []*tesselv1.Call{{Target: "count", Data: make([]byte, 16)}}}), rand.New(rand.NewPCG(1, 1))
 	b.ReportAllocs()
 	b.ResetTimer()
+	defer reportCPU(b)()
 	for sent := 0; sent < b.N; sent += burst {
-		batch, requests := &awaiting{instant: cluster.instant, Host: h}, make([]*tesselv1.SendRequest, burst)
+		batch, requests := &awaiting{instant: cluster.instant, Host: h, open: &open}, make([]*tesselv1.SendRequest, burst)
+		together := waits.Batch(context.Background())
 		for i := range requests {
 			id := ids[int(math.Pow(random.Float64(), 3)*subjects)]
 			requests[i] = &tesselv1.SendRequest{Subject: id, Command: "append.proto", Data: data, RequestId: "lane", Sequence: uint64(sent + i + 1), AwaitSettlementMs: 5000}
-			hold, _ := waits.Hold(context.Background(), batch, 1, requests[i], told)
+			hold, _ := together.Hold(batch, 1, requests[i])
 			batch.holds = append(batch.holds, hold)
 		}
 		open.Add(burst)

@@ -108,7 +108,7 @@ func (a *incarnation) withdrawFrom(id string) {
 // releasesSaved acts on what an accepted step releases and ends.
 func (a *incarnation) releasesSaved(f *flight, result *pb.Result) {
 	if a.table.host.provisional == nil && a.view == f.view {
-		a.table.listeners.noteSaved(f.changes)
+		a.table.listeners.noteSaved(f, &a.kit.replies)
 	} else {
 		a.table.listeners.giveUpChanged(f.changes)
 	}

@@ -40,6 +40,8 @@ type request struct {
 	indexed bool
 	// awaitedCore means that it was held back for like ones.
 	awaitedCore bool
+	// awaits means that its caller waits for the settlements of what it opens.
+	awaits bool
 }
 
 type requestID struct {

@@ -4,18 +4,19 @@ import (
 	"sync"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/reply"
 )
 
-// listeners has a table's newly opened commitments, and whom to tell when each is settled.
+// listeners has a table's newly opened commitments whose callers wait, and whom to tell when each is settled.
 // An id is here from the acceptance of the step that opens it until that of the step that settles it,
 // or for two sweeps at most. So whoever finds it here cannot have missed the settlement.
 type listeners struct {
 	mu           sync.Mutex
-	young, older map[string]func(*tesselv1.Settlement)
+	young, older map[string]reply.Listener
 }
 
 // OnSettled implements settle.Notifier. A commitment has one listener at most.
-func (h *Host) OnSettled(subject, id string, tell func(*tesselv1.Settlement)) bool {
+func (h *Host) OnSettled(subject, id string, tell reply.Listener) bool {
 	l := &h.table(subject).listeners
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -26,14 +27,16 @@ func (h *Host) OnSettled(subject, id string, tell func(*tesselv1.Settlement)) bo
 	return true
 }
 
-// noteSaved takes the changes of an accepted step, before its request is answered.
-func (l *listeners) noteSaved(changes []*tesselv1.CommitmentChange) {
-	for _, change := range changes {
+// noteSaved takes an accepted step, before its request is answered.
+func (l *listeners) noteSaved(f *flight, replies *reply.Buffer) {
+	for _, change := range f.changes {
 		switch c := change.Change.(type) {
 		case *tesselv1.CommitmentChange_Open:
-			l.open(change.Id)
+			if r := f.request; r != nil && (r.awaits || !r.repeats.empty()) {
+				l.open(change.Id)
+			}
 		case *tesselv1.CommitmentChange_Settle:
-			l.tell(change.Id, c.Settle)
+			l.tell(change.Id, c.Settle, replies)
 		}
 	}
 }
@@ -42,13 +45,13 @@ func (l *listeners) open(id string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.young == nil {
-		l.young = map[string]func(*tesselv1.Settlement){}
+		l.young = map[string]reply.Listener{}
 	}
 	l.young[id] = nil
 }
 
 // tell forgets a commitment. A nil settlement sends its listener to the shard.
-func (l *listeners) tell(id string, s *tesselv1.Settlement) {
+func (l *listeners) tell(id string, s *tesselv1.Settlement, replies *reply.Buffer) {
 	l.mu.Lock()
 	from := l.young
 	listener, found := from[id]
@@ -59,7 +62,7 @@ func (l *listeners) tell(id string, s *tesselv1.Settlement) {
 	delete(from, id)
 	l.mu.Unlock()
 	if listener != nil {
-		listener(s)
+		listener.Settled(s, replies)
 	}
 }
 
@@ -71,7 +74,7 @@ func (l *listeners) age() {
 	l.mu.Unlock()
 	for _, listener := range oldest {
 		if listener != nil {
-			listener(nil)
+			listener.Settled(nil, nil)
 		}
 	}
 }
@@ -88,13 +91,13 @@ func (a *incarnation) giveUpOwed() {
 		return
 	}
 	for _, c := range a.view.Owed(func(*tesselv1.Commitment) bool { return true }) {
-		a.table.listeners.tell(c.Id, nil)
+		a.table.listeners.tell(c.Id, nil, nil)
 	}
 }
 
 // giveUpChanged is for a step that was refused, of which a late copy may yet be saved, or whose view is gone.
 func (l *listeners) giveUpChanged(changes []*tesselv1.CommitmentChange) {
 	for _, change := range changes {
-		l.tell(change.Id, nil)
+		l.tell(change.Id, nil, nil)
 	}
 }

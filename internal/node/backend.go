@@ -30,7 +30,7 @@ func (n *lifetime) backend() backend { return backend{n.dispatcher, n.router, n}
 
 func (b backend) Routes() *tesselv1.Routes { return b.node.roster.View().Routes }
 
-func (b backend) OnSettled(subject, id string, tell func(*tesselv1.Settlement)) bool {
+func (b backend) OnSettled(subject, id string, tell reply.Listener) bool {
 	return b.node.host.OnSettled(subject, id, tell)
 }
 

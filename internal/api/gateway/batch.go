@@ -7,9 +7,11 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/lane"
+	"github.com/tessel-freight/tessel/internal/api/settle"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // batch is a stretch of one caller's requests that go to one site together. It holds what it takes to answer them.
@@ -23,15 +25,8 @@ type batch struct {
 	tags  []uint64
 	sizes []int32
 	ids   []lane.ID
-	// holds is nil, or has one for each request that awaits settlements.
-	holds []*hold
-}
-
-// hold is a request's wait for its settlements.
-type hold struct {
-	take func(*tesselv1.Receipt)
-	// id is as in batch.ids.
-	id lane.ID
+	// holds is nil, or has one for each request that awaits settlements, until its step is answered.
+	holds []*settle.Held
 }
 
 // submit checks requests, counts them against their caller and the server, and starts them.
@@ -39,8 +34,8 @@ func (s *service) submit(from *caller, sent *tesselv1.SendBatch) {
 	sizes, began, outlived := make([]int32, len(sent.Requests)), s.monitor.begin(), s.ageCheck(sent.HeardMs)
 	// The requests from first on were admitted for one site, and have not started.
 	var site *Site
-	var holds []*hold
-	first := 0
+	var holds []*settle.Held
+	first, waits := 0, s.settlements.Batch(s.cutFor(from))
 	startUpTo := func(end int) {
 		requests := sent.Requests[first:end]
 		if len(requests) == 0 {
@@ -58,9 +53,12 @@ func (s *service) submit(from *caller, sent *tesselv1.SendBatch) {
 		to, refused := s.admit(req, outlived(req), int64(sizes[i]), &from.inFlight)
 		if refused == nil && req.AwaitSettlementMs > 0 {
 			if holds == nil {
-				holds = make([]*hold, len(sent.Requests))
+				holds = make([]*settle.Held, len(sent.Requests))
 			}
-			holds[i], refused = s.hold(to, req, int64(sizes[i]), from, sent.Tags[i])
+			if holds[i], refused = waits.Hold(to.Backend, to.Shards, req); refused != nil {
+				s.load.remove(int64(sizes[i]))
+				from.inFlight.remove(int64(sizes[i]))
+			}
 		}
 		if refused != nil {
 			startUpTo(i)
@@ -94,19 +92,12 @@ func (s *service) admit(req *tesselv1.SendRequest, outlived *tesselv1.Refusal, s
 	return to, nil
 }
 
-// hold finds room for an admitted request to await its settlements, or else counts it out again.
-func (s *service) hold(to *Site, req *tesselv1.SendRequest, size int64, from *caller, tag uint64) (_ *hold, refused *tesselv1.Refusal) {
-	h := new(hold)
-	cut := context.Background()
-	if from.alone || s.onBoard != "" { // A stream's client goes on at another server, if there can be one.
-		cut = s.finishing
+// cutFor ends a caller's waits for settlements as the server stops. A stream's client goes on at another server, if there can be one.
+func (s *service) cutFor(from *caller) context.Context {
+	if from.alone || s.onBoard != "" {
+		return s.finishing
 	}
-	h.take, refused = s.settlements.Hold(cut, to.Backend, to.Shards, req, func(receipt *tesselv1.Receipt) { from.answerOne(tag, s.tellID(from, h.id, receipt)) })
-	if refused != nil {
-		s.load.remove(size)
-		from.inFlight.remove(size)
-	}
-	return h, refused
+	return context.Background()
 }
 
 // start gives an id to each request that has none, and sends them.
@@ -142,6 +133,14 @@ func (b *batch) Receive(replies []reply.Reply) {
 	if b.holds != nil {
 		replies = b.passToHolds(replies)
 	}
+	(*answering)(b).Receive(replies)
+}
+
+// answering is a batch as it takes the receipts that are ready for its caller.
+type answering batch
+
+// Receive implements reply.Receiver.
+func (b *answering) Receive(replies []reply.Reply) {
 	if b.ids != nil {
 		for i, r := range replies {
 			replies[i].Receipt = b.service.tellID(b.from, b.ids[r.Index], r.Receipt)
@@ -154,6 +153,9 @@ func (b *batch) Receive(replies []reply.Reply) {
 
 // passToHolds returns the replies that await no settlements.
 func (b *batch) passToHolds(replies []reply.Reply) []reply.Reply {
+	for _, r := range replies {
+		prefetch.Value(b.holds[r.Index])
+	}
 	rest := replies[:0]
 	for _, r := range replies {
 		h := b.holds[r.Index]
@@ -161,10 +163,8 @@ func (b *batch) passToHolds(replies []reply.Reply) []reply.Reply {
 			rest = append(rest, r)
 			continue
 		}
-		if b.ids != nil {
-			h.id = b.ids[r.Index]
-		}
-		h.take(r.Receipt)
+		b.holds[r.Index] = nil // One long wait must not keep the others' receipts in memory.
+		h.Answered(r.Receipt, (*answering)(b), r.Index)
 	}
 	return rest
 }

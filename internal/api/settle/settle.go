@@ -14,7 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
@@ -39,9 +39,8 @@ type Site interface {
 
 // Notifier is a Site that also runs subjects, and tells of their settlements with no read.
 type Notifier interface {
-	// OnSettled returns false if it will not tell. Otherwise it calls tell once, within
-	// seconds, with the saved settlement or with nil if that must be read. tell must not block.
-	OnSettled(subject, id string, tell func(*tesselv1.Settlement)) bool
+	// OnSettled returns false if it will not tell. Otherwise it does so once, within seconds.
+	OnSettled(subject, id string, tell reply.Listener) bool
 }
 
 // Waits is one process's requests that wait for settlements.
@@ -58,18 +57,6 @@ type Waits struct {
 // NewWaits returns a Waits that reads in tasks. When those stop, each wait that is reading ends.
 func NewWaits(tasks *syncx.Group) *Waits {
 	return &Waits{tasks: tasks, watches: watches{tasks: tasks, all: map[source]*watch{}}}
-}
-
-// Hold takes a request that has AwaitSettlementMs, before it is sent. It returns the function that
-// must be given the request's receipt, and that passes it on to done. Neither may block.
-// The wait runs out early if cut ends.
-func (w *Waits) Hold(cut context.Context, site Site, shards int, req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) (func(*tesselv1.Receipt), *tesselv1.Refusal) {
-	if w.open.Add(1) > limits.AwaitingRequests {
-		w.open.Add(-1)
-		return nil, refusal.New(refusal.Overloaded, "%d requests wait here for their settlements already", limits.AwaitingRequests)
-	}
-	h := &held{waits: w, site: site, shards: shards, subject: req.Subject, until: time.Now().Add(Bound(req)), cut: cut, done: done}
-	return h.answered, nil
 }
 
 // Open counts the requests that it holds.
@@ -96,24 +83,29 @@ func Milliseconds(span time.Duration) uint32 {
 	return uint32((span + time.Millisecond - 1).Milliseconds())
 }
 
-// held is one receipt. It waits for its commitments one after another, so it has one owner at a time.
-type held struct {
-	waits   *Waits
+// Held is one receipt. It waits for its commitments one after another, so it has one owner at a time.
+type Held struct {
+	*cohort
+	// place is in cohort.listening, whose lock guards it.
+	place   int
 	site    Site
 	shards  int
 	subject string
-	until   time.Time
-	cut     context.Context
-	done    func(*tesselv1.Receipt)
+	replyTo reply.Receiver
+	index   int
 
 	receipt tesselv1.Receipt
+	// first is room for the receipt's settlements.
+	first [1]*tesselv1.Settlement
 	// plain is its size without settlements, bytes is theirs, and charged is its share of Waits.bytes.
 	plain, bytes, charged int
+	// crowdedOut means that there is no room for it to wait any longer.
+	crowdedOut bool
 }
 
 // left is how much longer it may wait.
-func (h *held) left() time.Duration {
-	if h.cut.Err() != nil {
+func (h *Held) left() time.Duration {
+	if h.crowdedOut || h.cut.Err() != nil {
 		return 0
 	}
 	return max(time.Until(h.until), 0)
@@ -125,11 +117,11 @@ type alarm struct {
 	release func() bool
 }
 
-func (h *held) setAlarm(ring func()) alarm {
-	if h.cut.Done() == nil {
-		return alarm{timer: time.AfterFunc(h.left(), ring)}
+func setAlarm(cut context.Context, left time.Duration, ring func()) alarm {
+	if cut.Done() == nil {
+		return alarm{timer: time.AfterFunc(left, ring)}
 	}
-	ctx, cancel := context.WithTimeout(h.cut, h.left())
+	ctx, cancel := context.WithTimeout(cut, left)
 	stop := context.AfterFunc(ctx, ring)
 	return alarm{release: func() bool {
 		defer cancel()
@@ -145,81 +137,86 @@ func (a alarm) stop() bool {
 	return a.release()
 }
 
-func (h *held) answered(r *tesselv1.Receipt) {
+// Answered takes the request's receipt, and passes it on once the wait is over. It never blocks.
+func (h *Held) Answered(r *tesselv1.Receipt, to reply.Receiver, index int) {
+	h.replyTo, h.index = to, index
 	if len(r.Commitments) == 0 {
-		h.finish(r)
+		h.finish(r, nil)
 		return
 	}
 	// Repeats of a request share its receipt.
 	h.receipt = tesselv1.Receipt{
 		Status: r.Status, Position: r.Position, Epoch: r.Epoch, Data: r.Data, Refusal: r.Refusal, Commitments: r.Commitments,
-		RequestId: r.RequestId, Sequence: r.Sequence, ProvisionalRun: r.ProvisionalRun,
+		RequestId: r.RequestId, Sequence: r.Sequence, ProvisionalRun: r.ProvisionalRun, Settlements: h.first[:0],
 	}
 	h.plain = r.SizeVT()
 	h.charge()
-	h.next()
+	h.next(nil)
 }
 
 // charge counts what the receipt has grown by, and ends its wait if there is no room for that.
-func (h *held) charge() {
+func (h *Held) charge() {
 	size := h.plain + h.bytes
 	if size <= limits.SmallReceiptBytes {
 		return
 	}
 	if total := h.waits.bytes.Add(int64(size - h.charged)); total > limits.AwaitingBytes {
-		h.until = time.Now()
+		h.crowdedOut = true
 	}
 	h.charged = size
 }
 
-func (h *held) finish(receipt *tesselv1.Receipt) {
-	h.waits.open.Add(-1)
-	h.waits.bytes.Add(-int64(h.charged))
-	h.done(receipt)
+// finish replies at once if replies is nil.
+func (h *Held) finish(receipt *tesselv1.Receipt, replies *reply.Buffer) {
+	if h.waits.open.Add(-1); h.charged > 0 {
+		h.waits.bytes.Add(-int64(h.charged))
+	}
+	if replies != nil {
+		replies.Add(h.replyTo, h.index, receipt)
+	} else {
+		reply.To(h.replyTo, h.index)(receipt)
+	}
 }
 
 // next waits for the first commitment that has no settlement yet.
-func (h *held) next() {
+func (h *Held) next(replies *reply.Buffer) {
 	if len(h.receipt.Settlements) == len(h.receipt.Commitments) {
-		h.finish(&h.receipt)
+		h.finish(&h.receipt, replies)
 	} else if !h.listen() {
 		h.read()
 	}
 }
 
-func (h *held) awaited() string { return h.receipt.Commitments[len(h.receipt.Settlements)] }
+func (h *Held) awaited() string { return h.receipt.Commitments[len(h.receipt.Settlements)] }
 
-// listen reports whether this process's own host will tell.
-func (h *held) listen() bool {
+// listen reports whether this process's own host will tell, or else the alarm has taken the wait on.
+func (h *Held) listen() bool {
 	notifier, notifies := h.site.(Notifier)
-	if !notifies {
-		return false
-	}
 	id := h.awaited()
-	// Whoever stops the timer goes on with the wait.
-	timer := h.setAlarm(h.read)
-	told := notifier.OnSettled(h.subject, id, func(s *tesselv1.Settlement) {
-		switch {
-		case !timer.stop():
-		case s == nil:
-			h.read()
-		default:
-			h.add(s)
-			h.next()
-		}
-	})
-	return told || !timer.stop()
+	return notifies && !h.crowdedOut && h.join(h) && (notifier.OnSettled(h.subject, id, h) || !h.leave(h))
+}
+
+// Settled implements reply.Listener.
+func (h *Held) Settled(s *tesselv1.Settlement, replies *reply.Buffer) {
+	switch {
+	case !h.leave(h):
+	case s == nil:
+		h.read()
+	default:
+		h.add(s)
+		h.next(replies)
+	}
 }
 
 // read asks the shard.
-func (h *held) read() {
+func (h *Held) read() {
 	if !h.watch() {
 		h.pollRest(nil)
 	}
 }
 
 // watch reports whether the shard's watch will tell.
-func (h *held) watch() bool {
+func (h *Held) watch() bool {
 	site, watched := h.site.(Watched)
 	if !watched || h.left() == 0 {
 		return false
@@ -227,7 +224,7 @@ func (h *held) watch() bool {
 	watches, one := &h.waits.watches, &waiter{ask: tesselv1.GetCommitmentRequest{Subject: h.subject, Id: h.awaited()}}
 	from, giveUp := source{site, subject.Shard(h.subject, h.shards)}, func() { h.pollRest(watches.leave(one)) }
 	// Whoever stops the timer goes on with the wait.
-	timer := h.setAlarm(giveUp)
+	timer := setAlarm(h.cut, h.left(), giveUp)
 	one.tell = func(c *tesselv1.Commitment) {
 		switch {
 		case !timer.stop():
@@ -236,14 +233,14 @@ func (h *held) watch() bool {
 		default:
 			watches.leave(one)
 			h.add(h.outcome(c))
-			h.next()
+			h.next(nil)
 		}
 	}
 	return watches.join(from, one) || !timer.stop()
 }
 
 // pollRest reads all that is left. last is how the awaited commitment stood before, if it was found.
-func (h *held) pollRest(last *tesselv1.Settlement) {
+func (h *Held) pollRest(last *tesselv1.Settlement) {
 	patience := h.left() + grace
 	if last != nil {
 		h.noteSaved()
@@ -256,7 +253,7 @@ func (h *held) pollRest(last *tesselv1.Settlement) {
 			h.add(h.poll(ctx, cmp.Or(last, Standing(nil))))
 		}
 		h.waits.polling.Add(-1)
-		h.finish(&h.receipt)
+		h.finish(&h.receipt, nil)
 	}
 	if h.waits.polling.Add(1) > lastReads && last != nil {
 		patience = 0
@@ -267,7 +264,7 @@ func (h *held) pollRest(last *tesselv1.Settlement) {
 }
 
 // poll returns the awaited commitment's settlement or, once the time is up, how it last stood.
-func (h *held) poll(ctx context.Context, last *tesselv1.Settlement) *tesselv1.Settlement {
+func (h *Held) poll(ctx context.Context, last *tesselv1.Settlement) *tesselv1.Settlement {
 	ask := &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: h.subject, Id: h.awaited()}}
 	for ctx.Err() == nil {
 		// A settlement is final, so a leader that has it need not ask a quorum.
@@ -289,7 +286,7 @@ func (h *held) poll(ctx context.Context, last *tesselv1.Settlement) *tesselv1.Se
 }
 
 // outcome is what the receipt says of a commitment that its shard has.
-func (h *held) outcome(c *tesselv1.Commitment) *tesselv1.Settlement {
+func (h *Held) outcome(c *tesselv1.Commitment) *tesselv1.Settlement {
 	if h.receipt.Status == tesselv1.Status_PROVISIONAL && commitment.OfRejectedStep(c) {
 		// Only a lookup can give the request's verdict, since it may have been saved through the site as well.
 		return &tesselv1.Settlement{Reason: c.Settlement.Reason}
@@ -299,7 +296,7 @@ func (h *held) outcome(c *tesselv1.Commitment) *tesselv1.Settlement {
 }
 
 // noteSaved follows from finding a commitment in its shard, unless as that of a rejected step.
-func (h *held) noteSaved() {
+func (h *Held) noteSaved() {
 	if h.receipt.ProvisionalRun = 0; h.receipt.Status == tesselv1.Status_PROVISIONAL {
 		h.receipt.Status = tesselv1.Status_SAVED
 	}
@@ -321,7 +318,7 @@ func Standing(c *tesselv1.Commitment) *tesselv1.Settlement {
 }
 
 // add keeps a receipt within one message.
-func (h *held) add(s *tesselv1.Settlement) {
+func (h *Held) add(s *tesselv1.Settlement) {
 	if size := s.SizeVT(); h.bytes+size <= limits.SettlementsBytes {
 		h.bytes += size
 	} else {

@@ -16,6 +16,12 @@ type Receiver interface {
 	Receive(replies []Reply)
 }
 
+// Listener awaits a commitment's settlement.
+type Listener interface {
+	// Settled gets the saved settlement, and may leave a reply for its caller to flush. Both are nil if the settlement must be read. It must not block.
+	Settled(s *tesselv1.Settlement, replies *Buffer)
+}
+
 // Func makes the receiver of a batch with one request.
 func Func(done func(*tesselv1.Receipt)) Receiver { return &function{done} }
 
