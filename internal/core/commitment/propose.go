@@ -18,9 +18,21 @@ type Holder interface {
 	MayHaveClosedKey(c *tesselv1.Commitment) bool
 }
 
+// changeOf allocates a change together with its sort.
+func changeOf[Sort any](id string, sort Sort) (*Change, *Sort) {
+	both := &struct {
+		change Change
+		sort   Sort
+	}{sort: sort}
+	both.change.Id = id
+	return &both.change, &both.sort
+}
+
 // Promise opens a commitment.
 func Promise(id string, promise *tesselv1.Promise) *Change {
-	return &Change{Id: id, Change: &tesselv1.CommitmentChange_Open{Open: promise}}
+	change, sort := changeOf(id, tesselv1.CommitmentChange_Open{Open: promise})
+	change.Change = sort
+	return change
 }
 
 // GrantKey records that the site has granted a chosen key.
@@ -39,7 +51,9 @@ func Setback(id, failure string, notBefore *timestamppb.Timestamp) *Change {
 }
 
 func settling(id string, s *tesselv1.Settlement) *Change {
-	return &Change{Id: id, Change: &tesselv1.CommitmentChange_Settle{Settle: s}}
+	change, sort := changeOf(id, tesselv1.CommitmentChange_Settle{Settle: s})
+	change.Change = sort
+	return change
 }
 
 func unstarted(by, reason string) *tesselv1.Settlement {
@@ -69,7 +83,9 @@ func Start(c *tesselv1.Commitment, admits func(*tesselv1.Commitment) bool) *Chan
 	case !Due(c) || c.AwaitingKey || c.CancelRequested || !admits(c):
 		return nil
 	default:
-		return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_Release{Release: true}}
+		change, sort := changeOf(c.Id, tesselv1.CommitmentChange_Release{Release: true})
+		change.Change = sort
+		return change
 	}
 }
 

@@ -44,7 +44,7 @@ type Host interface {
 }
 
 // Step is a decided entry, with the parts of it that every step has. Its draft reuses
-// that memory, so what must outlast the next Start is copied. The lists may be kept.
+// that memory, so what must outlast the next Start is copied. The entry's lists may be kept.
 type Step struct {
 	Entry tesselv1.Entry
 	// Raw is the encoded entry.
@@ -65,6 +65,15 @@ type Step struct {
 // Draft builds one step at a time: Start, then one input, then Seal. It changes
 // the view as it goes, so a draft that is not Empty must be sealed.
 type Draft struct {
+	making
+	newID func() string
+	calls *Calls
+	// room is where entries of a usual size are encoded.
+	room []byte
+}
+
+// making is the part of a draft that each step begins anew.
+type making struct {
 	view *View
 	host Host
 	step Step
@@ -81,12 +90,11 @@ type Draft struct {
 	// cancels and releasable hold the commitments that Seal must see to.
 	cancels, releasable []string
 
-	in    kind.Input
-	out   kind.Output
-	newID func() string
-	calls *Calls
-	// room is where entries of a usual size are encoded.
-	room []byte
+	in  kind.Input
+	out kind.Output
+	// These are room for the lists of a step with one commitment.
+	oneReleasable [1]string
+	oneReleased   [1]*tesselv1.Commitment
 }
 
 // CountCalls must come before Start.
@@ -97,7 +105,9 @@ func (d *Draft) Start(view *View, host Host, now time.Time) {
 	if d.newID == nil {
 		d.newID, d.room = func() string { return d.host.NewID(d.step.Entry.Run) }, make([]byte, usualEntryBytes)
 	}
-	*d = Draft{view: view, host: host, now: now, newID: d.newID, room: d.room, calls: d.calls}
+	d.making = making{}
+	d.view, d.host, d.now = view, host, now
+	d.releasable, d.step.Released = d.oneReleasable[:0], d.oneReleased[:0]
 	step := &d.step
 	step.time.Seconds, step.time.Nanos = now.Unix(), int32(now.Nanosecond())
 	entry := &step.Entry
@@ -161,7 +171,15 @@ func (d *Draft) change(change *tesselv1.CommitmentChange) *tesselv1.Commitment {
 
 func (d *Draft) changeFrom(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) *tesselv1.Commitment {
 	entry := &d.step.Entry
+	if entry.Commitments == nil {
+		entry.Commitments = make([]*tesselv1.CommitmentChange, 0, 2) // An opening usually comes with a release.
+	}
 	entry.Commitments = append(entry.Commitments, change)
+	if change.GetRelease() && before.OpenedAt == entry.Position {
+		// Nobody has it as it was opened, so it needs no copy.
+		commitment.Apply(&commitment.Record{Commitment: before}, nil, d.view.subject, change, entry)
+		return before
+	}
 	c := commitment.Fold(before, d.view.subject, change, entry)
 	d.view.owed.put(c)
 	return c

@@ -155,6 +155,9 @@ func (d *Draft) decide() (_ *tesselv1.Refusal, err error) {
 }
 
 func (d *Draft) apply() error {
+	if len(d.out.Events) == 0 {
+		return nil
+	}
 	defer d.calls.leave(d.calls.enter())
 	return d.view.Apply(d.step.Entry.Position, d.out.Events)
 }
