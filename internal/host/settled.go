@@ -20,11 +20,22 @@ func (h *Host) OnSettled(subject, id string, tell reply.Listener) bool {
 	l := &h.table(subject).listeners
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if earlier, open := l.young[id]; !open || earlier != nil {
+	earlier, in := l.find(id)
+	if in == nil || earlier != nil {
 		return false
 	}
-	l.young[id] = tell
+	in[id] = tell
 	return true
+}
+
+// find returns no map for a commitment that is not here.
+func (l *listeners) find(id string) (_ reply.Listener, in map[string]reply.Listener) {
+	for _, in := range [...]map[string]reply.Listener{l.young, l.older} {
+		if listener, found := in[id]; found {
+			return listener, in
+		}
+	}
+	return nil, nil
 }
 
 // noteSaved takes an accepted step, before its request is answered.
@@ -53,13 +64,8 @@ func (l *listeners) open(id string) {
 // tell forgets a commitment. A nil settlement sends its listener to the shard.
 func (l *listeners) tell(id string, s *tesselv1.Settlement, replies *reply.Buffer) {
 	l.mu.Lock()
-	from := l.young
-	listener, found := from[id]
-	if !found {
-		from = l.older
-		listener = from[id]
-	}
-	delete(from, id)
+	listener, in := l.find(id)
+	delete(in, id)
 	l.mu.Unlock()
 	if listener != nil {
 		listener.Settled(s, replies)
