@@ -71,7 +71,7 @@ That is not believed if a server knows of a lost entry.
 A model's test runs on real processes found two more things that a restore does.
 
 - **Epochs went back**, so a crane that fences by them refused every new lift. The skip that tells a base from a reboot now holds for every host, and is one epoch for each 16 ms of the lost time.
-  A restore's floor would not do, since it is also the site's era, and an epoch that large reads as a restore.
+  A restore's floor would not do, since it is also the site's era, and an epoch that large reads as a restore. That was [a wrong guess](epochs-after-a-loss.md).
 - **A takeover did not wait** for a release that only the lost steps held. The marking now sets the restore's barrier for each tractor that holds its subject.
 
 [One fault is left](bugs/a-kept-unsaved-steps-message-is-dropped.md).

@@ -55,7 +55,7 @@ func (rc *recovery) followAbandonment(batch *pb.Batch) {
 // abandon begins the marking, even if one is under way: no batch has moved the start of the loss since.
 func (rc *recovery) abandon(unixMS int64) {
 	since := cmp.Or(rc.reachedUnixMS, unixMS-unknownLoss.Milliseconds())
-	rc.setAbandonment(&pb.AbandonedRow{SinceUnixMs: min(since, unixMS), UnixMs: unixMS, MarkFrom: rowKey{0}, EarlierSkip: skipOf(rc.abandonment())})
+	rc.setAbandonment(&pb.AbandonedRow{SinceUnixMs: min(since, unixMS), UnixMs: unixMS, MarkFrom: rowKey{0}, EpochFloor: rc.floorOfAbandonment(unixMS)})
 }
 
 // echoOfAbandonment is that of what was pending then.

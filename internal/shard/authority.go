@@ -85,7 +85,7 @@ func (m *Machine) checkBegin(h *head, entry *tesselv1.Entry) *pb.Result {
 	host, now, run := entry.Begin.Host, m.authority(h.SubjectRow), m.run(entry.Run)
 	last := m.lastEpoch(h)
 	if !host.IsTractor() || entry.Epoch > last+1 { // Only a stale chain goes on with the very next.
-		last += m.skippedEpochs(h)
+		last = m.epochFloor(h)
 	}
 	switch {
 	case run.GetEnded(), entry.Epoch <= last:

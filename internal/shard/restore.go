@@ -250,7 +250,7 @@ func (rc *recovery) noteEra(h *head, entry *tesselv1.Entry) {
 	}
 }
 
-// mostPlainEpochs is above any epoch of a site that was never restored, and below any that follows a restore.
+// mostPlainEpochs is above any epoch of a site that has lost no steps, and below any that follows a restore or an abandonment.
 const mostPlainEpochs = 1 << 32
 
 // restoredAfter returns the last position from before the journal's first restore, or nil. Releases before
@@ -261,6 +261,10 @@ func (v *view) restoredAfter(h *head, q *tesselv1.ReadJournalRequest) (after *ui
 	}
 	bare := q.After > 0 && q.After <= h.position && len(q.AfterHash) == 0 && !q.FromHead && !q.AnyHistory
 	if !bare || h.Epoch <= mostPlainEpochs || after != nil && q.After > *after {
+		return after
+	}
+	// A cut in the first era shows that there was no restore before format 4, so high epochs may be an abandonment's.
+	if cuts := v.cuts(h.subject); len(cuts) > 0 && cuts[0].Era == 0 {
 		return after
 	}
 	followsRestore := func(position uint64) bool {

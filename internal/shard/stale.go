@@ -20,21 +20,24 @@ import (
 // unmarked reports whether no holder has taken a subject up since the shard last lost steps.
 func (v *view) unmarked(row *pb.SubjectRow) bool { return row.MarkedAt < v.abandonment().GetForcings() }
 
-// epochMS is less than any subject keeps its epochs for, on average. A restore's millisecond would soon make them look like its own.
-const epochMS = 16
+// After a restore or an abandonment, epochs go on from its time in Unix milliseconds, since what is left may know nothing of earlier losses.
+// No subject begins an epoch each millisecond, so epochs rise through any losses, provided that nothing puts one ahead of the clock.
 
-// skippedEpochs are more than the lost steps can have used, since outside systems fence by them.
-// They differ for each abandonment, so that a base from before the latest begins nothing.
-func (v *view) skippedEpochs(h *head) uint64 {
-	if !v.unmarked(h.SubjectRow) {
-		return 0
-	}
-	return skipOf(v.abandonment())
+// leastEpochLeap counts only while the clock is behind an earlier loss's. An abandonment takes more milliseconds, so it gains nothing on the clock.
+const leastEpochLeap = 2000
+
+// floorOfAbandonment is the epoch floor of one at some time.
+func (v *view) floorOfAbandonment(unixMS int64) uint64 {
+	return max(uint64(unixMS), max(v.restoration().GetEpochFloor(), v.abandonment().GetEpochFloor())+leastEpochLeap)
 }
 
-// skipOf includes the earlier abandonments' skips, since the lost steps may be the ones that made those.
-func skipOf(a *pb.AbandonedRow) uint64 {
-	return a.GetEarlierSkip() + a.GetForcings() + uint64(a.GetUnixMs()-a.GetSinceUnixMs())/epochMS
+// epochFloor is the epoch that a new chain's first follows. It differs for each abandonment, so that a base from before the latest begins nothing.
+func (v *view) epochFloor(h *head) uint64 {
+	if !v.unmarked(h.SubjectRow) {
+		return v.lastEpoch(h)
+	}
+	a := v.abandonment()
+	return max(a.EpochFloor, v.lastEpoch(h)+a.Forcings)
 }
 
 // lastEpoch is the one that a subject's next follows.
@@ -45,7 +48,7 @@ func (v *view) noteAbandonment(h *head, image *pb.Image) {
 	if !v.unmarked(h.SubjectRow) {
 		return
 	}
-	image.EpochFloor = v.lastEpoch(h) + v.skippedEpochs(h)
+	image.EpochFloor = v.epochFloor(h)
 	again := v.echoOfAbandonment()
 	for i, c := range image.Commitments {
 		c = c.CloneVT()

@@ -380,8 +380,8 @@ type AbandonedRow struct {
 	UnixMs      int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// While the work that was pending is being marked as echoes: the key to go on from.
 	MarkFrom []byte `protobuf:"bytes,4,opt,name=mark_from,json=markFrom,proto3" json:"mark_from,omitempty"`
-	// How many epochs the earlier abandonments had a subject skip.
-	EarlierSkip   uint64 `protobuf:"varint,9,opt,name=earlier_skip,json=earlierSkip,proto3" json:"earlier_skip,omitempty"`
+	// Above every epoch that the lost steps can have reached.
+	EpochFloor    uint64 `protobuf:"varint,9,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,9 +444,9 @@ func (x *AbandonedRow) GetMarkFrom() []byte {
 	return nil
 }
 
-func (x *AbandonedRow) GetEarlierSkip() uint64 {
+func (x *AbandonedRow) GetEpochFloor() uint64 {
 	if x != nil {
-		return x.EarlierSkip
+		return x.EpochFloor
 	}
 	return 0
 }
@@ -1231,13 +1231,14 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\bforcings\x18\xae\x03 \x01(\x04R\bforcings\x12\"\n" +
 	"\tmarked_at\x18\xaf\x03 \x01(\x04B\x04\xf8\xf3(\x05R\bmarkedAt\x12*\n" +
 	"\rstale_through\x18\xb0\x03 \x01(\x04B\x04\xf8\xf3(\x05R\fstaleThroughB\x11\n" +
-	"\x0f_exact_snapshot\"\xad\x01\n" +
+	"\x0f_exact_snapshot\"\xab\x01\n" +
 	"\fAbandonedRow\x12\x1a\n" +
 	"\bforcings\x18\x01 \x01(\x04R\bforcings\x12\"\n" +
 	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x1b\n" +
-	"\tmark_from\x18\x04 \x01(\fR\bmarkFrom\x12!\n" +
-	"\fearlier_skip\x18\t \x01(\x04R\vearlierSkip:\x04\xf8\xf3(\x05\"j\n" +
+	"\tmark_from\x18\x04 \x01(\fR\bmarkFrom\x12\x1f\n" +
+	"\vepoch_floor\x18\t \x01(\x04R\n" +
+	"epochFloor:\x04\xf8\xf3(\x05\"j\n" +
 	"\x06Ouster\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1c\n" +

@@ -101,7 +101,7 @@ func (m *AbandonedRow) CloneVT() *AbandonedRow {
 	r.Forcings = m.Forcings
 	r.SinceUnixMs = m.SinceUnixMs
 	r.UnixMs = m.UnixMs
-	r.EarlierSkip = m.EarlierSkip
+	r.EpochFloor = m.EpochFloor
 	if rhs := m.MarkFrom; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -681,8 +681,8 @@ func (m *AbandonedRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.EarlierSkip != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierSkip))
+	if m.EpochFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochFloor))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -1555,8 +1555,8 @@ func (m *AbandonedRow) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.EarlierSkip != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierSkip))
+	if m.EpochFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2809,9 +2809,9 @@ func (m *AbandonedRow) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EarlierSkip", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochFloor", wireType)
 			}
-			m.EarlierSkip = 0
+			m.EpochFloor = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2821,7 +2821,7 @@ func (m *AbandonedRow) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EarlierSkip |= uint64(b&0x7F) << shift
+				m.EpochFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5412,9 +5412,9 @@ func (m *AbandonedRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EarlierSkip", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochFloor", wireType)
 			}
-			m.EarlierSkip = 0
+			m.EpochFloor = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5424,7 +5424,7 @@ func (m *AbandonedRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EarlierSkip |= uint64(b&0x7F) << shift
+				m.EpochFloor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
