@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
@@ -192,5 +193,81 @@ func TestAClientsRetryThroughADockedTractorDoesNotRunAgainAfterAnAbandonment(t *
 		y.Net.HealAll()
 		require.Equal(t, tesselv1.Status_SAVED, (<-answer).Status, "its retries run again")
 		require.Equal(t, []string{"kept", "later"}, tr.events())
+	})
+}
+
+func TestATractorNeitherRunsNorConfirmsALostRequestWhereverItsSubjectIs(t *testing.T) {
+	stay, dock := func(*tractor) {}, func(tr *tractor) { tr.dock(); tr.awaitAshore() }
+	takeOver := func(tr *tractor) { tr.takeOver() }
+	for name, c := range map[string]struct{ first, lost, afterwards func(*tractor) }{
+		"taken over afterwards": {stay, stay, takeOver},
+		"docked afterwards":     {stay, stay, dock},
+		"docked":                {dock, dock, stay},
+		"taken over":            {dock, takeOver, stay},
+		"back after many requests": {dock, dock, func(tr *tractor) {
+			var senders sync.WaitGroup
+			for i := range 3000 {
+				senders.Go(func() { _, _ = tr.client.Send(tr.ctx, tr.request(fmt.Sprintf("%0100d", i))) })
+				if i%100 == 0 {
+					senders.Wait()
+				}
+			}
+			senders.Wait()
+			tr.undock()
+			tr.awaitHolding()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				kept := tr.record(tesselv1.Status_SAVED, "kept")
+				c.first(tr)
+				y.loseWhatFollows(func() {
+					if !tr.Status().Holds {
+						tr.undock()
+						tr.awaitHolding()
+					}
+					tr.record(tesselv1.Status_SAVED, "lost")
+					c.lost(tr)
+				})
+				time.Sleep(10 * time.Second)
+				c.afterwards(tr)
+				for range 2 {
+					time.Sleep(5 * time.Second)
+					_, err := tr.Send(y.ctx, tr.request("lost"))
+					require.True(t, refusal.Is(err, refusal.Superseded), err)
+					receipt, err := tr.Send(y.ctx, tr.request("kept"))
+					require.NoError(t, err)
+					require.Equal(t, kept.Position, receipt.Position)
+					_, err = y.apiOf(tr.machine).GetOutcome(y.ctx, &tesselv1.GetOutcomeRequest{Subject: tr.subject, RequestId: "lost"})
+					refused, _ := apiwire.FromStatus(err)
+					require.EqualValues(t, refusal.Superseded, refused.GetCode())
+					tr.reboot()
+				}
+				require.NotContains(t, tr.events(), "lost")
+			})
+		})
+	}
+}
+
+func TestADockedTractorThatIsLinkedToASurvivorHearsOfAnAbandonmentAtOnce(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		y.Net.Cut("t1", "yard1")
+		y.Net.Cut("t1", "yard2")
+		tr := y.tractor("t1")
+		tr.record(tesselv1.Status_SAVED, "earlier")
+		tr.dock()
+		tr.awaitAshore()
+		time.Sleep(5 * time.Second)
+		y.Kill("yard1", "yard2")
+		y.Disks["yard1"], y.Disks["yard2"] = nil, nil
+		y.Start("yard1", "yard2")
+		time.Sleep(3 * time.Second)
+		_, err := y.client.Admin().AbandonServers(y.ctx, &tesselv1.AbandonRequest{Yes: true})
+		require.NoError(t, err)
+		time.Sleep(3 * time.Second)
+		tr.goOffline()
+		_, err = tr.Send(y.ctx, tr.request("earlier"))
+		require.True(t, refusal.Is(err, refusal.Offline), "only the site knows whether that step is left: %v", err)
 	})
 }

@@ -75,11 +75,14 @@ func (b backend) outcome(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 		return nil, refusal.New(refusal.Unavailable, "a request with this id is under way on this tractor")
 	}
 	if !isAnswer(own) {
+		wasSaved := b.ledger.sawSaved(q.Subject(), q.GetOutcome().RequestId, q.GetOutcome().Sequence)
 		// A rejected request may have been sent again and saved, which only the site can rule out.
 		answer, err := b.ask(ctx, q)
 		switch known := answer.GetOutcome(); {
 		case err == nil && unsynced && known.GetReceipt().GetPosition() == 0 && !known.GetSuperseded():
 			return nil, errUnsyncedID
+		case err == nil && known.GetReceipt() == nil && wasSaved:
+			own = &pb.Outcome{Superseded: true}
 		case own == nil && refusal.Is(err, refusal.Offline) && b.ledger.mayHaveRun(q.GetOutcome()):
 			return nil, errUnsyncedID
 		case own == nil || err != nil || known.GetReceipt() != nil || known.GetSuperseded():
@@ -119,6 +122,7 @@ func (l *ledger) lookUp(ask *tesselv1.GetOutcomeRequest) (_ *pb.Outcome, unsynce
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch known := l.requests.get(ask.RequestId, ask.Sequence); {
+	case l.mayBeLeft(ask.RequestId, ask.Sequence):
 	case l.trusted() && l.requests.outcome(ask.RequestId, ask.Sequence).GetSuperseded():
 		return &pb.Outcome{Superseded: true}, false
 	case known == nil || known.Id.Sequence != ask.Sequence:

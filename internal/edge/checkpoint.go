@@ -27,7 +27,7 @@ func (l *ledger) checkpoint() *pb.Checkpoint {
 	c := &pb.Checkpoint{
 		Format: checkpointFormat, Offset: l.end, Progress: &pb.Progress{Offset: l.synced, Saved: l.saved},
 		Base: &pb.Base{Rest: l.unlearnt, EpochFloor: l.epochFloor, Forcings: l.forcings, AbandonedUnixMs: l.abandonedUnixMS, SiteFormat: l.siteFormat, Reserved: maps.Clone(l.reserved)}, Stocked: l.stocked, ClaimedAt: l.claimedAt, Ousted: l.ousted,
-		Requests: l.requests.list(now), Marks: l.seen.List(now), Forgotten: l.forgotten, Restored: l.restored, Salvaged: l.salvaged,
+		Requests: l.requests.list(now), Marks: l.seen.List(now), Forgotten: l.forgotten, Restored: l.forked, Salvaged: l.salvaged,
 		Queued: l.queued.list(), LostEpoch: l.lostEpoch,
 	}
 	if l.mirror == nil {
@@ -61,7 +61,7 @@ func (l *ledger) restore(c *pb.Checkpoint) error {
 		l.applyStock(cmp.Or(c.Stock, new(pb.Stock)))
 	}
 	l.stocked, l.claimedAt, l.ousted, l.lostEpoch = c.Stocked, c.ClaimedAt, c.Ousted, c.LostEpoch
-	l.forgotten, l.restored, l.salvaged = c.Forgotten, c.Restored, c.Salvaged
+	l.forgotten, l.forked, l.salvaged = c.Forgotten, c.Restored, c.Salvaged
 	l.synced, l.saved = c.Progress.GetOffset(), c.Progress.GetSaved()
 	l.checkpointEnd, l.checkpointSynced, l.checkpointSize = c.Offset, l.synced, uint64(c.SizeVT())
 	return nil

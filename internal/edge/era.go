@@ -30,6 +30,29 @@ func (l *ledger) mayHaveLost(req *tesselv1.SendRequest) *tesselv1.Receipt {
 	return cmp.Or(lane.Forgotten(l.era(), req.RequestId, req.FirstSentUnixMs), lane.Abandoned(l.abandonedUnixMS, l.era(), req.RequestId, req.FirstSentUnixMs))
 }
 
+// mayBeLeft reports whether the site may have the step of a request which the base after an abandonment did not bring back.
+func (l *ledger) mayBeLeft(name string, sequence uint64) bool {
+	return l.requests.displaced(name, sequence) && l.doubts(name, sequence)
+}
+
+// sawSaved reports whether the tractor remembers that a request was saved, trusted or not. If the site then has no record of it,
+// it is superseded. Of what only a restore has lost, the site alone is the judge.
+func (l *ledger) sawSaved(subject, name string, sequence uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	known := l.outcome(name, sequence)
+	return subject == l.Subject && known != nil && !known.Undecided && (l.heardFloor <= l.epochFloor || l.requests.displaced(name, sequence))
+}
+
+// dated has the site answer a request that was saved with its first result or as superseded, by dating it before any loss.
+func (l *ledger) dated(req *tesselv1.SendRequest) *tesselv1.SendRequest {
+	if l.sawSaved(req.Subject, req.RequestId, req.Sequence) {
+		req = req.CloneVT()
+		req.FirstSentUnixMs = lane.Date(lane.FirstEra, 0)
+	}
+	return req
+}
+
 // currentRoutes takes in what the ledger has heard.
 func (t *Tractor) currentRoutes() *tesselv1.Routes {
 	l := t.ledger

@@ -83,9 +83,9 @@ type durable struct {
 	forgotten uint64
 	// unlearnt is the part of the journal whose ids are neither in the memory nor marked, or nil.
 	unlearnt *pb.Recall
-	// epochFloor names the site's history as of the last base, and restored says that the site has since had another.
+	// epochFloor names the site's history as of the last base, and forked says that the site has since had another, by a restore or a forced recovery.
 	epochFloor uint64
-	restored   bool
+	forked     bool
 	stocked    uint64
 	// Until claimedAt is saved the subject may not be the tractor's, so it records nothing more.
 	claimedAt uint64
@@ -109,8 +109,8 @@ func (l *ledger) claims() bool { return l.mirror != nil && l.run != 0 && l.mirro
 func (l *ledger) holds() bool { return l.claims() && l.saved >= l.claimedAt }
 
 // trusted reports whether what the tractor takes for saved is in the site's journal, for all that it knows.
-// A restore may be why a chain was lost, and only the next base settles that.
-func (l *ledger) trusted() bool { return l.mirror != nil && !l.restored }
+// A loss of saved steps may be why a chain ended, and only the next base settles that.
+func (l *ledger) trusted() bool { return l.mirror != nil && !l.forked }
 
 // confirmed reports whether the shard has saved the start of this run's epoch.
 func (l *ledger) confirmed() bool { return l.claims() && l.saved >= l.begunAt }
@@ -162,7 +162,7 @@ func (l *ledger) replay(record *pb.SpoolRecord) error {
 	case *pb.SpoolRecord_Progress:
 		l.synced, l.saved = r.Progress.Offset, r.Progress.Saved
 	case *pb.SpoolRecord_Restored:
-		l.restored = true
+		l.forked = true
 	case *pb.SpoolRecord_SiteFormat:
 		l.applyFormat(r.SiteFormat)
 	case *pb.SpoolRecord_Spared:
@@ -205,12 +205,12 @@ func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied 
 func (l *ledger) applyBase(base *pb.Base) {
 	now := l.Env.Clock.Uptime()
 	if base.EpochFloor == l.epochFloor && base.AbandonedUnixMs > l.abandonedUnixMS {
-		l.requests.supersede(base.Rest.GetThrough()) // The base brings back those that are left.
+		l.requests.supersede() // Those that are left come back with the base, or as marks.
 	}
 	if base.EpochFloor != l.epochFloor || base.Forcings != l.forcings {
 		l.requests.keepOnlyUnsaved()
 	}
-	l.epochFloor, l.restored, l.unlearnt, l.forgotten = base.EpochFloor, false, base.Rest, 0
+	l.epochFloor, l.forked, l.unlearnt, l.forgotten = base.EpochFloor, false, base.Rest, 0
 	l.reserved, l.forcings, l.abandonedUnixMS = base.Reserved, base.Forcings, base.AbandonedUnixMs
 	clear(l.queued)
 	l.applyFormat(base.SiteFormat)
@@ -277,12 +277,13 @@ func (l *ledger) askBase() *pb.GetBase {
 	return ask
 }
 
-// noteFloor takes the site's word on which history it has.
-func (l *ledger) noteFloor(floor uint64) {
+// noteHistory takes the site's word on which history it has. After a forced recovery, a chain that has not handed over is kept or ended by its shard.
+func (l *ledger) noteHistory(s *pb.Standing) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.heardFloor = floor; l.trusted() && floor > l.epochFloor {
-		l.restored = true
+	l.heardFloor = s.EpochFloor
+	if l.trusted() && (s.EpochFloor > l.epochFloor || s.Forcings > l.forcings && l.mirror.Holder() == 0 && l.head == l.saved) {
+		l.forked = true
 		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Restored{Restored: true}}, nil)
 	}
 }

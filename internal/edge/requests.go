@@ -97,14 +97,20 @@ func (m *requestMemory) remove(key requestKey) {
 
 var errAbandoned = refusal.New(refusal.Superseded, "the request has run, and its step was lost with abandoned servers")
 
-// supersede keeps the requests that were saved after a position from running again. Their rows are left with no position.
-func (m *requestMemory) supersede(after uint64) {
+// supersede keeps the requests that were saved from running again. Their rows are left with no position.
+func (m *requestMemory) supersede() {
 	for key, row := range m.rows {
-		if r := row.decode(key); row.position > after && r.Receipt.Status != tesselv1.Status_REJECTED {
+		if r := row.decode(key); row.position > 0 && r.Receipt.Status != tesselv1.Status_REJECTED {
 			r.Receipt = refusal.Receipt(errAbandoned)
 			m.put(key, r, row.at)
 		}
 	}
+}
+
+// displaced reports whether supersede has taken a request's position. Its step may be among those that are left.
+func (m *requestMemory) displaced(name string, sequence uint64) bool {
+	row, found := m.rows[keyOf(name, sequence)]
+	return found && row.position == 0 && m.get(name, sequence).Id.Sequence == sequence
 }
 
 // keepOnlyUnsaved forgets every answer that names a place in a history which was lost.

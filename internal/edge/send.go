@@ -193,7 +193,7 @@ func (t *Tractor) route(r *trip) {
 	l.mu.Lock()
 	var known *pb.Outcome
 	ours := req.Subject == t.cfg.Subject && l.trusted()
-	if ours && req.RequestId != "" {
+	if ours && req.RequestId != "" && (r.cleared != nil || !l.mayBeLeft(req.RequestId, req.Sequence)) {
 		known = l.outcome(req.RequestId, req.Sequence)
 	}
 	doubted := ours && !r.fresh && req.RequestId != "" && known == nil && !l.covers(r.cleared) && l.doubts(req.RequestId, req.Sequence)
@@ -296,7 +296,7 @@ func (t *Tractor) sendToSite(ctx context.Context, r *trip) *tesselv1.Receipt {
 		if refused := t.outlived(r); refused != nil { // It may have waited for this link.
 			receipt = refusal.Receipt(refused)
 		} else {
-			receipt, err = withError(session.Send(ctx, req))
+			receipt, err = withError(session.Send(ctx, t.ledger.dated(req)))
 		}
 		return err
 	})

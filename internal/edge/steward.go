@@ -197,7 +197,7 @@ func (s *steward) look(ctx context.Context, now glance) (*pb.Standing, error) {
 		return nil, errors.Join(err, errors.New("the shard did not say how the tractor stands"))
 	}
 	s.ledger.clock.hear(standing, asked)
-	s.ledger.noteFloor(standing.EpochFloor)
+	s.ledger.noteHistory(standing)
 	s.ledger.noteFormat(standing.SiteFormat)
 	if standing.Inbox != nil {
 		s.ledger.noteTime(standing.Inbox)

@@ -24,7 +24,7 @@ func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeReques
 		return nil, err
 	case outcome.GetSuperseded():
 		return nil, refusal.New(refusal.Superseded,
-			"the site was restored from a backup, or the lane has gone on past the request, so the outcome of %q is forgotten", req.RequestId)
+			"the site was restored from a backup or has abandoned servers, or the lane has gone on past the request, so the outcome of %q is forgotten", req.RequestId)
 	case outcome.GetRefusable():
 		return nil, refusal.New(refusal.Unavailable, "request %q is on its way to a tractor, whose answer is not known yet", req.RequestId)
 	case outcome.GetContested():

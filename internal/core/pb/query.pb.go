@@ -1827,6 +1827,8 @@ type Standing struct {
 	SilentDocked []*Run `protobuf:"bytes,240,rep,name=silent_docked,json=silentDocked,proto3" json:"silent_docked,omitempty"`
 	// On a restored site: the epochs up to this were the earlier site's.
 	EpochFloor uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// As in Base.
+	Forcings uint64 `protobuf:"varint,20,opt,name=forcings,proto3" json:"forcings,omitempty"`
 	// An operator's move is in the inbox, perhaps behind this page.
 	MoveWaits bool `protobuf:"varint,9,opt,name=move_waits,json=moveWaits,proto3" json:"move_waits,omitempty"`
 	// A time that the site's had surely come to, and one that it had surely not.
@@ -1927,6 +1929,13 @@ func (x *Standing) GetSilentDocked() []*Run {
 func (x *Standing) GetEpochFloor() uint64 {
 	if x != nil {
 		return x.EpochFloor
+	}
+	return 0
+}
+
+func (x *Standing) GetForcings() uint64 {
+	if x != nil {
+		return x.Forcings
 	}
 	return 0
 }
@@ -2924,7 +2933,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vinbox_after\x18\x03 \x01(\x04R\n" +
 	"inboxAfter\x12$\n" +
 	"\rsilent_docked\x18\xf0\x01 \x01(\bR\fsilentDocked\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\xbf\x04\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xe5\x04\n" +
 	"\bStanding\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -2935,7 +2944,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\rholder_silent\x18\a \x01(\bR\fholderSilent\x129\n" +
 	"\rsilent_docked\x18\xf0\x01 \x03(\v2\x13.tessel.cluster.RunR\fsilentDocked\x12\x1f\n" +
 	"\vepoch_floor\x18\b \x01(\x04R\n" +
-	"epochFloor\x12'\n" +
+	"epochFloor\x12$\n" +
+	"\bforcings\x18\x14 \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\bforcings\x12'\n" +
 	"\n" +
 	"move_waits\x18\t \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\tmoveWaits\x120\n" +
 	"\x0freached_unix_ms\x18\n" +

@@ -924,6 +924,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.Inbox = m.Inbox.CloneVT()
 	r.HolderSilent = m.HolderSilent
 	r.EpochFloor = m.EpochFloor
+	r.Forcings = m.Forcings
 	r.MoveWaits = m.MoveWaits
 	r.ReachedUnixMs = m.ReachedUnixMs
 	r.UnreachedUnixMs = m.UnreachedUnixMs
@@ -3762,6 +3763,13 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.Forcings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forcings))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UnreachedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachedUnixMs))
 		i--
@@ -5878,6 +5886,9 @@ func (m *Standing) SizeVT() (n int) {
 	}
 	if m.UnreachedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreachedUnixMs))
+	}
+	if m.Forcings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Forcings))
 	}
 	if len(m.SilentDocked) > 0 {
 		for _, e := range m.SilentDocked {
@@ -10974,6 +10985,25 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnreachedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
+			m.Forcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Forcings |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17813,6 +17843,25 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnreachedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forcings", wireType)
+			}
+			m.Forcings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Forcings |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -945,7 +945,7 @@ type SpoolRecord_Progress struct {
 }
 
 type SpoolRecord_Restored struct {
-	// The tractor has heard that its site was restored since its base.
+	// The tractor has heard that its site was restored since its base, or its shard forced to go on.
 	Restored bool `protobuf:"varint,8,opt,name=restored,proto3,oneof"`
 }
 

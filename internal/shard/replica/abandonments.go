@@ -15,7 +15,10 @@ func (r *Replica) Marks() bool { return r.formatToWrite() >= 5 }
 
 // Abandoned returns the entry that tells the shard of its loss, as it is forced to go on.
 func (r *Replica) Abandoned(unixMS int64) []byte {
-	return pb.Encode(&pb.Batch{Format: r.formatToWrite(), AbandonedUnixMs: unixMS, MostAlarms: new(uint32(0))})
+	site := r.Map()
+	return pb.Encode(&pb.Batch{
+		Format: r.formatToWrite(), SiteEra: site.GetEra(), BackupUnixMs: site.GetBackupUnixMs(), AbandonedUnixMs: unixMS, MostAlarms: new(uint32(0)),
+	})
 }
 
 // tellUnproven flags the batches that an abandonment keeps without proof. It adds that to their entries too, which a backup may replay.
@@ -53,7 +56,7 @@ func (r *Replica) inThisHistory(q *pb.Query) *pb.Query {
 	return q
 }
 
-// withAbandonments says which history a tractor's base is from, and each commitment in doubt, for a ruling to name.
+// withAbandonments says which history a tractor's base or standing is from, and each commitment in doubt, for a ruling to name.
 func (r *Replica) withAbandonments(answer *pb.Answer) *pb.Answer {
 	count := r.forcings()
 	if count == 0 {
@@ -61,6 +64,9 @@ func (r *Replica) withAbandonments(answer *pb.Answer) *pb.Answer {
 	}
 	if base := answer.GetBase(); base != nil {
 		base.Forcings = count
+	}
+	if standing := answer.GetStanding(); standing != nil {
+		standing.Forcings = count
 	}
 	dated := func(c *tesselv1.Commitment) *tesselv1.Commitment {
 		if c.GetState() == tesselv1.CommitmentState_IN_DOUBT {
