@@ -2,10 +2,11 @@ package gateway
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 )
 
 const (
@@ -22,7 +23,7 @@ type polls struct {
 }
 
 func newPolls() *polls {
-	return &polls{make(chan struct{}, 1), rate.NewLimiter(rate.Limit(leastPolls*max(runtime.GOMAXPROCS(0)/2, 1)), pollBurst)}
+	return &polls{make(chan struct{}, 1), rate.NewLimiter(rate.Limit(leastPolls*max(threads.Most()/2, 1)), pollBurst)}
 }
 
 // await returns when a follower may read, or ctx has ended.

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/gctune"
 	"github.com/tessel-freight/tessel/internal/platform/logqueue"
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 )
 
 // leaveTime bounds the hand-over before a stop, within the 90 s that systemd allows.
@@ -40,6 +41,7 @@ func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []t
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go gctune.TuneWithCache(ctx, cfg.CacheBytes)
+	go threads.Try()
 	n, err := node.Start(cfg)
 	if err != nil {
 		return err

@@ -1,12 +1,16 @@
 package env
 
-import "runtime/metrics"
+import (
+	"runtime/metrics"
+
+	"github.com/tessel-freight/tessel/internal/platform/threads"
+)
 
 // Cores says how many goroutines can run at once, and how many more are ready to and wait for a core.
 type Cores func() (count, waiting int)
 
 func cores() (count, waiting int) {
-	samples := []metrics.Sample{{Name: "/sched/gomaxprocs:threads"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(samples)
-	return int(samples[0].Value.Uint64()), int(samples[1].Value.Uint64())
+	return threads.Most(), int(samples[0].Value.Uint64())
 }

@@ -2,12 +2,12 @@ package replica
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
@@ -36,7 +36,7 @@ type line struct {
 }
 
 func newReaders() *readers {
-	turns := max(runtime.GOMAXPROCS(0)/2, leastTurns)
+	turns := max(threads.Most()/2, leastTurns)
 	return &readers{turns: make(chan struct{}, turns), far: make(chan struct{}, farPages), lines: map[string]*line{}}
 }
 

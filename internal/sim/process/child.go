@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/gctune"
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/record"
@@ -139,6 +140,7 @@ func Serve(ctx context.Context, dir string, start StartServer) error {
 
 func (c *child) serveServer(ctx context.Context, machine env.Env, start StartServer) error {
 	go gctune.Tune(ctx)
+	go threads.Try()
 	nemesis.SetDistances(c.plan, c.wiring.Cuts)
 	name := c.plan.ServerName(c.Number)
 	berth := Berth{

@@ -38,7 +38,7 @@ func NewFleet(job *runner.Job, disks, logs string, tractors Tractors, useTLS boo
 	}
 	fixed := setup{
 		Scenario: job.Text, OutsideAddress: addresses[0], Peers: addresses[1 : 1+plan.Servers], APIs: addresses[1+plan.Servers:],
-		Threads: threads(runtime.GOMAXPROCS(0), plan.Servers),
+		Threads: serverThreads(runtime.GOMAXPROCS(0), plan.Servers),
 		Lossy: slices.ContainsFunc(plan.Faults, func(f *scenario.Fault) bool {
 			return losesUnflushed(f) && len(f.Target.Servers)+len(f.Target.Subjects) > 0
 		}),
@@ -72,10 +72,10 @@ func NewFleet(job *runner.Job, disks, logs string, tractors Tractors, useTLS boo
 	return fleet, err
 }
 
-// threads shares the cores out, twice over so that a busy server can use an
+// serverThreads shares the cores out, twice over so that a busy server can use an
 // idle one's. Go's threads spin when they have no work, and many would starve the rest.
 // With fewer than four, a collection takes turns with the requests.
-func threads(cores, servers int) int { return min(cores, max(4, 2*cores/servers)) }
+func serverThreads(cores, servers int) int { return min(cores, max(4, 2*cores/servers)) }
 
 // network tells both ends of each cut.
 type network struct {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 	"github.com/tessel-freight/tessel/internal/shard/replica"
 	"github.com/tessel-freight/tessel/internal/storage/store"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
@@ -68,7 +68,7 @@ func (k *Keeper) seal(ctx context.Context) {
 		k.sealing.bound(leastSealRate+overIntake*intake, mostRate)
 		var sealers errgroup.Group
 		if sealers.SetLimit(1); behind {
-			sealers.SetLimit(min(max(runtime.GOMAXPROCS(0)/2, 1), mostSealers))
+			sealers.SetLimit(min(max(threads.Most()/2, 1), mostSealers))
 		}
 		began := k.Clock.Uptime()
 		var sealed atomic.Bool
