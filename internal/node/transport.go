@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/cluster/topology"
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 )
 
@@ -76,6 +77,8 @@ func (t raftTransport) Silent(id multiraft.NodeID) bool { return t.mesh.Silent(t
 
 func (t raftTransport) Suspect(id multiraft.NodeID) bool { return t.mesh.Suspect(t.name(id)) }
 
+func (t raftTransport) Reassure(id multiraft.NodeID) { t.mesh.KeepBrisk(t.name(id)) }
+
 // sender returns the Raft id of a server of this very site that has no twin, or else zero.
 func (t raftTransport) sender(name string, siteID uint64) multiraft.NodeID {
 	if m := t.maps.Map(); m.GetSiteId() == siteID && t.twins.Trusts(name) {
@@ -97,6 +100,7 @@ func (t raftTransport) deliverTo(engine *atomic.Pointer[multiraft.Engine], other
 	})
 	t.mesh.Watch(func(name string) {
 		if e := engine.Load(); e != nil && t.mesh.Suspect(name) {
+			threads.Hurry()
 			e.Suspect()
 		}
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 )
 
 // Config describes this process.
@@ -125,6 +126,7 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 
 // Lead announces that this process leads a group in a term, or with term 0 that it does not.
 func (r *Roster) Lead(group uint32, term uint64) {
+	threads.Hurry() // The group's subjects are about to move.
 	r.Announce(func(p *pb.Presence) {
 		if p.Leads == nil {
 			p.Leads = map[uint32]uint64{}

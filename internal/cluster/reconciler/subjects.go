@@ -118,7 +118,7 @@ func (k *Keeper) follow(ctx context.Context, leadersBefore []membership.Leader) 
 			return leader.Term != 0 && view.Leaders[shard] == leader && leader.Link.Name != k.Roster.Name() &&
 				!view.Heard[leader.Link.Name].GetDraining() && !view.Heard[k.Roster.Name()].GetDraining()
 		}
-		if !steady(k.Roster.View()) {
+		if !steady(k.Roster.View()) || !k.Host.HasSubjects(uint32(shard)) {
 			continue
 		}
 		_, err := k.sweep(ctx, uint32(shard), budget, func(view *membership.View, _, kindName string, pinned bool) (string, bool) {

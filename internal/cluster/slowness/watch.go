@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 const (
@@ -102,8 +103,9 @@ func (w *Watcher) Run(ctx context.Context) {
 	timer := time.NewTimer(probeEvery)
 	defer timer.Stop()
 	for {
-		due := time.Now().Add(probeEvery)
-		timer.Reset(probeEvery)
+		wait := syncx.ToBeat(probeEvery)
+		due := time.Now().Add(wait)
+		timer.Reset(wait)
 		select {
 		case <-ctx.Done():
 			return

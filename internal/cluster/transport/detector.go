@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+)
 
 const (
 	tick         = 10 * time.Millisecond
@@ -18,20 +22,16 @@ const (
 
 // detect counts silence, and drives heartbeats and redials, until Close.
 func (m *Mesh) detect() {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	last, period := m.cfg.Env.Clock.Uptime(), tick
-	for {
+	timer := time.NewTimer(tick)
+	defer timer.Stop()
+	for last := m.cfg.Env.Clock.Uptime(); ; {
 		now := m.cfg.Env.Clock.Uptime()
-		if next := m.advance(now - last); next != period {
-			period = next
-			ticker.Reset(period)
-		}
+		timer.Reset(syncx.ToBeat(m.advance(now - last)))
 		last = now
 		select {
 		case <-m.ctx.Done():
 			return
-		case <-ticker.C:
+		case <-timer.C:
 		}
 	}
 }

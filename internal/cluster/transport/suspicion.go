@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A link that carries a busy shard is brisk: its sender promises a frame at every tick. A gap that is
+// A link from a leader to its follower, or that carries a busy shard, is brisk: its sender promises a frame at every tick. A gap that is
 // long beside the recent ones then makes the peer a suspect, well before it is silent. That moves
 // leaders and subjects, which is safe at any moment, and leaves the link as it is.
 const (
@@ -83,6 +83,13 @@ func (m *Mesh) Second(name string) {
 			m.noteChange(p)
 			m.news.Ring()
 		}
+	}
+}
+
+// KeepBrisk makes the link to a peer brisk for briskFor, however little it carries.
+func (m *Mesh) KeepBrisk(to string) {
+	if l := m.linkTo(to); l != nil {
+		l.sentNow.Add(busyFrames)
 	}
 }
 

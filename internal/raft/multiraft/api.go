@@ -112,6 +112,8 @@ type Transport interface {
 	Silent(NodeID) bool
 	// Suspect is a quicker one, which only starts elections. It holds of a node that is silent too.
 	Suspect(NodeID) bool
+	// Reassure asks that, for the next second at least, a node should suspect this one quickly if it stops.
+	Reassure(id NodeID)
 }
 
 // Config sets up an Engine.

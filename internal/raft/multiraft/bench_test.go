@@ -37,6 +37,8 @@ type benchLink struct {
 func (l benchLink) Silent(NodeID) bool  { return false }
 func (l benchLink) Suspect(NodeID) bool { return false }
 
+func (benchLink) Reassure(NodeID) {}
+
 func (l benchLink) Dial(context.Context, NodeID) (io.ReadWriteCloser, error) {
 	return nil, errors.ErrUnsupported
 }

@@ -91,6 +91,15 @@ func (g *Group) planElection(previous Leadership) {
 	}
 }
 
+// reassureVoters lets those who would replace this leader notice its end as soon in a lull as under load.
+func (g *Group) reassureVoters() {
+	for _, id := range g.members.voters {
+		if id != g.self {
+			g.engine.config.Transport.Reassure(id)
+		}
+	}
+}
+
 func (g *Group) hearLeader(m *raftpb.Message) {
 	if m.GetTerm() >= g.log.term {
 		g.election.heardAt = g.engine.now

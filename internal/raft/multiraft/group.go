@@ -274,6 +274,7 @@ func (g *Group) poll(tick bool) {
 	}
 	if tick && g.leads() {
 		g.shareHold()
+		g.reassureVoters()
 	}
 	if tick && g.node != nil {
 		g.pollRelay()

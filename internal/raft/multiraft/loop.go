@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/wal"
 )
 
@@ -51,15 +52,16 @@ func (e *Engine) run() {
 			panic(cause)
 		}
 	}()
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
+	poll := time.NewTimer(syncx.ToBeat(pollInterval))
+	defer poll.Stop()
 	defer e.pacer.timer.Stop()
 	for {
 		polls := false
 		select {
 		case <-e.ctx.Done():
 			return
-		case <-ticker.C:
+		case <-poll.C:
+			poll.Reset(syncx.ToBeat(pollInterval))
 			polls = true
 		case <-e.wakeup:
 		case <-e.pacer.timer.C:

@@ -152,6 +152,8 @@ func (n *node) Dial(_ context.Context, to NodeID) (io.ReadWriteCloser, error) {
 
 func (n *node) Suspect(peer NodeID) bool { return n.Silent(peer) }
 
+func (*node) Reassure(NodeID) {}
+
 func (n *node) Silent(peer NodeID) bool {
 	c := n.cluster
 	c.mu.Lock()

@@ -83,7 +83,7 @@ func (w *Watcher) judge(ctx context.Context) {
 		probe     uint64
 		probeWait time.Duration
 	)
-	for syncx.Sleep(ctx, sampleEvery) {
+	for syncx.Sleep(ctx, syncx.ToBeat(sampleEvery)) {
 		probeWait += sampleEvery
 		if now := w.probe.Load(); now == 0 || now != probe {
 			probe, probeWait = now, 0
@@ -135,7 +135,7 @@ func (w *Watcher) measure(refused bool) {
 func (w *Watcher) measureRoom(ctx context.Context) {
 	var refusals uint64
 	sinceRefusal, ballasted := fullAfterRefusal, false
-	for ; ctx.Err() == nil; syncx.Sleep(ctx, measureEvery) {
+	for ; ctx.Err() == nil; syncx.Sleep(ctx, syncx.ToBeat(measureEvery)) {
 		sinceRefusal += measureEvery
 		if now := w.FS.refusals.Load(); now != refusals {
 			refusals, sinceRefusal, ballasted = now, 0, false
