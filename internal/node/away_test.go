@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -93,4 +95,21 @@ func TestAServerThatHasJustStartedTakesItsShareOfAFailover(t *testing.T) {
 		}
 		require.Equal(t, map[string]bool{"s2": true, "s3": true}, leaders)
 	})
+}
+
+func TestAServerThatIsCutOffInALullIsReplacedAsSoon(t *testing.T) {
+	longtest.Only(t)
+	for _, servers := range []int{3, 7} {
+		t.Run(fmt.Sprint(servers), func(t *testing.T) {
+			inSite(t, servers, func(t *testing.T, s *nodetest.Site) {
+				victim := s.AwaitHealth().Shards[0].Leader
+				time.Sleep(15 * time.Second)
+				s.Net.CutBoth(victim, fault.Anyone)
+				others := slices.DeleteFunc(s.Servers(), func(name string) bool { return name == victim })
+				away := sendToAll(t, clientOf(t, s, "caller", others...), 24, "e")
+				t.Log(away)
+				require.Less(t, away, 80*time.Millisecond)
+			})
+		})
+	}
 }

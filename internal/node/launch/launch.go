@@ -41,7 +41,7 @@ func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []t
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go gctune.TuneWithCache(ctx, cfg.CacheBytes)
-	go threads.Try()
+	go threads.Follow(ctx)
 	n, err := node.Start(cfg)
 	if err != nil {
 		return err

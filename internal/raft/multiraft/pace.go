@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/platform/threads"
 	"github.com/tessel-freight/tessel/internal/raft/wal"
 )
 
@@ -50,12 +49,7 @@ type pacer struct {
 	beat  beat
 }
 
-var trialGap = threads.Trial("gap")
-
 func (p *pacer) gap() time.Duration {
-	if trialGap > 0 {
-		return trialGap
-	}
 	return min(max(gapPerDelay*(p.flushTime-quickFlush), minGap), maxGap)
 }
 

@@ -140,7 +140,7 @@ func Serve(ctx context.Context, dir string, start StartServer) error {
 
 func (c *child) serveServer(ctx context.Context, machine env.Env, start StartServer) error {
 	go gctune.Tune(ctx)
-	go threads.Try()
+	go threads.Follow(ctx)
 	nemesis.SetDistances(c.plan, c.wiring.Cuts)
 	name := c.plan.ServerName(c.Number)
 	berth := Berth{

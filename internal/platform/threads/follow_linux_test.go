@@ -1,0 +1,97 @@
+package threads
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const allowed = 4
+
+// follow returns a channel that closes when Follow has returned.
+func follow(tb testing.TB) <-chan struct{} {
+	before, ended := runtime.GOMAXPROCS(allowed), make(chan struct{})
+	go func() {
+		defer close(ended)
+		Follow(tb.Context())
+	}()
+	tb.Cleanup(func() {
+		<-ended
+		runtime.GOMAXPROCS(before)
+	})
+	return ended
+}
+
+func awaitProcs(tb testing.TB, want int) {
+	tb.Helper()
+	require.Eventually(tb, func() bool { return runtime.GOMAXPROCS(0) == want }, time.Minute, time.Millisecond)
+}
+
+func count(metric string) uint64 {
+	samples := []metrics.Sample{{Name: metric}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
+}
+
+var garbage atomic.Pointer[[16 << 10]byte]
+
+func TestThreadsFollowTheLoad(t *testing.T) {
+	ended := follow(t)
+	awaitProcs(t, quietProcs)
+	require.Equal(t, allowed, Most())
+
+	t.Run("a goroutine that never yields brings them all", func(t *testing.T) {
+		for began := time.Now(); runtime.GOMAXPROCS(0) != allowed; {
+			if time.Since(began) > time.Minute {
+				t.Fatal("the process stayed on one thread")
+			}
+		}
+		awaitProcs(t, quietProcs)
+	})
+	t.Run("it collects before Go would", func(t *testing.T) {
+		const forced = "/gc/cycles/forced:gc-cycles"
+		before := count(forced)
+		require.Eventually(t, func() bool {
+			garbage.Store(new([16 << 10]byte))
+			return count(forced) > before
+		}, time.Minute, 2*time.Millisecond)
+		awaitProcs(t, quietProcs)
+	})
+	t.Run("a hurry ends the watch, and the program's own setting stays", func(t *testing.T) {
+		runtime.GOMAXPROCS(allowed + 1)
+		Hurry()
+		require.Eventually(t, func() bool { return withheld.Load() == 0 }, time.Minute, 100*time.Millisecond)
+		<-ended
+		require.Equal(t, allowed+1, runtime.GOMAXPROCS(0))
+		require.Equal(t, allowed+1, Most())
+	})
+}
+
+// BenchmarkHeldUp has goroutines begin to compute in a quiet process, and reports how late a timer then is, as a heartbeat would be.
+func BenchmarkHeldUp(b *testing.B) {
+	follow(b)
+	var total, worst time.Duration
+	for b.Loop() {
+		awaitProcs(b, quietProcs)
+		time.Sleep(2 * worthwhile)
+		var handlers sync.WaitGroup
+		began := time.Now()
+		for range allowed - 1 {
+			handlers.Go(func() {
+				for time.Since(began) < 50*time.Millisecond { //nolint:revive // It computes.
+				}
+			})
+		}
+		time.Sleep(time.Millisecond)
+		late := time.Since(began) - time.Millisecond
+		total, worst = total+late, max(worst, late)
+		handlers.Wait()
+	}
+	b.ReportMetric(total.Seconds()*1e3/float64(b.N), "mean-ms")
+	b.ReportMetric(worst.Seconds()*1e3, "worst-ms")
+}
