@@ -44,6 +44,8 @@ func TestADrainDuringASlowCallRunsItOnce(t *testing.T) {
 		s.Adjust = func(cfg *node.Config) {
 			hosted := builtin.Log(map[string]builtin.Target{"crane": {}}).Hosted()
 			hosted.Performers = map[string]kind.Performer{"crane": crane}
+			// Some calls wait as the drain begins, but so few that any one heir has room for them all.
+			hosted.Limits["crane"] = kind.Limits{MinCalls: 5}
 			cfg.Kinds = []kind.Hosted{hosted}
 		}
 		c, once := s.Found().Client(), map[string]int{}
