@@ -103,10 +103,11 @@ func TestAServerThatIsCutOffInALullIsReplacedAsSoon(t *testing.T) {
 		t.Run(fmt.Sprint(servers), func(t *testing.T) {
 			inSite(t, servers, func(t *testing.T, s *nodetest.Site) {
 				victim := s.AwaitHealth().Shards[0].Leader
+				c := clientOf(t, s, "caller", slices.DeleteFunc(s.Servers(), func(name string) bool { return name == victim })...)
+				sendToAll(t, c, 24, "before")
 				time.Sleep(15 * time.Second)
 				s.Net.CutBoth(victim, fault.Anyone)
-				others := slices.DeleteFunc(s.Servers(), func(name string) bool { return name == victim })
-				away := sendToAll(t, clientOf(t, s, "caller", others...), 24, "e")
+				away := sendToAll(t, c, 24, "after")
 				t.Log(away)
 				require.Less(t, away, 80*time.Millisecond)
 			})
