@@ -27,9 +27,9 @@ func follow(tb testing.TB) <-chan struct{} {
 	return ended
 }
 
-func awaitProcs(tb testing.TB, want int) {
+func awaitOneThread(tb testing.TB) {
 	tb.Helper()
-	require.Eventually(tb, func() bool { return runtime.GOMAXPROCS(0) == want }, time.Minute, time.Millisecond)
+	require.Eventually(tb, func() bool { return runtime.GOMAXPROCS(0) == quietProcs }, time.Minute, time.Millisecond)
 }
 
 func count(metric string) uint64 {
@@ -42,7 +42,7 @@ var garbage atomic.Pointer[[16 << 10]byte]
 
 func TestThreadsFollowTheLoad(t *testing.T) {
 	ended := follow(t)
-	awaitProcs(t, quietProcs)
+	awaitOneThread(t)
 	require.Equal(t, allowed, Most())
 
 	t.Run("a goroutine that never yields brings them all", func(t *testing.T) {
@@ -51,7 +51,7 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 				t.Fatal("the process stayed on one thread")
 			}
 		}
-		awaitProcs(t, quietProcs)
+		awaitOneThread(t)
 	})
 	t.Run("it collects before Go would", func(t *testing.T) {
 		const forced = "/gc/cycles/forced:gc-cycles"
@@ -60,7 +60,7 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 			garbage.Store(new([16 << 10]byte))
 			return count(forced) > before
 		}, time.Minute, 2*time.Millisecond)
-		awaitProcs(t, quietProcs)
+		awaitOneThread(t)
 	})
 	t.Run("a hurry ends the watch, and the program's own setting stays", func(t *testing.T) {
 		runtime.GOMAXPROCS(allowed + 1)
@@ -77,7 +77,7 @@ func BenchmarkHeldUp(b *testing.B) {
 	follow(b)
 	var total, worst time.Duration
 	for b.Loop() {
-		awaitProcs(b, quietProcs)
+		awaitOneThread(b)
 		time.Sleep(2 * worthwhile)
 		var handlers sync.WaitGroup
 		began := time.Now()
