@@ -60,11 +60,14 @@ type Executor struct {
 	began    time.Time
 	pools    []*Pool
 	failures failures
+	workers  workers
 	closed   atomic.Bool
 }
 
 // New returns an executor with no actions.
-func New(config Config) *Executor { return &Executor{Config: config, began: time.Now()} }
+func New(config Config) *Executor {
+	return &Executor{Config: config, began: time.Now(), workers: workers{start: config.Go}}
+}
 
 // Add returns the pools for an action's calls and its checks. Together they keep within atOnce, unless that is 0.
 func (e *Executor) Add(kindName, action string, limits kind.Limits, atOnce int) (calls, checks *Pool) {
@@ -80,8 +83,11 @@ func (e *Executor) Add(kindName, action string, limits kind.Limits, atOnce int) 
 	return calls, checks
 }
 
-// Close stops the executor's timers.
-func (e *Executor) Close() { e.closed.Store(true) }
+// Close stops the executor's timers, and ends its goroutines as their calls do.
+func (e *Executor) Close() {
+	e.closed.Store(true)
+	e.workers.dismiss(true)
+}
 
 // now is never zero, which stands for no time.
 func (e *Executor) now() time.Duration { return time.Since(e.began) + 1 }

@@ -80,7 +80,7 @@ func (d *destination) staff() {
 	case d.ready.Len() == 0 || d.starting:
 	case d.running < d.calls():
 		d.running, d.starting = d.running+1, true
-		d.pool.executor.Go(d.run)
+		d.pool.executor.workers.run(d.run)
 	case !d.expiring:
 		d.expiring = true
 		time.AfterFunc(longestQueue, d.withdrawStale)
