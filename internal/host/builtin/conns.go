@@ -59,6 +59,9 @@ type conn struct {
 	idleSince time.Time
 	// challenged means that the target's handshake asked for a certificate.
 	challenged bool
+	// The socket is closed once done is, unless unwatch comes first.
+	done    <-chan struct{}
+	unwatch func() bool
 }
 
 func (p *conns) open(address string, secure, reuse bool) {
@@ -79,7 +82,7 @@ func (p *conns) take(ctx context.Context, deadline time.Time) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: socket, socket: socket}
+	c := &conn{Conn: socket, socket: socket, unwatch: func() bool { return true }}
 	if p.tls != nil {
 		config := p.tls.Clone()
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
@@ -137,12 +140,34 @@ func (c *conn) awaitDelivery() error {
 	}
 }
 
-func (c *conn) abort() { _ = c.socket.Close() }
+// endWith has the end of a call's context close the socket. It reports false if an earlier call's has done so.
+// All of a host's calls end together, so they share the watch, which would otherwise take one lock for the whole host twice a call.
+func (c *conn) endWith(ctx context.Context) bool {
+	if c.done == ctx.Done() {
+		return true
+	}
+	if !c.unwatch() {
+		return false
+	}
+	c.done, c.unwatch = ctx.Done(), context.AfterFunc(ctx, func() { _ = c.socket.Close() })
+	return true
+}
+
+func (c *conn) abort() {
+	c.unwatch()
+	_ = c.socket.Close()
+}
+
+// hangUp is abort, with TLS's goodbye.
+func (c *conn) hangUp() {
+	c.unwatch()
+	_ = c.Close()
+}
 
 // keep takes a connection whose call has ended cleanly.
 func (p *conns) keep(c *conn) {
 	if !p.reuse {
-		_ = c.Close()
+		c.hangUp()
 		return
 	}
 	p.mu.Lock()
@@ -167,6 +192,6 @@ func (p *conns) closeStale() {
 	}
 	p.mu.Unlock()
 	for _, c := range stale {
-		_ = c.Close()
+		c.hangUp()
 	}
 }

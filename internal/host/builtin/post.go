@@ -98,10 +98,9 @@ func (e *endpoint) post(ctx context.Context, commitment *tesselv1.Commitment, bo
 	if err != nil {
 		return reply{}, false, err
 	}
-	stopWatching := context.AfterFunc(ctx, c.abort)
 	answer, reusable, err := c.exchange(e.appendHead(c.request[:0], commitment, body), body)
 	sent = !c.turnedAway(err)
-	if stopWatching() && reusable {
+	if reusable && ctx.Err() == nil {
 		e.keep(c)
 	} else {
 		c.abort()
@@ -134,7 +133,7 @@ func (e *endpoint) ready(ctx context.Context, deadline time.Time) (*conn, error)
 		if err = cmp.Or(c.SetDeadline(deadline), kind.CheckLease(ctx), ctx.Err()); err == nil && !time.Now().Before(deadline) {
 			err = context.DeadlineExceeded
 		}
-		if err == nil && c.sound() {
+		if err == nil && c.endWith(ctx) && c.sound() {
 			return c, nil
 		}
 		c.abort()
@@ -182,30 +181,38 @@ func appendEscaped(to []byte, text string) []byte {
 // exchange writes a request and reads its reply. A target may answer before it has read all of a request.
 // If it refuses, the rest is not needed. If it accepts, that counts only once the rest has reached it.
 func (c *conn) exchange(head, body []byte) (_ reply, reusable bool, _ error) {
-	written := make(chan error, 1)
 	if len(body) <= smallBody {
 		head, body = append(head, body...), nil
 		c.request = head
 	}
-	if _, err := c.Write(head); err != nil || body == nil {
-		written <- err
-	} else {
-		go func() {
-			_, err := c.Write(body)
-			written <- err
-		}()
+	var rest <-chan error
+	_, unwritten := c.Write(head)
+	if unwritten == nil && body != nil {
+		rest = c.writeAside(body)
 	}
 	answer, reusable, err := c.readReply()
 	if err != nil || ending(answer.status) != kind.Done {
 		return answer, false, err // It may have left the body unread, and close because of that.
 	}
-	if err = <-written; err == nil {
+	if rest != nil {
+		unwritten = <-rest
+	}
+	if err = unwritten; err == nil {
 		err = c.awaitDelivery()
 	}
 	if err != nil {
 		return reply{}, false, &brokenExchange{fmt.Sprintf("the target gave HTTP %d, and did not take the whole request", answer.status), err}
 	}
 	return answer, reusable, nil
+}
+
+func (c *conn) writeAside(body []byte) <-chan error {
+	written := make(chan error, 1)
+	go func() {
+		_, err := c.Write(body)
+		written <- err
+	}()
+	return written
 }
 
 func (c *conn) readReply() (answer reply, reusable bool, _ error) {
