@@ -76,6 +76,7 @@ func (at *attempt) Prefetch(depth int) {
 func (at *attempt) prefetchCall() {
 	prefetch.Value(at.commitment)
 	prefetch.Value(at.of)
+	prefetch.Value(at.work)
 }
 
 // prefetch fetches what a flight needs to land.
@@ -83,8 +84,21 @@ func (f *flight) prefetch() {
 	prefetch.Value(f.work)
 	prefetch.Value(f.request)
 	prefetch.Value(f.receipt)
+	if len(f.changes) > 0 {
+		prefetch.Value(&f.changes[0])
+	}
 	if at := cmp.Or(f.releases.first, f.outcomes.first); at != nil {
 		prefetch.Value(at)
 	}
 	f.view.Prefetch(0)
+}
+
+// prefetchChange comes after prefetch, and fetches what its first commitment's caller is told.
+func (f *flight) prefetchChange() {
+	if len(f.changes) > 0 {
+		prefetch.Value(f.changes[0])
+	}
+	if at := f.outcomes.first; at != nil {
+		prefetch.Value(at.report)
+	}
 }

@@ -21,6 +21,8 @@ import (
 type attempt struct {
 	of    *incarnation
 	table *table
+	// work is its subject's, until it ends.
+	work *work
 	// next is for the list of its stage, and the others are for openAttempts.
 	next, older, newer *attempt
 	commitment         *tesselv1.Commitment
@@ -50,7 +52,7 @@ type attempt struct {
 	// setback is what its last call said, if that was not carried out.
 	setback
 	saved  bool
-	report *tesselv1.Report
+	report *report
 }
 
 // Slot implements executor.Job.
@@ -126,7 +128,11 @@ func await[T any](ctx context.Context, c <-chan T) (value T) {
 
 // settlement is what a result proves, or nil.
 func (h *Host) settlement(result kind.Result, basis tesselv1.Basis) *tesselv1.Settlement {
-	s := &tesselv1.Settlement{Basis: basis, By: h.self.Name, Reason: result.Reason, Data: result.Data}
+	return h.settlementIn(new(tesselv1.Settlement), result, basis)
+}
+
+func (h *Host) settlementIn(s *tesselv1.Settlement, result kind.Result, basis tesselv1.Basis) *tesselv1.Settlement {
+	s.Basis, s.By, s.Reason, s.Data = basis, h.self.Name, result.Reason, result.Data
 	switch result.Ending {
 	case kind.Done:
 		s.State = tesselv1.CommitmentState_FULFILLED
@@ -142,10 +148,18 @@ func (h *Host) settlement(result kind.Result, basis tesselv1.Basis) *tesselv1.Se
 	return s
 }
 
-func (h *Host) report(c *tesselv1.Commitment, result kind.Result) *tesselv1.Report {
-	report := &tesselv1.Report{Commitment: c.Id, Release: c.Release}
-	if settled := h.settlement(result, tesselv1.Basis_REPORT); settled != nil {
-		report.Outcome = &tesselv1.Report_Settled{Settled: settled}
+// report has room for its usual outcome.
+type report struct {
+	tesselv1.Report
+	settled    tesselv1.Report_Settled
+	settlement tesselv1.Settlement
+}
+
+func (h *Host) report(c *tesselv1.Commitment, result kind.Result) *report {
+	report := new(report)
+	report.Commitment, report.Release = c.Id, c.Release
+	if report.settled.Settled = h.settlementIn(&report.settlement, result, tesselv1.Basis_REPORT); report.settled.Settled != nil {
+		report.Outcome = &report.settled
 	} else if result.Ending == kind.NotSent {
 		report.Outcome = &tesselv1.Report_Unstarted{Unstarted: true}
 	} else {

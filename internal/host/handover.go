@@ -68,7 +68,7 @@ func (a *incarnation) leave() {
 		// The others go by reports.
 		unstarted := a.ended.extract(func(at *attempt) bool { return at.report.GetUnstarted() && a.current(at) })
 		for at := range unstarted.drain() {
-			a.draft.Report(a.view.Commitment(at.commitment.Id), at.report)
+			a.draft.Report(a.view.Commitment(at.commitment.Id), &at.report.Report)
 			f.outcomes.push(at)
 		}
 		a.draft.HandOver(a.leaving.to, a.leaving.reason)

@@ -141,8 +141,11 @@ func (p *proposal) land(results []*pb.Result) {
 
 // landSteps gives a short turn to each subject that has none due. The others find their results in their next turns.
 func (t *table) landSteps(steps []waiter, results []*pb.Result, kit *kit) {
-	for i, step := range steps {
+	for _, step := range steps {
 		step.flight.prefetch()
+	}
+	for i, step := range steps {
+		step.flight.prefetchChange()
 		step.flight.result.Store(results[i])
 	}
 	var claimed [landedAtOnce]*incarnation

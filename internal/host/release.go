@@ -40,7 +40,7 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	}
 	call, taken := a.seats.Take(action.calls, a, c, a.failed[c.Id].count)
 	if taken {
-		a.kit.drafted.releases.push(&attempt{of: a, table: a.table, action: action, call: call, unwant: func() {}})
+		a.kit.drafted.releases.push(&attempt{of: a, table: a.table, work: a.work, action: action, call: call, unwant: func() {}})
 		a.table.ending.attempts.Add(1)
 	}
 	return taken
@@ -254,7 +254,7 @@ func (a *incarnation) stepOutcome() bool {
 	f := a.draftStep(at)
 	f.outcomes.push(at)
 	a.spareHandler(at)
-	a.draft.Report(a.view.Commitment(at.commitment.Id), at.report)
+	a.draft.Report(a.view.Commitment(at.commitment.Id), &at.report.Report)
 	if at.call.Kept() {
 		a.draft.ReleaseWaiting(at.commitment.Promise)
 	}
@@ -265,7 +265,7 @@ func (a *incarnation) stepOutcome() bool {
 // post sends its report to the subject's inbox.
 func (at *attempt) post() {
 	t, subject := at.table, at.of.id
-	post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: at.report}}}
+	post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: &at.report.Report}}}
 	t.submit(&pb.Command{Command: &pb.Command_Post{Post: post}}, func(result *pb.Result) {
 		if result.Verdict != pb.Verdict_ACCEPTED {
 			t.host.log.Warn("the shard refused a report", "subject", subject, "commitment", at.commitment.Id, "reason", result.Refusal)

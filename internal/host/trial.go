@@ -246,7 +246,7 @@ func (a *incarnation) mayEnd(c *tesselv1.Commitment) bool {
 }
 
 func (a *incarnation) mayTakeOutcome(at *attempt) bool {
-	return a.suspected == 0 || commitment.Weigh(at.commitment, at.report).GetSettled() == nil || a.mayEnd(at.commitment)
+	return a.suspected == 0 || commitment.Weigh(at.commitment, &at.report.Report).GetSettled() == nil || a.mayEnd(at.commitment)
 }
 
 // mayDoChores is for those that cancel a commitment, and so run its handler.
