@@ -53,6 +53,8 @@ type attempt struct {
 	setback
 	saved  bool
 	report *report
+	// flight is for the step that records its outcome.
+	flight flight
 }
 
 // Slot implements executor.Job.

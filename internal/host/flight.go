@@ -80,13 +80,29 @@ func (a *incarnation) flightsFull() bool {
 	return a.inFlight.Len() >= maxFlights || a.inFlight.bytes >= maxFlightBytes
 }
 
+// flightFor returns an empty flight. A request or an attempt has one step under way at most, so that is part of its record.
+func flightFor(cause any) (f *flight) {
+	switch cause := cause.(type) {
+	case *request:
+		f = &cause.flight
+	case *attempt:
+		f = &cause.flight
+	default:
+		return new(flight)
+	}
+	if f.cause != nil { // It was drafted, and did not take off.
+		*f = flight{}
+	}
+	return f
+}
+
 // draftStep begins the draft of a step. If the shard has refused this cause's step
 // for good, the draft runs no handler. The subject's own work may have lost a
 // race, so it gets a second try first.
 func (a *incarnation) draftStep(cause any) *flight {
 	a.beginDeciding()
-	f := a.kit.draftFlight()
-	f.work, f.view, f.cause = a.work, a.view, cause
+	f := flightFor(cause)
+	f.work, f.view, f.cause, a.kit.drafted = a.work, a.view, cause, f
 	a.draft.Start(a.view, a, a.kit.stepTime())
 	if a.refusedForGood(cause) {
 		refused := a.refusals[cause]
@@ -160,7 +176,7 @@ func (a *incarnation) land() {
 		} else {
 			a.rejected(f, result)
 		}
-		a.table.host.spareFlight(f)
+		*f = flight{} // Its record may live on, and take off again.
 	}
 	if a.broken {
 		a.broken = false

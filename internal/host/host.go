@@ -128,8 +128,8 @@ type Host struct {
 	// helpers counts the goroutines that give turns beyond the first of each table.
 	helpers atomic.Int32
 	cores   coreShare
-	// kits are lent to the goroutines that give turns, and flights to steps.
-	kits, flights sync.Pool
+	// kits are lent to the goroutines that give turns.
+	kits sync.Pool
 
 	// sweptAt is the uptime at the last sweep. It dates requests without a system call.
 	sweptAt  atomic.Int64

@@ -52,21 +52,6 @@ func (k *kit) deliver() {
 	}
 }
 
-// draftFlight returns an empty flight. One that has just landed is still in the processor's cache.
-func (k *kit) draftFlight() *flight {
-	if k.drafted != nil {
-		*k.drafted = flight{}
-	} else if k.drafted, _ = k.host.flights.Get().(*flight); k.drafted == nil {
-		k.drafted = new(flight)
-	}
-	return k.drafted
-}
-
-func (h *Host) spareFlight(f *flight) {
-	*f = flight{}
-	h.flights.Put(f)
-}
-
 // stepTime is the wall time of a step.
 func (k *kit) stepTime() time.Time {
 	now := k.now

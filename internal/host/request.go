@@ -42,6 +42,7 @@ type request struct {
 	awaitedCore bool
 	// awaits means that its caller waits for the settlements of what it opens.
 	awaits bool
+	flight flight
 }
 
 type requestID struct {
@@ -165,6 +166,7 @@ func (a *incarnation) decideRequest(r *request, place *corePlace) {
 	}
 	postponed := a.draft.Request(asked)
 	if postponed != nil {
+		*f = flight{}
 		a.refuse(r, postponed)
 		return
 	}
