@@ -83,13 +83,14 @@ type crane struct {
 	// A job that is early is not sent. One that is slow starts, and ends when it no longer is.
 	early, slow map[string]bool
 	starts      map[string]int
+	tried       map[string]bool
 	// answers says that the crane can be asked about a job, which closes it.
 	answers bool
 	closed  map[string]bool
 }
 
 func newCrane() *crane {
-	return &crane{early: map[string]bool{}, slow: map[string]bool{}, starts: map[string]int{}, closed: map[string]bool{}}
+	return &crane{early: map[string]bool{}, slow: map[string]bool{}, starts: map[string]int{}, tried: map[string]bool{}, closed: map[string]bool{}}
 }
 
 func (c *crane) set(change func()) {
@@ -106,7 +107,7 @@ func (c *crane) started(job string) (starts int) {
 func (c *crane) Do(ctx context.Context, commitment *tesselv1.Commitment) (result kind.Result) {
 	job := string(commitment.Promise.Data)
 	c.set(func() {
-		switch {
+		switch c.tried[job] = true; {
 		case c.early[job]:
 			result.Ending = kind.NotSent
 		case c.closed[commitment.IdempotencyKey]:
@@ -280,6 +281,11 @@ func (tr *tractor) released(job string) string {
 	id := tr.promise(tesselv1.Status_SAVED, job)
 	tr.await("the release is saved", func() bool { return tr.commitment(id).GetRelease() != nil })
 	tr.awaitHolding()
+	// A release that was not in the opening step needs one more answer from the site.
+	tr.await("the action was tried", func() (tried bool) {
+		tr.crane.set(func() { tried = tr.crane.tried[job] })
+		return tried
+	})
 	return id
 }
 

@@ -139,3 +139,34 @@ func TestAClosingHostAnswersEveryOffer(t *testing.T) {
 		require.Equal(t, map[int]*tesselv1.Receipt{0: nil}, after.receipts)
 	})
 }
+
+func TestAnActionStartsBeforeTheSlowHandlerBehindIt(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		a.save(box, script{})
+		a.answers.shut()
+		a.offerBatch(lift.to(box), script{Sleep: 10 * time.Millisecond}.to(box))
+		pass(5 * time.Millisecond)
+		// The release's result and the next request now wait for the same turn.
+		a.answers.open()
+		a.offerBatch(script{Sleep: time.Second}.to(box))
+		pass(10 * time.Millisecond)
+		require.EqualValues(t, 1, s.crane.tries.Load())
+		pass(time.Second)
+	})
+}
+
+func TestTheLeasesOfABatchCountFromBeforeItsProposal(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a")
+		a.save(box, script{})
+		a.save(other, script{})
+		a.answers.shut()
+		a.offerBatch(script{}.to(box), lift.to(box), lift.to(other))
+		pass(lease)
+		s.fence(a, false)
+		a.answers.open()
+		pass(time.Millisecond)
+		require.Zero(t, s.crane.tries.Load())
+	})
+}

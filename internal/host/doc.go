@@ -22,6 +22,17 @@
 //		 5. The goroutine that brings a proposal's results gives each of its subjects a short turn, in which the flights land.
 //		    Their receipts leave together (kit.go).
 //
+// # The path of a commitment
+//
+// A request is one record, with its step's flight. So is each attempt that the step releases, with its call and the flight of its outcome.
+// A record is on one list at a time, that of its stage (list.go). Every subject goes the same way, whatever else it has to do.
+//
+//	Decide  MayRelease takes a slot, and makes the attempt (release.go).
+//	Land    All of a proposal's leases count from one reading of the clock (lease.go). Its attempts go to the executor together.
+//	Call    The executor's goroutine checks the lease by a fresh reading, calls, and mails the attempt back (attempt.go).
+//	Settle  The subject's next turn records the outcome, in the table's open proposal.
+//	Land    The callers that await that proposal's settlements get their receipts together (settled.go).
+//
 // # A subject's states
 //
 // A turn never waits. Whatever keeps a subject from deciding is a state, in which its requests stay in line.
@@ -33,7 +44,7 @@
 //	Fenced     Another run has the subject. Once its flights have landed, its requests are refused as moving.
 //	Leaving    It writes the epoch's last step, and refuses its requests as moving (handover.go).
 //	Slow       Its handler is still running. After helpAfter the crew's watch sends what was decided, admits what has
-//	           arrived, and starts another goroutine for the other subjects. After giveUpAfter the call is given up (hung.go).
+//	           arrived, and starts another goroutine for the other subjects, unless one is free. After giveUpAfter the call is given up (hung.go).
 //	Elsewhere  This host does not hold it, or not in memory. Offer replies with nil, and package dispatch finds its holder.
 //
 // # Who repeats what
