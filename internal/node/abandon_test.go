@@ -264,49 +264,53 @@ func outliveTheUpToDate(s *nodetest.Site, survivors ...string) (others []string)
 
 // Some pairs of survivors have no replica of the control group.
 func TestAnAbandonedServersMapErasesNothingThatWasSavedSince(t *testing.T) {
-	longtest.Only(t)
-	oneReturnsFirst := func(s *nodetest.Site, survivors, abandoned []string) {
+	requireNothingIsErased(t, func(s *nodetest.Site, survivors, abandoned []string) {
 		s.Start(abandoned[0])
 		time.Sleep(5 * time.Second)
 		s.Kill(survivors...)
 		s.Start(survivors...)
 		time.Sleep(5 * time.Second)
 		s.Start(abandoned[1:]...)
-	}
-	allReturnUnheard := func(s *nodetest.Site, survivors, abandoned []string) {
+	})
+}
+
+func TestAbandonedServersThatAllReturnUnheardEraseNothingThatWasSavedSince(t *testing.T) {
+	requireNothingIsErased(t, func(s *nodetest.Site, survivors, abandoned []string) {
 		s.Kill(survivors...)
 		s.Start(abandoned...)
 		time.Sleep(10 * time.Second)
 		s.Start(survivors...)
-	}
-	for how, bringBack := range map[string]func(*nodetest.Site, []string, []string){"one first": oneReturnsFirst, "all unheard": allReturnUnheard} {
-		for _, survivors := range [][]string{{"s1", "s2"}, {"s2", "s3"}, {"s3", "s4"}, {"s4", "s5"}, {"s5", "s1"}} {
-			t.Run(fmt.Sprint(how, survivors), func(t *testing.T) {
-				inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
-					abandoned := outliveTheUpToDate(s, survivors...)
-					losses, err := abandon(t, s, true, abandoned...)
-					require.NoError(t, err)
-					var saved []string
-					for i := range 30 {
-						id := fmt.Sprint("s/log/", i)
-						if slices.ContainsFunc(losses, func(l *tesselv1.ShardLoss) bool { return l.Forced && l.Shard == subject.Shard(id, nodetest.Shards) }) {
-							saved = append(saved, id)
-						}
-					}
-					require.NotEmpty(t, saved)
-					save(t, s.Client(), "since", saved...)
+	})
+}
 
-					bringBack(s, survivors, abandoned)
-					vouchForSurvivors(t, s)
-					s.AwaitHealth()
-					time.Sleep(time.Minute)
-					s.AwaitHealth()
-					for _, id := range saved {
-						require.Equal(t, 1, count(nodetest.Events(t, s.Client(), id), "since"), id)
+func requireNothingIsErased(t *testing.T, bringBack func(s *nodetest.Site, survivors, abandoned []string)) {
+	longtest.Only(t)
+	for _, survivors := range [][]string{{"s1", "s2"}, {"s2", "s3"}, {"s3", "s4"}, {"s4", "s5"}, {"s5", "s1"}} {
+		t.Run(fmt.Sprint(survivors), func(t *testing.T) {
+			inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+				abandoned := outliveTheUpToDate(s, survivors...)
+				losses, err := abandon(t, s, true, abandoned...)
+				require.NoError(t, err)
+				var saved []string
+				for i := range 30 {
+					id := fmt.Sprint("s/log/", i)
+					if slices.ContainsFunc(losses, func(l *tesselv1.ShardLoss) bool { return l.Forced && l.Shard == subject.Shard(id, nodetest.Shards) }) {
+						saved = append(saved, id)
 					}
-				})
+				}
+				require.NotEmpty(t, saved)
+				save(t, s.Client(), "since", saved...)
+
+				bringBack(s, survivors, abandoned)
+				vouchForSurvivors(t, s)
+				s.AwaitHealth()
+				time.Sleep(time.Minute)
+				s.AwaitHealth()
+				for _, id := range saved {
+					require.Equal(t, 1, count(nodetest.Events(t, s.Client(), id), "since"), id)
+				}
 			})
-		}
+		})
 	}
 }
 
