@@ -1,13 +1,6 @@
 package store
 
-import (
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
-
-// retryPause slows Pebble, which tries a failed compaction again at once until it is closed.
-const retryPause = 10 * time.Millisecond
+import "github.com/cockroachdb/pebble/v2/vfs"
 
 // pebbleFS lets Pebble change nothing once the store has failed. Pebble expects a failed write to end the process. If it goes on,
 // it deletes tables that the manifest may name, and repeats a flush for ever. So such a write fails the store, and Pebble is told that all is well.
@@ -21,14 +14,6 @@ func (d pebbleFS) Remove(name string) error {
 		return err
 	}
 	return d.FS.Remove(name)
-}
-
-func (d pebbleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if err := d.store.failure(); err != nil {
-		time.Sleep(retryPause)
-		return nil, err
-	}
-	return d.FS.Open(name, options...)
 }
 
 func (d pebbleFS) Unwrap() vfs.FS { return d.FS }

@@ -2,12 +2,17 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -72,4 +77,33 @@ func TestAStoreClosesWhicheverWriteFindsNoRoom(t *testing.T) {
 		require.GreaterOrEqual(t, open(t, memory).Durable(), durable, "after %d writes", last)
 		failed = writes.Load() > last
 	}
+}
+
+func TestAFailedStoreStartsNoMoreMerges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		failing, merges := new(atomic.Bool), new(atomic.Int64)
+		s := &Store{config: Config{Dir: dir, Log: slog.New(slog.DiscardHandler)}}
+		s.ended, s.end = context.WithCancelCause(t.Context())
+		s.config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && op.Kind == errorfs.OpFileReadAt {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		options := s.options()
+		options.EventListener.CompactionBegin = func(pebble.CompactionInfo) {
+			failing.Store(true)
+			merges.Add(1)
+		}
+		db, err := s.openDatabase(options)
+		require.NoError(t, err)
+		for !failing.Load() {
+			require.NoError(t, errors.Join(db.Set([]byte("any shard's key"), nil, pebble.NoSync), db.Flush()))
+			synctest.Wait()
+		}
+		time.Sleep(time.Second)
+		_ = db.Close() // It has failed.
+		require.True(t, s.failed.Load())
+		require.EqualValues(t, 1, merges.Load())
+	})
 }

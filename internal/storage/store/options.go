@@ -47,6 +47,7 @@ func (s *Store) options() *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.fail(info.Details) },
 		},
 	}
+	s.compactions.store, options.Experimental.CompactionScheduler = s, &s.compactions
 	options.Experimental.FileCacheShards = 4
 	// Each checkpoint deletes the rows of what was open at the last one. That must not start a merge, and scans skip dead rows by themselves.
 	options.Experimental.TombstoneDenseCompactionThreshold = -1

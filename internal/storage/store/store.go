@@ -66,6 +66,8 @@ type Config struct {
 
 // Store holds all of a server's shards. It is safe for concurrent use.
 type Store struct {
+	compactions compactions
+
 	config Config
 	bounds bounds
 
