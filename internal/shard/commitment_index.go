@@ -13,8 +13,34 @@ import (
 
 // The keys of a commitment's rows. Each function of a record returns nil if that index does not list it.
 
-func (k rowKey) commitment(subject, id string) rowKey {
-	return k.tag(byte(commitmentTable)).text(subject).last(id)
+func (k rowKey) commitment(in table, subject, id string) rowKey {
+	return k.tag(byte(in)).text(subject).last(id)
+}
+
+func (k rowKey) record(row *commitment.Record) rowKey {
+	switch c := row.GetCommitment(); {
+	case row != nil && !isTransient(row):
+		return k.commitment(commitmentTable, c.Subject, c.Id)
+	case isUnsettled(row):
+		return k.commitment(transientTable, c.Subject, c.Id)
+	default:
+		return nil
+	}
+}
+
+func (k rowKey) opened(row *commitment.Record) rowKey {
+	if row == nil || isTransient(row) {
+		return nil
+	}
+	return k.tag(byte(openedTable)).text(row.Commitment.Subject).number(row.Ordinal)
+}
+
+// listedKey is the idempotency key that a commitment needs a row under, or "". The runtime's own key leads to a transient one by its origin.
+func listedKey(row *commitment.Record) string {
+	if isTransient(row) && row.Commitment.Promise.Key == "" {
+		return ""
+	}
+	return row.GetCommitment().GetIdempotencyKey()
 }
 
 func (k rowKey) unsettled(row *commitment.Record) rowKey {
@@ -90,30 +116,31 @@ func narrowestIndex(q *tesselv1.ListCommitmentsRequest) commitmentIndex {
 	return commitmentIndex{prefix, prefix.end(), len(start)}
 }
 
-// resume returns the key that a page token stands for, or nil if it is not of this index.
-func (x commitmentIndex) resume(token string) rowKey {
+// resume returns the key that a page token stands for, or nil if it is not of this index. It may have a place in the subject's journal too.
+func (x commitmentIndex) resume(token string) (_ rowKey, at changeAt) {
 	if token == "" {
-		return x.prefix
+		return x.prefix, at
 	}
 	from, err := base64.RawURLEncoding.AppendDecode(rowKey{x.prefix[0]}, []byte(token))
 	if err != nil || len(from) < x.subjectAt || !bytes.HasPrefix(from, x.prefix) {
-		return nil
+		return nil, at
 	}
-	if _, ordinal := cutText(from[x.subjectAt:]); len(ordinal) != numberBytes {
-		return nil
+	switch _, rest := cutText(from[x.subjectAt:]); {
+	case len(rest) == 3*numberBytes && table(from[0]) == openedTable:
+		from, at = from[:len(from)-2*numberBytes], changeAt{decodeNumber(rest[numberBytes:]), decodeNumber(rest[2*numberBytes:])}
+	case len(rest) != numberBytes:
+		return nil, at
 	}
 	// A bound that is a time of day may have gone back since the last page.
-	return rowKey(min(string(from), string(x.to)))
+	return rowKey(min(string(from), string(x.to))), at
 }
 
-// UnsettledKey returns the key of the commitment that a row lists as unsettled. That is the one lasting row which will soon be read again.
-func UnsettledKey(key, value []byte) []byte {
-	subject, _ := cutText(key[1:])
-	return keyRoom().commitment(subject, string(value))
+func pageToken(key rowKey, at changeAt) string {
+	if at.position != 0 {
+		key = slices.Clip(key).number(at.position).number(at.index)
+	}
+	return base64.RawURLEncoding.EncodeToString(key[1:])
 }
-
-// UnsettledTable is the first byte of the rows that [UnsettledKey] takes.
-const UnsettledTable = byte(unsettledTable)
 
 // retryKey is the alarm that the first rules set.
 func retryKey(row *commitment.Record) rowKey {

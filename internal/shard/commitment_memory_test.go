@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -36,7 +37,7 @@ func askCommitment(subject, id string) *pb.Query {
 
 // unsettledIn asks for each commitment that the rows list as unsettled.
 func unsettledIn(tables *memory) (queries []*pb.Query) {
-	for _, key := range tables.between([]byte{shard.UnsettledTable}, []byte{shard.UnsettledTable + 1}) {
+	for _, key := range tables.between([]byte("u"), []byte("v")) {
 		subject, _, _ := strings.Cut(key[1:], "\x00")
 		queries = append(queries, askCommitment(subject, string(tables.rows[key])))
 	}
@@ -197,9 +198,13 @@ func TestACommitmentThatSettlesSoonIsNeverWrittenAsOpen(t *testing.T) {
 		tables.set = nil
 		_, err := m.ApplyDeferring(tables, []*pb.Batch{st.Batch(0, 0, command)}, 1<<20)
 		require.NoError(t, err)
-		return string(slices.DeleteFunc(slices.Sorted(slices.Values(tables.set)), func(table byte) bool { return strings.IndexByte("KRcou", table) < 0 }))
+		return string(slices.DeleteFunc(slices.Sorted(slices.Values(tables.set)), func(table byte) bool { return strings.IndexByte("KR_cou", table) < 0 }))
 	}
-	require.Empty(t, apply(r.begin(job, runA, plain("c"))))
-	require.Empty(t, apply(r.change(job, st.Release("c"))))
-	require.Equal(t, "Kco", apply(r.change(job, st.Settle("c", fulfilled, byReport))))
+	apply(r.begin(job, runA, plain("first")))
+	for id, rows := range map[string]string{"c": "Kco", "": ""} {
+		id = cmp.Or(id, r.newID(job, "c"))
+		require.Empty(t, apply(r.change(job, plain(id))))
+		require.Empty(t, apply(r.change(job, st.Release(id))))
+		require.Equal(t, rows, apply(r.change(job, fulfil(id))))
+	}
 }

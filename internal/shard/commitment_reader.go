@@ -16,18 +16,32 @@ type commitmentReader struct {
 	open *openCommitments
 }
 
-// find returns nil if there is no such commitment.
+// find returns nil if there is no such commitment, or it has retired.
 func (r commitmentReader) find(subject, id string) *commitment.Record {
 	if held := r.open.get(nameOf(subject, id)); held != nil {
 		return held.clone()
 	}
-	return readRow[commitment.Record](r.rows, keyRoom().commitment(subject, id))
+	if row := r.lasting(subject, id); row != nil {
+		return row
+	}
+	return r.transient(subject, id)
+}
+
+func (r commitmentReader) lasting(subject, id string) *commitment.Record {
+	return readRow[commitment.Record](r.rows, keyRoom().commitment(commitmentTable, subject, id))
+}
+
+func (r commitmentReader) transient(subject, id string) *commitment.Record {
+	return readRow[commitment.Record](r.rows, keyRoom().commitment(transientTable, subject, id))
 }
 
 // owes reports whether a commitment exists and is unsettled.
-func (r commitmentReader) owes(subject, id string) bool {
-	return r.open.get(nameOf(subject, id)) != nil || isUnsettled(r.find(subject, id))
+func (r commitmentReader) owes(h *head, id string) bool {
+	return r.open.get(h.nameOf(id)) != nil || !r.holdsAll(h) && isUnsettled(r.find(h.subject, id))
 }
+
+// holdsAll reports whether each of a subject's unsettled commitments is in memory.
+func (r commitmentReader) holdsAll(h *head) bool { return r.open.of(h.print).count == h.UnsettledItems }
 
 // named returns a commitment that an index or an inbox item names.
 func (r commitmentReader) named(subject, id string) *commitment.Record {
@@ -89,14 +103,6 @@ func (r commitmentReader) owing(run uint64) []string {
 
 func (r *unwrittenRecord) isReleasedTo(run uint64) bool {
 	return r.commitment.Release != nil && r.commitment.Release.Run == run
-}
-
-// list visits part of an index from a key on. visit does not keep the key.
-func (r commitmentReader) list(index commitmentIndex, from rowKey, visit func(key []byte, row *commitment.Record) bool) {
-	r.rows.scan(from, index.to, func(key, id []byte) bool {
-		subject, _ := cutText(key[index.subjectAt:])
-		return visit(key, r.named(subject, string(id)))
-	})
 }
 
 func (r commitmentReader) count(now *timestamppb.Timestamp) Owed {

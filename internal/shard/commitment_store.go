@@ -18,6 +18,7 @@ type commitmentStore struct {
 	*applying
 	alarms  *alarmIndex
 	retries *retryIndex
+	history *history
 	// refillFrom is how far the unsettled commitments have been read since the machine was opened. It is nil at the end.
 	refillFrom rowKey
 }
@@ -25,7 +26,7 @@ type commitmentStore struct {
 // expect is a hint that a commitment will be changed shortly. It returns what openCommitments.prefetch needs, a little later.
 func (s *commitmentStore) expect(step *preparedStep, change *commitment.Change) hashmap.Print {
 	if change.GetOpen() != nil {
-		s.out.out.Expect(s.out.lendKey(keyRoom().commitment(step.Subject, change.Id)))
+		s.out.out.Expect(s.out.lendKey(keyRoom().commitment(commitmentTable, step.Subject, change.Id)))
 	}
 	id := hashmap.OfString(change.Id)
 	s.open.unwritten.rows.Expect(id)
@@ -43,16 +44,25 @@ func (s *commitmentStore) borrow(h *head, id string, room *recordRoom) *commitme
 	default:
 		return room.records.take().decode(held.encoded)
 	}
-	if encoded, found := s.rows.get(keyRoom().commitment(h.subject, id)); found {
-		return room.records.take().decode(encoded)
+	encoded, found := s.rows.get(keyRoom().commitment(commitmentTable, h.subject, id))
+	if !found && h.hasReached(id) {
+		if encoded, found = s.rows.get(keyRoom().commitment(transientTable, h.subject, id)); !found {
+			return s.standIn(h, id)
+		}
 	}
-	return nil
+	if !found {
+		return nil
+	}
+	return room.records.take().decode(encoded)
 }
 
 // commit stores what a step has drafted.
 func (s *commitmentStore) commit(d *draft) {
 	h, floorLeft := d.head, false
 	for _, e := range d.commitments.list {
+		if s.retires() {
+			s.classify(h, e.before, e.after)
+		}
 		s.store(h, e.before, e.after)
 		s.moveRetry(d, e)
 		floorLeft = floorLeft || e.after.Ordinal == h.UnsettledFloor+1 && !isUnsettled(e.after)
@@ -76,7 +86,7 @@ func (s *commitmentStore) addRejected(h *head, opening *commitment.Change, entry
 // store replaces a record, or nil, by another.
 func (s *commitmentStore) store(h *head, before, after *commitment.Record) {
 	c := after.Commitment
-	s.out.note(commitmentTable, h.subject, c.Id, after.Ordinal, uint64(commitment.PhaseOf(c)), uint64(c.State), c.Release.GetPosition())
+	s.out.note(commitmentTable, h.subject, c.Id, after.Ordinal, uint64(commitment.PhaseOf(c)), uint64(c.State), c.Release.GetPosition(), after.RetireBefore)
 	s.alarms.move(deadlineKey(before), deadlineKey(after), 0)
 	if before == nil {
 		h.Opened = after.Ordinal
@@ -110,28 +120,39 @@ func (s *commitmentStore) write(name heldName, before, after *commitment.Record)
 func (s *commitmentStore) writeRows(before, after *commitment.Record) []byte {
 	c := after.Commitment
 	id := []byte(c.Id)
-	if before == nil {
-		s.out.put(openedTable.of(c.Subject).number(after.Ordinal), id)
+	if key := listedKey(after); key != listedKey(before) {
+		s.out.put(keyedTable.of(key).text(c.Subject).number(after.Ordinal), id)
 	}
-	if c.IdempotencyKey != before.GetCommitment().GetIdempotencyKey() {
-		s.out.put(keyedTable.of(c.IdempotencyKey).text(c.Subject).number(after.Ordinal), id)
-	}
+	s.out.moveIndex(keyRoom().opened(before), keyRoom().opened(after), id)
 	s.out.moveIndex(keyRoom().unsettled(before), keyRoom().unsettled(after), id)
 	s.out.moveIndex(keyRoom().release(before), keyRoom().release(after), nil)
 	s.out.reindex(doubtKey(before), doubtKey(after), id)
 	s.out.reindex(byDeadlineKey(before), byDeadlineKey(after), id)
-	return s.out.write(keyRoom().commitment(c.Subject, c.Id), after)
+	from, to := keyRoom().record(before), keyRoom().record(after)
+	if to == nil {
+		s.out.reindex(from, nil, nil)
+		return nil
+	}
+	encoded := s.out.encode(after)
+	if string(from) == string(to) {
+		s.out.put(to, encoded)
+	} else {
+		s.out.moveIndex(from, to, encoded)
+	}
+	return encoded
 }
 
-// amend stores a record whose change no index shows, and no journal.
+// amend stores a record whose change is in no journal, which makes it lasting. No index may show that change.
 func (s *commitmentStore) amend(row *commitment.Record) {
 	c := row.Commitment
-	name, written := nameOf(c.Subject, c.Id), row
+	name, written := nameOf(c.Subject, c.Id), &commitment.Record{Commitment: new(tesselv1.Commitment)}
+	commitment.CopyRecord(written, row)
 	held := s.open.get(name)
 	if s.open.drop(held); held != nil && held.unwritten != nil {
 		written = nil
 	}
-	s.out.noteRow(keyRoom().commitment(c.Subject, c.Id), s.out.encode(row))
+	row.RetireBefore = 0
+	s.out.noteRow(keyRoom().record(row), s.out.encode(row))
 	s.write(name, written, row)
 	s.open.trim(s.writeUnwritten)
 }

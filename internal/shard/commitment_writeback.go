@@ -45,9 +45,9 @@ func (s *commitmentStore) refill() {
 			return false
 		}
 		left--
-		subject, ordinal := cutText(key[1:])
-		if encoded, found := s.rows.get(UnsettledKey(key, id)); found {
-			s.open.keepWritten(nameOf(subject, string(id)), decodeNumber(ordinal), encoded)
+		subject, _ := cutText(key[1:])
+		if row := s.find(subject, string(id)); row != nil {
+			s.open.keepWritten(nameOf(subject, string(id)), row.Ordinal, s.out.encode(row))
 		}
 		return true
 	})

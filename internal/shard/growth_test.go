@@ -18,9 +18,9 @@ func TestLiveStateDoesNotGrowWithSettledCommitments(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA))
 	for i := range commitments {
-		id := fmt.Sprint("c", i)
+		id := r.newID(job, fmt.Sprint("c", i))
 		r.ok(r.change(job, plain(id), st.Release(id)))
-		r.ok(r.change(job, st.Settle(id, fulfilled, tesselv1.Basis_REPORT)))
+		r.ok(r.change(job, st.Settle(id, []tesselv1.CommitmentState{fulfilled, cancelled}[i%2], tesselv1.Basis_REPORT)))
 	}
 	for range 30 {
 		r.clock += uint64((24 * time.Hour).Milliseconds())

@@ -34,13 +34,14 @@ const (
 
 	rejectedTable table = 'j' // subject, epoch, position, start of the hash → RejectedStep
 
-	commitmentTable table = 'c' // subject, id → CommitmentRow
-	openedTable     table = 'o' // subject, ordinal → id
+	commitmentTable table = 'c' // subject, id → CommitmentRow, if it is lasting
+	transientTable  table = '_' // subject, id → CommitmentRow, while it is transient and open
+	openedTable     table = 'o' // subject, ordinal → id, if it is lasting; and with a zero byte, a signpost → the position that opens the next ordinal
 	unsettledTable  table = 'u' // subject, ordinal → id
 
 	doubtTable    table = 'b' // subject, ordinal → id
 	deadlineTable table = 'e' // deadline, subject, ordinal → id
-	keyedTable    table = 'K' // idempotency key, subject, ordinal → id
+	keyedTable    table = 'K' // idempotency key, subject, ordinal → id; and no key, a subject's tag, that subject →
 
 	inboxTable   table = 'i' // subject, sequence → InboxItem
 	waitingTable table = 'w' // subject, what an item is about → sequence
@@ -83,7 +84,7 @@ const (
 // Scanned reports whether every scan comes upon a key. Other rows are seldom put in order, so a scan that goes beyond their table may miss them.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
-	case clockTable, trailTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, waitingTable, senderTable, marksTable, cutsTable, callerTable, parkedCountTable, requestTable:
+	case clockTable, trailTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, transientTable, waitingTable, senderTable, marksTable, cutsTable, callerTable, parkedCountTable, requestTable:
 		return false
 	default:
 		return true

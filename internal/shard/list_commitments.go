@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"encoding/base64"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 // listCommitments takes a key in full, and knows of overdue only as due_before.
@@ -19,43 +19,164 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 			return Refused(refused)
 		}
 	}
-	index := narrowestIndex(q)
-	from := index.resume(q.GetPageToken())
+	// A filter may match little, so what is read is bounded too.
+	l := commitmentPager{view: v, q: q, index: narrowestIndex(q), room: pageOf(q.GetLimit()), effort: page{items: limits.PageItems, bytes: 16 * limits.PageBytes}}
+	from, at := l.index.resume(q.GetPageToken())
 	if from == nil {
 		return Refused(invalid("the page token is not from this list"))
 	}
-	list, room := new(tesselv1.CommitmentPage), pageOf(q.GetLimit())
-	// A filter may match little, so the rows that are read are bounded too.
-	effort := page{items: limits.PageItems, bytes: 16 * limits.PageBytes}
-	var h *head
-	headOf := func(subject string) *head {
-		if h == nil || h.subject != subject {
-			h = v.head(subject)
-		}
-		return h
+	if at.position != 0 {
+		owner, ordinal := cutText(from[1:])
+		l.h, l.next, l.at = v.head(owner), decodeNumber(ordinal), at
 	}
-	v.commitments.list(index, from, func(key []byte, row *commitment.Record) bool {
-		subject := row.Commitment.Subject
-		if c, first := commitment.Shown(row), !effort.used; effort.fits(c.SizeVT()) {
-			wanted := passes(c, q)
-			var unread *SealedError
-			if wanted && q.GetOpenedBefore() != nil {
-				unread = stopsAtSealed(func() { wanted = v.openedAt(headOf(subject), row, &effort).Before(q.OpenedBefore.AsTime()) })
-			}
-			if unread != nil && first {
-				must(unread) // A later one only ends the page, which keeps the work so far.
-			}
-			if wanted && !c.State.Settled() {
-				c = v.explained(headOf(subject), c)
-			}
-			if unread == nil && (!wanted || gather(&room, &list.Commitments, c)) {
-				return true
-			}
+	v.scan(from, l.index.to, l.visit)
+	if l.token == "" && l.endSubject() && !l.effort.used && q.GetPageToken() == "" {
+		l.addByOrigin()
+	}
+	return &pb.Answer{Answer: &pb.Answer_Commitments{Commitments: &tesselv1.CommitmentPage{Commitments: l.found, NextPageToken: l.token}}}
+}
+
+// commitmentPager fills one page. Those of its methods that return false have ended it, and set token.
+type commitmentPager struct {
+	*view
+	q            *tesselv1.ListCommitmentsRequest
+	index        commitmentIndex
+	room, effort page
+	found        []*tesselv1.Commitment
+	token        string
+
+	// h is the subject that it has come to. In openedTable, next is that one's next ordinal, and each that the table skips is of a
+	// transient commitment. Those are opened from at onwards, which is zero if none is wanted.
+	h    *head
+	next uint64
+	at   changeAt
+}
+
+func (l *commitmentPager) visit(key, value []byte) bool {
+	owner, rest := cutText(key[l.index.subjectAt:])
+	if l.h == nil || l.h.subject != owner {
+		if !l.endSubject() {
+			return false
 		}
-		list.NextPageToken = base64.RawURLEncoding.EncodeToString(key[1:])
+		l.h, l.at = l.head(owner), changeAt{}
+	}
+	ordinal, tag := cutNumber(rest)
+	if len(tag) > 0 {
+		return l.addTransient(ordinal) && l.follow(ordinal+1, decodeNumber(value))
+	}
+	if !l.addTransient(ordinal-1) || !l.addNamed(key, string(value)) {
+		return false
+	}
+	l.next = ordinal + 1
+	return true
+}
+
+func (l *commitmentPager) endSubject() bool { return l.h == nil || l.addTransient(l.h.Opened) }
+
+func (l *commitmentPager) nextKey() rowKey { return openedTable.of(l.h.subject).number(l.next) }
+
+func (l *commitmentPager) endBefore(key rowKey) bool {
+	l.token = pageToken(key, l.at)
+	return false
+}
+
+// stopAt fails if the page has got nowhere. Otherwise it only ends the page, which keeps the work so far.
+func (l *commitmentPager) stopAt(key rowKey, unread *SealedError, progressed bool) bool {
+	if !progressed {
+		must(unread)
+	}
+	return l.endBefore(key)
+}
+
+// follow takes a signpost.
+func (l *commitmentPager) follow(ordinal, position uint64) bool {
+	if l.next, l.at = ordinal, (changeAt{}); l.wants(tesselv1.CommitmentState_FULFILLED) || l.wants(tesselv1.CommitmentState_OPEN) && l.h.UnsettledItems > 0 {
+		l.at.position = position
+	}
+	return l.effort.fits(0) || l.endBefore(l.nextKey())
+}
+
+// wants reports whether the filters may pass one of the subject's transient commitments in some state.
+func (l *commitmentPager) wants(state tesselv1.CommitmentState) bool {
+	return passes(&tesselv1.Commitment{Subject: l.h.subject, State: state, Promise: &tesselv1.Promise{Action: l.q.GetAction()}}, l.q)
+}
+
+// addTransient lists the commitments from next through an ordinal, none of which is lasting.
+func (l *commitmentPager) addTransient(through uint64) bool {
+	for l.at.position != 0 && l.next <= through {
+		from := l.at
+		f := folder{view: l.view, of: l.h, next: from, last: from.position + signpostEntries, left: int(min(through-l.next, limits.PageItems)) + 1}
+		unread := f.fold()
+		for _, one := range f.found {
+			if l.at = one.opening; !l.add(l.nextKey(), one.record) {
+				return false
+			}
+			l.next++
+		}
+		if l.at, l.effort.bytes = f.next, l.effort.bytes-f.bytesRead; unread != nil {
+			return l.stopAt(l.nextKey(), unread, l.effort.used || l.at != from)
+		}
+		if len(f.found) == 0 {
+			l.at = changeAt{} // The token was of another history.
+		}
+	}
+	return true
+}
+
+// addNamed lists a commitment that has a row in the index. Only under a chosen key can it have retired.
+func (l *commitmentPager) addNamed(key rowKey, id string) bool {
+	if l.q.GetKey() == "" {
+		return l.add(key, l.commitments.named(l.h.subject, id))
+	}
+	var row *commitment.Record
+	if unread := stopsAtSealed(func() { row = l.lookUp(id) }); unread != nil {
+		return l.stopAt(key, unread, l.effort.used)
+	}
+	return row == nil || l.add(key, row)
+}
+
+// lookUp reads the journal only if what has retired is wanted.
+func (l *commitmentPager) lookUp(id string) *commitment.Record {
+	if l.wants(tesselv1.CommitmentState_FULFILLED) {
+		return l.lookUpCommitment(l.h, id)
+	}
+	return l.commitments.find(l.h.subject, id)
+}
+
+// addByOrigin finds the transient commitment whose id is in the key, if one was asked for.
+func (l *commitmentPager) addByOrigin() {
+	id := subject.CommitmentIn(l.q.GetKey())
+	origin := commitment.OriginOf(id)
+	if origin.Position == 0 {
+		return
+	}
+	l.scanUnder(taggedKey(origin.Tag), func(owner, _ []byte) bool {
+		if l.q.Subject != "" && l.q.Subject != string(owner) {
+			return true
+		}
+		l.h = l.head(string(owner))
+		row := l.lookUp(id)
+		if row == nil || row.Commitment.Promise.GetKey() != "" {
+			return true
+		}
+		l.add(nil, row) // The first always fits.
 		return false
 	})
-	return &pb.Answer{Answer: &pb.Answer_Commitments{Commitments: list}}
+}
+
+// add lists a commitment, if it passes the filters.
+func (l *commitmentPager) add(key rowKey, row *commitment.Record) bool {
+	c, progressed := commitment.Shown(row), l.effort.used
+	if !l.effort.fits(c.SizeVT()) {
+		return l.endBefore(key)
+	}
+	wanted := passes(c, l.q)
+	if before := l.q.GetOpenedBefore(); wanted && before != nil {
+		if unread := stopsAtSealed(func() { wanted = l.openedAt(l.h, row, &l.effort).Before(before.AsTime()) }); unread != nil {
+			return l.stopAt(key, unread, progressed)
+		}
+	}
+	return !wanted || gather(&l.room, &l.found, l.explained(l.h, c)) || l.endBefore(key)
 }
 
 // openedAt returns the time of the entry that opened a commitment. For an older row it reads that entry, and counts it against a listing's effort.

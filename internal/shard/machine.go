@@ -123,7 +123,7 @@ func (m *Machine) assemble(v *view) {
 	m.alarms = alarmIndex{rows, dueBound{unixMS: earliest, loose: true}}
 	m.retries = retryIndex{rowStore: rows, clock: &v.clock}
 	m.keys = keyRegistry{rows, &m.applying}
-	m.commitments = commitmentStore{v.commitments, &m.rowWriter, &m.applying, &m.alarms, &m.retries, unsettledTable.key()}
+	m.commitments = commitmentStore{v.commitments, &m.rowWriter, &m.applying, &m.alarms, &m.retries, &v.history, unsettledTable.key()}
 	m.deferrers = append(m.deferrers, &m.commitments)
 	c := &m.common
 	m.inboxes = inboxStore{common: c}

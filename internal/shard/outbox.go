@@ -255,7 +255,7 @@ func (ob *outboxStore) delivered(d *pb.Delivered) *tesselv1.Refusal {
 		ob.noteUnkept(q, taken, site)
 	}
 	for _, verdict := range verdicts {
-		if ob.commitments.owes(q.from, verdict.Commitment) {
+		if ob.commitments.owes(h, verdict.Commitment) {
 			ob.inboxes.enqueue(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Verdict{Verdict: verdict}})
 		}
 	}

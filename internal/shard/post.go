@@ -33,7 +33,12 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	}
 	h, row := m.head(p.Subject), m.commitments.find(p.Subject, id)
 	if row == nil {
-		return refuse(noCommitment(p.Subject, id))
+		switch row = m.commitments.standIn(h, id); {
+		case row == nil:
+			return refuse(noCommitment(p.Subject, id))
+		case p.Item.GetReport() != nil:
+			return nil
+		}
 	}
 	var news bool
 	switch item := p.Item.Item.(type) {
@@ -49,6 +54,10 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 		news, refused = commitment.JudgeWish(row.Commitment)
 	}
 	if news {
+		// The item may still be waiting after the settlement.
+		if p.Item.Needs() != "" && isTransient(row) {
+			m.commitments.amend(row)
+		}
 		m.inboxes.enqueueOnce(h, p.Item)
 		m.save(h)
 	}

@@ -187,7 +187,7 @@ func (v *view) getOutcome(h *head, q *tesselv1.GetOutcomeRequest) *pb.Answer {
 }
 
 func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answer {
-	row := v.commitments.find(h.subject, q.Id)
+	row := v.lookUpCommitment(h, q.Id)
 	if row == nil {
 		return Refused(noCommitment(h.subject, q.Id))
 	}

@@ -47,6 +47,7 @@ var deferredTables = [256]owner{
 	requestTable: keyEndsWithLane,
 
 	commitmentTable: keyStartsWithSubject,
+	transientTable:  keyStartsWithSubject,
 	openedTable:     keyStartsWithSubject,
 	unsettledTable:  keyStartsWithSubject,
 	doubtTable:      keyStartsWithSubject,

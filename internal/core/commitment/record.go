@@ -29,7 +29,7 @@ func Copy(c *tesselv1.Commitment) *tesselv1.Commitment {
 // CopyRecord is Copy for a record, into memory that has room for a commitment.
 func CopyRecord(to, r *Record) {
 	to.Ordinal, to.Orphaned, to.RetryUnixMs = r.Ordinal, r.Orphaned, r.RetryUnixMs
-	to.PassedRelease, to.OpenedUnixNs = r.PassedRelease, r.OpenedUnixNs
+	to.PassedRelease, to.OpenedUnixNs, to.RetireBefore = r.PassedRelease, r.OpenedUnixNs, r.RetireBefore
 	copyTo(to.Commitment, r.Commitment)
 }
 

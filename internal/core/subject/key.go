@@ -35,3 +35,12 @@ func FullKey(site, key string) string {
 	}
 	return site + chosenKeyMark + key
 }
+
+// CommitmentIn returns the id in a commitment's first key, if the runtime made that, and otherwise "".
+func CommitmentIn(key string) string {
+	site, _, _ := strings.Cut(key, "/")
+	if id, own := strings.CutPrefix(key, site+ownKeyMark); own {
+		return id
+	}
+	return ""
+}

@@ -103,7 +103,7 @@ func (d *Draft) CountCalls(calls *Calls) { d.calls = calls }
 // Start begins the view's next step.
 func (d *Draft) Start(view *View, host Host, now time.Time) {
 	if d.newID == nil {
-		d.newID, d.room = func() string { return d.host.NewID(d.step.Entry.Run) }, make([]byte, usualEntryBytes)
+		d.newID, d.room = d.makeID, make([]byte, usualEntryBytes)
 	}
 	d.making = making{}
 	d.view, d.host, d.now = view, host, now
@@ -115,6 +115,14 @@ func (d *Draft) Start(view *View, host Host, now time.Time) {
 	if view.begins != nil {
 		entry.Begin = &tesselv1.Begin{Host: host.Self(), Takeover: view.begins.Takeover}
 	}
+}
+
+func (d *Draft) makeID() string {
+	id := d.host.NewID(d.step.Entry.Run)
+	if d.host.Format() < commitment.HasOrigins {
+		return id
+	}
+	return commitment.WithOrigin(id, d.view.subject, d.step.Entry.Position)
 }
 
 // Step is the step that was last started.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -82,7 +83,7 @@ func (w *World) honestStep(subject string, image *pb.Image) *pb.Command {
 		w.advance(subject, entry, pick(w, image.Commitments...))
 	default:
 		entry.Request = &tesselv1.Handled{Id: &tesselv1.RequestID{Name: w.fresh("request")}}
-		w.decide(entry)
+		w.decide(subject, entry)
 	}
 	return Step(subject, image.Hash, entry)
 }
@@ -91,10 +92,13 @@ func (w *World) soon() *timestamppb.Timestamp {
 	return pick(w, nil, timestamppb.New(time.UnixMilli(int64(w.clock)+w.random.Int64N(3000))))
 }
 
-func (w *World) decide(entry *tesselv1.Entry) {
+func (w *World) decide(subject string, entry *tesselv1.Entry) {
 	entry.Events = []*tesselv1.Event{{Type: "happened", Data: []byte(w.fresh("event"))}}
 	if w.oneIn(2) {
 		id, key := w.fresh("c"), pick(w, "", "", fmt.Sprint("key", w.names/40))
+		if w.names%4 != 0 { // The rest are as from a host of version 4.
+			id = commitment.WithOrigin(id, subject, entry.Position)
+		}
 		entry.Commitments = []*Change{Open(id, &tesselv1.Promise{Action: "act", Key: key, Deadline: w.soon()})}
 		if key == "" && w.oneIn(2) {
 			entry.Commitments = append(entry.Commitments, Release(id))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -119,7 +120,7 @@ func (l *load) batch(shard int, work string, next func() int) *pb.Batch {
 			l.entry.Events[0].Data = l.vehicles[subject*benchShards+shard].state(l.entry.Events[0].Data[:0], l.random)
 			l.entry.Time = timestamppb.Now()
 		case "commitments":
-			id := "9e3779b97f4a7c15-" + strconv.FormatUint(l.steps, 10)
+			id := commitment.WithOrigin("9e3779b97f4a7c15-"+strconv.FormatUint(l.steps, 10), benchSubject(shard, subject), l.tip(shard, subject).position+1)
 			l.opens[0].Id, l.opens[1].Id, changes = id, id, l.opens
 			l.owed[shard] = append(l.owed[shard], benchOwed{subject, id})
 		case "keys":

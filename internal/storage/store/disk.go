@@ -147,17 +147,12 @@ func (d *disk) Get(key []byte) ([]byte, bool, error) {
 		}
 		return h.row, len(h.row) > 0, nil
 	}
-	if small := d.small.whole[key[0]]; small != nil {
+	if small := d.small[key[0]]; small != nil {
 		value, found := small.get(key)
 		return value, found, nil
 	}
 	if name := shard.GroupOf(key); name != nil {
 		group := d.runs.Group(string(name))
-		if group.NewestMayHave(key) {
-			if value, found := d.small.open.get(key); found {
-				return value, true, nil
-			}
-		}
 		switch row, err := d.finder.Find(d, group, key); {
 		case row != nil:
 			return bytes.Clone(row.Value), !row.Deleted, nil

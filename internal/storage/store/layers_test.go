@@ -178,11 +178,8 @@ func TestACommitmentThatIsOpenAtACheckpointIsStillReadFromMemory(t *testing.T) {
 	r, w := open(t, vfs.NewMem()), newWriter(job)
 	state := func(id string) (tesselv1.CommitmentState, bool) {
 		require.NoError(t, r.Flush())
-		d := r.store.diskOf(r.state.Load())
-		value, _, err := d.Get([]byte("c" + job + "\x00" + id))
-		row := new(pb.CommitmentRow)
-		require.NoError(t, errors.Join(err, d.close(), row.UnmarshalVT(value)))
-		return row.Commitment.GetState(), d.points == nil
+		q := &pb.Query{Query: &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: job, Id: id}}}
+		return r.Query(q).GetCommitment().GetState(), recall(r.Shard, func(m *shard.Machine) *pb.Answer { return m.CachedQuery(q) }).GetCommitment() != nil
 	}
 	for _, id := range []string{"b", "c", "a"} {
 		r.Do(st.Batch(0, 0, w.write(&tesselv1.Entry{Commitments: []*st.Change{st.Open(id, new(tesselv1.Promise)), st.Release(id)}})), false)

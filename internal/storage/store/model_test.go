@@ -44,9 +44,6 @@ func (m *model) write(table *memtable.Table) {
 	key := m.key()
 	_, found := m.rows[string(key)]
 	value := bytes.Repeat([]byte{byte(m.random.Uint32())}, m.random.IntN(3)*m.random.IntN(400))
-	if key[0] == shard.UnsettledTable {
-		value = fmt.Append(nil, m.random.IntN(30))
-	}
 	switch n := m.random.IntN(1000); {
 	case n == 0:
 		m.generation++

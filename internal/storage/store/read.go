@@ -143,9 +143,9 @@ func (s *Shard) queryInTime(ctx context.Context, q *pb.Query) (*pb.Answer, error
 		ctx = Near
 	case q.GetDescribe() != nil:
 		return within(describeTime)
-	case q.GetCommitments().GetOpenedBefore() != nil:
+	case q.GetCommitments() != nil:
 		return within(listTime)
-	case q.GetJournal() != nil && q.Reader && q.WaitMs == 0:
+	case q.GetJournal() != nil && q.Reader && q.WaitMs == 0, q.GetCommitment() != nil:
 		return within(journalTime)
 	case q.GetRecall() != nil:
 		return within(recallTime)

@@ -11,21 +11,12 @@ import (
 	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
 )
 
-const (
-	// smallTableBytes bounds a table that is kept in memory too.
-	smallTableBytes = 32 << 10
-	// openFactor is how many times as much the copies of open commitments may take.
-	openFactor = 8
-)
+// smallTableBytes bounds a table that is kept in memory too.
+const smallTableBytes = 32 << 10
 
-// smallTables has copies of some of a shard's rows on disk. It never changes.
-type smallTables struct {
-	// whole has each table that is small, by its letter. Those are mostly queues, which are
-	// read for every item and would each time cost a search of Pebble for rows that are not there.
-	whole map[byte]*smallTable
-	// open has commitments that the last checkpoint wrote unsettled. Most are about to be settled.
-	open smallTable
-}
+// smallTables has a copy of each of a shard's tables on disk that is small, by its letter. It never changes. Those are mostly
+// queues, which are read for every item and would each time cost a search of Pebble for rows that are not there.
+type smallTables map[byte]*smallTable
 
 // smallTable has each row's key and then its value in one stretch of bytes.
 type smallTable struct {
@@ -42,8 +33,8 @@ func mayBeSmall(letter byte) bool {
 
 // reread returns the copies with some tables read again. Those that take over most bytes are nil.
 func (s smallTables) reread(from shard.RowReader, letters []byte, most int) (smallTables, error) {
-	next := smallTables{whole: make(map[byte]*smallTable, len(s.whole))}
-	maps.Copy(next.whole, s.whole)
+	next := make(smallTables, len(s))
+	maps.Copy(next, s)
 	for _, letter := range letters {
 		t := new(smallTable)
 		if err := from.Scan([]byte{letter}, []byte{letter + 1}, func(key, value []byte) bool {
@@ -54,9 +45,9 @@ func (s smallTables) reread(from shard.RowReader, letters []byte, most int) (sma
 			t.add(key, value)
 			return true
 		}); err != nil {
-			return smallTables{}, err
+			return nil, err
 		}
-		next.whole[letter] = t
+		next[letter] = t
 	}
 	return next, nil
 }
@@ -76,37 +67,12 @@ func (d *disk) loadSmall() (smallTables, error) {
 func (w *saver) small(view memtable.View) (smallTables, error) {
 	var letters []byte
 	for letter, growth := range w.growth {
-		if mayBeSmall(letter) && (w.old.small.whole[letter] != nil || growth < 0) {
+		if mayBeSmall(letter) && (w.old.small[letter] != nil || growth < 0) {
 			letters = append(letters, letter)
 		}
 	}
 	slices.Sort(letters)
-	rows, most := view.Over(w.old), w.old.store.bounds.smallTable
-	next, err := w.old.small.reread(rows, letters, most)
-	if err == nil {
-		next.open, err = copyOpen(view.Table, rows, openFactor*most)
-	}
-	return next, err
-}
-
-// copyOpen copies up to most bytes of the commitments that were opened in a table and are unsettled.
-func copyOpen(table *memtable.Table, rows shard.RowReader, most int) (open smallTable, _ error) {
-	for listed := range table.Rows(shard.UnsettledTable) {
-		if listed.Deleted {
-			continue
-		}
-		key := shard.UnsettledKey(listed.Key, listed.Value)
-		value, found, err := rows.Get(key)
-		if err != nil {
-			return smallTable{}, err
-		}
-		if !found || len(open.bytes)+len(key)+len(value) > most {
-			break
-		}
-		open.add(key, value)
-	}
-	slices.SortFunc(open.rows, func(a, b smallRow) int { return bytes.Compare(open.key(a), open.key(b)) })
-	return open, nil
+	return w.old.small.reread(view.Over(w.old), letters, w.old.store.bounds.smallTable)
 }
 
 // holding returns the copy of the table that has all rows from one key up to another, or nil.
@@ -114,7 +80,7 @@ func (s smallTables) holding(from, to []byte) *smallTable {
 	if len(from) == 0 || bytes.Compare(to, []byte{from[0] + 1}) > 0 {
 		return nil
 	}
-	return s.whole[from[0]]
+	return s[from[0]]
 }
 
 func (t *smallTable) add(key, value []byte) {

@@ -26,11 +26,6 @@ func (g *Group) expect(hash uint64) {
 	}
 }
 
-// NewestMayHave is false for nearly all keys that the group's newest run lacks.
-func (g *Group) NewestMayHave(key []byte) bool {
-	return len(g.runs) > 0 && g.runs[len(g.runs)-1].filter.mayHave(hashOf(key))
-}
-
 // Finder looks rows up. Its zero value is ready.
 type Finder struct {
 	key   []byte

@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+)
+
+// A commitment whose id has its origin is transient: it has rows only while it is open. If a report then fulfils it,
+// it retires, and readers fold it from the journal. Anything else makes it lasting, with the rows that earlier formats give to all.
+//
+// Nothing can change a retired commitment, and no inbox item needs one. So applying never reads it, and nor does a takeover.
+
+// These bound what a reader goes through from an opening to its settlement, since each segment may be a trip to the archive.
+const (
+	retireEntries  = 1024
+	retireSegments = 4
+	// fewEntries may lie in any number of segments.
+	fewEntries = 8
+)
+
+// signpostEntries is how far an opening may lie beyond the signpost that leads a listing to it.
+const signpostEntries = 256
+
+func isTransient(row *commitment.Record) bool { return row.GetRetireBefore() != 0 }
+
+// signpostKey sorts just before the row of an ordinal.
+func signpostKey(subject string, ordinal uint64) rowKey {
+	return openedTable.of(subject).number(ordinal - 1).tag(0)
+}
+
+// taggedKey begins with an empty idempotency key, which no commitment has.
+func taggedKey(tag commitment.SubjectTag) rowKey { return append(keyedTable.of(""), tag[:]...) }
+
+// classify decides whether the record that a step leaves is transient.
+func (s *commitmentStore) classify(h *head, before, after *commitment.Record) {
+	c := after.Commitment
+	if before == nil {
+		s.signpost(h, after.Ordinal)
+		if commitment.OriginIn(h.subject, c.Id) == h.position {
+			after.RetireBefore = s.history.segments + retireSegments
+		}
+	}
+	// A step can mark an echo without its entry saying so.
+	troubled := commitment.InDoubt.Has(c) || c.Doubt != "" || c.FreshKeys > 0 || c.HandlerFailures > 0 || c.Reopened
+	if troubled || c.State.Settled() && !s.mayRetire(after, h.position) {
+		after.RetireBefore = 0
+	}
+}
+
+func (s *commitmentStore) mayRetire(row *commitment.Record, settledAt uint64) bool {
+	c := row.Commitment
+	entries := settledAt - c.OpenedAt
+	return c.State == tesselv1.CommitmentState_FULFILLED && c.Settlement.Basis == tesselv1.Basis_REPORT &&
+		(entries <= fewEntries || entries <= retireEntries && s.history.segments < row.RetireBefore)
+}
+
+// signpost lets listings and searches find the commitment that is being opened.
+func (s *commitmentStore) signpost(h *head, ordinal uint64) {
+	if h.Signpost == 0 {
+		s.out.put(taggedKey(commitment.TagOf(h.subject)).last(h.subject), nil)
+	}
+	if h.Signpost == 0 || h.position >= h.Signpost+signpostEntries {
+		h.Signpost = h.position
+		s.out.put(signpostKey(h.subject, ordinal), encodeNumber(h.position))
+	}
+}
+
+// retires is false in a mirror, which has no journal.
+func (s *commitmentStore) retires() bool { return s.follows(fulfilledCommitmentsRetire) && !s.mirrors }
+
+// standIn returns what is known of a commitment that has no row, if it may have retired. It may also never have existed.
+// Either way a command about it changes nothing, so only the words of a refusal could be the better for reading the journal.
+func (s *commitmentStore) standIn(h *head, id string) *commitment.Record {
+	if !s.retires() || !h.hasReached(id) {
+		return nil
+	}
+	ending := &tesselv1.Settlement{State: tesselv1.CommitmentState_FULFILLED, Basis: tesselv1.Basis_REPORT}
+	return &commitment.Record{Commitment: &tesselv1.Commitment{Subject: h.subject, Id: id, State: ending.State, Settlement: ending}}
+}
+
+// hasReached reports whether the origin of an id is an entry in the subject's journal.
+func (h *head) hasReached(id string) bool {
+	at := commitment.OriginIn(h.subject, id)
+	return at != 0 && at <= h.position
+}
