@@ -79,12 +79,7 @@ type encodable interface {
 // scratchBytes is the size up to which a row is encoded without allocating.
 const scratchBytes = 4 << 10
 
-// write returns what it wrote, as encode does.
-func (w *rowWriter) write(key rowKey, row encodable) []byte {
-	encoded := w.encode(row)
-	w.out.Put(w.lendKey(key), encoded)
-	return encoded
-}
+func (w *rowWriter) write(key rowKey, row encodable) { w.out.Put(w.lendKey(key), w.encode(row)) }
 
 // encode returns bytes that are good until it is next called.
 func (w *rowWriter) encode(row encodable) []byte {

@@ -55,10 +55,12 @@ type SubjectRow struct {
 	UnsettledFloor uint64 `protobuf:"varint,13,opt,name=unsettled_floor,json=unsettledFloor,proto3" json:"unsettled_floor,omitempty"`
 	UnsettledItems int64  `protobuf:"varint,14,opt,name=unsettled_items,json=unsettledItems,proto3" json:"unsettled_items,omitempty"`
 	UnsettledBytes int64  `protobuf:"varint,15,opt,name=unsettled_bytes,json=unsettledBytes,proto3" json:"unsettled_bytes,omitempty"`
-	TimerItems     int64  `protobuf:"varint,16,opt,name=timer_items,json=timerItems,proto3" json:"timer_items,omitempty"`
-	TimerBytes     int64  `protobuf:"varint,17,opt,name=timer_bytes,json=timerBytes,proto3" json:"timer_bytes,omitempty"`
-	OutboxItems    int64  `protobuf:"varint,18,opt,name=outbox_items,json=outboxItems,proto3" json:"outbox_items,omitempty"`
-	OutboxBytes    int64  `protobuf:"varint,19,opt,name=outbox_bytes,json=outboxBytes,proto3" json:"outbox_bytes,omitempty"`
+	// The position in its last signpost, which leads a listing to the entries that open commitments.
+	Signpost    uint64 `protobuf:"varint,26,opt,name=signpost,proto3" json:"signpost,omitempty"`
+	TimerItems  int64  `protobuf:"varint,16,opt,name=timer_items,json=timerItems,proto3" json:"timer_items,omitempty"`
+	TimerBytes  int64  `protobuf:"varint,17,opt,name=timer_bytes,json=timerBytes,proto3" json:"timer_bytes,omitempty"`
+	OutboxItems int64  `protobuf:"varint,18,opt,name=outbox_items,json=outboxItems,proto3" json:"outbox_items,omitempty"`
+	OutboxBytes int64  `protobuf:"varint,19,opt,name=outbox_bytes,json=outboxBytes,proto3" json:"outbox_bytes,omitempty"`
 	// While there is no pin: the last one that there was.
 	LastPin string `protobuf:"bytes,24,opt,name=last_pin,json=lastPin,proto3" json:"last_pin,omitempty"`
 	// It was left vacant for the host that it is pinned to. That counts as work pending, so a lost wake is repeated.
@@ -240,6 +242,13 @@ func (x *SubjectRow) GetUnsettledItems() int64 {
 func (x *SubjectRow) GetUnsettledBytes() int64 {
 	if x != nil {
 		return x.UnsettledBytes
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetSignpost() uint64 {
+	if x != nil {
+		return x.Signpost
 	}
 	return 0
 }
@@ -801,7 +810,10 @@ type CommitmentRow struct {
 	// The position of a saved release that its tractor has gone on from, in a step that was rejected.
 	PassedRelease uint64 `protobuf:"varint,200,opt,name=passed_release,json=passedRelease,proto3" json:"passed_release,omitempty"`
 	// The time of the entry that opened it. Rows from before format 4 have none.
-	OpenedUnixNs  int64 `protobuf:"varint,240,opt,name=opened_unix_ns,json=openedUnixNs,proto3" json:"opened_unix_ns,omitempty"`
+	OpenedUnixNs int64 `protobuf:"varint,240,opt,name=opened_unix_ns,json=openedUnixNs,proto3" json:"opened_unix_ns,omitempty"`
+	// Set while the journal alone gives this record, so that it may leave no row once it is fulfilled.
+	// After the shard has this many segments, it may do so only within a few entries of its opening.
+	RetireBefore  uint64 `protobuf:"varint,5,opt,name=retire_before,json=retireBefore,proto3" json:"retire_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,6 +886,13 @@ func (x *CommitmentRow) GetPassedRelease() uint64 {
 func (x *CommitmentRow) GetOpenedUnixNs() int64 {
 	if x != nil {
 		return x.OpenedUnixNs
+	}
+	return 0
+}
+
+func (x *CommitmentRow) GetRetireBefore() uint64 {
+	if x != nil {
+		return x.RetireBefore
 	}
 	return 0
 }
@@ -1183,7 +1202,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xa0\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xc2\n" +
 	"\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
@@ -1209,7 +1228,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\x06opened\x18\f \x01(\x04R\x06opened\x12'\n" +
 	"\x0funsettled_floor\x18\r \x01(\x04R\x0eunsettledFloor\x12'\n" +
 	"\x0funsettled_items\x18\x0e \x01(\x03R\x0eunsettledItems\x12'\n" +
-	"\x0funsettled_bytes\x18\x0f \x01(\x03R\x0eunsettledBytes\x12\x1f\n" +
+	"\x0funsettled_bytes\x18\x0f \x01(\x03R\x0eunsettledBytes\x12 \n" +
+	"\bsignpost\x18\x1a \x01(\x04B\x04\xf8\xf3(\x05R\bsignpost\x12\x1f\n" +
 	"\vtimer_items\x18\x10 \x01(\x03R\n" +
 	"timerItems\x12\x1f\n" +
 	"\vtimer_bytes\x18\x11 \x01(\x03R\n" +
@@ -1269,7 +1289,7 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	" \x01(\x04R\x0fextendedUntilMs\x12\x18\n" +
 	"\ayielded\x18n \x01(\bR\ayielded\x12\x1d\n" +
 	"\n" +
-	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xef\x01\n" +
+	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\x9a\x02\n" +
 	"\rCommitmentRow\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
@@ -1278,7 +1298,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\borphaned\x18\x03 \x01(\tR\borphaned\x12\"\n" +
 	"\rretry_unix_ms\x18\x04 \x01(\x03R\vretryUnixMs\x12&\n" +
 	"\x0epassed_release\x18\xc8\x01 \x01(\x04R\rpassedRelease\x12%\n" +
-	"\x0eopened_unix_ns\x18\xf0\x01 \x01(\x03R\fopenedUnixNs\"\x94\x01\n" +
+	"\x0eopened_unix_ns\x18\xf0\x01 \x01(\x03R\fopenedUnixNs\x12)\n" +
+	"\rretire_before\x18\x05 \x01(\x04B\x04\xf8\xf3(\x05R\fretireBefore\"\x94\x01\n" +
 	"\n" +
 	"RequestRow\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +

@@ -41,6 +41,7 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 	r.UnsettledFloor = m.UnsettledFloor
 	r.UnsettledItems = m.UnsettledItems
 	r.UnsettledBytes = m.UnsettledBytes
+	r.Signpost = m.Signpost
 	r.TimerItems = m.TimerItems
 	r.TimerBytes = m.TimerBytes
 	r.OutboxItems = m.OutboxItems
@@ -232,6 +233,7 @@ func (m *CommitmentRow) CloneVT() *CommitmentRow {
 	r.RetryUnixMs = m.RetryUnixMs
 	r.PassedRelease = m.PassedRelease
 	r.OpenedUnixNs = m.OpenedUnixNs
+	r.RetireBefore = m.RetireBefore
 	if rhs := m.Commitment; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Commitment }); ok {
 			r.Commitment = vtpb.CloneVT()
@@ -498,6 +500,13 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Signpost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Signpost))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.RejectedSteps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectedSteps))
@@ -1072,6 +1081,11 @@ func (m *CommitmentRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.RetireBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetireBefore))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RetryUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryUnixMs))
 		i--
@@ -1484,6 +1498,9 @@ func (m *SubjectRow) SizeVT() (n int) {
 	if m.RejectedSteps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RejectedSteps))
 	}
+	if m.Signpost != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Signpost))
+	}
 	if m.ParkedItems != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParkedItems))
 	}
@@ -1706,6 +1723,9 @@ func (m *CommitmentRow) SizeVT() (n int) {
 	}
 	if m.RetryUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryUnixMs))
+	}
+	if m.RetireBefore != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetireBefore))
 	}
 	if m.PassedRelease != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedRelease))
@@ -2359,6 +2379,25 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RejectedSteps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signpost", wireType)
+			}
+			m.Signpost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Signpost |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3706,6 +3745,25 @@ func (m *CommitmentRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetireBefore", wireType)
+			}
+			m.RetireBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetireBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassedRelease", wireType)
@@ -4965,6 +5023,25 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RejectedSteps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signpost", wireType)
+			}
+			m.Signpost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Signpost |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6316,6 +6393,25 @@ func (m *CommitmentRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetryUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetireBefore", wireType)
+			}
+			m.RetireBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetireBefore |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -140,7 +140,7 @@ func TestARetryThatWaitsForTheArchiveHoldsUpNoOtherRequest(t *testing.T) {
 	})
 }
 
-func TestCommitmentsAreListedByAgeWithNoArchive(t *testing.T) {
+func TestOnlyRetiredCommitmentsNeedTheArchiveToBeListedByAge(t *testing.T) {
 	onSite(t, limit, func(t *testing.T, s *site) {
 		adjust := s.Adjust
 		s.Adjust = func(cfg *node.Config) {
@@ -150,9 +150,18 @@ func TestCommitmentsAreListedByAgeWithNoArchive(t *testing.T) {
 		s.restart()
 		open := func() {
 			request := nodetest.Append(subject(0), "")
-			request.Data = pb.Encode(&tesselv1.Append{Commitments: []*tesselv1.Call{{Target: "crane"}}})
+			expired := &tesselv1.Call{Target: "crane", LatestStart: timestamppb.New(time.Unix(1, 0))}
+			request.Data = pb.Encode(&tesselv1.Append{Commitments: []*tesselv1.Call{{Target: "crane"}, expired}})
 			_, err := s.client.Send(t.Context(), request)
 			require.NoError(t, err)
+		}
+		list := func(q *tesselv1.ListCommitmentsRequest) (count int, _ error) {
+			for {
+				page, err := s.Direct("s1").ListCommitments(t.Context(), q)
+				if count, q.PageToken = count+len(page.GetCommitments()), page.GetNextPageToken(); q.PageToken == "" {
+					return count, err
+				}
+			}
 		}
 		open()
 		s.write(60)
@@ -161,9 +170,15 @@ func TestCommitmentsAreListedByAgeWithNoArchive(t *testing.T) {
 		time.Sleep(time.Second)
 		open()
 		s.archive.Set(hung)
-		page, err := s.Direct("s1").ListCommitments(t.Context(), &tesselv1.ListCommitmentsRequest{OpenedBefore: between})
+		count, err := list(&tesselv1.ListCommitmentsRequest{OpenedBefore: between, States: []tesselv1.CommitmentState{tesselv1.CommitmentState_CANCELLED}})
 		require.NoError(t, err)
-		require.Len(t, page.Commitments, 1)
+		require.Equal(t, 1, count)
+		_, err = list(&tesselv1.ListCommitmentsRequest{OpenedBefore: between})
+		require.ErrorContains(t, err, "old entries cannot be read now")
+		s.archive.Set(fault.ArchiveFaults{})
+		count, err = list(&tesselv1.ListCommitmentsRequest{OpenedBefore: between})
+		require.NoError(t, err)
+		require.Equal(t, 2, count)
 	})
 }
 
