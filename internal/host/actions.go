@@ -37,6 +37,12 @@ func newHostedKind(hosted kind.Hosted, e *executor.Executor) *hostedKind {
 // Breakers lists the destinations whose calls or checks keep failing or waiting.
 func (h *Host) Breakers() []*tesselv1.Breaker { return h.executor.Troubles() }
 
+// HeldBack reports whether a subject that was woken for a destination would only wait for it.
+func (h *Host) HeldBack(kind, action, destination string) bool {
+	hosted := h.kinds[kind]
+	return hosted != nil && hosted.actions[action] != nil && hosted.actions[action].calls.HeldBack(destination)
+}
+
 // Offer implements executor.Waiter.
 func (a *incarnation) Offer(offer executor.Offer) {
 	a.tell(func() {

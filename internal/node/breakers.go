@@ -159,6 +159,9 @@ func (n *lifetime) explain(commitments ...*tesselv1.Commitment) {
 		if wait.GetCause() == tesselv1.Wait_TRACTOR {
 			blameTarget(c, n.fleet.FailingOn(wait.Host, c.Subject))
 		}
+		if wait.GetCause() == tesselv1.Wait_HOST {
+			n.explainAsleep(c)
+		}
 		if wait.GetCause() != tesselv1.Wait_TURN {
 			continue
 		}
@@ -176,6 +179,15 @@ func (n *lifetime) explain(commitments ...*tesselv1.Commitment) {
 			wait.Reason = fmt.Sprintf("it waits on %s for its next try, after: %s", wait.Host, c.LastFailure)
 		}
 		blameTarget(c, holder.Status.GetBreakers())
+	}
+}
+
+// explainAsleep is for a subject with no host, which its shard's leader does not wake for a destination that is held back.
+func (n *lifetime) explainAsleep(c *tesselv1.Commitment) {
+	view := n.roster.View()
+	c.Wait.Host = view.Leaders[subject.Shard(c.Subject, view.Shards())].Link.Name
+	if blameTarget(c, view.Heard[c.Wait.Host].GetStatus().GetBreakers()); c.Wait.Cause == tesselv1.Wait_HOST {
+		c.Wait.Host = ""
 	}
 }
 

@@ -222,7 +222,7 @@ func TestAFenceTouchesOnlyWhatIsPending(t *testing.T) {
 	r.ok(st.Fence(runA, false))
 	require.Less(t, r.tables.reads+r.tables.writes, 30)
 	require.True(t, r.last.RunEnded)
-	pending, err := shard.Sweep(r.tables, "", 10, true)
+	pending, err := shard.Sweep(r.tables, "", 10)
 	require.NoError(t, err)
 	require.Equal(t, []shard.PendingSubject{{Subject: job}, {Subject: other}}, slices.DeleteFunc(pending, func(p shard.PendingSubject) bool { return p.Holder != nil }))
 	require.Empty(t, r.held(runA, "").Subjects)

@@ -50,12 +50,12 @@ type PendingSubject struct {
 	Subject string
 	// Holder is nil if it is vacant.
 	Holder *tesselv1.Host
-	// HasInbox says that it is held, and that its inbox is not empty.
-	HasInbox bool
+	// Need is zero unless it was asked for.
+	Need
 }
 
-// Sweep is Pending with each subject's holder. It sets HasInbox only if asked, since that costs a read for each.
-func Sweep(tables Reader, after string, limit int, inboxes bool) (found []PendingSubject, err error) {
+// Sweep is Pending with each subject's holder.
+func Sweep(tables Reader, after string, limit int) (found []PendingSubject, err error) {
 	err = guard(func() {
 		v, prefix := viewOf(tables), pendingTable.key()
 		holders := map[uint64]*tesselv1.Host{}
@@ -67,9 +67,6 @@ func Sweep(tables Reader, after string, limit int, inboxes bool) (found []Pendin
 			found = append(found, PendingSubject{Subject: string(key[len(prefix):]), Holder: holders[id]})
 			return len(found) < limit
 		})
-		for i, p := range found {
-			found[i].HasInbox = inboxes && p.Holder != nil && v.subjectRow(p.Subject).InboxItems > 0
-		}
 	})
 	return found, err
 }

@@ -28,11 +28,17 @@ func (f *fences) await(run uint64) bool {
 	if f == nil || !slices.Contains(f.runs, run) {
 		return false
 	}
-	select {
-	case <-f.done:
-	case <-time.After(fenceRecheck):
-	}
+	f.land()
 	return true
+}
+
+func (f *fences) land() {
+	if f != nil {
+		select {
+		case <-f.done:
+		case <-time.After(fenceRecheck):
+		}
+	}
 }
 
 // fenceSilentRuns ends each run whose host has restarted, or is suspect or silent to this

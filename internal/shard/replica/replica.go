@@ -128,7 +128,7 @@ func (r *Replica) lead(ctx context.Context, t *tenure) {
 	duties := syncx.NewGroup()
 	defer duties.Stop()
 	r.takeOver(t)
-	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireAlarms, r.wakePending, r.wakeInboxes, r.carryParcels, r.countStalled, r.compareSlices, r.vouchForReturners, r.raiseRules} {
+	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireAlarms, r.wakePending, r.carryParcels, r.countStalled, r.compareSlices, r.vouchForReturners, r.raiseRules} {
 		duties.Go(func(ctx context.Context) { duty(ctx, t) })
 	}
 	r.Roster.Lead(r.shard, t.term)

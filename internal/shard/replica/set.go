@@ -47,6 +47,8 @@ type Config struct {
 	Map func() *pb.SiteMap
 	// Wake finds a host for a subject that has work pending. It must not block.
 	Wake func(subject string)
+	// HeldBack says that this server's host can call a destination for no more subjects now. It must be quick, and may be nil.
+	HeldBack func(kind, action, destination string) bool
 	// Remind tells a subject's holder that it has unsettled commitments. It must not block.
 	Remind func(subject string, holder *tesselv1.Host)
 	// Enrolment and RunEnded are those of this server's host. They must not block, and may be nil.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -260,9 +261,30 @@ func (s *Shard) Pending(after string, limit int) ([]string, error) {
 	return read(s, func(r shard.Reader) ([]string, error) { return shard.Pending(r, after, limit) })
 }
 
-// Sweep is shard.Sweep.
-func (s *Shard) Sweep(after string, limit int, inboxes bool) ([]shard.PendingSubject, error) {
-	return read(s, func(r shard.Reader) ([]shard.PendingSubject, error) { return shard.Sweep(r, after, limit, inboxes) })
+// Sweep is shard.Sweep, with the needs of the vacant subjects, and if asked those of the rest.
+func (s *Shard) Sweep(after string, limit int, allNeeds bool) ([]shard.PendingSubject, error) {
+	page, err := read(s, func(r shard.Reader) ([]shard.PendingSubject, error) { return shard.Sweep(r, after, limit) })
+	var uncached []*shard.PendingSubject
+	const needsAtOnce = 128 // No step is applied meanwhile.
+	for some := range slices.Chunk(page, needsAtOnce) {
+		recall(s, func(m *shard.Machine) *shard.Need {
+			for i, p := range some {
+				if p.Holder != nil && !allNeeds {
+					continue
+				}
+				if need := m.CachedNeed(p.Subject); need != nil {
+					some[i].Need = *need
+				} else {
+					uncached = append(uncached, &some[i])
+				}
+			}
+			return nil
+		})
+	}
+	if err != nil || len(uncached) == 0 {
+		return page, err
+	}
+	return read(s, func(r shard.Reader) ([]shard.PendingSubject, error) { return page, shard.ReadNeeds(r, uncached) })
 }
 
 // AwaitedTractors is shard.AwaitedTractors.
