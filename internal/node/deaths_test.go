@@ -114,7 +114,8 @@ func TestKillsThatFallOutsideTheHandlersSetNoSubjectAside(t *testing.T) {
 					}
 				}
 				if inHandler > 0 {
-					require.EqualValues(t, 2+limits.Trials, runs.Load(), "it is set aside, and two died before a mark came back")
+					// The first victim's return with its mark races with the takeover.
+					require.Contains(t, []int32{1 + limits.Trials, 2 + limits.Trials}, runs.Load(), "it is set aside")
 				} else {
 					require.EqualValues(t, kills+1, runs.Load())
 				}
