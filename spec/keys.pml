@@ -1,6 +1,7 @@
 /* Two commitments of different subjects claim one chosen key (internal/shard/keys.go, internal/shard/replica/courier.go).
  * A grant reaches its subject through the inbox, or straight from the courier in the step that records it.
  * A claim on a key that is taken is denied only on the word of the holder's shard, which may instead bring the holder's unclaim.
+ * The courier is handed a new claim as it is saved, and forgets its queue without reading it unless it has been told of more.
  * Every message may be repeated, and come at any later time. A backup holds the couriers, and copies one shard at a time. */
 
 #include "bugs.h"
@@ -13,6 +14,10 @@ mtype = { UNOPENED, AWAITING, GRANTED, STARTED, FREED, WON, DENIED }
 /* Each subject's shard. Its queue holds the claim, the unclaim, or both in that order. */
 mtype state[2] = UNOPENED, inbox[2];
 bit claimQueued[2], unclaimQueued[2];
+
+/* Its courier: whether it knows the queue, has the claim in hand, has been told of more, or has yet to be told.
+ * The second subject's is left out, and always knows. */
+bit watched[2], inHand[2], refilled[2], untold[2];
 
 /* The key's shard. */
 byte owner = NOBODY;
@@ -34,7 +39,10 @@ byte ownerInCopy;
 #define RIVAL (1 - me)
 #define MAY_ACT(i) (state[i] == GRANTED || state[i] == STARTED)
 
+#define QUEUED (claimQueued[me] || unclaimQueued[me])
+
 inline check() {
+	assert(!QUEUED || watched[me] || untold[me]);
 	assert(!(MAY_ACT(0) && MAY_ACT(1)));
 	/* A claim that has left its queue has been answered, or its commitment would wait for ever. */
 	assert(state[me] != AWAITING || claimQueued[me] || inbox[me]);
@@ -57,19 +65,27 @@ inline claim(confirmed) {
 	fi
 }
 
+inline giveUp() { state[me] = FREED; unclaimQueued[me] = 1; untold[me] = me == 0 && !(BUG_UNCLAIM_BEHIND_A_CLAIM_IS_UNTOLD && claimQueued[me]) }
+
 inline unclaim(who) { denied[who] = 1; owner = (owner == who -> NOBODY : owner) }
 
 active [2] proctype subject() {
 	bit me = _pid;
 	do
-	:: atomic { state[me] == UNOPENED -> state[me] = AWAITING; claimQueued[me] = 1; openedAfter[me] = (state[RIVAL] == FREED); check() }
+	:: atomic { state[me] == UNOPENED -> state[me] = AWAITING; claimQueued[me] = 1; watched[me] = 1; inHand[me] = (me == 0); openedAfter[me] = (state[RIVAL] == FREED); check() }
 	/* It is cancelled before it starts, or its one call is refused. */
-	:: atomic { state[me] == AWAITING || MAY_ACT(me) -> state[me] = FREED; unclaimQueued[me] = 1; check() }
+	:: atomic { state[me] == AWAITING || MAY_ACT(me) -> giveUp(); check() }
 	:: atomic { state[me] == GRANTED -> state[me] = STARTED; check() }
 
-	/* The courier reads the front of the queue. */
-	:: atomic { !held && claimQueued[me] -> claimSent[me] = 1 }
-	:: atomic { !held && unclaimQueued[me] -> unclaimSent[me] = 1 }
+	:: atomic { untold[me] -> untold[me] = 0; refilled[me] = inHand[me]; watched[me] = 1 }
+	/* The claim in hand has left the queue. */
+	:: atomic { inHand[me] && !claimQueued[me] -> watched[me] = refilled[me]; inHand[me] = 0; refilled[me] = 0; check() }
+	/* A new leader reads the queue, or the same one does after any other trip. */
+	:: atomic { me == 0 -> watched[me] = QUEUED; inHand[me] = 0; refilled[me] = 0; untold[me] = 0 }
+
+	/* The courier sends the front of the queue. A claim in a batch is one whose answer is lost unless it is a grant. */
+	:: atomic { !held && (inHand[me] || watched[me] && claimQueued[me]) -> claimSent[me] = 1 }
+	:: atomic { !held && watched[me] && !inHand[me] && unclaimQueued[me] -> unclaimSent[me] = 1 }
 
 	/* The key's shard. */
 	:: atomic { claimSent[me] -> claim(false); check() }
@@ -101,7 +117,7 @@ active [2] proctype subject() {
 	:: atomic { inbox[me] ->
 		if
 		:: state[me] == AWAITING && inbox[me] == WON -> state[me] = GRANTED
-		:: state[me] == AWAITING && inbox[me] == DENIED -> state[me] = FREED; unclaimQueued[me] = 1
+		:: state[me] == AWAITING && inbox[me] == DENIED -> giveUp()
 		:: else
 		fi; inbox[me] = 0; check() }
 

@@ -38,7 +38,9 @@ type Applied struct {
 	Stirred []string
 	// RunEnded says that a run ended. Sweep finds the subjects that it left with work pending.
 	RunEnded bool
-	// Outgoing lists the outgoing queues that were empty and no longer are.
+	// Claims lists the new claims that found their queues empty.
+	Claims []LoneClaim
+	// Outgoing lists the other outgoing queues that were empty and no longer are, and those for keys that grew.
 	Outgoing []Queue
 	// Sealed lists the new segments.
 	Sealed []*pb.Segment

@@ -128,7 +128,6 @@ func (d *draft) outboxOverflow(answering bool) *tesselv1.Refusal {
 
 func (ob *outboxStore) commitParcels(d *draft) {
 	for _, out := range d.parcels {
-		at := placeOf(out.parcel.Position, out.parcel.Index)
 		if out.parcel.Era = ob.restored.GetEpochFloor(); ob.follows(forcingsResend) && out.queue.kind == toSubject {
 			out.parcel.Leaps = pb.Leaps(ob.term)
 		}
@@ -138,28 +137,39 @@ func (ob *outboxStore) commitParcels(d *draft) {
 		if out.queue.abroad() {
 			d.head.Leaps = out.parcel.Leaps
 		}
-		ob.write(out.queue.parcelKey(at), out.parcel)
-		ob.extendQueue(d.head, out.queue, at)
+		ob.extendQueue(d.head, out.queue, out.parcel)
 		d.head.OutboxItems++
 		d.head.OutboxBytes += int64(out.parcel.SizeVT())
 	}
 }
 
-func (ob *outboxStore) extendQueue(h *head, q queue, at place) {
+func (ob *outboxStore) extendQueue(h *head, q queue, parcel *pb.Parcel) {
 	var ends span
-	key, first := q.key(queueTable), at
 	if h.OutboxItems > 0 { // Only the disk can say that a row is missing.
-		ends, _ = ob.get(key)
+		ends, _ = ob.get(q.key(queueTable))
 	}
-	if ends != nil {
-		first = ends.first()
-	} else {
+	switch {
+	case ends == nil && parcel.GetClaim() != "":
+		ob.applied.Claims = append(ob.applied.Claims, loneClaim(q, parcel))
+	case ends == nil || q.kind == toKey:
 		ob.applied.Outgoing = append(ob.applied.Outgoing, q.exported())
 	}
-	if ob.follows(queuesKnowTheirEnd) {
-		ob.put(key, slices.Concat(first, at))
+	ob.writeParcel(q, ends, parcel)
+}
+
+// writeParcel puts a parcel at the end of a queue, whose ends are nil if it is empty.
+func (ob *outboxStore) writeParcel(q queue, ends span, parcel *pb.Parcel) {
+	at := placeOf(parcel.Position, parcel.Index)
+	last := at
+	if !ob.follows(queuesKnowTheirEnd) {
+		last = nil
+	}
+	if ends == nil {
+		ob.insert(q.parcelKey(at), ob.encode(parcel))
+		ob.insert(q.key(queueTable), slices.Concat(at, last))
 	} else {
-		ob.put(key, slices.Clone(first))
+		ob.write(q.parcelKey(at), parcel)
+		ob.put(q.key(queueTable), slices.Concat(ends.first(), last))
 	}
 }
 

@@ -59,7 +59,9 @@ type route struct {
 // outgoing is a queue that may hold parcels.
 type outgoing struct {
 	shard.Queue
-	// refilled says that it has run empty and grown again, perhaps since it was read.
+	// claim is set during the first trip of a queue that began with it. That trip needs no reading.
+	claim *shard.LoneClaim
+	// refilled says that it may have grown since it was read, or since that claim.
 	refilled           bool
 	movedAt, restUntil time.Duration
 	// These are about the tries since it last moved.
@@ -117,19 +119,27 @@ func (r *Replica) carryParcels(ctx context.Context, t *tenure) {
 	}
 }
 
-// add is told of queues that were empty and no longer are.
+// add is told of shard.Applied.Outgoing.
 func (c *courier) add(queues []shard.Queue) {
 	now := c.Clock.Uptime()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, id := range queues {
-		if known := c.queues[id]; known != nil {
-			known.refilled = true
-			continue
+		if q := c.track(id, now); q != nil {
+			c.makeReady(q)
 		}
-		c.queues[id] = &outgoing{Queue: id, movedAt: now}
-		c.makeReady(c.queues[id])
 	}
+}
+
+// track returns a queue that has grown, unless it is ready, on a trip or resting already.
+func (c *courier) track(id shard.Queue, now time.Duration) *outgoing {
+	if known := c.queues[id]; known != nil {
+		known.refilled = true
+		return nil
+	}
+	q := &outgoing{Queue: id, movedAt: now}
+	c.queues[id] = q
+	return q
 }
 
 func (c *courier) routeOf(q *outgoing) *route {
@@ -193,7 +203,7 @@ func (c *courier) carry(q *outgoing) {
 		c.end(q, trip{why: why})
 		return
 	}
-	parcels, err := c.state.Front(q.Queue)
+	parcels, err := c.front(q)
 	switch {
 	case err != nil:
 		c.end(q, trip{why: refusal.From(err)})
@@ -205,6 +215,26 @@ func (c *courier) carry(q *outgoing) {
 		c.end(q, trip{why: errGap})
 	default:
 		c.send(q, parcels)
+	}
+}
+
+func (c *courier) front(q *outgoing) (*pb.Parcels, error) {
+	if q.claim != nil {
+		return q.claim.Front(), nil
+	}
+	return c.state.Front(q.Queue)
+}
+
+// addClaims is told of shard.Applied.Claims.
+func (c *courier) addClaims(claims []shard.LoneClaim) {
+	now := c.Clock.Uptime()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, claim := range claims {
+		if q := c.track(claim.Queue(), now); q != nil {
+			q.claim = &claim
+			c.makeReady(q)
+		}
 	}
 }
 
@@ -309,14 +339,18 @@ var (
 )
 
 func (c *courier) end(q *outgoing, t trip) {
-	now := c.Clock.Uptime()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if t.bytes > 0 {
 		c.routeOf(q).tripBytes -= t.bytes
 		c.tenure.outgoing.Ring()
 	}
-	if t.moved {
+	if t.moved && q.claim != nil && !q.refilled {
+		delete(c.queues, q.Queue)
+		return
+	}
+	now := c.Clock.Uptime()
+	if q.claim = nil; t.moved {
 		q.movedAt, q.why, q.refusals, q.logged = now, "", 0, false
 	}
 	switch {

@@ -148,6 +148,9 @@ func (m machine) react(t *tenure, applied *store.Applied, fired bool) {
 	for _, subject := range applied.Stirred {
 		m.Wake(subject)
 	}
+	if len(applied.Claims) > 0 { // First, since Outgoing may have what came behind them.
+		t.courier.addClaims(applied.Claims)
+	}
 	if len(applied.Outgoing) > 0 {
 		t.courier.add(applied.Outgoing)
 	}
