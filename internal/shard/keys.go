@@ -9,31 +9,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
-// LoneClaim is a claim that is all its queue holds, as nearly every claim is.
-type LoneClaim struct {
-	From, Key, Commitment string
-	Position              uint64
-	Index                 uint32
-}
-
-// loneClaim copies the names, which may point into a batch.
-func loneClaim(q queue, parcel *pb.Parcel) LoneClaim {
-	names, key, id := q.from+q.to+parcel.GetClaim(), len(q.from), len(q.from)+len(q.to)
-	return LoneClaim{names[:key], names[key:id], names[id:], parcel.Position, parcel.Index}
-}
-
-// Queue is the one that it waits in.
-func (c LoneClaim) Queue() Queue { return Queue{From: c.From, Key: c.Key} }
-
-// Front is what to deliver to its key's shard.
-func (c LoneClaim) Front() *pb.Parcels {
-	return &pb.Parcels{From: c.From, Destination: &pb.Parcels_Key{Key: c.Key}, Parcels: []*pb.Parcel{c.parcel()}}
-}
-
-func (c LoneClaim) parcel() *pb.Parcel {
-	return &pb.Parcel{Position: c.Position, Index: c.Index, Content: &pb.Parcel_Claim{Claim: c.Commitment}}
-}
-
 // draftClaim asks for a chosen key when its commitment opens, and gives it up when that frees it.
 func (d *draft) draftClaim(index int, change *tesselv1.CommitmentChange, c *tesselv1.Commitment) {
 	switch key := c.Promise.GetKey(); {
@@ -53,8 +28,12 @@ func (ob *outboxStore) commitGrant(d *draft) {
 		return
 	}
 	q := queue{d.head.subject, toKey, e.after.Commitment.Promise.Key}
-	ends, found := ob.get(q.key(queueTable))
-	if !found {
+	if c, found := ob.claims.take(q, d.granted); found {
+		ob.count(d.head, q, c.parcel(), -1)
+		return
+	}
+	ends := ob.ends(d.head, q)
+	if ends == nil {
 		return
 	}
 	if taken, next := ob.upTo(q, ends, span(ends).first()); taken[0].GetClaim() == d.granted {

@@ -93,6 +93,7 @@ type outboxStore struct {
 	*common
 	commitments *commitmentStore
 	inboxes     *inboxStore
+	claims      unwrittenClaims
 }
 
 func (ob *outboxStore) draftMessages(d *draft) {
@@ -138,38 +139,38 @@ func (ob *outboxStore) commitParcels(d *draft) {
 			d.head.Leaps = out.parcel.Leaps
 		}
 		ob.extendQueue(d.head, out.queue, out.parcel)
-		d.head.OutboxItems++
-		d.head.OutboxBytes += int64(out.parcel.SizeVT())
+		ob.count(d.head, out.queue, out.parcel, 1)
 	}
 }
 
 func (ob *outboxStore) extendQueue(h *head, q queue, parcel *pb.Parcel) {
-	var ends span
-	if h.OutboxItems > 0 { // Only the disk can say that a row is missing.
-		ends, _ = ob.get(q.key(queueTable))
-	}
+	ends := ob.ends(h, q)
 	switch {
 	case ends == nil && parcel.GetClaim() != "":
-		ob.applied.Claims = append(ob.applied.Claims, loneClaim(q, parcel))
+		claim := loneClaim(q, parcel)
+		if ob.applied.Claims = append(ob.applied.Claims, claim); ob.defers() {
+			ob.claims.add(claim)
+			return
+		}
 	case ends == nil || q.kind == toKey:
 		ob.applied.Outgoing = append(ob.applied.Outgoing, q.exported())
 	}
-	ob.writeParcel(q, ends, parcel)
+	ob.writeParcel(q, ends, parcel, ob.follows(queuesKnowTheirEnd))
 }
 
 // writeParcel puts a parcel at the end of a queue, whose ends are nil if it is empty.
-func (ob *outboxStore) writeParcel(q queue, ends span, parcel *pb.Parcel) {
+func (w *rowWriter) writeParcel(q queue, ends span, parcel *pb.Parcel, withEnd bool) {
 	at := placeOf(parcel.Position, parcel.Index)
 	last := at
-	if !ob.follows(queuesKnowTheirEnd) {
+	if !withEnd {
 		last = nil
 	}
 	if ends == nil {
-		ob.insert(q.parcelKey(at), ob.encode(parcel))
-		ob.insert(q.key(queueTable), slices.Concat(at, last))
+		w.insert(q.parcelKey(at), w.encode(parcel))
+		w.insert(q.key(queueTable), slices.Concat(at, last))
 	} else {
-		ob.write(q.parcelKey(at), parcel)
-		ob.put(q.key(queueTable), slices.Concat(ends.first(), last))
+		w.write(q.parcelKey(at), parcel)
+		w.put(q.key(queueTable), slices.Concat(ends.first(), last))
 	}
 }
 
@@ -248,16 +249,16 @@ func (ob *outboxStore) delivered(d *pb.Delivered) *tesselv1.Refusal {
 	if q.kind == toSubject {
 		site = ob.site(SiteOf(q.to))
 	}
+	h := ob.head(q.from)
+	ends := ob.ends(h, q)
 	if _, found := ob.get(q.parcelKey(last)); !found || isStale(d, site) {
 		return nil
 	}
-	ends, _ := ob.get(q.key(queueTable))
 	taken, next := ob.upTo(q, ends, last)
 	verdicts, refused := verdictsOn(taken, d.Verdicts)
 	if refused != nil {
 		return refused
 	}
-	h := ob.head(q.from)
 	ob.dropParcels(h, q, ends, taken, next)
 	if d.ToEra != 0 {
 		ob.keepDelivery(q, taken)
@@ -296,8 +297,7 @@ func (ob *outboxStore) dropParcels(h *head, q queue, ends span, parcels []*pb.Pa
 	rest := slices.Concat(next, ends.last())
 	for _, parcel := range parcels {
 		ob.remove(q.parcelKey(placeOf(parcel.Position, parcel.Index)))
-		h.OutboxItems--
-		h.OutboxBytes -= int64(parcel.SizeVT())
+		ob.count(h, q, parcel, -1)
 	}
 	if next == nil {
 		ob.remove(q.key(queueTable))

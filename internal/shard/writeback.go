@@ -36,6 +36,8 @@ const (
 	keyIsSubject
 	keyStartsWithSubject
 	keyEndsWithLane
+	// keyStartsWithQueue is keyStartsWithSubject, but queues of messages are written through.
+	keyStartsWithQueue
 	// keyNamesNoScope is for rows that only Everything covers.
 	keyNamesNoScope
 )
@@ -45,6 +47,8 @@ var deferredTables = [256]owner{
 	subjectTable: keyIsSubject,
 	pendingTable: keyIsSubject,
 	requestTable: keyEndsWithLane,
+	queueTable:   keyStartsWithQueue,
+	parcelTable:  keyStartsWithQueue,
 
 	commitmentTable: keyStartsWithSubject,
 	transientTable:  keyStartsWithSubject,
@@ -58,33 +62,56 @@ var deferredTables = [256]owner{
 
 // deferred reports whether a row may lag behind a machine.
 func deferred(key []byte) bool {
-	by := deferredTables[key[0]]
-	return by != writtenThrough && (by != keyEndsWithLane || GroupOf(key) == nil)
+	switch by := deferredTables[key[0]]; by {
+	case keyEndsWithLane:
+		return GroupOf(key) == nil
+	case keyStartsWithQueue:
+		return messagesOfSender(key) == nil
+	default:
+		return by != writtenThrough
+	}
+}
+
+// messagesOfSender returns the start that a key shares with all its sender's queues of messages, or nil if it is not of one.
+func messagesOfSender(key []byte) rowKey {
+	if _, rest, _ := bytes.Cut(key, []byte{0}); len(rest) > 0 && rest[0] == toSubject {
+		return key[:len(key)-len(rest)+1]
+	}
+	return nil
 }
 
 func (s Scope) covers(key []byte) bool {
+	if !deferred(key) {
+		return true
+	}
 	switch deferredTables[key[0]] {
 	case keyIsSubject:
 		return string(key[1:]) == s.Subject
-	case keyStartsWithSubject:
+	case keyStartsWithSubject, keyStartsWithQueue:
 		return bytes.HasPrefix(key, table(key[0]).of(s.Subject))
 	case keyEndsWithLane:
-		return !deferred(key) || string(key[laneNameAt:]) == s.Lane
-	case keyNamesNoScope:
-		return false
+		return string(key[laneNameAt:]) == s.Lane
 	default:
-		return true
+		return false
 	}
 }
 
 func (s Scope) coversSpan(from, to []byte) bool {
-	if len(from) == 0 || bytes.Compare(to, []byte{from[0] + 1}) > 0 {
+	if len(from) == 0 {
 		return false
 	}
-	if by := deferredTables[from[0]]; by != keyStartsWithSubject {
-		return by == writtenThrough
+	var within rowKey
+	switch by := deferredTables[from[0]]; {
+	case by == writtenThrough:
+		return bytes.Compare(to, []byte{from[0] + 1}) <= 0
+	case by == keyStartsWithQueue && !deferred(from):
+		within = messagesOfSender(from)
+	case (by == keyStartsWithSubject || by == keyStartsWithQueue) && s.covers(from):
+		within = table(from[0]).of(s.Subject)
+	default:
+		return false
 	}
-	return s.covers(from) && bytes.Compare(to, table(from[0]).of(s.Subject).end()) <= 0
+	return bytes.Compare(to, within.end()) <= 0
 }
 
 // ErrUnwritten ends a read that went beyond its scope. It will succeed once Everything is written back.

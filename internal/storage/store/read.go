@@ -309,7 +309,11 @@ func (s *Shard) Queues() ([]shard.Queue, error) { return read(s, shard.Queues) }
 
 // Front returns the first parcels of a queue, or nil if it is empty.
 func (s *Shard) Front(q shard.Queue) (*pb.Parcels, error) {
-	return read(s, func(r shard.Reader) (*pb.Parcels, error) { return shard.Front(r, q) })
+	var scope shard.Scope
+	if q.Key != "" {
+		scope.Subject = q.From
+	}
+	return readWithin(s.store.ended, s, scope, func(r shard.Reader) (*pb.Parcels, error) { return shard.Front(r, q) })
 }
 
 // CountDue is shard.CountDue.

@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// LoneClaim is a claim that is all its queue holds, as nearly every claim is.
+type LoneClaim struct {
+	From, Key, Commitment string
+	Position              uint64
+	Index                 uint32
+	era                   uint64
+}
+
+// loneClaim copies the names, which may point into a batch.
+func loneClaim(q queue, parcel *pb.Parcel) LoneClaim {
+	names, key, id := q.from+q.to+parcel.GetClaim(), len(q.from), len(q.from)+len(q.to)
+	return LoneClaim{names[:key], names[key:id], names[id:], parcel.Position, parcel.Index, parcel.Era}
+}
+
+// Queue is the one that it waits in.
+func (c *LoneClaim) Queue() Queue { return Queue{From: c.From, Key: c.Key} }
+
+// Front is what to deliver to its key's shard.
+func (c *LoneClaim) Front() *pb.Parcels {
+	return &pb.Parcels{From: c.From, Destination: &pb.Parcels_Key{Key: c.Key}, Parcels: []*pb.Parcel{c.parcel()}}
+}
+
+// Granted is the answer to that, if the claim wins.
+func (c *LoneClaim) Granted() *pb.Delivered {
+	return &pb.Delivered{
+		From: c.From, Destination: &pb.Delivered_Key{Key: c.Key}, Position: c.Position, Index: c.Index,
+		Verdicts: []*tesselv1.KeyVerdict{{Commitment: c.Commitment, Granted: true}},
+	}
+}
+
+func (c *LoneClaim) parcel() *pb.Parcel {
+	return &pb.Parcel{Position: c.Position, Index: c.Index, Era: c.era, Content: &pb.Parcel_Claim{Claim: c.Commitment}}
+}
+
+// More claims than these, in a shard or of one subject, are a backlog. It is left to the tables.
+const (
+	mostUnwrittenClaims = 4096
+	mostClaimsOfOne     = 128
+)
+
+// unwrittenClaims has the lone claims whose rows are deferred. Most are granted before those are ever written.
+type unwrittenClaims struct {
+	out       *rowWriter
+	bySubject map[string][]LoneClaim
+	count     int
+}
+
+func (u *unwrittenClaims) add(c LoneClaim) {
+	if u.bySubject == nil {
+		u.bySubject = map[string][]LoneClaim{}
+	}
+	claims := append(u.bySubject[c.From], c)
+	u.bySubject[c.From] = claims
+	if u.count++; u.count > mostUnwrittenClaims || len(claims) > mostClaimsOfOne {
+		u.writeBack(Scope{All: u.count > mostUnwrittenClaims, Subject: c.From})
+	}
+}
+
+// take removes a queue's claim, if that is here and is this commitment's. An empty id stands for any.
+func (u *unwrittenClaims) take(q queue, id string) (taken LoneClaim, found bool) {
+	claims := u.bySubject[q.from]
+	i := slices.IndexFunc(claims, func(c LoneClaim) bool { return c.Key == q.to })
+	if q.kind != toKey || i < 0 || id != "" && id != claims[i].Commitment {
+		return taken, false
+	}
+	if taken, u.count = claims[i], u.count-1; len(claims) == 1 {
+		delete(u.bySubject, q.from)
+	} else {
+		u.bySubject[taken.From] = slices.Delete(claims, i, i+1)
+	}
+	return taken, true
+}
+
+func (u *unwrittenClaims) write(c *LoneClaim) {
+	u.out.writeParcel(queue{c.From, toKey, c.Key}, nil, c.parcel(), true)
+}
+
+func (u *unwrittenClaims) unwritten() bool { return u.count > 0 }
+
+func (u *unwrittenClaims) writeBack(scope Scope) {
+	if scope.All {
+		for subject := range u.bySubject {
+			u.writeBack(Scope{Subject: subject})
+		}
+		return
+	}
+	for _, c := range u.bySubject[scope.Subject] {
+		u.write(&c)
+		u.count--
+	}
+	delete(u.bySubject, scope.Subject)
+}
+
+// ends is how a machine comes to a queue that may be for a key. It returns nil if that is empty, and leaves none of its rows unwritten.
+func (ob *outboxStore) ends(h *head, q queue) span {
+	if c, found := ob.claims.take(q, ""); found {
+		ob.claims.write(&c)
+	}
+	if h.OutboxItems == int64(len(ob.claims.bySubject[q.from])) {
+		return nil // Only the disk could say that the row is missing.
+	}
+	ends, _ := ob.get(q.key(queueTable))
+	return ends
+}
+
+// count takes 1 for a parcel that joins its queue, and -1 for one that leaves.
+func (ob *outboxStore) count(h *head, q queue, parcel *pb.Parcel, more int64) {
+	h.OutboxItems += more
+	h.OutboxBytes += more * int64(parcel.SizeVT())
+	if q.kind == toKey {
+		ob.note(parcelTable, q.from, q.to, parcel.Position, uint64(parcel.Index), uint64(more))
+	}
+}
