@@ -25,6 +25,8 @@ const (
 	openingsAreTimed rule = 4
 	// No claim is denied without the word of its holder's shard.
 	denialsAskTheHolder rule = 4
+	// Claims may come in batches.
+	claimsAreBatched rule = 5
 	// A step's result says that it released a commitment whose cancel waits.
 	releasesHearOfCancels rule = 4
 	// A change may be a setback, or say why a call failed.

@@ -15,6 +15,8 @@ import (
 type keyRegistry struct {
 	rowStore
 	*applying
+	// row is what each new holder's is encoded from.
+	row tesselv1.KeyVerdict
 }
 
 // decideClaims says how many parcels it has decided, and whose word the next one needs.
@@ -37,37 +39,78 @@ func (k *keyRegistry) decideClaims(q queue, front *pb.Parcels) (verdicts []*tess
 	return verdicts, len(front.Parcels), nil
 }
 
-func ownerKey(key string) rowKey { return ownerTable.key().last(key) }
+// BatchesClaims reports whether a shard that follows these rules takes pb.Claims.
+func BatchesClaims(rules uint32) bool { return claimsAreBatched.isIn(rules) }
 
-// deniedKey holds a claim that lost or was given up, so that a late repeat of
+// grantFree grants the claims that need nobody's word.
+func (k *keyRegistry) grantFree(c *pb.Claims) *pb.Result {
+	if !k.follows(claimsAreBatched) {
+		return refuse(errUnknownCommand)
+	}
+	if len(c.Subjects) != len(c.Keys) || len(c.Commitments) != len(c.Keys) {
+		return refuse(invalid("each claim needs a key, a subject and a commitment"))
+	}
+	for i, key := range c.Keys {
+		if refused := checkClaim(key, c.Subjects[i], c.Commitments[i]); refused != nil {
+			return refuse(refused)
+		}
+		k.out.Expect(k.lendKey(keyRoom().denied(key, c.Subjects[i], c.Commitments[i])))
+		k.out.Expect(k.lendKey(keyRoom().owner(key)))
+	}
+	granted := make([]bool, len(c.Keys))
+	for i, key := range c.Keys {
+		denied, rival := k.take(key, c.Subjects[i], c.Commitments[i])
+		granted[i] = denied == nil && rival == nil
+	}
+	return &pb.Result{Granted: granted}
+}
+
+func (k rowKey) owner(key string) rowKey { return k.tag(byte(ownerTable)).last(key) }
+
+// denied holds a claim that lost or was given up, so that a late repeat of
 // it cannot take the key once that is free.
-func deniedKey(key, subject, id string) rowKey { return deniedTable.of(key).text(subject).last(id) }
+func (k rowKey) denied(key, subject, id string) rowKey {
+	return k.tag(byte(deniedTable)).text(key).text(subject).last(id)
+}
+
+// take gives a claim its key, unless it was denied before or a rival has that.
+func (k *keyRegistry) take(key, subject, id string) (denied, rival *tesselv1.KeyVerdict) {
+	if denied := readRow[tesselv1.KeyVerdict](k.rowReader, keyRoom().denied(key, subject, id)); denied != nil {
+		return denied, nil
+	}
+	switch owner := readRow[tesselv1.KeyVerdict](k.rowReader, keyRoom().owner(key)); {
+	case owner == nil:
+		k.row.HolderSubject, k.row.HolderCommitment = subject, id
+		k.write(keyRoom().owner(key), &k.row)
+		k.row.HolderSubject, k.row.HolderCommitment = "", ""
+	case owner.HolderSubject != subject || owner.HolderCommitment != id:
+		return nil, owner
+	}
+	return nil, nil
+}
 
 // claim gives a verdict, or names the holder if that is not the one that was asked.
 func (k *keyRegistry) claim(key, subject, id string, asked *pb.KeyHolder) (*tesselv1.KeyVerdict, *pb.KeyHolder) {
-	if denied := readRow[tesselv1.KeyVerdict](k.rowReader, deniedKey(key, subject, id)); denied != nil {
+	switch denied, rival := k.take(key, subject, id); {
+	case denied != nil:
 		return denied, nil
-	}
-	switch owner := readRow[tesselv1.KeyVerdict](k.rowReader, ownerKey(key)); {
-	case owner == nil:
-		k.write(ownerKey(key), &tesselv1.KeyVerdict{HolderSubject: subject, HolderCommitment: id})
-	case owner.HolderSubject == subject && owner.HolderCommitment == id:
-	case k.follows(denialsAskTheHolder) && (owner.HolderSubject != asked.GetSubject() || owner.HolderCommitment != asked.GetCommitment()):
-		return nil, &pb.KeyHolder{Key: strings.Clone(key), Subject: owner.HolderSubject, Commitment: owner.HolderCommitment, Own: owner.HolderSubject == subject}
+	case rival == nil:
+		return &tesselv1.KeyVerdict{Commitment: id, Granted: true}, nil
+	case k.follows(denialsAskTheHolder) && (rival.HolderSubject != asked.GetSubject() || rival.HolderCommitment != asked.GetCommitment()):
+		return nil, &pb.KeyHolder{Key: strings.Clone(key), Subject: rival.HolderSubject, Commitment: rival.HolderCommitment, Own: rival.HolderSubject == subject}
 	default:
-		owner.Commitment = id
-		k.write(deniedKey(key, subject, id), owner)
-		return owner, nil
+		rival.Commitment = id
+		k.write(keyRoom().denied(key, subject, id), rival)
+		return rival, nil
 	}
-	return &tesselv1.KeyVerdict{Commitment: id, Granted: true}, nil
 }
 
 func (k *keyRegistry) unclaim(key, subject, id string) {
-	if _, denied := k.get(deniedKey(key, subject, id)); denied {
+	if _, denied := k.get(keyRoom().denied(key, subject, id)); denied {
 		return
 	}
-	k.write(deniedKey(key, subject, id), &tesselv1.KeyVerdict{Commitment: id})
-	if owner := readRow[tesselv1.KeyVerdict](k.rowReader, ownerKey(key)); owner.GetHolderSubject() == subject && owner.HolderCommitment == id {
-		k.remove(ownerKey(key))
+	k.write(keyRoom().denied(key, subject, id), &tesselv1.KeyVerdict{Commitment: id})
+	if owner := readRow[tesselv1.KeyVerdict](k.rowReader, keyRoom().owner(key)); owner.GetHolderSubject() == subject && owner.HolderCommitment == id {
+		k.remove(keyRoom().owner(key))
 	}
 }

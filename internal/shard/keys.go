@@ -42,7 +42,11 @@ func (ob *outboxStore) commitGrant(d *draft) {
 }
 
 func checkHolder(holder *pb.KeyHolder) *tesselv1.Refusal {
-	return cmp.Or(checkID("the key", holder.GetKey()), checkSubject(holder.GetSubject()), checkCommitmentID(holder.GetCommitment()))
+	return checkClaim(holder.GetKey(), holder.GetSubject(), holder.GetCommitment())
+}
+
+func checkClaim(key, subject, id string) *tesselv1.Refusal {
+	return cmp.Or(checkID("the key", key), checkSubject(subject), checkCommitmentID(id))
 }
 
 // holderWord has no answer for a subject that is replacing its own commitment, until it is known whether the cancel frees the key.

@@ -124,7 +124,7 @@ func (m *Machine) assemble(v *view) {
 	rows := rowStore{&v.rowReader, &m.rowWriter}
 	m.alarms = alarmIndex{rows, dueBound{unixMS: earliest, loose: true}}
 	m.retries = retryIndex{rowStore: rows, clock: &v.clock}
-	m.keys = keyRegistry{rows, &m.applying}
+	m.keys = keyRegistry{rowStore: rows, applying: &m.applying}
 	m.commitments = commitmentStore{v.commitments, &m.rowWriter, &m.applying, &m.alarms, &m.retries, &v.history, unsettledTable.key()}
 	m.deferrers = append(m.deferrers, &m.commitments)
 	c := &m.common
@@ -280,6 +280,8 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 		return m.beginDecision(c.BeginDecision)
 	case *pb.Command_Deliver:
 		return m.deliver(c.Deliver)
+	case *pb.Command_Claims:
+		return m.keys.grantFree(c.Claims)
 	case *pb.Command_Unpark:
 		return m.unpark(c.Unpark)
 	case *pb.Command_Trial:
@@ -295,9 +297,11 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 	case *pb.Command_Delivered:
 		return refuse(m.outboxes.delivered(c.Delivered))
 	default:
-		return refuse(invalid("the command is empty or of an unknown kind"))
+		return refuse(errUnknownCommand)
 	}
 }
+
+var errUnknownCommand = invalid("the command is empty or of an unknown kind")
 
 // refuse makes a result of a refusal, or of none.
 func refuse(why *tesselv1.Refusal) *pb.Result {

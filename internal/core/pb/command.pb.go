@@ -450,6 +450,7 @@ type Command struct {
 	//	*Command_Takeover
 	//	*Command_Deliver
 	//	*Command_Delivered
+	//	*Command_Claims
 	//	*Command_ServerState
 	//	*Command_Upload
 	//	*Command_BeginDecision
@@ -569,6 +570,15 @@ func (x *Command) GetDelivered() *Delivered {
 	if x != nil {
 		if x, ok := x.Command.(*Command_Delivered); ok {
 			return x.Delivered
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetClaims() *Claims {
+	if x != nil {
+		if x, ok := x.Command.(*Command_Claims); ok {
+			return x.Claims
 		}
 	}
 	return nil
@@ -702,6 +712,11 @@ type Command_Delivered struct {
 	Delivered *Delivered `protobuf:"bytes,8,opt,name=delivered,proto3,oneof"`
 }
 
+type Command_Claims struct {
+	// To the shard of the keys.
+	Claims *Claims `protobuf:"bytes,13,opt,name=claims,proto3,oneof"`
+}
+
 type Command_ServerState struct {
 	// For the control group, which is addressed as the shard after the last.
 	ServerState *SetServerState `protobuf:"bytes,9,opt,name=server_state,json=serverState,proto3,oneof"`
@@ -762,6 +777,8 @@ func (*Command_Takeover) isCommand_Command() {}
 func (*Command_Deliver) isCommand_Command() {}
 
 func (*Command_Delivered) isCommand_Command() {}
+
+func (*Command_Claims) isCommand_Command() {}
 
 func (*Command_ServerState) isCommand_Command() {}
 
@@ -1891,6 +1908,68 @@ func (*Parcels_To) isParcels_Destination() {}
 
 func (*Parcels_Key) isParcels_Destination() {}
 
+// Claims asks for many keys at once. Its lists have one element for each claim.
+// A claim that cannot be granted changes nothing, and gets its verdict when it comes again as a parcel.
+type Claims struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Subjects      []string               `protobuf:"bytes,2,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	Commitments   []string               `protobuf:"bytes,3,rep,name=commitments,proto3" json:"commitments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claims) Reset() {
+	*x = Claims{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claims) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claims) ProtoMessage() {}
+
+func (x *Claims) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claims.ProtoReflect.Descriptor instead.
+func (*Claims) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Claims) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Claims) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
+func (x *Claims) GetCommitments() []string {
+	if x != nil {
+		return x.Commitments
+	}
+	return nil
+}
+
 // KeyHolder names the commitment that a key's shard takes for its holder.
 type KeyHolder struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1905,7 +1984,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +1996,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2009,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyHolder) GetKey() string {
@@ -1973,7 +2052,7 @@ type HolderWord struct {
 
 func (x *HolderWord) Reset() {
 	*x = HolderWord{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2064,7 @@ func (x *HolderWord) String() string {
 func (*HolderWord) ProtoMessage() {}
 
 func (x *HolderWord) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2077,7 @@ func (x *HolderWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderWord.ProtoReflect.Descriptor instead.
 func (*HolderWord) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HolderWord) GetOf() *KeyHolder {
@@ -2028,7 +2107,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2119,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2132,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EraStart) GetFloor() uint64 {
@@ -2096,7 +2175,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2187,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2200,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Marks) GetLast() []*Parcel {
@@ -2191,7 +2270,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[20]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2282,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[20]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2295,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{20}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Parcel) GetPosition() uint64 {
@@ -2370,7 +2449,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[21]
+	mi := &file_tessel_cluster_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2461,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[21]
+	mi := &file_tessel_cluster_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2474,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{21}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Delivered) GetFrom() string {
@@ -2496,6 +2575,8 @@ type Result struct {
 	Delivered *Delivered `protobuf:"bytes,6,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	// For Parcels that are refused: the first is a claim, which needs this holder's word.
 	Contested *KeyHolder `protobuf:"bytes,200,opt,name=contested,proto3" json:"contested,omitempty"`
+	// For Claims, in their order.
+	Granted []bool `protobuf:"varint,202,rep,packed,name=granted,proto3" json:"granted,omitempty"`
 	// For a step that begins an epoch: how long it must start no outside action.
 	QuietMs uint64 `protobuf:"varint,7,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
 	// For such a step: the subject is pinned to its writer.
@@ -2538,7 +2619,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[22]
+	mi := &file_tessel_cluster_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2631,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[22]
+	mi := &file_tessel_cluster_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2644,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{22}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Result) GetVerdict() Verdict {
@@ -2611,6 +2692,13 @@ func (x *Result) GetDelivered() *Delivered {
 func (x *Result) GetContested() *KeyHolder {
 	if x != nil {
 		return x.Contested
+	}
+	return nil
+}
+
+func (x *Result) GetGranted() []bool {
+	if x != nil {
+		return x.Granted
 	}
 	return nil
 }
@@ -2765,7 +2853,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[23]
+	mi := &file_tessel_cluster_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2865,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[23]
+	mi := &file_tessel_cluster_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2878,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{23}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Sending) GetSite() string {
@@ -2880,7 +2968,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[24]
+	mi := &file_tessel_cluster_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +2980,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[24]
+	mi := &file_tessel_cluster_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +2993,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{24}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Search) GetNeedless() bool {
@@ -2955,7 +3043,7 @@ type FoundQueue struct {
 
 func (x *FoundQueue) Reset() {
 	*x = FoundQueue{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[25]
+	mi := &file_tessel_cluster_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3055,7 @@ func (x *FoundQueue) String() string {
 func (*FoundQueue) ProtoMessage() {}
 
 func (x *FoundQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[25]
+	mi := &file_tessel_cluster_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3068,7 @@ func (x *FoundQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundQueue.ProtoReflect.Descriptor instead.
 func (*FoundQueue) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{25}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FoundQueue) GetFrom() string {
@@ -3016,7 +3104,7 @@ type Unkept struct {
 
 func (x *Unkept) Reset() {
 	*x = Unkept{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[26]
+	mi := &file_tessel_cluster_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3116,7 @@ func (x *Unkept) String() string {
 func (*Unkept) ProtoMessage() {}
 
 func (x *Unkept) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[26]
+	mi := &file_tessel_cluster_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3129,7 @@ func (x *Unkept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unkept.ProtoReflect.Descriptor instead.
 func (*Unkept) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{26}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Unkept) GetFirstPosition() uint64 {
@@ -3098,7 +3186,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xc1\a\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xf9\a\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -3107,7 +3195,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05fence\x18\x05 \x01(\v2\x15.tessel.cluster.FenceH\x00R\x05fence\x126\n" +
 	"\btakeover\x18\x06 \x01(\v2\x18.tessel.cluster.TakeoverH\x00R\btakeover\x123\n" +
 	"\adeliver\x18\a \x01(\v2\x17.tessel.cluster.ParcelsH\x00R\adeliver\x129\n" +
-	"\tdelivered\x18\b \x01(\v2\x19.tessel.cluster.DeliveredH\x00R\tdelivered\x12C\n" +
+	"\tdelivered\x18\b \x01(\v2\x19.tessel.cluster.DeliveredH\x00R\tdelivered\x126\n" +
+	"\x06claims\x18\r \x01(\v2\x16.tessel.cluster.ClaimsB\x04\xf8\xf3(\x05H\x00R\x06claims\x12C\n" +
 	"\fserver_state\x18\t \x01(\v2\x1e.tessel.cluster.SetServerStateH\x00R\vserverState\x120\n" +
 	"\x06upload\x18\f \x01(\v2\x16.tessel.cluster.UploadH\x00R\x06upload\x12H\n" +
 	"\x0ebegin_decision\x18\x1e \x01(\v2\x1f.tessel.v1.BeginDecisionRequestH\x00R\rbeginDecision\x120\n" +
@@ -3215,7 +3304,11 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"toForcings\x88\x01\x01\x124\n" +
 	"\tfrom_cuts\x18\xaf\x03 \x03(\v2\x16.tessel.cluster.ParcelR\bfromCutsB\r\n" +
 	"\vdestinationB\x0e\n" +
-	"\f_to_forcings\"i\n" +
+	"\f_to_forcings\"`\n" +
+	"\x06Claims\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
+	"\bsubjects\x18\x02 \x03(\tR\bsubjects\x12 \n" +
+	"\vcommitments\x18\x03 \x03(\tR\vcommitments:\x04\xf8\xf3(\x05\"i\n" +
 	"\tKeyHolder\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1e\n" +
@@ -3265,7 +3358,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\vto_forcings\x18\xae\x03 \x01(\x04H\x01R\n" +
 	"toForcings\x88\x01\x01B\r\n" +
 	"\vdestinationB\x0e\n" +
-	"\f_to_forcings\"\x9c\a\n" +
+	"\f_to_forcings\"\xbd\a\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -3273,7 +3366,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x06holder\x18\x04 \x01(\tR\x06holder\x12,\n" +
 	"\areceipt\x18\x05 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x127\n" +
 	"\tdelivered\x18\x06 \x01(\v2\x19.tessel.cluster.DeliveredR\tdelivered\x128\n" +
-	"\tcontested\x18\xc8\x01 \x01(\v2\x19.tessel.cluster.KeyHolderR\tcontested\x12\x19\n" +
+	"\tcontested\x18\xc8\x01 \x01(\v2\x19.tessel.cluster.KeyHolderR\tcontested\x12\x1f\n" +
+	"\agranted\x18\xca\x01 \x03(\bB\x04\xf8\xf3(\x05R\agranted\x12\x19\n" +
 	"\bquiet_ms\x18\a \x01(\x04R\aquietMs\x12\x16\n" +
 	"\x06pinned\x18< \x01(\bR\x06pinned\x12!\n" +
 	"\fcancel_waits\x18= \x01(\bR\vcancelWaits\x12\x1f\n" +
@@ -3343,7 +3437,7 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_tessel_cluster_command_proto_goTypes = []any{
 	(Verdict)(0),                          // 0: tessel.cluster.Verdict
 	(*Batch)(nil),                         // 1: tessel.cluster.Batch
@@ -3362,39 +3456,40 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*FireTimer)(nil),                     // 14: tessel.cluster.FireTimer
 	(*Takeover)(nil),                      // 15: tessel.cluster.Takeover
 	(*Parcels)(nil),                       // 16: tessel.cluster.Parcels
-	(*KeyHolder)(nil),                     // 17: tessel.cluster.KeyHolder
-	(*HolderWord)(nil),                    // 18: tessel.cluster.HolderWord
-	(*EraStart)(nil),                      // 19: tessel.cluster.EraStart
-	(*Marks)(nil),                         // 20: tessel.cluster.Marks
-	(*Parcel)(nil),                        // 21: tessel.cluster.Parcel
-	(*Delivered)(nil),                     // 22: tessel.cluster.Delivered
-	(*Result)(nil),                        // 23: tessel.cluster.Result
-	(*Sending)(nil),                       // 24: tessel.cluster.Sending
-	(*Search)(nil),                        // 25: tessel.cluster.Search
-	(*FoundQueue)(nil),                    // 26: tessel.cluster.FoundQueue
-	(*Unkept)(nil),                        // 27: tessel.cluster.Unkept
-	(*Slice)(nil),                         // 28: tessel.cluster.Slice
-	(*Segment)(nil),                       // 29: tessel.cluster.Segment
-	(*Excerpt)(nil),                       // 30: tessel.cluster.Excerpt
-	(*SetServerState)(nil),                // 31: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 32: tessel.v1.BeginDecisionRequest
-	(*Trial)(nil),                         // 33: tessel.cluster.Trial
-	(*tesselv1.Refusal)(nil),              // 34: tessel.v1.Refusal
-	(*tesselv1.Snapshot)(nil),             // 35: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 36: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 37: tessel.v1.InboxItem
-	(*tesselv1.Host)(nil),                 // 38: tessel.v1.Host
-	(*tesselv1.FiredTimer)(nil),           // 39: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 40: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 41: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 42: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 43: tessel.v1.DecisionToken
+	(*Claims)(nil),                        // 17: tessel.cluster.Claims
+	(*KeyHolder)(nil),                     // 18: tessel.cluster.KeyHolder
+	(*HolderWord)(nil),                    // 19: tessel.cluster.HolderWord
+	(*EraStart)(nil),                      // 20: tessel.cluster.EraStart
+	(*Marks)(nil),                         // 21: tessel.cluster.Marks
+	(*Parcel)(nil),                        // 22: tessel.cluster.Parcel
+	(*Delivered)(nil),                     // 23: tessel.cluster.Delivered
+	(*Result)(nil),                        // 24: tessel.cluster.Result
+	(*Sending)(nil),                       // 25: tessel.cluster.Sending
+	(*Search)(nil),                        // 26: tessel.cluster.Search
+	(*FoundQueue)(nil),                    // 27: tessel.cluster.FoundQueue
+	(*Unkept)(nil),                        // 28: tessel.cluster.Unkept
+	(*Slice)(nil),                         // 29: tessel.cluster.Slice
+	(*Segment)(nil),                       // 30: tessel.cluster.Segment
+	(*Excerpt)(nil),                       // 31: tessel.cluster.Excerpt
+	(*SetServerState)(nil),                // 32: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil), // 33: tessel.v1.BeginDecisionRequest
+	(*Trial)(nil),                         // 34: tessel.cluster.Trial
+	(*tesselv1.Refusal)(nil),              // 35: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),             // 36: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 37: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 38: tessel.v1.InboxItem
+	(*tesselv1.Host)(nil),                 // 39: tessel.v1.Host
+	(*tesselv1.FiredTimer)(nil),           // 40: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 41: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 42: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 43: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 44: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	28, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	29, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
-	29, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
-	30, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
+	30, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
+	31, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
 	2,  // 4: tessel.cluster.Restoration.earlier:type_name -> tessel.cluster.Restoration
 	3,  // 5: tessel.cluster.Restoration.awaited:type_name -> tessel.cluster.AwaitedRun
 	5,  // 6: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
@@ -3404,52 +3499,53 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	13, // 10: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
 	15, // 11: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
 	16, // 12: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	22, // 13: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	31, // 14: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
-	6,  // 15: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	32, // 16: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
-	10, // 17: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	33, // 18: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
-	14, // 19: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	24, // 20: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
-	11, // 21: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	34, // 22: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
-	35, // 23: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	36, // 24: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	35, // 25: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	37, // 26: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	11, // 27: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	9,  // 28: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	34, // 29: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	11, // 30: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	38, // 31: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
-	39, // 32: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	9,  // 33: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	21, // 34: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	19, // 35: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	18, // 36: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	21, // 37: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
-	17, // 38: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	21, // 39: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	40, // 40: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	41, // 41: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 42: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	34, // 43: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	42, // 44: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	22, // 45: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	17, // 46: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	43, // 47: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	30, // 48: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	20, // 49: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	25, // 50: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	26, // 51: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	27, // 52: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	21, // 53: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	23, // 13: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	17, // 14: tessel.cluster.Command.claims:type_name -> tessel.cluster.Claims
+	32, // 15: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	6,  // 16: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
+	33, // 17: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	10, // 18: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
+	34, // 19: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	14, // 20: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
+	25, // 21: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
+	11, // 22: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	35, // 23: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
+	36, // 24: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	37, // 25: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	36, // 26: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	38, // 27: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	11, // 28: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	9,  // 29: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	35, // 30: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	11, // 31: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	39, // 32: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
+	40, // 33: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	9,  // 34: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	22, // 35: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	20, // 36: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	19, // 37: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	22, // 38: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
+	18, // 39: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	22, // 40: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	41, // 41: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	42, // 42: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 43: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	35, // 44: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	43, // 45: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	23, // 46: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	18, // 47: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	44, // 48: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	31, // 49: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	21, // 50: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	26, // 51: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	27, // 52: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	28, // 53: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	22, // 54: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -3471,6 +3567,7 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Takeover)(nil),
 		(*Command_Deliver)(nil),
 		(*Command_Delivered)(nil),
+		(*Command_Claims)(nil),
 		(*Command_ServerState)(nil),
 		(*Command_Upload)(nil),
 		(*Command_BeginDecision)(nil),
@@ -3486,12 +3583,12 @@ func file_tessel_cluster_command_proto_init() {
 		(*Parcels_To)(nil),
 		(*Parcels_Key)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[20].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[21].OneofWrappers = []any{
 		(*Parcel_Message)(nil),
 		(*Parcel_Claim)(nil),
 		(*Parcel_Unclaim)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[21].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[22].OneofWrappers = []any{
 		(*Delivered_To)(nil),
 		(*Delivered_Key)(nil),
 	}
@@ -3501,7 +3598,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

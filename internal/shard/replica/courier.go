@@ -225,19 +225,6 @@ func (c *courier) front(q *outgoing) (*pb.Parcels, error) {
 	return c.state.Front(q.Queue)
 }
 
-// addClaims is told of shard.Applied.Claims.
-func (c *courier) addClaims(claims []shard.LoneClaim) {
-	now := c.Clock.Uptime()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, claim := range claims {
-		if q := c.track(claim.Queue(), now); q != nil {
-			q.claim = &claim
-			c.makeReady(q)
-		}
-	}
-}
-
 func (c *courier) send(q *outgoing, parcels *pb.Parcels) {
 	if c.tenure.format.Load() < 4 {
 		parcels.ToForcings = nil // This shard could not record a new count.
@@ -265,7 +252,7 @@ func (c *courier) deliver(q *outgoing, parcels *pb.Parcels, bytes int) {
 			c.end(q, trip{bytes: bytes, why: refusal.New(refusal.InboxFull, "%s", delivery.Refusal.GetReason()), refused: true})
 		case c.held():
 			c.end(q, trip{bytes: bytes}) // They are delivered again, as repeats, when the hold ends.
-		case len(parcels.Parcels) > 1 || !c.offerGrant(q, bytes, delivery.Delivered):
+		case !grantsAlone(parcels, delivery.Delivered) || !c.offerGrant(q, bytes, parcels.Parcels[0].GetClaim(), delivery.GetDelivered):
 			c.record(q, bytes, delivery.Delivered)
 		}
 	})
@@ -304,16 +291,17 @@ func (c *courier) holderWord(ctx context.Context, holder *pb.KeyHolder) (*pb.Hol
 	return answer.GetHolder(), err
 }
 
+func grantsAlone(front *pb.Parcels, d *pb.Delivered) bool {
+	return len(front.Parcels) == 1 && len(d.Verdicts) == 1 && d.Verdicts[0].Granted
+}
+
 // offerGrant gives a lone claim's grant to this server's host, whose step then also takes the claim off its queue.
-func (c *courier) offerGrant(q *outgoing, bytes int, d *pb.Delivered) bool {
-	if len(d.Verdicts) != 1 || !d.Verdicts[0].Granted || c.Grant == nil {
-		return false
-	}
-	return c.Grant(q.From, d.Verdicts[0].Commitment, func(recorded bool) {
+func (c *courier) offerGrant(q *outgoing, bytes int, commitment string, otherwise func() *pb.Delivered) bool {
+	return c.Grant != nil && c.Grant(q.From, commitment, func(recorded bool) {
 		if recorded {
 			c.end(q, trip{bytes: bytes, moved: true})
 		} else {
-			c.record(q, bytes, d)
+			c.record(q, bytes, otherwise())
 		}
 	})
 }
@@ -342,8 +330,10 @@ func (c *courier) end(q *outgoing, t trip) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if t.bytes > 0 {
-		c.routeOf(q).tripBytes -= t.bytes
-		c.tenure.outgoing.Ring()
+		way := c.routeOf(q)
+		if way.tripBytes -= t.bytes; way.ready.Len() > 0 {
+			c.tenure.outgoing.Ring()
+		}
 	}
 	if t.moved && q.claim != nil && !q.refilled {
 		delete(c.queues, q.Queue)

@@ -20,6 +20,7 @@ type Replica struct {
 	group      *multiraft.Group
 	saves      *saves
 	readers    *readers
+	claims     claimBatches
 	otherSites []string
 
 	// elected rings when Raft makes this replica the leader, and ready when it

@@ -83,6 +83,8 @@ type Config struct {
 	Site string
 	// Deliver takes parcels to their destination's shard. done gets nil if they should be sent again later.
 	Deliver func(parcels *pb.Parcels, done func(*pb.Result))
+	// Submit takes a command to a shard of this site, and tries until it has a result.
+	Submit func(shard uint32, command *pb.Command, done func(*pb.Result))
 	// Ask puts a query to the shard of its subject, which is of this site.
 	Ask func(context.Context, *pb.Query) (*pb.Answer, error)
 }
@@ -93,6 +95,7 @@ type Set struct {
 	feedReads  chan struct{}
 	looks      chan struct{}
 	readers    *readers
+	claims     claimBatches
 	saves      saves
 	otherSites []string
 	hurry      *rate.Limiter
@@ -101,7 +104,7 @@ type Set struct {
 // NewSet returns an empty set for a site with this many shards, whose config names these other sites.
 func NewSet(shards int, otherSites []string) *Set {
 	return &Set{
-		replicas: make([]atomic.Pointer[Replica], shards), readers: newReaders(), otherSites: otherSites,
+		replicas: make([]atomic.Pointer[Replica], shards), readers: newReaders(), claims: make(claimBatches, shards), otherSites: otherSites,
 		feedReads: make(chan struct{}, feedReadsAtOnce), looks: make(chan struct{}, looksAtOnce),
 		hurry: rate.NewLimiter(rate.Every(hurriedEvery), 1),
 	}
@@ -118,7 +121,7 @@ func (s *Set) Add(cfg *Config, founders map[uint32][]multiraft.NodeID) error {
 		}
 		r := newReplica(cfg, shard, state)
 		r.saves, r.readers, r.otherSites = &s.saves, s.readers, s.otherSites
-		r.comparison.hurry = s.hurry
+		r.comparison.hurry, r.claims = s.hurry, s.claims
 		replicas = append(replicas, r)
 		additions = append(additions, multiraft.Addition{ID: multiraft.GroupID(shard), Founders: founders[shard], Machine: machine{r}})
 	}

@@ -45,6 +45,15 @@ func Takeover(t *pb.Takeover) *pb.Command {
 	return &pb.Command{Command: &pb.Command_Takeover{Takeover: t}}
 }
 
+// Claims asks for some keys at once.
+func Claims(claims ...shard.LoneClaim) *pb.Command {
+	all := new(pb.Claims)
+	for _, c := range claims {
+		all.Keys, all.Subjects, all.Commitments = append(all.Keys, c.Key), append(all.Subjects, c.From), append(all.Commitments, c.Commitment)
+	}
+	return &pb.Command{Command: &pb.Command_Claims{Claims: all}}
+}
+
 // Deliver hands parcels to their receiver.
 func Deliver(front *pb.Parcels) *pb.Command {
 	return &pb.Command{Command: &pb.Command_Deliver{Deliver: front}}

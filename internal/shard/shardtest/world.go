@@ -135,7 +135,12 @@ func (w *World) carry() {
 	if len(fronts) == 0 {
 		return
 	}
-	delivered := shard.DeliverHere(pick(w, fronts...), w.do, w.shard.Query)
+	front := pick(w, fronts...)
+	if front.Parcels[0].GetClaim() != "" && w.oneIn(2) {
+		w.claimInBatch(front)
+		return
+	}
+	delivered := shard.DeliverHere(front, w.do, w.shard.Query)
 	if delivered == nil {
 		return
 	}
@@ -143,6 +148,21 @@ func (w *World) carry() {
 		w.late = append(w.late, answer)
 	} else {
 		w.do(answer)
+	}
+}
+
+// claimInBatch asks for a key, and has the subject's holder record a grant without the inbox.
+func (w *World) claimInBatch(front *pb.Parcels) {
+	id := front.Parcels[0].GetClaim()
+	granted := w.do(Claims(shard.LoneClaim{From: front.From, Key: front.GetKey(), Commitment: id})).Granted[0]
+	image := w.image(front.From)
+	awaits := slices.ContainsFunc(image.Commitments, func(c *tesselv1.Commitment) bool { return c.Id == id && c.AwaitingKey })
+	if entry := w.nextEntry(image); granted && awaits && entry.Begin == nil && !hostOf(entry.Run).IsTractor() {
+		entry.Commitments = []*Change{Grant(id)}
+		step := Step(front.From, image.Hash, entry)
+		step.GetStep().Granted = id
+		result := w.do(step)
+		require.Equal(w.t, pb.Verdict_ACCEPTED, result.GetVerdict(), "a grant: %v", result)
 	}
 }
 
@@ -167,7 +187,7 @@ func (w *World) do(command *pb.Command) *pb.Result {
 	result := w.shard.Do(Batch(w.clock, int64(w.clock), command), w.accepted[command])
 	if result.GetVerdict() == pb.Verdict_ACCEPTED {
 		w.model.accepted(command, inbox)
-		w.accepted[command] = true
+		w.accepted[command] = w.accepted[command] || !slices.Contains(result.Granted, false)
 	} else {
 		require.NotEmpty(w.t, result.Refusal.GetCode())
 		require.False(w.t, w.accepted[command] && command.GetPost() == nil, "a repeat was refused: %v", result)

@@ -1,0 +1,86 @@
+package shard_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
+	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+)
+
+func TestABatchOfClaimsGrantsOnlyFreeKeysAndDeniesNone(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA, keyed("c", "k"), keyed("e", "free")))
+	r.ok(r.begin(other, runB, keyed("d", "k")))
+	batch := st.Claims(shard.LoneClaim{From: job, Key: "k", Commitment: "c"}, shard.LoneClaim{From: other, Key: "k", Commitment: "d"}, shard.LoneClaim{From: job, Key: "free", Commitment: "e"})
+	require.Equal(t, []bool{true, false, true}, r.ok(batch).Granted)
+	require.Equal(t, []bool{true, false, true}, r.idle(batch).Granted)
+
+	r.ok(r.change(job, st.Settle("c", cancelled, unstarted), st.Settle("e", cancelled, unstarted)))
+	r.carry()
+	require.True(t, r.verdict(other, "d").Granted)
+	require.Equal(t, []bool{false, true, false}, r.idle(batch).Granted, "a late repeat takes no key that was given up")
+}
+
+func TestAMalformedBatchOfClaimsTakesNoKey(t *testing.T) {
+	r, sound := newRig(t), shard.LoneClaim{From: job, Key: "k", Commitment: "c"}
+	for _, bad := range []shard.LoneClaim{{From: job, Key: "k\x00", Commitment: "c"}, {From: "job", Key: "j", Commitment: "c"}, {From: job, Key: "j"}} {
+		r.refused(refusal.Invalid, st.Claims(sound, bad))
+	}
+	uneven := st.Claims(sound)
+	uneven.GetClaims().Subjects = nil
+	r.refused(refusal.Invalid, uneven)
+	require.NotNil(t, shard.Screen(pb.Encode(st.Claims(sound)), 4), "it must wait for the finish")
+}
+
+func (r *rig) grant(id string) *pb.Command {
+	step := r.change(job, st.Grant(id))
+	step.GetStep().Granted = id
+	return step
+}
+
+func TestAClaimThatIsGrantedInTimeNeverHasARow(t *testing.T) {
+	r, d := newRig(t), newDeferrer(t, 1<<20)
+	queued := func() []string { return d.tables.between([]byte("q"), []byte("r")) }
+	r.ok(r.begin(job, runA, keyed("c", "k"), keyed("d", "j")))
+	require.Equal(t, []shard.LoneClaim{{From: job, Key: "k", Commitment: "c", Position: 1}, {From: job, Key: "j", Commitment: "d", Position: 1, Index: 1}}, r.last.Claims)
+	require.True(t, same(r.fronts()[1], r.last.Claims[0].Front()))
+	r.ok(r.grant("c"))
+	d.follow(r)
+	require.Empty(t, queued())
+	require.NoError(t, d.machine.WriteBack(d.tables, shard.Scope{Subject: job}))
+	require.Len(t, queued(), 1)
+}
+
+func TestWhatJoinsAClaimInItsQueueIsReported(t *testing.T) {
+	for _, behind := range []*st.Change{st.Settle("c", cancelled, unstarted), keyed("d", "k")} {
+		r := newRig(t)
+		r.ok(r.begin(job, runA, keyed("c", "k")))
+		require.Empty(t, r.last.Outgoing)
+		r.ok(r.change(job, behind))
+		require.Empty(t, r.last.Claims)
+		require.Equal(t, []shard.Queue{{From: job, Key: "k"}}, r.last.Outgoing)
+	}
+}
+
+func TestABacklogOfClaimsIsWritten(t *testing.T) {
+	r, d := newRig(t), newDeferrer(t, 1<<30)
+	var log [][]byte
+	for n, count := range []int{200, 100} {
+		var opens changes
+		for i := range count {
+			opens = append(opens, keyed(fmt.Sprint("c", i), fmt.Sprint("k", i)))
+		}
+		for s := range 1 + 45*n {
+			log = append(log, pb.Encode(st.Batch(0, 0, r.begin(fmt.Sprint(job, n, "-", s), runA, opens...))))
+		}
+		d.catchUp(log)
+		require.Greater(t, len(d.tables.between([]byte("q"), []byte("r"))), 100+4000*n)
+	}
+	requireWritingBackChangesNothing(t, log[:3], rand.New(rand.NewPCG(1, 1)))
+}

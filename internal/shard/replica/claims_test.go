@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+// claimant is a courier whose keys are all of one shard, and whose host records each grant at once.
+type claimant struct {
+	*courier
+	batches [][]string
+	answers []func(*pb.Result)
+	offered []string
+}
+
+func newClaimant(format uint32) *claimant {
+	c, t := new(claimant), &tenure{outgoing: syncx.NewBell()}
+	r := &Replica{claims: make(claimBatches, 1), Config: &Config{
+		Clock:     stoppedClock{},
+		Reachable: func(shard.Queue) *tesselv1.Refusal { return nil },
+		Submit: func(_ uint32, command *pb.Command, done func(*pb.Result)) {
+			c.batches, c.answers = append(c.batches, command.GetClaims().Keys), append(c.answers, done)
+		},
+		Grant: func(_, commitment string, done func(bool)) bool {
+			c.offered = append(c.offered, commitment)
+			done(true)
+			return true
+		},
+	}}
+	t.format.Store(format)
+	r.tenure.Store(t)
+	c.courier = newCourier(r, t)
+	return c
+}
+
+const claimer = "site/job/1"
+
+func (c *claimant) claim(keys ...string) {
+	for _, key := range keys {
+		c.addClaims([]shard.LoneClaim{{From: claimer, Key: key, Commitment: key}})
+	}
+}
+
+// ready lists the keys of the queues that wait for a trip of their own.
+func (c *claimant) ready() (keys []string) {
+	for next := c.takeReady(); len(next) > 0; next = c.takeReady() {
+		keys = append(keys, next[0].Key)
+	}
+	return keys
+}
+
+func TestClaimsLeaveAtOnceUntilTheyMustWaitAndThenTogether(t *testing.T) {
+	c := newClaimant(shard.BatchFormat)
+	c.claim("a", "b", "c", "d")
+	require.Equal(t, [][]string{{"a"}, {"b"}}, c.batches)
+	c.answers[0](&pb.Result{Granted: []bool{true}})
+	require.Equal(t, []string{"c", "d"}, c.batches[2])
+	for i := range mostClaimsInBatch + 1 {
+		c.claim(fmt.Sprint(i))
+	}
+	c.answers[1](nil)
+	c.answers[2](nil)
+	require.Len(t, c.batches[3], mostClaimsInBatch)
+	require.Len(t, c.batches[4], 1)
+}
+
+func TestAQueueIsForgottenOnlyIfItsOneClaimWasGranted(t *testing.T) {
+	c := newClaimant(shard.BatchFormat)
+	c.claim("refused", "granted", "taken", "given up")
+	c.add([]shard.Queue{{From: claimer, Key: "given up"}})
+	c.answers[0](&pb.Result{Verdict: pb.Verdict_REFUSED})
+	c.answers[1](&pb.Result{Granted: []bool{true}})
+	c.answers[2](&pb.Result{Granted: []bool{false, true}})
+	require.Equal(t, []string{"granted", "given up"}, c.offered)
+	require.Equal(t, []string{"refused", "taken", "given up"}, c.ready())
+	require.Len(t, c.queues, 3)
+	require.Empty(t, c.routes, "no bytes are under way")
+}
+
+func TestAHoldStopsClaimsAndTheirGrants(t *testing.T) {
+	c := newClaimant(shard.BatchFormat)
+	c.claim("before")
+	c.tenure.holds.Add(1)
+	c.claim("during")
+	c.answers[0](&pb.Result{Granted: []bool{true}})
+	require.Len(t, c.batches, 1)
+	require.Empty(t, c.offered)
+	c.tenure.holds.Add(-1)
+	require.ElementsMatch(t, []string{"before", "during"}, c.ready())
+}
+
+func TestClaimsGoOneByOneUntilTheFinish(t *testing.T) {
+	c := newClaimant(4)
+	c.claim("a")
+	require.Empty(t, c.batches)
+	require.Equal(t, []string{"a"}, c.ready())
+}
+
+type stoppedClock struct{ SiteClock }
+
+func (stoppedClock) Uptime() time.Duration { return 0 }
