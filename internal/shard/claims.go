@@ -58,9 +58,9 @@ func (u *unwrittenClaims) add(c LoneClaim) {
 	if u.bySubject == nil {
 		u.bySubject = map[string][]LoneClaim{}
 	}
-	claims := append(u.bySubject[c.From], c)
-	u.bySubject[c.From] = claims
-	if u.count++; u.count > mostUnwrittenClaims || len(claims) > mostClaimsOfOne {
+	claims := u.bySubject[c.From]
+	u.bySubject[c.From] = append(claims, c)
+	if u.count++; u.count > mostUnwrittenClaims || len(claims) >= mostClaimsOfOne {
 		u.writeBack(Scope{All: u.count > mostUnwrittenClaims, Subject: c.From})
 	}
 }

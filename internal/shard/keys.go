@@ -36,7 +36,7 @@ func (ob *outboxStore) commitGrant(d *draft) {
 	if ends == nil {
 		return
 	}
-	if taken, next := ob.upTo(q, ends, span(ends).first()); taken[0].GetClaim() == d.granted {
+	if taken, next := ob.upTo(q, ends, ends.first()); taken[0].GetClaim() == d.granted {
 		ob.dropParcels(d.head, q, ends, taken, next)
 	}
 }
