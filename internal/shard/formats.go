@@ -25,6 +25,8 @@ const (
 	openingsAreTimed rule = 4
 	// No claim is denied without the word of its holder's shard.
 	denialsAskTheHolder rule = 4
+	// The word that a key was given up counts only if it is about the present holder.
+	onlyHoldersGiveUp rule = 5
 	// Claims may come in batches.
 	claimsAreBatched rule = 5
 	// A step's result says that it released a commitment whose cancel waits.

@@ -22,7 +22,7 @@ type keyRegistry struct {
 // decideClaims says how many parcels it has decided, and whose word the next one needs.
 func (k *keyRegistry) decideClaims(q queue, front *pb.Parcels) (verdicts []*tesselv1.KeyVerdict, count int, contested *pb.KeyHolder) {
 	holder := front.Holder.GetOf()
-	if front.Holder.GetGaveUp() {
+	if front.Holder.GetGaveUp() && (!k.follows(onlyHoldersGiveUp) || k.holds(q.to, holder.Subject, holder.Commitment)) {
 		k.unclaim(q.to, holder.Subject, holder.Commitment)
 	}
 	for i, parcel := range front.Parcels {
@@ -110,7 +110,12 @@ func (k *keyRegistry) unclaim(key, subject, id string) {
 		return
 	}
 	k.write(keyRoom().denied(key, subject, id), &tesselv1.KeyVerdict{Commitment: id})
-	if owner := readRow[tesselv1.KeyVerdict](k.rowReader, keyRoom().owner(key)); owner.GetHolderSubject() == subject && owner.HolderCommitment == id {
+	if k.holds(key, subject, id) {
 		k.remove(keyRoom().owner(key))
 	}
+}
+
+func (k *keyRegistry) holds(key, subject, id string) bool {
+	owner := readRow[tesselv1.KeyVerdict](k.rowReader, keyRoom().owner(key))
+	return owner.GetHolderSubject() == subject && owner.HolderCommitment == id
 }
