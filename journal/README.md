@@ -36,6 +36,9 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Leases](lease-scheme.md): who may act for a subject, and for how long.
 - [Quick failover](quick-failover.md): suspecting a server before it is found silent.
 - [Standbys](warm-successor.md): a successor that has its subjects loaded.
+- [Joining together](joining-together.md): how a restarted server opens its shards.
+- [One entry](one-entry-takeover.md): the rounds between an election and a subject's first step.
+- [Whom to wake](whom-to-wake.md): subjects that only wait for a dead destination.
 - [Repeated kills](repeated-kills.md): why later failovers took longer than the first.
 - [Slow servers](slow-servers.md): finding and shedding a slow server or a stalling link.
 - [Yielding](yielding.md): handing a whole shard over at once.
@@ -51,6 +54,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Queued requests](said-to-be-queued.md): when a caller may be told that a request is queued.
 - [Settlements](settlement-with-the-request.md): telling a caller the settlement with its receipt.
 - [Parking](parking.md): where an item waits when its handler fails.
+- [Local trials](local-trials.md): finding deadly code with no round after an ordinary failure.
 - [Deadly handlers](deadly-handlers.md): handlers that hang, or kill their process.
 - [The feed](site-feed.md): the order and the stream of a site's events.
 - [The client's backlog](a-client-with-a-backlog.md): work that does not grow with the calls that wait.
