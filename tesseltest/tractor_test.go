@@ -1,8 +1,11 @@
 package tesseltest_test
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,6 +41,10 @@ type order struct {
 	From, Until time.Duration
 	// Brake opens one that starts offline: at once, or in the overdue handler if the order is a drive.
 	Brake bool
+	// Then is the order of the timer, if not to halt. One that is Broken fails, and one that Ticks sets its timer again.
+	Then   *order
+	Broken bool
+	Ticks  int
 }
 
 type haulerState struct{ Owes string }
@@ -67,8 +74,13 @@ func init() {
 			o.Text += " ashore"
 		}
 		wrote.Record(d, o.Text)
-		if o.After > 0 {
-			obey.Schedule(d, "deadline", d.Now().Add(o.After), order{Text: "halt", Drive: true})
+		switch {
+		case o.Broken:
+			return errors.New("it is broken")
+		case o.Ticks > 0:
+			obey.Schedule(d, "tick", d.Now().Add(-time.Hour), order{Text: "tick", Ticks: o.Ticks - 1})
+		case o.After > 0:
+			obey.Schedule(d, "deadline", d.Now().Add(o.After), *cmp.Or(o.Then, &order{Text: "halt", Drive: true}))
 		}
 		if o.Tell != "" {
 			obey.Tell(d, o.Tell, order{Text: "told"})
@@ -131,6 +143,9 @@ func (p play) send(subject string, o order, want tesselv1.Status) {
 func (p play) notes(subject string) string {
 	var notes []string
 	for _, entry := range p.journal(subject) {
+		if entry.Parked != nil && !slices.Contains(notes, "parked") {
+			notes = append(notes, "parked")
+		}
 		for _, change := range entry.Commitments {
 			if change.GetDoubt() != "" {
 				notes = append(notes, "doubt")
@@ -180,6 +195,22 @@ var silences = map[string]func(play){
 		p.want("go, overdue", 2)
 		p.hear()
 		p.want("go, overdue", 2)
+	},
+	"a timer whose handler fails holds up no other, and is parked once there is a link": func(p play) {
+		p.silence()
+		p.send(hauler, order{Text: "accept", After: time.Second, Then: &order{Broken: true}}, provisional)
+		p.pass(2 * time.Second)
+		p.send(hauler, order{Text: "wind", Ticks: 1}, provisional)
+		p.want("accept, wind, tick", 0)
+		p.hear()
+		p.want("accept, wind, tick, parked", 0)
+	},
+	"a timer sets itself again in the past": func(p play) {
+		p.silence()
+		p.send(hauler, order{Text: "wind", Ticks: 3}, provisional)
+		p.want("wind, tick, tick, tick", 0)
+		p.hear()
+		p.want("wind, tick, tick, tick", 0)
 	},
 	"a deadline passes after a power cut too": func(p play) {
 		p.send(hauler, order{Text: "go", Drive: true, By: 8 * time.Second, Brake: true}, saved)

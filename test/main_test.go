@@ -33,6 +33,8 @@ func TestMain(m *testing.M) {
 		m.Run()
 	case os.Args[1] == workCommand:
 		work(os.Args[2:])
+	case os.Args[1] == truckCommand:
+		runTruck(os.Args[2:])
 	case os.Args[1] == "serve" && os.Getenv(serversHostPads) != "":
 		servePads(os.Args[2:])
 	default:

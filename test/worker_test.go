@@ -84,7 +84,7 @@ func servePads(args []string) {
 	if err := errors.Join(loadErr, bindErr); err != nil {
 		log.Fatal(err)
 	}
-	log.Fatal(server.Run(context.Background(), settings, kind, vehicles))
+	log.Fatal(server.Run(context.Background(), settings, kind, vehicles, boundTrucks()))
 }
 
 func askCrane(ctx context.Context, url, key, proof string) error {

@@ -63,8 +63,8 @@ func inYard(t *testing.T, seed uint64, test func(*testing.T, *yard), prepare ...
 }
 
 func (y *yard) kinds() []kind.Hosted {
-	hosted := builtin.Log(map[string]builtin.Target{"crane": {URL: "http://crane.invalid"}}).Hosted()
-	hosted.Performers = map[string]kind.Performer{"crane": y.crane}
+	hosted := builtin.Log(map[string]builtin.Target{"crane": {URL: "http://crane.invalid"}, "brake": {Counts: true, StartsOffline: true}}).Hosted()
+	hosted.Performers = map[string]kind.Performer{"crane": y.crane, "brake": y.crane}
 	return []kind.Hosted{hosted}
 }
 

@@ -57,7 +57,7 @@ func (a *incarnation) stepDue() bool {
 		a.lookAgainIn(recheck)
 		return false
 	}
-	f := a.draftStep(next)
+	f := a.draftTimely(next)
 	if next.setAt == 0 {
 		a.draft.MissDeadline(a.view.Commitment(next.name))
 	} else if !a.draft.Fire(a.view.Timer(next.name)) {
@@ -69,6 +69,12 @@ func (a *incarnation) stepDue() bool {
 	}
 	a.takeOff(f)
 	return true
+}
+
+// draftTimely reads the clock anew. The turn's reading may be from before the time that the step is for.
+func (a *incarnation) draftTimely(cause any) *flight {
+	a.kit.now = time.Time{}
+	return a.draftStep(cause)
 }
 
 // nextAlarm has the order in which the shard would fire them.

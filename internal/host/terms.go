@@ -96,7 +96,7 @@ func (a *incarnation) stepExpiry() bool {
 	if expired == nil {
 		return false
 	}
-	f := a.draftStep(expiryCause{})
+	f := a.draftTimely(expiryCause{})
 	for _, c := range expired {
 		a.draft.Expire(c)
 	}

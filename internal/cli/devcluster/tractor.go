@@ -28,13 +28,23 @@ type Tractor struct {
 
 // AddTractor starts a tractor that carries a log of its own name. port may be 0.
 func (c *Cluster) AddTractor(name string, port int, targets map[string]config.Target) (*Tractor, error) {
+	t, err := c.NewTractor(name, "edge", port, func(settings *config.Tractor) { settings.Targets = targets })
+	if err != nil {
+		return nil, err
+	}
+	return t, t.Start()
+}
+
+// NewTractor is like NewWorker, for a tractor whose settings adjust may change.
+func (c *Cluster) NewTractor(name, command string, port int, adjust func(*config.Tractor)) (*Tractor, error) {
 	api, err := c.reserve(port)
 	if err != nil {
 		return nil, err
 	}
-	t := &Tractor{API: api, Subject: Site + "/log/" + name}
+	settings := config.Tractor{Name: name, Subject: Site + "/log/" + name, DataDir: filepath.Join(c.Dir, name), APIListen: api}
+	adjust(&settings)
+	t := &Tractor{API: api, Subject: settings.Subject}
 	t.SetWiFi(true)
-	settings := config.Tractor{Name: name, Subject: t.Subject, DataDir: filepath.Join(c.Dir, name), APIListen: api, Targets: targets}
 	for _, s := range c.Servers {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -44,11 +54,11 @@ func (c *Cluster) AddTractor(name string, port int, targets map[string]config.Ta
 		settings.Uplinks = append(settings.Uplinks, listener.Addr().String())
 		go t.bridge(listener, s.API)
 	}
-	if t.Process, err = c.newProcess(name, "edge", settings); err != nil {
+	if t.Process, err = c.newProcess(name, command, settings); err != nil {
 		return nil, err
 	}
 	c.tractors = append(c.tractors, t)
-	return t, t.Start()
+	return t, nil
 }
 
 // SetWiFi connects the tractor to the servers, or cuts it off.

@@ -22,19 +22,23 @@ func Hosted(plan *scenario.Plan, system *outside.Client) (tessel.Hosted, error) 
 		s.add(payload, plan.Setup(id.Subject).State)
 	})
 	work := tessel.Action[state, blob](kind, "work", nil)
-	post := definePost(kind, noted, plan)
+	post, sequel := definePost(kind, noted, plan), defineSequel(kind)
 	tessel.CommandWithReply(kind, stepCommand, func(d *tessel.Decision, s state, c command) (blob, error) {
 		tally := s.tally
 		for _, payload := range c.payloads {
 			noted.Record(d, payload)
 			tally.Add(payload)
 		}
-		switch order := c.order.Marshal; c.owes {
+		var owed string
+		switch order := c.order.Marshal; c.owes &^ withTerms {
 		case owesNothing:
 		case owesUnderOwnKey:
-			work.Owe(d, order(), tessel.Key(c.order.Step.String()))
+			owed = work.Owe(d, order(), tessel.Key(c.order.Step.String()))
 		default:
-			work.Owe(d, order())
+			owed = work.Owe(d, order())
+		}
+		if c.owes&withTerms != 0 {
+			sequel.owe(d, c.order, owed)
 		}
 		if c.mail != nil {
 			post.send(d, c.order.Step, c.mail)
@@ -42,10 +46,11 @@ func Hosted(plan *scenario.Plan, system *outside.Client) (tessel.Hosted, error) 
 		return tally.Reply(), nil
 	})
 	crane := tessel.Performer[blob]{Do: performer(system.Do)}
+	lift, halt := tessel.Performer[blob]{Do: performer(timed(system.Do))}, tessel.Performer[blob]{Do: performer(asHalt(system.Do))}
 	if plan.CanAsk {
-		crane.Check = performer(system.Check)
+		crane.Check, lift.Check, halt.Check = performer(system.Check), performer(system.Check), performer(asHalt(system.Check))
 	}
-	bound, err := kind.Bind(work.With(crane))
+	bound, err := kind.Bind(work.With(crane), sequel.lift.With(lift), sequel.halt.With(halt))
 	if err != nil {
 		return tessel.Hosted{}, err
 	}

@@ -22,7 +22,7 @@ const (
 	owesUnderOwnKey
 )
 
-const withMail byte = 0x80
+const withMail, withTerms byte = 0x80, 0x40
 
 // ownKeyEvery is how many commitments there are for each whose key the application chooses.
 const ownKeyEvery = 4
@@ -52,6 +52,9 @@ func Request(subject string, step *scenario.Step, meant record.Time) (*tesselv1.
 		if owes = owesUnderMadeKey; (id.Subject+id.Seq)%ownKeyEvery == 0 {
 			owes = owesUnderOwnKey
 		}
+	}
+	if step.Terms {
+		owes |= withTerms
 	}
 	size := orderBytes + 1
 	for event := range step.Events {

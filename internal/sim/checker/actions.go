@@ -14,6 +14,9 @@ func (c *checker) actionFact(a *record.Action) Fact {
 func (s *subject) loadAction(action record.Action) {
 	c := s.checker
 	s.actions = append(s.actions, &action)
+	if isHalt(&action) {
+		return
+	}
 	s.noteStart(&action)
 	c.mu.Lock()
 	first := c.keys[action.Key]
@@ -33,7 +36,9 @@ func (s *subject) noteStart(a *record.Action) {
 	if s.started == nil {
 		s.started = map[record.StepID]record.Time{}
 	}
-	s.started[a.Step] = a.At
+	if first, started := s.started[a.Step]; !started || a.At < first {
+		s.started[a.Step] = a.At
+	}
 }
 
 // startWait is from when a step was meant to be sent until its action began. It has none if that was called off.
@@ -90,6 +95,7 @@ func (s *subject) checkOutcome(m *commitment) {
 	ran := m.action != nil && !m.action.TurnedAway
 	switch {
 	case m.basis == tesselv1.Basis_RULING:
+	case m.startsOffline && m.state == tesselv1.CommitmentState_CANCELLED: // That does not say that it never ran.
 	case m.state == tesselv1.CommitmentState_FULFILLED && !ran && !c.gaps:
 		s.broke(Commitments, "a commitment is fulfilled, but its action never ran", m.fact(), found("the outside system never ran the key %q", m.key))
 	case m.state == tesselv1.CommitmentState_CANCELLED && (ran || m.action != nil && m.action.Key == m.key && m.basis == tesselv1.Basis_UNSTARTED):

@@ -10,6 +10,7 @@ import (
 
 // commitment is what the journal, and after it the list of commitments, says of one.
 type commitment struct {
+	terms
 	id, key string
 	step    record.StepID
 	takes   time.Duration
@@ -22,8 +23,8 @@ type commitment struct {
 	releasedTo string
 	releasedAt record.Time
 	// oldKeys has each key that it gave up for a fresh one, with the epoch of its last release under that key.
-	oldKeys                        map[string]uint64
-	chosenKey, cancelAsked, listed bool
+	oldKeys                                 map[string]uint64
+	chosenKey, cancelAsked, listed, doubted bool
 	// action is one that ran, if any did, and runs counts those.
 	action *record.Action
 	runs   int
@@ -51,6 +52,9 @@ func (s *subject) foldCommitments(e *tesselv1.Entry) {
 		case m == nil:
 			s.broke(Commitments, "an entry changes a commitment that was never opened", found("position %d changes commitment %s", e.Position, change.Id))
 		default:
+			if change.Unmet != 0 {
+				s.checkCallOff(m, change.Unmet, e)
+			}
 			if problem := m.fold(change, e, s.journal.host); problem != "" {
 				s.broke(Commitments, "a commitment "+problem, m.fact(), found("at position %d it %s", e.Position, problem))
 			}
@@ -65,7 +69,7 @@ func (s *subject) open(id string, promise *tesselv1.Promise, position uint64) *c
 		m.key, m.chosenKey = site+"/k/"+promise.GetKey(), true
 	}
 	order, _ := record.ParseOrder(promise.GetData())
-	m.step, m.takes = order.Step, order.Takes
+	m.step, m.takes, m.terms = order.Step, order.Takes, termsOf(promise)
 	if s.journal.commitments == nil {
 		s.journal.commitments = map[string]*commitment{}
 	}
@@ -79,7 +83,9 @@ func (m *commitment) fold(change *tesselv1.CommitmentChange, e *tesselv1.Entry, 
 	case *tesselv1.CommitmentChange_Open:
 		return "is opened a second time"
 	case *tesselv1.CommitmentChange_Release:
-		if m.state != tesselv1.CommitmentState_OPEN || m.released != 0 {
+		if m.startsOffline && m.state == tesselv1.CommitmentState_IN_DOUBT {
+			m.state = tesselv1.CommitmentState_OPEN
+		} else if m.state != tesselv1.CommitmentState_OPEN || m.released != 0 {
 			return "is released, though it is not waiting"
 		}
 		if m.cancelAsked {
@@ -101,7 +107,7 @@ func (m *commitment) fold(change *tesselv1.CommitmentChange, e *tesselv1.Entry, 
 		if isFinal(m.state) || m.released == 0 {
 			return "is put in doubt, though no run holds it"
 		}
-		m.state = tesselv1.CommitmentState_IN_DOUBT
+		m.state, m.doubted = tesselv1.CommitmentState_IN_DOUBT, true
 	case *tesselv1.CommitmentChange_Settle:
 		if isFinal(m.state) {
 			return "is settled a second time"
@@ -144,17 +150,24 @@ func (s *subject) concludeCommitments() {
 			st.flags |= unsettled
 		}
 	}
+	startsOffline := map[string]bool{}
 	for _, listed := range s.listed {
 		s.checkListed(listed)
+		s.noteHalt(listed, startsOffline)
 	}
 	for _, action := range s.actions {
-		s.checkAction(action)
+		if isHalt(action) {
+			s.checkHalt(action, startsOffline)
+		} else {
+			s.checkAction(action)
+		}
 	}
 	for _, m := range s.journal.commitments {
 		if !m.listed && c.audited && !c.gaps {
 			s.broke(Commitments, "a commitment vanished", m.fact(), found("the list of commitments does not have it"))
 		}
 		s.checkOutcome(m)
+		s.checkStart(m)
 		s.noteEnding(m)
 	}
 	s.journal.commitments, s.listed, s.actions = nil, nil, nil

@@ -14,6 +14,8 @@ type written struct {
 	id     record.StepID
 	events record.Tally
 	opened []string
+	// plain counts those of them that have no terms.
+	plain int
 }
 
 func (w *written) fact() Fact {
@@ -87,6 +89,7 @@ func (s *subject) readStep(e *tesselv1.Entry) (w written, tagged, ok bool) {
 		if promise := change.GetOpen(); promise != nil {
 			tag(promise.Data)
 			w.opened = append(w.opened, change.Id)
+			w.plain += int(count(!termsOf(promise).hasTerms()))
 		}
 	}
 	return w, tagged, ok
@@ -124,9 +127,9 @@ func (s *subject) judgeWritten(w *written, st *step) (Promise, string) {
 	switch {
 	case uint64(st.events) != w.events.Count || st.content != uint32(w.events.Hash):
 		return SavedOnce, "a step's events differ from those that were sent"
-	case st.is(commits) && len(w.opened) == 0:
+	case st.is(commits) && w.plain == 0:
 		return Commitments, "a step was saved without its commitment"
-	case len(w.opened) > 1 || !st.is(commits) && len(w.opened) > 0:
+	case w.plain > 1 || !st.is(commits) && len(w.opened) > 0:
 		return Commitments, "a step opened a commitment that nobody asked for"
 	}
 	var here, provisionalElsewhere bool

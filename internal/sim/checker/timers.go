@@ -55,21 +55,21 @@ func (s *subject) checkFiring(e *tesselv1.Entry, event []byte) {
 	if early <= 0 {
 		return
 	}
-	if s.clocksAhead(t, firing.At) <= 1 {
+	if s.clocksOff(t.step, firing.At, false) <= 1 {
 		s.broke(Timers, "a timer fired early", fact(), c.timerFact(name, t))
 	}
 }
 
-// clocksAhead counts the servers whose clocks a fault had put forward while a timer was set.
-func (s *subject) clocksAhead(t timer, until record.Time) int {
-	c, st := s.checker, s.sent(t.step)
+// clocksOff counts the servers whose clocks a fault had put forward, or either way, between a step and a later time.
+func (s *subject) clocksOff(step record.StepID, until record.Time, eitherWay bool) int {
+	c, st := s.checker, s.sent(step)
 	if c.plan == nil || st == nil {
 		return 0
 	}
 	var servers []string
 	for _, f := range c.faults {
 		back := int(f.Hit) < len(c.plan.Hits) && c.plan.Hits[f.Hit].Fault.By < 0
-		if f.Verb == string(scenario.Clock) && !back && f.At <= until.Add(c.Skew) && st.meant <= f.until.Add(clockMemory+c.Skew) {
+		if f.Verb == string(scenario.Clock) && (eitherWay || !back) && f.At.Add(-c.Skew) <= until && st.meant <= f.until.Add(clockMemory+c.Skew) {
 			servers = append(servers, f.Targets...)
 		}
 	}

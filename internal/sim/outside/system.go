@@ -7,6 +7,7 @@
 package outside
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -26,6 +27,8 @@ type Request struct {
 	Epoch           uint64
 	// Order is a record.Order.
 	Order []byte
+	// Began, if set, is recorded in place of the time at which the action arrives.
+	Began record.Time
 }
 
 // System is a running outside system.
@@ -97,7 +100,7 @@ func (d *desk) Do(request Request, ran *bool) error {
 	}
 	*ran = d.decide(request.Key, true)
 	d.part.Write(&record.Action{
-		At: record.TimeOf(d.clock.Now()), Step: order.Step,
+		At: cmp.Or(request.Began, record.TimeOf(d.clock.Now())), Step: order.Step,
 		Key: request.Key, Commitment: request.Commitment, Epoch: request.Epoch, TurnedAway: !*ran,
 	})
 	if *ran && order.Takes > 0 && !syncx.Sleep(d.ctx, order.Takes) {

@@ -82,6 +82,9 @@ func ParseOrder(data []byte) (Order, bool) {
 	return Order{id, time.Duration(binary.LittleEndian.Uint64(data[TagBytes:]))}, true
 }
 
+// HaltPrefix comes before the key of an action that starts offline, and so may be repeated.
+const HaltPrefix = "halt:"
+
 // Canceller is the only operator who cancels commitments.
 const Canceller = "meddler"
 

@@ -14,6 +14,7 @@ const (
 	forSizes
 	forHistory
 	forMail
+	forTerms
 )
 
 // random is SplitMix64. Its one word of state lets every subject have its own,

@@ -19,6 +19,7 @@ type Stream struct {
 	Sizes   []SizeShare
 	Events  Range[int]
 	Commit  float64
+	Terms   float64
 	Action  Range[time.Duration]
 	Repeat  float64
 	Onboard bool
@@ -40,7 +41,7 @@ func (p *Plan) parseStream(n *yaml.Node) {
 	if len(p.Streams) == maxStreams {
 		fail(n, "load may have at most %d entries", maxStreams)
 	}
-	f := fieldsOf(n, "a load entry", "to", "rate", "during", "skew", "size", "events", "commit", "action", "repeat", "onboard", "tell", "tell_to", "timer", "due")
+	f := fieldsOf(n, "a load entry", "to", "rate", "during", "skew", "size", "events", "commit", "terms", "action", "repeat", "onboard", "tell", "tell_to", "timer", "due")
 	s := &Stream{
 		Index:   uint16(len(p.Streams)),
 		Line:    n.Line,
@@ -51,6 +52,7 @@ func (p *Plan) parseStream(n *yaml.Node) {
 		Sizes:   optional(f, "size", defaultSizes, sizes),
 		Events:  optional(f, "events", Range[int]{1, 1}, rangeOf(whole(0, maxEvents))),
 		Commit:  optional(f, "commit", 0, share),
+		Terms:   optional(f, "terms", 0, share),
 		Action:  optional(f, "action", Range[time.Duration]{100 * time.Millisecond, 100 * time.Millisecond}, rangeOf(timeSpan)),
 		Repeat:  optional(f, "repeat", 0, share),
 		Onboard: optional(f, "onboard", false, boolean),
@@ -96,6 +98,8 @@ type Step struct {
 	// Commit says that the step opens a commitment, whose action takes Action.
 	Commit bool
 	Action time.Duration
+	// Terms says that it also owes a lift, which follows that action within two times, and on board a halt.
+	Terms bool
 	// Repeat, unless 0, is how long after At the request is sent a second time.
 	Repeat time.Duration
 	Mail
@@ -121,6 +125,7 @@ func (s *Stream) step(subject, seq uint32, at time.Duration) Step {
 	step := Step{At: at, Subject: subject, Stream: s.Index, Seq: seq, Events: s.Events.draw(r), sizes: s.Sizes, seed: r.next()}
 	if r.unit() < s.Commit {
 		step.Commit, step.Action = true, s.Action.draw(r)
+		step.Terms = s.Terms > 0 && newRandom(step.seed, forTerms).unit() < s.Terms
 	}
 	if r.unit() < s.Repeat {
 		step.Repeat = Range[time.Duration]{1, RepeatWithin}.draw(r)

@@ -15,6 +15,8 @@ type Extra string
 const (
 	// Mail is steps that send messages and set timers.
 	Mail Extra = "mail"
+	// Terms is actions that follow others within two times, and halts that start offline, with long cuts of the tractors. A day with Upgrade has none.
+	Terms Extra = "terms"
 	// WrongClock sets one server's clock far out, for seconds on end.
 	WrongClock Extra = "wrong-clock"
 	// CannotAsk makes the outside system one that cannot be asked whether a key has run.
@@ -40,10 +42,10 @@ const (
 )
 
 // Extras lists them all.
-var Extras = []Extra{Mail, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Abandonment}
+var Extras = []Extra{Mail, Terms, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Abandonment}
 
 // rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
-var rarity = map[Extra]int{Mail: 1, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Abandonment: 4}
+var rarity = map[Extra]int{Mail: 1, Terms: 2, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Abandonment: 4}
 
 // forLuck is the first part of a seed's dice that machines use for extras.
 const forLuck = 1 << 24
@@ -78,6 +80,15 @@ func (a *author) times(extra Extra, most int, draw func()) {
 }
 
 func (a *author) extraLoad() {
+	a.times(Terms, 1, func() {
+		const load = "  - {to: %s, rate: %d, size: 20B, commit: 100%%, terms: 100%%, action: 1ms..1s}"
+		if a.day.has(Upgrade) {
+			return
+		}
+		if a.line(load, "subjects", a.between(2, 6)); len(a.yard.groups) > 0 {
+			a.line(load, "tractors, onboard: true", a.between(2, 6))
+		}
+	})
 	a.times(Mail, 1, func() {
 		everyone := "subjects"
 		if len(a.yard.groups) > 0 {
@@ -91,6 +102,11 @@ func (a *author) extraLoad() {
 
 func (a *author) extraFaults() {
 	a.drawArchive()
+	a.times(Terms, 2, func() {
+		if len(a.yard.groups) > 0 {
+			a.line("  - {at: %v, for: %v, cut: %s}", a.upTo(a.duration/2), time.Second+a.upTo(5*time.Second), pick(a.dice, a.yard.groups...))
+		}
+	})
 	a.times(WrongClock, 1, func() {
 		a.line("  - {at: %v, for: %v, clock: %s, by: %s}", a.upTo(a.duration/2), 2*time.Second+a.upTo(a.duration/2), pick(a.dice, a.servers...), pick(a.dice, "1m", "8760h", "-8760h"))
 	})
