@@ -40,7 +40,7 @@ func (r *run) sequel(when time.Duration, unmet v1.Term) {
 func (r *run) halt(basis v1.Basis) {
 	q := r.send(tractor, sec)
 	q.Commit = true
-	r.tell(q, record.Rejected, "", sec)
+	r.tell(q, record.Rejected, record.Listed, sec)
 	r.act(q).Key, r.act(q).Key = record.HaltPrefix+q.key(), record.HaltPrefix+q.key()
 	if basis != 0 {
 		r.list(q, cancelled, func(c *v1.Commitment) {
