@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/cli"
+	"github.com/tessel-freight/tessel/internal/node/config"
 )
 
 func TestTractorVerbs(t *testing.T) {
@@ -53,5 +54,26 @@ func TestTractorVerbs(t *testing.T) {
 	require.NotContains(t, ashore("subject", "journal", subject), "event lost")
 	if usage, err := tractor.Usage(); err == nil {
 		t.Logf("the tractor's peak memory was %d MiB", usage.PeakMemoryBytes>>20)
+	}
+}
+
+func TestALogOwesCallsWithTerms(t *testing.T) {
+	targets := map[string]config.Target{"crane": {URL: config.CounterURL}, "brake": {URL: config.CounterURL, StartsOffline: true}}
+	s := startSiteWith(t, targets)
+	tractor, err := s.AddTractor("t1", 0, targets)
+	require.NoError(t, err)
+	require.NoError(t, tractor.AwaitHolding(t.Context()))
+	tractor.SetWiFi(false)
+	run(t, 0, "subject", "send", tractor.Subject, "append", `{"commitments":[{"target":"brake"}]}`, "--server", tractor.API, "--timeout", "1m")
+	await(t, "it brakes with no link", func() bool {
+		return strings.Contains(run(t, 0, "subject", "journal", tractor.Subject, "--provisional", "--server", tractor.API, "--timeout", "1m"), "fulfilled")
+	})
+
+	const job = "yard/log/job"
+	ids := s.append(job, `{"commitments":[{"target":"crane","earliest_start":"2999-01-01T00:00:00Z"},{"target":"crane","after_previous":true},
+		{"target":"crane","after_previous":true,"latest_start":"2001-01-01T00:00:00Z"}]}`).Commitments
+	s.awaitCommitment(job, ids[2], settled)
+	for i, text := range []string{"its earliest start is 2999", "it follows commitment " + ids[0], "it expired: its latest start was 2001"} {
+		require.Contains(t, run(t, 0, "commitment", "describe", job, ids[i], "--server", s.Addresses()[0], "--timeout", "1m"), text)
 	}
 }

@@ -56,13 +56,19 @@ func (c *siteClock) hear(standing *pb.Standing, asked time.Duration) {
 	}
 	now := c.Uptime()
 	took := now - asked
-	c.last.Store(&timeReading{env.Bounds{Earliest: time.UnixMilli(standing.ReachedUnixMs), Latest: time.UnixMilli(standing.UnreachedUnixMs).Add(took + took/drift)}, now})
+	heard := env.Bounds{Earliest: time.UnixMilli(standing.ReachedUnixMs), Latest: time.UnixMilli(standing.UnreachedUnixMs).Add(took + took/(drift-1))}
+	// The last answer before a lane is often a slow one. If it contradicts what was known, the site's clock has been set.
+	if known := c.last.Load().asOf(now); !known.Earliest.After(heard.Latest) && !known.Latest.Before(heard.Earliest) {
+		heard = env.Bounds{Earliest: known.Clamp(heard.Earliest), Latest: known.Clamp(heard.Latest)}
+	}
+	c.last.Store(&timeReading{heard, now})
 }
 
 // Bounds is for env.BoundsOf.
-func (c *siteClock) Bounds() env.Bounds {
-	last := c.last.Load()
-	now, since := last.Bounds, c.Uptime()-last.at
+func (c *siteClock) Bounds() env.Bounds { return c.last.Load().asOf(c.Uptime()) }
+
+func (r *timeReading) asOf(uptime time.Duration) env.Bounds {
+	now, since := r.Bounds, uptime-r.at
 	if !now.Earliest.IsZero() {
 		now.Earliest = now.Earliest.Add(since - since/drift)
 	}

@@ -174,9 +174,7 @@ func (t *Tractor) start(site string) (err error) {
 		t.uplink.Close()
 		t.host.Close()
 	})
-	if t.ledger.hasWork() {
-		t.host.Wake(cfg.Subject)
-	}
+	t.wakeForWork()
 	t.tasks.Go(t.keepTime)
 	t.tasks.Go(t.sync)
 	t.tasks.Go(t.keepSilentWhileStranded)
@@ -224,6 +222,7 @@ func (t *Tractor) sync(life context.Context) {
 		// A change of links is no reason to give up on the steps that wait to be saved.
 		if session = t.uplink.Current(); session == nil || life.Err() != nil {
 			t.ledger.setOnline(false)
+			t.wakeForWork()
 			session = t.uplink.Await(life)
 		}
 	}

@@ -40,9 +40,13 @@ func (s localShard) SpoolFull() bool {
 	return s.spoolFull()
 }
 
-// hasWork reports whether the subject may have to act though no request or item comes.
-func (l *ledger) hasWork() bool {
+// wakeForWork loads a subject that may have to act by itself, when the steward cannot.
+func (t *Tractor) wakeForWork() {
+	l := t.ledger
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.holds() && l.Format() >= commitment.KnowsTerms && l.mirror.HasWork()
+	hasWork := l.holds() && l.Format() >= commitment.KnowsTerms && l.mirror.HasWork()
+	l.mu.Unlock()
+	if hasWork {
+		t.host.Wake(t.cfg.Subject)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/edge"
 	"github.com/tessel-freight/tessel/internal/host/executor"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // within is a call that may start from one span after now and until another. Either may be 0.
@@ -58,7 +59,7 @@ func TestAServerReleasesACommitmentOnlyOnceItsTermsAreMet(t *testing.T) {
 }
 
 func TestAnActionThatIsPutOffPastItsLatestStartExpiresAndFreesItsKey(t *testing.T) {
-	inYard(t, 2, func(t *testing.T, y *yard) {
+	inYard(t, 2, func(_ *testing.T, y *yard) {
 		for _, tr := range []*tractor{y.park("job"), y.tractor("t1")} {
 			y.crane.set(func() { y.crane.early[tr.name] = true })
 			call := within(tr.name, 0, 5*time.Second)
@@ -180,7 +181,7 @@ func TestAHaltNeedsNoLeaseAndIsRepeatedAfterAReboot(t *testing.T) {
 }
 
 func TestAHaltWaitsForNoEarlierRun(t *testing.T) {
-	inYard(t, 8, func(t *testing.T, y *yard) {
+	inYard(t, 8, func(_ *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		tr.released("lift")
 		tr.kill()
@@ -229,4 +230,17 @@ func TestUntilTheFinishTermsAreRefusedAndDeadlinesWaitForTheLink(t *testing.T) {
 			}
 		}
 	}, func(y *yard) { y.Unfinished() })
+}
+
+func TestASubjectThatIsIdleForLongStillHaltsOnTime(t *testing.T) {
+	longtest.Only(t)
+	inYard(t, 11, func(t *testing.T, y *yard) {
+		const lane = 12 * time.Minute
+		tr, halt := y.tractor("t1"), within("halt", lane, 0)
+		halt.Target = "brake"
+		tr.record(tesselv1.Status_SAVED, "move", halt)
+		tr.cut()
+		time.Sleep(lane + lane/50)
+		require.Equal(t, 1, y.crane.started("halt"))
+	})
 }

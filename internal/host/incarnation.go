@@ -108,6 +108,7 @@ func (a *incarnation) advance() bool {
 	a.kit.slowFor = 0
 	for range stepsPerTurn {
 		if a.flightsFull() {
+			a.choresDue = a.choresDue || a.view.Timed() || a.onBoard() // So that stepAlarm sees the last step.
 			return false
 		}
 		if !a.step() {

@@ -34,7 +34,7 @@ func (a *incarnation) termsAdmit(c *tesselv1.Commitment) bool {
 	case h.provisional != nil && commitment.TooEarly(promise, now.Earliest.Add(h.lease())):
 		// It could not start without a link in between, and a crash would put it in doubt.
 		a.lookAgainAt(promise.EarliestStart.AsTime().Add(-h.lease()), now)
-	case len(a.view.Owed(func(c *tesselv1.Commitment) bool { return commitment.Released.Has(c) && waits(c) })) < limits.ReleasedAhead:
+	case !a.view.OwesAtLeast(limits.ReleasedAhead, func(c *tesselv1.Commitment) bool { return commitment.Released.Has(c) && waits(c) }):
 		return true
 	default:
 		a.lookAgainIn(recheck)

@@ -8,7 +8,7 @@ import (
 )
 
 // Mirror is a tractor's copy of what the shard holds for one subject. It checks
-// steps by the shard's own rules, but makes nothing up: no timer fires in it,
+// steps by the shard's own rules, but makes nothing up: only a step fires a timer,
 // and its inbox holds only what Stock copies there. It keeps neither history
 // nor request ids, and is not safe for concurrent use.
 //

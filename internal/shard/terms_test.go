@@ -11,8 +11,8 @@ import (
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
-func firing(name string, setAt uint64) *entry {
-	return &entry{Cause: &tesselv1.Cause{Timer: name, SetAt: setAt}}
+func firing(setAt uint64) *entry {
+	return &entry{Cause: &tesselv1.Cause{Timer: "t", SetAt: setAt}}
 }
 
 func TestATimerThatFiresOnBoardIsUsedUpWhetherOrNotItIsInTheInbox(t *testing.T) {
@@ -21,10 +21,10 @@ func TestATimerThatFiresOnBoardIsUsedUpWhetherOrNotItIsInTheInbox(t *testing.T) 
 		r.ok(r.begin(job, firstBoot))
 		r.setTimer("t", at(100))
 		require.Equal(t, items, r.firedBy(wall))
-		r.refused(refusal.WrongState, r.step(job, firing("t", 1)))
-		r.ok(r.upload(firing("t", 2)))
+		r.refused(refusal.WrongState, r.step(job, firing(1)))
+		r.ok(r.upload(firing(2)))
 		require.Empty(t, r.image(job).Timers)
-		r.refused(refusal.WrongState, r.step(job, firing("t", 2)))
+		r.refused(refusal.WrongState, r.step(job, firing(2)))
 		require.Equal(t, items, r.firedBy(200))
 	}
 }
@@ -33,11 +33,11 @@ func TestNoServerFiresATimerEarlyAndNoTractorOneOnAPresence(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA))
 	r.setTimer("t", at(100))
-	r.refused(refusal.WrongState, r.step(job, firing("t", 2)))
+	r.refused(refusal.WrongState, r.step(job, firing(2)))
 
 	r.ok(r.begin(other, firstBoot))
 	r.ok(r.step(other, &entry{Timers: []*tesselv1.Timer{{Name: "t", Due: at(0), When: &tesselv1.TractorPresence{Subject: job}}}}))
-	r.refused(refusal.WrongState, r.step(other, firing("t", 2)))
+	r.refused(refusal.WrongState, r.step(other, firing(2)))
 }
 
 func TestATimerThatFiresOnBoardKeepsItsEcho(t *testing.T) {
@@ -47,7 +47,7 @@ func TestATimerThatFiresOnBoardKeepsItsEcho(t *testing.T) {
 	r.ok(r.handOver("tractor"))
 	r.restore(floor, ranOnMS)
 	r.ok(r.step(job, &entry{Run: firstBoot, Epoch: floor + 1, Begin: &tesselv1.Begin{Host: hostOf(firstBoot)}}))
-	fired := firing("t", 2)
+	fired := firing(2)
 	r.refused(refusal.WrongState, r.step(job, fired))
 	fired.EchoMs = r.image(job).Timers[0].EchoMs
 	r.ok(r.step(job, fired))

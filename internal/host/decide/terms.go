@@ -25,6 +25,11 @@ func (t *termCounts) add(p *tesselv1.Promise, count int32) {
 // Timed reports whether an unsettled commitment has an earliest or a latest start.
 func (v *View) Timed() bool { return v.owed.terms.timed > 0 }
 
+// OwesAtLeast reports whether so many unsettled commitments match.
+func (v *View) OwesAtLeast(count int, match func(*tesselv1.Commitment) bool) bool {
+	return len(v.oldest(count, match)) == count
+}
+
 func (d *Draft) checkTerms(opens []kind.Open) *tesselv1.Refusal {
 	followers := 0
 	for i, open := range opens {

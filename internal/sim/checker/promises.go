@@ -35,7 +35,7 @@ func newVerdicts() []Verdict {
 		{Promise: OneWriter, Statement: "No subject has two writers, and nothing from a fenced epoch is in a journal."},
 		{Promise: Provisional, Statement: "Every provisional event is saved or reported as rejected, unless the only disk that held it was lost."},
 		{Promise: Commitments, Statement: "Every commitment is in exactly one state, which agrees with its journal and with the outside system. None vanishes."},
-		{Promise: AtMostOnce, Statement: "No action starts without a saved commitment and release, or twice under one key."},
+		{Promise: AtMostOnce, Statement: "No action starts without a saved commitment and release, twice under one key, or against its terms. One that starts offline needs only its step on a disk."},
 		{Promise: Readers, Statement: "No reader sees a gap, another order, other content or an older prefix. A plain read sees all that was acknowledged before it began."},
 		{Promise: Answered, Statement: "Every request is answered, or its caller sees the connection fail. Every queued request runs or is refused."},
 		{Promise: Messages, Statement: "Every message of a saved step is applied once, in its sender's order. No other is applied."},

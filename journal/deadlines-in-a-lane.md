@@ -1,0 +1,77 @@
+# Deadlines in a lane
+
+## The problem
+
+"Move the container by 10:42" is the reason for tractors, and it failed when tried as a new user would. With the Wi-Fi cut for 25 s, a deadline did not fire,
+and the vehicle drove on for 21 s. Another reached its crane early, and its lift never started. Timers came only through the inbox, and a release needed a link.
+So an application needed a second state machine on board. `spec/offline.pml` came first, with 13 planted bugs.
+
+## Which clock
+
+| Option | Verdict |
+| --- | --- |
+| The tractor's wall clock | It may be wrong by any amount. Planted as a bug, it started a lift after its latest start on the second seeded day. |
+| The site's last word, run on by the uptime | Up to 1% early, which is all that the promises assume of monotonic clocks. |
+| **Two bounds, which widen by 1% each way** | Timers and earliest starts go by the lower, latest starts by the upper, and expiry by the lower again. |
+
+The site's word came with each renewal, once a minute. That alone would make a halt 600 ms late in a lane of any length. The time could ride on every heartbeat, but
+that costs every tractor all day. Instead a tractor that awaits a time asks again after half of what is left. A cut at any moment then finds a word no older than the time
+still to go, or 2 s, so the drift at most doubles.
+
+The first version took each answer in place of the last. But the last answer before a lane is the one that crawled: one that took 10 s made the halt 10 s late.
+Answers are now intersected while they overlap.
+
+A restarted tractor knew no time at all. A record in the spool would have to be uploaded, so a small file keeps the lower bound, written on the same schedule.
+Any old copy of it is still true. With the same boot id the uptime carries it on. Nothing gives an upper bound after a start.
+
+`d.Now()` is now clamped to the bounds. Otherwise a clock that is two days behind makes every "in ten seconds" due at once.
+
+On real processes, after 30 s offline, the halt was 306 to 311 ms late in six lanes, with the tractor's clock right or two days off either way. 300 ms of that is the allowance for drift.
+The lift began 1 to 2.5 ms after its drive had ended.
+
+## Once in the journal
+
+The shard may have put the timer in the inbox meanwhile. It cannot take the item out when the tractor's step arrives, since the tractor may have fetched it, and a step that takes
+a missing item is rejected. So the step names the timer's setting and uses the timer up, and the item is stale, like that of a replaced timer. That costs one empty entry.
+A linked tractor gives the inbox 25 ms, so over a good link journals are as before.
+
+Only an item can be parked. A second way to park, for steps with no item, would have touched every rule of retries and discards. So a firing whose handler fails writes nothing,
+and the timer is left to the inbox. The tractor forgets that when it starts, so a discard of such a timer is now answered as pending, as a request's is.
+
+The shard does not check a tractor's firing against its own clock. A leader that is a little behind would reject the step, and all after it.
+
+## Terms
+
+Expiry first looked like a new way to settle, with its own proofs for doubts, repeats, echoes and chosen keys. It needs none. A term that fails marks the commitment as a cancel does,
+and the existing rules decide whether that is enough to cancel it. One case is left: after an abandonment, a tractor's steps are saved although a lost takeover may have run the action.
+So offline it expires only what no server can have started.
+
+A settled commitment leaves the holder's view, and may be in a sealed file that applying must not read. So its followers are marked in the step that settles it, which the shard can check
+from that entry alone. That is why there are at most 256, and why `After` refuses an id that is settled. A lookup would spare callers that refusal, but it could not work in a lane.
+
+A tractor takes no release ahead whose start is over a lease away. It could not use it without a link in between, and each crash until then would put it in doubt.
+
+## A halt is never "not started"
+
+The rule was meant for a halt whose opening step is rejected. But one that was opened in a saved step and released in a rejected one is no different, nor is one that an old disk
+has forgotten. Telling those apart would take a rule for each. So no commitment that starts offline ever has the basis `UNSTARTED`. It has `GIVEN_UP`.
+
+A halt that a power cut interrupts must not wait for the site's notice that its run has ended, so the next run records the doubt itself. The first version doubted and released
+in one step, and the doubt withdrew the new release. The real tractor hid that by chance, and the same story in `tesseltest` showed it.
+
+## Planted bugs
+
+Each was put into a scratch build, and run on seeded days with tractors and the extras `terms` and `mail`, in the order 6, 21, 22, 41, 43, 101. All six pass without a bug.
+
+| Bug | Day | The checker says |
+| --- | --- | --- |
+| A firing on board leaves the timer set | 6 | A timer fired that had fired |
+| A tractor goes by its own clock | 21 | An action started after its latest start |
+| The earliest start is ignored | 6 | An action started before its earliest start |
+| The latest start is ignored | 6 | An action started after its latest start |
+| A release ahead does not wait for the drive | 6 | An action started before the one that it follows was fulfilled |
+| Expiry goes by the upper bound | 6 | A commitment was called off, though its terms could still be met |
+| A rejected halt is listed as unstarted | 21 | An action that starts offline is listed as never started |
+| A rejected halt is not listed | 21 | Its step is neither saved nor listed as rejected |
+
+A halt that starts before its step is flushed breaks the last rule too, but was planted only in the model.
