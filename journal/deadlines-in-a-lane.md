@@ -18,7 +18,7 @@ The site's word came with each renewal, once a minute. That alone would make a h
 that costs every tractor all day. Instead a tractor that awaits a time asks again after half of what is left. A cut at any moment then finds a word no older than the time
 still to go, or 2 s, so the drift at most doubles.
 
-The first version took each answer in place of the last. But the last answer before a lane is the one that crawled: one that took 10 s made the halt 10 s late.
+The first version took each answer in place of the last. But the last answer before a lane is the one that crawled: one that took 10 s put the lower bound 10 s back.
 Answers are now intersected while they overlap.
 
 A restarted tractor knew no time at all. A record in the spool would have to be uploaded, so a small file keeps the lower bound, written on the same schedule.
@@ -61,7 +61,7 @@ in one step, and the doubt withdrew the new release. The real tractor hid that b
 
 ## Planted bugs
 
-Each was put into a scratch build, and run on seeded days with tractors and the extras `terms` and `mail`, in the order 6, 21, 22, 41, 43, 101. All six pass without a bug.
+Each was put into a scratch build, and run on seeded days with tractors and the extras `terms` and `mail`, in the order 6, 21, 41. All three pass without a bug.
 
 | Bug | Day | The checker says |
 | --- | --- | --- |
@@ -72,6 +72,6 @@ Each was put into a scratch build, and run on seeded days with tractors and the 
 | A release ahead does not wait for the drive | 6 | An action started before the one that it follows was fulfilled |
 | Expiry goes by the upper bound | 6 | A commitment was called off, though its terms could still be met |
 | A rejected halt is listed as unstarted | 21 | An action that starts offline is listed as never started |
-| A rejected halt is not listed | 21 | Its step is neither saved nor listed as rejected |
+| A rejected halt is not listed | 41 | Its step is neither saved nor listed as rejected |
 
 A halt that starts before its step is flushed breaks the last rule too, but was planted only in the model.
