@@ -156,7 +156,7 @@ func (t *openCommitments) prefetch(id hashmap.Print) {
 
 // keepUnwritten holds a copy of a record that has no rows. If it cannot, the record must be written.
 func (t *openCommitments) keepUnwritten(name heldName, record *commitment.Record) bool {
-	if !commitment.Open.Has(record.Commitment) {
+	if !commitment.Open.Has(record.Commitment) || doubtKey(record) != nil {
 		return false
 	}
 	size := record.SizeVT()

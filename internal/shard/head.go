@@ -104,6 +104,10 @@ func (c *common) save(h *head) {
 
 func (w *rowWriter) writeHead(subject string, row []byte, r relisting) {
 	w.put(subjectTable.key().last(subject), row)
+	w.relist(subject, r)
+}
+
+func (w *rowWriter) relist(subject string, r relisting) {
 	switch {
 	case r.now.pending && !r.written.pending:
 		w.insert(pendingTable.key().last(subject), encodeNumber(r.now.run))

@@ -41,6 +41,7 @@ type relisting struct{ written, now listing }
 // heads gives a machine's commands their heads. A nil one caches nothing.
 type heads struct {
 	cached deferring[tip, relisting]
+	out    *rowWriter
 	// A command has one copy of each head. Most need only the first, whose memory is reused.
 	first    head
 	firstRow pb.SubjectRow
@@ -49,13 +50,25 @@ type heads struct {
 }
 
 func newHeads(out *rowWriter) *heads {
-	hs := new(heads)
+	hs := &heads{out: out}
 	hs.cached.write = func(subject string, t *tip, r *relisting) { out.writeHead(subject, t.row.bytes[:t.row.size], *r) }
 	return hs
 }
 
-func (hs *heads) unwritten() bool       { return hs.cached.unwritten() }
-func (hs *heads) writeBack(scope Scope) { hs.cached.writeNamed(scope.All, scope.Subject) }
+func (hs *heads) unwritten() bool { return hs.cached.unwritten() }
+
+func (hs *heads) writeBack(scope Scope) {
+	hs.cached.writeNamed(scope.All, scope.Subject)
+	if !scope.Pending {
+		return
+	}
+	for i := range hs.cached.changes {
+		if c := &hs.cached.changes[i]; c.rest.written != c.rest.now && c.key != (hashmap.Print{}) {
+			hs.out.relist(hs.cached.lendText(c.name), c.rest)
+			c.rest.written = c.rest.now
+		}
+	}
+}
 
 // namesBytes is the size of one allocation for many subjects' names.
 const namesBytes = 2 << 10

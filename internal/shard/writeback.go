@@ -13,6 +13,8 @@ import (
 type Scope struct {
 	All           bool
 	Subject, Lane string
+	// Pending is the index of the subjects that have work.
+	Pending bool
 }
 
 // Everything is the scope of a checkpoint, a digest or a listing.
@@ -40,6 +42,8 @@ const (
 	keyStartsWithQueue
 	// keyNamesNoScope is for rows that only Everything covers.
 	keyNamesNoScope
+	// neverLags is for rows that are up to date, though which writes made them so depends on what was cached.
+	neverLags
 )
 
 // deferredTables has the tables that may lag behind a machine.
@@ -54,7 +58,7 @@ var deferredTables = [256]owner{
 	transientTable:  keyStartsWithSubject,
 	openedTable:     keyStartsWithSubject,
 	unsettledTable:  keyStartsWithSubject,
-	doubtTable:      keyStartsWithSubject,
+	doubtTable:      neverLags,
 	releaseTable:    keyNamesNoScope,
 	keyedTable:      keyNamesNoScope,
 	deadlineTable:   keyNamesNoScope,
@@ -87,6 +91,8 @@ func (s Scope) covers(key []byte) bool {
 	switch deferredTables[key[0]] {
 	case keyIsSubject:
 		return string(key[1:]) == s.Subject
+	case neverLags:
+		return true
 	case keyStartsWithSubject, keyStartsWithQueue:
 		return bytes.HasPrefix(key, table(key[0]).of(s.Subject))
 	case keyEndsWithLane:
@@ -102,7 +108,7 @@ func (s Scope) coversSpan(from, to []byte) bool {
 	}
 	var within rowKey
 	switch by := deferredTables[from[0]]; {
-	case by == writtenThrough:
+	case by == writtenThrough, by == neverLags, s.Pending && table(from[0]) == pendingTable:
 		return bytes.Compare(to, []byte{from[0] + 1}) <= 0
 	case by == keyStartsWithQueue && !deferred(from):
 		within = messagesOfSender(from)

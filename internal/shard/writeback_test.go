@@ -78,6 +78,21 @@ func (d *deferrer) query(q *pb.Query, scope shard.Scope) *pb.Answer {
 	return answer
 }
 
+// chores reads what a leader reads all the time.
+func (d *deferrer) chores() string {
+	scope := shard.Scope{Pending: true}
+	require.NoError(d, d.machine.WriteBack(d.tables, scope))
+	pending, err := shard.Sweep(scope.Confine(d.tables), "", 100)
+	require.NoError(d, err)
+	stalled, err := shard.Stalled(shard.Scope{}.Confine(d.tables))
+	if errors.Is(err, shard.ErrUnwritten) {
+		d.checkpoint(d)
+		stalled, err = shard.Stalled(d.tables)
+	}
+	require.NoError(d, err)
+	return fmt.Sprint(pending, stalled)
+}
+
 // checkpoint writes everything back, which must leave the rows of a replica that defers nothing.
 func (d *deferrer) checkpoint(want *deferrer) {
 	require.NoError(d, d.machine.WriteBack(d.tables, shard.Everything))
@@ -141,6 +156,9 @@ func requireWritingBackChangesNothing(t testing.TB, log [][]byte, random *rand.R
 			got := d.catchUp(log[:i+1])
 			require.True(t, slices.EqualFunc(want, got, same), "batch %d: %v, not %v", i, got, want)
 			require.True(t, always.machine.Trail() == d.machine.Trail(), "batch %d: the trails differ", i)
+		}
+		if random.IntN(8) == 0 {
+			require.Equal(t, always.chores(), some.chores(), "batch %d", i)
 		}
 		fresh := questionsAbout(batch, always.tables)
 		questions = append(questions, fresh...)
@@ -219,6 +237,15 @@ func TestABusySubjectAndItsLaneAreWrittenOnce(t *testing.T) {
 	require.Equal(t, steps, d.tables.writes-before, "only the entries")
 	require.NoError(t, d.machine.WriteBack(d.tables, shard.Everything))
 	require.Equal(t, steps+2, d.tables.writes-before)
+}
+
+func TestALeadersChoresWriteNoCommitment(t *testing.T) {
+	r, d := newRig(t), newDeferrer(t, 1<<20)
+	r.ok(r.begin(job, runA, keyed("c", "k")))
+	d.follow(r)
+	before := d.tables.writes
+	require.Contains(t, d.chores(), job)
+	require.Equal(t, 1, d.tables.writes-before, "only that the subject has work")
 }
 
 func TestTheTrailShowsAWrongHeadBeforeItIsWritten(t *testing.T) {

@@ -263,7 +263,7 @@ func (s *Shard) Pending(after string, limit int) ([]string, error) {
 
 // Sweep is shard.Sweep, with the needs of the vacant subjects, and if asked those of the rest.
 func (s *Shard) Sweep(after string, limit int, allNeeds bool) ([]shard.PendingSubject, error) {
-	page, err := read(s, func(r shard.Reader) ([]shard.PendingSubject, error) { return shard.Sweep(r, after, limit) })
+	page, err := readWithin(s.store.ended, s, shard.Scope{Pending: true}, func(r shard.Reader) ([]shard.PendingSubject, error) { return shard.Sweep(r, after, limit) })
 	var uncached []*shard.PendingSubject
 	const needsAtOnce = 128 // No step is applied meanwhile.
 	for some := range slices.Chunk(page, needsAtOnce) {
