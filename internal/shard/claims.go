@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // LoneClaim is a claim that is all its queue holds, as nearly every claim is.
@@ -50,62 +51,81 @@ const (
 // unwrittenClaims has the lone claims whose rows are deferred. Most are granted before those are ever written.
 type unwrittenClaims struct {
 	out       *rowWriter
-	bySubject map[string][]LoneClaim
+	bySubject hashmap.Map[[]LoneClaim]
 	count     int
+	// spare has emptied lists, which are still in the processor's cache.
+	spare [][]LoneClaim
 }
 
-func (u *unwrittenClaims) add(c LoneClaim) {
-	if u.bySubject == nil {
-		u.bySubject = map[string][]LoneClaim{}
+const mostSpareLists = 64
+
+func (u *unwrittenClaims) of(subject hashmap.Print) []LoneClaim {
+	if claims := u.bySubject.Get(subject); claims != nil {
+		return *claims
 	}
-	claims := u.bySubject[c.From]
-	u.bySubject[c.From] = append(claims, c)
-	if u.count++; u.count > mostUnwrittenClaims || len(claims) >= mostClaimsOfOne {
+	return nil
+}
+
+func (u *unwrittenClaims) add(h *head, c LoneClaim) {
+	claims := u.bySubject.Add(h.print)
+	if last := len(u.spare) - 1; *claims == nil && last >= 0 {
+		*claims, u.spare = u.spare[last], u.spare[:last]
+	}
+	*claims = append(*claims, c)
+	if u.count++; u.count > mostUnwrittenClaims || len(*claims) > mostClaimsOfOne {
 		u.writeBack(Scope{All: u.count > mostUnwrittenClaims, Subject: c.From})
 	}
 }
 
 // take removes a queue's claim, if that is here and is this commitment's. An empty id stands for any.
-func (u *unwrittenClaims) take(q queue, id string) (taken LoneClaim, found bool) {
-	claims := u.bySubject[q.from]
+func (u *unwrittenClaims) take(h *head, q queue, id string) (taken LoneClaim, found bool) {
+	claims := u.of(h.print)
 	i := slices.IndexFunc(claims, func(c LoneClaim) bool { return c.Key == q.to })
 	if q.kind != toKey || i < 0 || id != "" && id != claims[i].Commitment {
 		return taken, false
 	}
-	if taken, u.count = claims[i], u.count-1; len(claims) == 1 {
-		delete(u.bySubject, q.from)
-	} else {
-		u.bySubject[taken.From] = slices.Delete(claims, i, i+1)
-	}
+	taken = claims[i]
+	u.remove(h.print, i, i+1)
 	return taken, true
 }
 
-func (u *unwrittenClaims) write(c *LoneClaim) {
-	u.out.writeParcel(queue{c.From, toKey, c.Key}, nil, c.parcel(), true)
+func (u *unwrittenClaims) remove(subject hashmap.Print, from, to int) {
+	claims := u.bySubject.Get(subject)
+	if *claims, u.count = slices.Delete(*claims, from, to), u.count-(to-from); len(*claims) > 0 {
+		return
+	}
+	if len(u.spare) < mostSpareLists {
+		u.spare = append(u.spare, *claims)
+	}
+	u.bySubject.Delete(subject)
+}
+
+func (u *unwrittenClaims) write(claims ...LoneClaim) {
+	for _, c := range claims {
+		u.out.writeParcel(queue{c.From, toKey, c.Key}, nil, c.parcel(), true)
+	}
 }
 
 func (u *unwrittenClaims) unwritten() bool { return u.count > 0 }
 
 func (u *unwrittenClaims) writeBack(scope Scope) {
 	if scope.All {
-		for subject := range u.bySubject {
-			u.writeBack(Scope{Subject: subject})
+		for _, claims := range u.bySubject.From(hashmap.Print{}) {
+			u.write(*claims...)
 		}
-		return
+		u.bySubject, u.count = hashmap.Map[[]LoneClaim]{}, 0
+	} else if subject := hashmap.OfString(scope.Subject); u.of(subject) != nil {
+		u.write(u.of(subject)...)
+		u.remove(subject, 0, len(u.of(subject)))
 	}
-	for _, c := range u.bySubject[scope.Subject] {
-		u.write(&c)
-		u.count--
-	}
-	delete(u.bySubject, scope.Subject)
 }
 
 // ends is how a machine comes to a queue that may be for a key. It returns nil if that is empty, and leaves none of its rows unwritten.
 func (ob *outboxStore) ends(h *head, q queue) span {
-	if c, found := ob.claims.take(q, ""); found {
-		ob.claims.write(&c)
+	if c, found := ob.claims.take(h, q, ""); found {
+		ob.claims.write(c)
 	}
-	if h.OutboxItems == int64(len(ob.claims.bySubject[q.from])) {
+	if h.OutboxItems == int64(len(ob.claims.of(h.print))) {
 		return nil // Only the disk could say that the row is missing.
 	}
 	ends, _ := ob.get(q.key(queueTable))

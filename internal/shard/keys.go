@@ -28,7 +28,7 @@ func (ob *outboxStore) commitGrant(d *draft) {
 		return
 	}
 	q := queue{d.head.subject, toKey, e.after.Commitment.Promise.Key}
-	if c, found := ob.claims.take(q, d.granted); found {
+	if c, found := ob.claims.take(d.head, q, d.granted); found {
 		ob.count(d.head, q, c.parcel(), -1)
 		return
 	}

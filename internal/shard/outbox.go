@@ -149,7 +149,7 @@ func (ob *outboxStore) extendQueue(h *head, q queue, parcel *pb.Parcel) {
 	case ends == nil && parcel.GetClaim() != "":
 		claim := loneClaim(q, parcel)
 		if ob.applied.Claims = append(ob.applied.Claims, claim); ob.defers() {
-			ob.claims.add(claim)
+			ob.claims.add(h, claim)
 			return
 		}
 	case ends == nil || q.kind == toKey:

@@ -111,6 +111,9 @@ func (m *Machine) prepare(s *preparedStep, step *pb.Step, decoder *entryDecoder)
 		m.lanes.rows.Expect(hashmap.OfString(id.Name))
 	}
 	if changes := s.entry.Commitments; len(changes) > 0 {
+		if step.Granted != "" || changes[0].GetOpen().GetKey() != "" {
+			m.outboxes.claims.bySubject.Expect(s.print)
+		}
 		s.changed = m.commitments.expect(s, changes[0])
 	}
 }
