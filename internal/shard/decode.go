@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"bytes"
+
 	vttime "github.com/planetscale/vtprotobuf/types/known/timestamppb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -28,6 +30,8 @@ type changeParts struct {
 	promise    tesselv1.Promise
 	settle     tesselv1.CommitmentChange_Settle
 	settlement tesselv1.Settlement
+	grant      tesselv1.CommitmentChange_KeyGranted
+	release    tesselv1.CommitmentChange_Release
 }
 
 // The first bytes of some fields of an Entry, of a Handled and of a CommitmentChange.
@@ -40,9 +44,11 @@ const (
 	eventTag    = 7<<3 | byte(protowire.BytesType)
 	changeTag   = 8<<3 | byte(protowire.BytesType)
 
-	idTag     = 1<<3 | byte(protowire.BytesType)
-	openTag   = 2<<3 | byte(protowire.BytesType)
-	settleTag = 7<<3 | byte(protowire.BytesType)
+	idTag      = 1<<3 | byte(protowire.BytesType)
+	openTag    = 2<<3 | byte(protowire.BytesType)
+	grantTag   = 3<<3 | byte(protowire.VarintType)
+	releaseTag = 4<<3 | byte(protowire.VarintType)
+	settleTag  = 7<<3 | byte(protowire.BytesType)
 )
 
 // decode returns an entry that points into its encoding, and is good until the next.
@@ -110,14 +116,14 @@ func (d *entryDecoder) message(tag byte, value []byte) error {
 		if e.Commitments == nil {
 			e.Commitments = d.changeList[:0]
 		}
-		change := d.changes.take().changeFor(value)
-		e.Commitments = append(e.Commitments, change)
-		return change.UnmarshalVTUnsafe(value)
+		parts := d.changes.take()
+		e.Commitments = append(e.Commitments, &parts.change)
+		return parts.change.UnmarshalVTUnsafe(parts.prepare(value))
 	}
 }
 
-// changeFor returns a change to decode into, which has room for the promise or settlement that follows the id.
-func (p *changeParts) changeFor(encoded []byte) *tesselv1.CommitmentChange {
+// prepare gives the change room for what follows its id, and returns what is left to decode. The generated decoder would allocate even a flag.
+func (p *changeParts) prepare(encoded []byte) []byte {
 	if len(encoded) > 0 && encoded[0] == idTag {
 		_, size := protowire.ConsumeBytes(encoded[1:])
 		switch {
@@ -126,7 +132,13 @@ func (p *changeParts) changeFor(encoded []byte) *tesselv1.CommitmentChange {
 			p.open.Open, p.change.Change = &p.promise, &p.open
 		case encoded[1+size] == settleTag:
 			p.settle.Settle, p.change.Change = &p.settlement, &p.settle
+		case bytes.Equal(encoded[1+size:], []byte{grantTag, 1}):
+			p.grant.KeyGranted, p.change.Change = true, &p.grant
+			return encoded[:1+size]
+		case bytes.Equal(encoded[1+size:], []byte{releaseTag, 1}):
+			p.release.Release, p.change.Change = true, &p.release
+			return encoded[:1+size]
 		}
 	}
-	return &p.change
+	return encoded
 }

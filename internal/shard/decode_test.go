@@ -16,10 +16,12 @@ func usualEntries() (encoded [][]byte) {
 	event := &tesselv1.Event{Type: "moved", Version: 2, Data: []byte("data")}
 	open := &tesselv1.CommitmentChange{Id: "c", Change: &tesselv1.CommitmentChange_Open{Open: &tesselv1.Promise{Action: "act", Data: []byte("x")}}}
 	settle := &tesselv1.CommitmentChange{Id: "c", Change: &tesselv1.CommitmentChange_Settle{Settle: &tesselv1.Settlement{State: 2, Basis: 1, By: "s1"}}}
+	grant := &tesselv1.CommitmentChange{Id: "c", Change: &tesselv1.CommitmentChange_KeyGranted{KeyGranted: true}}
+	release := &tesselv1.CommitmentChange{Id: "c", Change: &tesselv1.CommitmentChange_Release{Release: true}}
 	for _, e := range []*tesselv1.Entry{
 		{Request: &tesselv1.Handled{Id: &tesselv1.RequestID{Name: "lane", Sequence: 300}, Digest: 7, Command: "do"}, Events: []*tesselv1.Event{event}},
 		{Request: &tesselv1.Handled{Command: "do"}, Commitments: []*tesselv1.CommitmentChange{open}},
-		{Commitments: []*tesselv1.CommitmentChange{settle}},
+		{Commitments: []*tesselv1.CommitmentChange{grant, release, settle}},
 		{Events: slices.Repeat([]*tesselv1.Event{event}, 6), Commitments: slices.Repeat([]*tesselv1.CommitmentChange{open, settle}, 3), Takes: 4, NewForm: true},
 		{Begin: &tesselv1.Begin{Takeover: "why"}, Events: []*tesselv1.Event{event}},
 	} {

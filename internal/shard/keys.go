@@ -9,12 +9,19 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
+type claimParts struct {
+	parcel  pb.Parcel
+	content pb.Parcel_Claim
+}
+
 // draftClaim asks for a chosen key when its commitment opens, and gives it up when that frees it.
 func (d *draft) draftClaim(index int, change *tesselv1.CommitmentChange, c *tesselv1.Commitment) {
 	switch key := c.Promise.GetKey(); {
 	case key == "":
 	case change.GetOpen() != nil:
-		d.send(toKey, key, index, &pb.Parcel{Content: &pb.Parcel_Claim{Claim: c.Id}})
+		p := d.claims.take()
+		p.content.Claim, p.parcel.Content = c.Id, &p.content
+		d.send(toKey, key, index, &p.parcel)
 	case d.facts().FreesKey(c, change):
 		d.send(toKey, key, index, &pb.Parcel{Content: &pb.Parcel_Unclaim{Unclaim: c.Id}})
 	}

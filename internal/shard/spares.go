@@ -14,7 +14,9 @@ type spares struct {
 	entry entryDecoder
 	draft draft
 
-	room recordRoom
+	room    recordRoom
+	claims  stock[claimParts]
+	parcels [4]outgoing
 
 	request pb.RequestRow
 }
@@ -24,7 +26,8 @@ var sparePool = sync.Pool{New: func() any { return new(spares) }}
 
 // newDraft returns a draft that is good until the next, as are the rows in it.
 func (s *spares) newDraft() *draft {
-	s.room.records.used, s.room.releases.used, s.draft = 0, 0, draft{room: &s.room}
+	s.room.records.used, s.room.releases.used, s.claims.used = 0, 0, 0
+	s.draft = draft{room: &s.room, claims: &s.claims, parcels: s.parcels[:0]}
 	return &s.draft
 }
 

@@ -42,6 +42,7 @@ type draft struct {
 	room            *recordRoom
 	timers          edits[tesselv1.SetTimer]
 	parcels         []outgoing
+	claims          *stock[claimParts]
 }
 
 // step judges a step that is not in a batch by itself.
