@@ -116,6 +116,8 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Memory waits](memory-waits.md): a flat profile at peak.
 - [Turns](turns.md): who gives subjects their turns.
 - [Batches](batches.md): carrying requests from the stream to the proposal.
+- [The host in batches](the-host-in-batches.md): a commitment's stages, and what each change gained.
+- [The size of a crew](the-size-of-a-crew.md): when a shard's turns get another goroutine.
 - [A round's cost](cost-of-a-round.md): what is paid for each round and wake-up.
 - [A commitment's cost](cost-of-a-commitment.md): slots, keys and what is left.
 - [Slow steps](slow-steps.md): where the slowest wait.
