@@ -87,8 +87,8 @@ type trial struct {
 	company []*pb.Trial
 	// saved says that handlers may run, and used that some have.
 	saved, used bool
-	// local means that the shard has no note of it.
-	local bool
+	// local means that the shard has no note of it, and awaited that an input has had to wait for it.
+	local, awaited bool
 	// usedAt is the uptime at which it was first used.
 	usedAt time.Duration
 	// follows is the unended trial of the same input that it goes on from, or nil.
@@ -290,6 +290,7 @@ func (a *incarnation) onTrial(input pb.TrialInput, suspect uint64) bool {
 		}
 		return true
 	}
+	a.trial.awaited = true
 	return false
 }
 
@@ -487,7 +488,9 @@ func (a *incarnation) endTrial(ready bool) {
 		a.unended = without(a.unended, t.follows)
 		a.table.conclude(t)
 	}
-	a.tell(nil) // Another input may have waited for this.
+	if t.awaited {
+		a.tell(nil)
+	}
 }
 
 // outlastsOthers reports whether an unended trial is of a sort that a sound input does not end.
