@@ -114,3 +114,24 @@ func TestAServerThatIsCutOffInALullIsReplacedAsSoon(t *testing.T) {
 		})
 	}
 }
+
+func TestSurvivorsShareTheShardsThatOneOfThemWon(t *testing.T) {
+	longtest.Only(t)
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		leads := func() [2]uint32 {
+			status := s.Await("a status", func(*tesselv1.SiteStatus) bool { return true })
+			return [2]uint32{nodetest.Host(status, "s2").Leads, nodetest.Host(status, "s3").Leads}
+		}
+		time.Sleep(12 * time.Second)
+		load := s.StartLoad(24, 20*time.Millisecond)
+		s.Net.SetDelay("s1", "s3", 25*time.Millisecond) // So s2 has the longer logs.
+		time.Sleep(500 * time.Millisecond)
+		s.Net.CutBoth("s1", fault.Anyone)
+		s.Kill("s1")
+		time.Sleep(time.Second)
+		require.Equal(t, [2]uint32{4, 2}, leads())
+		time.Sleep(5 * time.Second)
+		require.Equal(t, [2]uint32{3, 3}, leads())
+		require.Less(t, load.Verify(), 150*time.Millisecond)
+	})
+}

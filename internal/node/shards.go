@@ -11,7 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
-// DefaultShards is for new sites. It gives each of 24 servers a shard to lead, and each of 75 a replica.
+// DefaultShards is for new sites. It keeps up to 40 servers evenly at work.
 // Twice as many made steps on three servers an eighth slower; see journal/many-shards.md.
 const DefaultShards = 24
 

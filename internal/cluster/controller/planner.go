@@ -168,6 +168,7 @@ type sighting struct {
 
 func (s *sightings) survey(m *pb.SiteMap, view *membership.View, now time.Duration) placement.Survey {
 	survey := placement.Survey{Servers: map[string]placement.Sighting{}, Leaders: make([]*pb.GroupReport, len(m.Groups))}
+	survey.LedBy, survey.Unfinished = map[int]string{}, view.Format < 5
 	earlier := *s
 	*s = sightings{}
 	note := func(name string) {
@@ -197,7 +198,7 @@ func (s *sightings) survey(m *pb.SiteMap, view *membership.View, now time.Durati
 	}
 	for group, place := range m.Groups {
 		if report := view.Report(uint32(group)); report.GetForcings() >= place.Forcings {
-			survey.Leaders[group] = report
+			survey.Leaders[group], survey.LedBy[group] = report, view.Leaders[group].Link.Name
 		}
 	}
 	return survey

@@ -77,7 +77,7 @@ func Status(m *pb.SiteMap, view *membership.View, missing []string, tractors []*
 	for _, trouble := range slices.Sorted(maps.Keys(troubled)) {
 		status.Problems = append(status.Problems, placement.ShardList(troubled[trouble])+": "+trouble)
 	}
-	status.Warnings = slices.Concat(slownessWarnings(status.Hosts), stalledWarnings(status.Stalled), holdBackNeeded(m, view, status.Hosts))
+	status.Warnings = slices.Concat(slownessWarnings(status.Hosts), stalledWarnings(status.Stalled), holdBackNeeded(m, view, status.Hosts), tooFewShards(status))
 	if m != nil {
 		status.Upgrade = upgradeStatus(m, view, missing)
 		status.Warnings = append(status.Warnings, upgradeWarnings(status.Upgrade, view)...)
@@ -93,6 +93,19 @@ func slownessWarnings(hosts []*tesselv1.HostStatus) (warnings []string) {
 		}
 	}
 	return warnings
+}
+
+func tooFewShards(status *tesselv1.SiteStatus) []string {
+	active := 0
+	for _, host := range status.Hosts {
+		if host.State == tesselv1.ServerState_ACTIVE {
+			active++
+		}
+	}
+	if most := placement.MostServers(len(status.Shards)); active > most {
+		return []string{fmt.Sprintf("the site has too few shards (%d) for its %d servers, since they spread evenly over %d at most", len(status.Shards), active, most)}
+	}
+	return nil
 }
 
 func clockProblems(host string, presence *pb.Presence) []string {

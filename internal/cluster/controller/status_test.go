@@ -33,3 +33,12 @@ func TestARemovalThatWaitsForAnUndrainSaysSo(t *testing.T) {
 	m.Servers[2].State = tesselv1.ServerState_ACTIVE
 	require.NotContains(t, Status(m, view, nil, nil).Problems, stalled)
 }
+
+func TestTheStatusSaysWhenASiteHasTooFewShards(t *testing.T) {
+	status := &tesselv1.SiteStatus{Shards: make([]*tesselv1.ShardStatus, 24), Hosts: []*tesselv1.HostStatus{{State: tesselv1.ServerState_REMOVED}, {Class: tesselv1.HostClass_WORKER}}}
+	for range 41 {
+		require.Empty(t, tooFewShards(status))
+		status.Hosts = append(status.Hosts, &tesselv1.HostStatus{State: tesselv1.ServerState_ACTIVE})
+	}
+	require.Equal(t, []string{"the site has too few shards (24) for its 41 servers, since they spread evenly over 40 at most"}, tooFewShards(status))
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -36,4 +37,54 @@ func TestASiteThatGrewFromThreeServersSpreadsEveryDuty(t *testing.T) {
 		require.LessOrEqual(t, slices.Max(led), c.mostLed, "%d servers", c.servers)
 		require.LessOrEqual(t, slices.Max(witnessed), c.mostWitnessed, "%d servers", c.servers)
 	}
+}
+
+// evenness is the mean work of the servers that are heard, over the most.
+func (s *site) evenness() float64 {
+	p := planner{s.m, s.survey}
+	var total, most, heard float64
+	for i, burden := range p.burdens(p.weights())[1:] {
+		if p.sighting(uint64(i + 1)).Heard {
+			total, most, heard = total+burden, max(most, burden), heard+1
+		}
+	}
+	return total / heard / most
+}
+
+func TestTheDefaultShardsSpreadEvenlyOverASiteOfAnySize(t *testing.T) {
+	// On 40 servers some leader must also follow a shard, so 0.76 is the best there is.
+	const shards, least = 24, 0.76
+	grown := found(Copies, shards+1)
+	require.Equal(t, 40, MostServers(shards))
+	for servers := Copies; servers <= MostServers(shards); servers++ {
+		founded, leapt := found(servers, shards+1), found(Copies, shards+1)
+		require.Zero(t, founded.settle(t), "a new site has nothing to move")
+		for _, s := range []*site{grown, leapt} {
+			for len(s.survey.Servers) < servers {
+				s.add()
+			}
+			s.settle(t)
+		}
+		t.Logf("%d servers: %.2f founded, %.2f grown one by one, %.2f grown at once", servers, founded.evenness(), grown.evenness(), leapt.evenness())
+		assert.Greater(t, min(founded.evenness(), grown.evenness(), leapt.evenness()), least, "%d servers", servers)
+		if servers <= shards {
+			assert.Greater(t, min(founded.evenness(), grown.evenness(), leapt.evenness()), 0.8, "%d servers", servers)
+		}
+	}
+}
+
+func TestSurvivorsShareWhatOneOfThemWon(t *testing.T) {
+	s := found(Copies, 25)
+	s.survey.LedBy = map[int]string{}
+	for i, group := range s.m.Groups {
+		s.survey.LedBy[i] = s.m.Server(max(group.Leader, 2)).Name
+	}
+	s.survey.Servers["s0"] = Sighting{For: succeedAfter - 1}
+	require.Zero(t, s.settle(t), "a quick restart moves nothing")
+	s.survey.Servers["s0"] = Sighting{For: succeedAfter}
+	require.Equal(t, 4, s.settle(t), "one has 16 and the other 8")
+	require.InDelta(t, 1, s.evenness(), 0.001)
+	s.survey.Servers["s0"] = Sighting{Heard: true, For: steadyAfter}
+	require.Equal(t, 8, s.settle(t))
+	require.InDelta(t, 1, s.evenness(), 0.001)
 }

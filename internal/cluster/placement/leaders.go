@@ -45,6 +45,17 @@ func (p planner) burdens(weights []float64) []float64 {
 	return burdens
 }
 
+// confirmSuccessors names the servers that were elected in place of a silent one. Whichever had the
+// longest logs may have won them all, and balanceLeaders can pass some on only once the map shows that.
+func (p planner) confirmSuccessors() {
+	for i, group := range p.Groups {
+		planned, successor := p.sighting(group.Leader), p.ID(p.survey.LedBy[i])
+		if !planned.Heard && planned.For >= succeedAfter && slices.Contains(group.Want, successor) && p.welcomes(successor) {
+			group.Leader = successor
+		}
+	}
+}
+
 // replaceLeaders gives each group a leader that is among its replicas and, if possible, active.
 func (p planner) replaceLeaders() {
 	weights := p.weights()
@@ -125,5 +136,5 @@ func (p planner) balanceLeaders() bool {
 	for _, m := range s.best {
 		p.Groups[m.group].Leader = m.to
 	}
-	return s.best != nil
+	return s.best != nil || p.coarse() && p.moving() == 0 && p.recastLeaders(s.weights)
 }

@@ -27,6 +27,8 @@ const (
 	RepairAfter = 30 * time.Second
 	// steadyAfter is how long a server must be heard before it is given replicas.
 	steadyAfter = 2 * time.Second
+	// succeedAfter is how long a server may be silent before the others share out its leading. By then they have got over the failover.
+	succeedAfter = 3 * time.Second
 
 	// A site balances a third of its groups at once, from this many to four times as many. Repairs have as much room again.
 	minBalancing = 4
@@ -52,6 +54,10 @@ type Survey struct {
 	Servers map[string]Sighting
 	// Leaders has the report of each group's leader, or nil.
 	Leaders []*pb.GroupReport
+	// LedBy names the server that leads each group now, if that is known.
+	LedBy map[int]string
+	// Unfinished says that the next planner may be of version 4, which gives every server as many replicas.
+	Unfinished bool
 	// HistoryWait is how long a server may be silent before its history is rebuilt elsewhere.
 	HistoryWait time.Duration
 }
@@ -95,6 +101,7 @@ func Plan(current *pb.SiteMap, survey Survey) *pb.SiteMap {
 			moved = p.repair() || p.callOff() || p.mayBalance() && p.balanceReplicas()
 		}
 		p.chooseWaits()
+		p.confirmSuccessors()
 		p.replaceLeaders()
 		p.balanceLeaders()
 	})

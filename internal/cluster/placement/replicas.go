@@ -13,7 +13,7 @@ type move struct {
 	from, to uint64
 	// racks is the change in the number of the group's replicas that share a rack.
 	racks int
-	// spread is negative if the move evens out the servers' replica counts.
+	// spread is negative if the move evens out the servers.
 	spread int
 	// novelty is lower for a set of three that more groups have already.
 	novelty int
@@ -45,12 +45,9 @@ func (p planner) balanceReplicas() bool {
 
 // take makes the best of the moves that are allowed, if there is one.
 func (p planner) take(allowed func(move) bool) bool {
-	counts, sets := make([]int, len(p.Servers)+1), map[[Copies]uint64]int{}
+	spread, sets := p.spreader(), map[[Copies]uint64]int{}
 	for _, group := range p.Groups {
 		sets[setOf(group.Want, 0, 0)]++
-		for _, id := range group.Want {
-			counts[id]++
-		}
 	}
 	var welcoming []uint64
 	for i := range p.Servers {
@@ -72,7 +69,7 @@ func (p planner) take(allowed func(move) bool) bool {
 				m := move{
 					group: group, from: from, to: to,
 					racks:  p.rackClashes(set) - p.rackClashes(setOf(group.Want, 0, 0)),
-					spread: counts[to] - counts[from] + 1, novelty: -sets[set],
+					spread: spread(i, from, to), novelty: -sets[set],
 				}
 				if allowed(m) && (best.group == nil || m.compare(best) < 0) {
 					best = m

@@ -16,6 +16,7 @@ var Waiting = []string{
 	"An action can start after another, at a time, before a latest start, or offline.",
 
 	// Raft and replicas.
+	"On a site of over eight servers, one that leads more shards keeps fewer replicas, so that it does not set the peak.",
 
 	// Recovery and membership.
 	"`server abandon` puts pending work in doubt, and refuses dated retries. Until then they run again, and may repeat an action.",
