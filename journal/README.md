@@ -32,6 +32,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 
 - [The control group](control-group.md): placement that no step waits for.
 - [Shards](many-shards.md): how many a site has.
+- [Even leaders](even-leaders.md): after a failure, and on large sites.
 - [Peer links](peer-links.md): frames between servers, and how silence is found.
 - [Leases](lease-scheme.md): who may act for a subject, and for how long.
 - [Quick failover](quick-failover.md): suspecting a server before it is found silent.
@@ -119,6 +120,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [The host in batches](the-host-in-batches.md): a commitment's stages, and what each change gained.
 - [The size of a crew](the-size-of-a-crew.md): when a shard's turns get another goroutine.
 - [A round's cost](cost-of-a-round.md): what is paid for each round and wake-up.
+- [The quiet server](the-quiet-server.md): threads that follow the load, and an idle server's wakings.
 - [A commitment's cost](cost-of-a-commitment.md): slots, keys and what is left.
 - [Slow steps](slow-steps.md): where the slowest wait.
 - [Holding the peak](holding-the-peak.md): long runs on a disk.
