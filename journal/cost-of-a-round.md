@@ -64,3 +64,9 @@ Raft's own clone of each proposal stays.
 
 I had taken the cost for that of rounds, but the longest gap that the limit on p99 allows saves 4%. A server gets an event every 0.5 ms, so each finds it asleep. With that gap, a profile of one site had 35% in
 Go's scheduler and monitor, 16% in socket calls, 4% in the log's write, and nothing else over 2%. Halving it needs events that arrive in batches, or a server that does not sleep between them. Neither was built.
+[The quiet server](the-quiet-server.md) went on from here.
+
+## At the peak of commitments
+
+One profile of version 5, with three servers of one core and the load's own process. Raft's loop had 4.8%, the links 2.3% and flushes 2.1%. No function of the loop had over 0.4%, and the largest
+were copies of the entries: into the batch, Raft, the log and the frames. Zeroing new segments had 2.8%, but ends once the log has reached its budget and reuses them. Nothing was changed.
