@@ -632,6 +632,8 @@ type Stalled struct {
 	InDoubt uint64 `protobuf:"varint,26,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// Subjects that in the last 30 s owed an on-board action, and were not on a tractor. Each host counts up to 1,000.
 	Ashore uint64 `protobuf:"varint,28,opt,name=ashore,proto3" json:"ashore,omitempty"`
+	// Kinds that in the last minute went without standbys, for lack of memory or time. Each server counts its own.
+	ColdKinds uint64 `protobuf:"varint,40,opt,name=cold_kinds,json=coldKinds,proto3" json:"cold_kinds,omitempty"`
 	// For each count that is not 0: a subject, and what is wrong with it.
 	ParkedExample        string `protobuf:"bytes,6,opt,name=parked_example,json=parkedExample,proto3" json:"parked_example,omitempty"`
 	FailedHandlerExample string `protobuf:"bytes,7,opt,name=failed_handler_example,json=failedHandlerExample,proto3" json:"failed_handler_example,omitempty"`
@@ -642,6 +644,7 @@ type Stalled struct {
 	NoPerformerExample   string `protobuf:"bytes,23,opt,name=no_performer_example,json=noPerformerExample,proto3" json:"no_performer_example,omitempty"`
 	EchoTimerExample     string `protobuf:"bytes,25,opt,name=echo_timer_example,json=echoTimerExample,proto3" json:"echo_timer_example,omitempty"`
 	InDoubtExample       string `protobuf:"bytes,27,opt,name=in_doubt_example,json=inDoubtExample,proto3" json:"in_doubt_example,omitempty"`
+	ColdKindExample      string `protobuf:"bytes,41,opt,name=cold_kind_example,json=coldKindExample,proto3" json:"cold_kind_example,omitempty"`
 	AshoreExample        string `protobuf:"bytes,29,opt,name=ashore_example,json=ashoreExample,proto3" json:"ashore_example,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -747,6 +750,13 @@ func (x *Stalled) GetAshore() uint64 {
 	return 0
 }
 
+func (x *Stalled) GetColdKinds() uint64 {
+	if x != nil {
+		return x.ColdKinds
+	}
+	return 0
+}
+
 func (x *Stalled) GetParkedExample() string {
 	if x != nil {
 		return x.ParkedExample
@@ -810,6 +820,13 @@ func (x *Stalled) GetInDoubtExample() string {
 	return ""
 }
 
+func (x *Stalled) GetColdKindExample() string {
+	if x != nil {
+		return x.ColdKindExample
+	}
+	return ""
+}
+
 func (x *Stalled) GetAshoreExample() string {
 	if x != nil {
 		return x.AshoreExample
@@ -864,7 +881,7 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x19\n" +
 	"\bstuck_ms\x18\a \x01(\x04R\astuckMsB\r\n" +
-	"\vdestination\"\xbb\x06\n" +
+	"\vdestination\"\x9a\a\n" +
 	"\aStalled\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\x04R\x06parked\x12'\n" +
 	"\x0ffailed_handlers\x18\x02 \x01(\x04R\x0efailedHandlers\x12\x1b\n" +
@@ -877,7 +894,9 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\vecho_timers\x18\x18 \x01(\x04R\n" +
 	"echoTimers\x12#\n" +
 	"\bin_doubt\x18\x1a \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\ainDoubt\x12 \n" +
-	"\x06ashore\x18\x1c \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\x06ashore\x12%\n" +
+	"\x06ashore\x18\x1c \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\x06ashore\x12'\n" +
+	"\n" +
+	"cold_kinds\x18( \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\tcoldKinds\x12%\n" +
 	"\x0eparked_example\x18\x06 \x01(\tR\rparkedExample\x124\n" +
 	"\x16failed_handler_example\x18\a \x01(\tR\x14failedHandlerExample\x12*\n" +
 	"\x11set_aside_example\x18\b \x01(\tR\x0fsetAsideExample\x12.\n" +
@@ -887,7 +906,8 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\x13not_running_example\x18\x15 \x01(\tR\x11notRunningExample\x120\n" +
 	"\x14no_performer_example\x18\x17 \x01(\tR\x12noPerformerExample\x12,\n" +
 	"\x12echo_timer_example\x18\x19 \x01(\tR\x10echoTimerExample\x122\n" +
-	"\x10in_doubt_example\x18\x1b \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x0einDoubtExample\x12/\n" +
+	"\x10in_doubt_example\x18\x1b \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x0einDoubtExample\x124\n" +
+	"\x11cold_kind_example\x18) \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x0fcoldKindExample\x12/\n" +
 	"\x0eashore_example\x18\x1d \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\rashoreExampleB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (

@@ -20,6 +20,8 @@ func (s *Stalled) Plus(more *Stalled) *Stalled {
 		InDoubtExample:       cmp.Or(s.GetInDoubtExample(), more.GetInDoubtExample()),
 		Ashore:               s.GetAshore() + more.GetAshore(),
 		AshoreExample:        cmp.Or(s.GetAshoreExample(), more.GetAshoreExample()),
+		ColdKinds:            s.GetColdKinds() + more.GetColdKinds(),
+		ColdKindExample:      cmp.Or(s.GetColdKindExample(), more.GetColdKindExample()),
 		ParkedExample:        cmp.Or(s.GetParkedExample(), more.GetParkedExample()),
 		FailedHandlerExample: cmp.Or(s.GetFailedHandlerExample(), more.GetFailedHandlerExample()),
 		SetAsideExample:      cmp.Or(s.GetSetAsideExample(), more.GetSetAsideExample()),

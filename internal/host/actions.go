@@ -13,9 +13,12 @@ import (
 
 type hostedKind struct {
 	kind.Kind
-	code     *tesselv1.KindCode
-	actions  map[string]*action
-	slowness slowness
+	code      *tesselv1.KindCode
+	actions   map[string]*action
+	slowness  slowness
+	size      usualSize
+	standing  standing
+	allowance allowance
 }
 
 type action struct {

@@ -24,10 +24,23 @@ var (
 // would cost another goroutine. If slow is not nil, it is called at each look that finds a late errand in the kind's code.
 // suspect names the call that is given up.
 func (t *table) runErrand(e errand, slow func(), suspect func() uint64, work func(*decide.Calls)) error {
-	h := t.host
-	if givenUp, _ := h.slowErrands.Load(e); givenUp == true {
+	if t.host.stillHangs(e) {
 		return errStillHung
 	}
+	return t.watchErrand(func() errand { return e }, slow, suspect, work)
+}
+
+func (h *Host) stillHangs(e errand) bool {
+	if h.hungErrands.Load() == 0 {
+		return false
+	}
+	givenUp, _ := h.slowErrands.Load(e)
+	return givenUp == true
+}
+
+// watchErrand is runErrand for work that may do one errand after another. current says which it is at.
+func (t *table) watchErrand(current func() errand, slow func(), suspect func() uint64, work func(*decide.Calls)) error {
+	h, e := t.host, current()
 	calls, ended, err := new(decide.Calls), make(chan struct{}), errExited
 	go func() {
 		defer close(ended)
@@ -38,17 +51,25 @@ func (t *table) runErrand(e errand, slow func(), suspect func() uint64, work fun
 	looks := time.NewTicker(watchEvery)
 	defer looks.Stop()
 	var seenCall uint64
+	forget := func(age time.Duration) {
+		if age > hungAfter {
+			h.slowErrands.CompareAndDelete(e, false)
+		}
+	}
 	for age, seenFor := watchEvery, watchEvery; ; age, seenFor = age+watchEvery, seenFor+watchEvery {
 		select {
 		case <-ended:
-			if age > hungAfter {
-				h.slowErrands.CompareAndDelete(e, false)
-			}
+			forget(age)
 			return err
 		case <-looks.C:
 		}
 		if call := calls.Running(); call != seenCall {
 			seenCall, seenFor = call, 0
+		}
+		// This is read after the call's number, so it is that call's errand if the call is still there to be given up.
+		if now := current(); now != e {
+			forget(age)
+			e, age = now, 0
 		}
 		if seenCall != 0 && slow != nil {
 			slow()
@@ -58,13 +79,15 @@ func (t *table) runErrand(e errand, slow func(), suspect func() uint64, work fun
 			h.slowErrands.LoadOrStore(e, false)
 		}
 		if seenFor >= t.patienceWith(e.subject) && calls.End(seenCall) {
+			h.hungErrands.Add(1)
 			h.slowErrands.Store(e, true)
-			if t.leaveBehind(e.subject, suspect(), seenFor, ended); seenFor >= giveUpAfter {
+			if t.linger(e.subject, suspect(), ended); seenFor >= giveUpAfter {
 				h.follower.markUntil(ended)
 			}
 			go func() {
 				<-ended
 				h.slowErrands.Delete(e)
+				h.hungErrands.Add(-1)
 			}()
 			return errGivenUp
 		}

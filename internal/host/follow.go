@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,16 +21,8 @@ const (
 	followEvery = 10 * time.Millisecond
 	// Past followRate commands a second, after a burst of followBurst, the cores are better spent on callers, and none is followed.
 	followRate, followBurst = 100_000, 300_000
-	// Nor is any followed for followPause, once that has taken over a third of a core for a while: a kind's events may be costly to decode.
-	followShare, followTimeBurst, followPause = 3, time.Second, 10 * time.Second
-	// A command is charged longestFollow at most, so that a freeze does not count.
-	longestFollow = 500 * time.Microsecond
 	// maxFollowBytes bounds the commands that wait.
 	maxFollowBytes = 64 << 20
-	// Loads for standbys take one part in warmingShare of the time of one core, and save up to warmingBurst of it.
-	warmingShare, warmingBurst = 8, 5 * time.Millisecond
-	// A host that runs no steps, as one that has just returned, has no callers to spare. It loads for idleWarming in each pass.
-	idleWarming = 40 * time.Millisecond
 	// fatalFollows is how many processes in a row must end while they follow, before one waits for followRest first.
 	fatalFollows, followRest = 2, time.Hour
 )
@@ -51,31 +42,29 @@ type follower struct {
 	replicas Replicas
 	due      syncx.Bell
 
-	mu                      sync.Mutex
-	batches                 []appliedBatch
-	bytes                   int
-	credit                  float64
-	creditedAt, pausedUntil time.Time
+	mu sync.Mutex
+	// waiting has the commands that were accepted, by shard.
+	waiting    [][][]byte
+	bytes      int
+	credit     float64
+	creditedAt time.Time
 
 	// mark is what a death in the kinds' code leaves for the next process, and inKinds counts the goroutines in that code.
 	mark, inKinds atomic.Int32
 
 	// The rest belongs to the goroutine.
+	steps   [fetchedAtOnce]pb.Step
 	command pb.Command
 	asStep  pb.Command_Step
-	step    pb.Step
 	entry   tesselv1.Entry
-	// warming is how long loads may take now, and following how long all else may.
-	warming, following, warmedAt time.Duration
+	// now is the uptime at which the pass began, and following is how long all kinds' steps may take.
+	now, following time.Duration
+	// The time from began until charged after it is accounted for.
+	began   time.Time
+	charged time.Duration
 	// ownSteps is how many the host had saved at steppedAt.
 	ownSteps  uint64
 	steppedAt time.Duration
-}
-
-type appliedBatch struct {
-	table    *table
-	commands [][]byte
-	results  []*pb.Result
 }
 
 // Follow tells the host of commands that a replica has applied. It keeps them, and never blocks.
@@ -89,18 +78,20 @@ func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result) {
 	// What is turned down is charged too, so that a lasting excess stops all following.
 	now := time.Now()
 	f.credit = max(min(f.credit+followRate*now.Sub(f.creditedAt).Seconds(), followBurst)-float64(len(commands)), -followRate/10)
-	if f.creditedAt = now; f.credit < 0 || f.bytes > maxFollowBytes || now.Before(f.pausedUntil) {
+	if f.creditedAt = now; f.credit < 0 || f.bytes > maxFollowBytes {
 		return
 	}
-	for _, command := range commands {
-		f.bytes += len(command)
+	for i, command := range commands {
+		if results[i].Verdict == pb.Verdict_ACCEPTED {
+			f.waiting[shard], f.bytes = append(f.waiting[shard], command), f.bytes+len(command)
+		}
 	}
-	f.batches = append(f.batches, appliedBatch{h.tables[shard], commands, results})
 	f.due.Ring()
 }
 
 func (h *Host) startFollowing(replicas Replicas) {
 	h.follower = &follower{host: h, replicas: replicas, due: syncx.NewBell(), credit: followBurst, following: followTimeBurst, creditedAt: time.Now()}
+	h.follower.waiting = make([][][]byte, len(h.tables))
 	h.goroutines.Go(func() { h.follower.run(h.ctx) })
 }
 
@@ -113,19 +104,20 @@ func (f *follower) run(ctx context.Context) {
 		syncx.Sleep(ctx, followRest)
 	}
 	f.mark.Store(int32(deaths) + 1)
+	taken := make([][][]byte, len(f.host.tables))
 	for await(ctx, f.due); syncx.Sleep(ctx, followEvery); await(ctx, f.due) {
 		f.mu.Lock()
-		batches := f.batches
-		f.batches, f.bytes = nil, 0
+		taken, f.waiting, f.bytes = f.waiting, taken, 0
 		f.mu.Unlock()
 		f.countInKinds(1)
 		// The kinds' code may end its goroutine.
 		var pass sync.WaitGroup
-		pass.Go(func() { f.pass(ctx, batches) })
+		pass.Go(func() { f.pass(ctx, taken) })
 		pass.Wait()
 		f.countInKinds(-1)
-		if f.following < 0 {
-			f.pause()
+		for shard, commands := range taken {
+			clear(commands)
+			taken[shard] = commands[:0]
 		}
 	}
 }
@@ -159,107 +151,154 @@ func (f *follower) markUntil(returned <-chan struct{}) {
 	})
 }
 
-// pause drops what comes for followPause.
-func (f *follower) pause() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.batches, f.bytes, f.pausedUntil = nil, 0, time.Now().Add(followPause)
-}
-
-func (f *follower) pass(ctx context.Context, batches []appliedBatch) {
-	now := f.host.clock.Uptime()
-	f.following = min(f.following+(now-f.warmedAt)/followShare, followTimeBurst)
-	f.warming, f.warmedAt = min(f.warming+(now-f.warmedAt)/warmingShare, warmingBurst), now
-	if steps := f.host.stepsSaved(); steps != f.ownSteps {
-		f.ownSteps, f.steppedAt = steps, now
-	} else if now-f.steppedAt > time.Second {
-		f.warming = idleWarming
-	}
-	warming, most := f.warming, time.Duration(0)
-	defer func() { f.following -= min(f.host.clock.Uptime()-now-(warming-f.warming), most) }()
-	for _, batch := range batches {
-		most += time.Duration(len(batch.commands)) * longestFollow
-		for i, command := range batch.commands {
-			f.asStep.Step, f.command.Command, f.step = &f.step, &f.asStep, pb.Step{}
-			if batch.results[i].Verdict != pb.Verdict_ACCEPTED || f.command.UnmarshalVTUnsafe(command) != nil {
-				continue
-			}
-			if step := f.command.GetStep(); step != nil {
-				f.followStep(batch.table, step, now)
-			} else if save := f.command.GetSnapshot(); save != nil {
-				batch.table.followSnapshot(save)
-			}
-		}
-		if ctx.Err() != nil {
-			return
+func (f *follower) pass(ctx context.Context, byShard [][][]byte) {
+	f.allow()
+	f.began, f.charged = time.Now(), 0
+	for shard, commands := range byShard {
+		for len(commands) > 0 && ctx.Err() == nil {
+			commands = f.followSome(f.host.tables[shard], commands)
 		}
 	}
 	f.host.shedStandbys()
 }
 
-func (f *follower) followStep(t *table, step *pb.Step, now time.Duration) {
-	h, id := f.host, hashmap.OfString(step.Subject)
-	s, exists := t.standbys.claim(id)
-	var hosted *hostedKind
-	if s == nil {
-		if hosted = h.kindOf(step.Subject); exists || hosted == nil || h.standbyRoom() < h.memory.Bytes/16 {
-			return
+// lap returns the time since the last one.
+func (f *follower) lap() time.Duration {
+	before := f.charged
+	f.charged = time.Since(f.began)
+	return f.charged - before
+}
+
+// followSome follows as many steps as are fetched together, or those up to a snapshot, and returns the commands that are left.
+func (f *follower) followSome(t *table, commands [][]byte) [][]byte {
+	ids := make([]hashmap.Print, 0, fetchedAtOnce)
+	var save *pb.SaveSnapshot
+	for ; len(commands) > 0 && len(ids) < fetchedAtOnce && save == nil; commands = commands[1:] {
+		step := &f.steps[len(ids)]
+		f.asStep.Step, f.command.Command, *step = step, &f.asStep, pb.Step{}
+		if f.command.UnmarshalVTUnsafe(commands[0]) != nil {
+			continue
 		}
-		if s = t.standbys.add(id); s == nil {
-			return
+		if save = f.command.GetSnapshot(); f.command.GetStep() == step {
+			ids = append(ids, hashmap.OfString(step.Subject))
 		}
 	}
-	// It has no view while the kind's code runs, so it is dropped unless that returns well.
-	defer t.standbys.release(id, s)
-	view := s.view
-	s.view = nil
+	t.standbys.expect(ids)
+	for i, id := range ids {
+		f.followStep(t, id, &f.steps[i])
+	}
+	if save != nil {
+		t.followSnapshot(save)
+	}
+	return commands
+}
+
+func (f *follower) followStep(t *table, id hashmap.Print, step *pb.Step) {
 	if pb.DecodeRecorded(&f.entry, step.Entry) != nil || f.entry.Run == t.run.Load() {
 		return
 	}
-	if view == nil {
-		t.adopt(step.Subject, step.PreviousHash, s)
-		view, s.view = s.view, nil
-	}
-	if view == nil && f.entry.Position == 1 {
-		view = newStandbyView(hosted, step.Subject, new(pb.Image))
-	}
-	switch s.steppedAt = now; {
-	case view != nil && view.EndsAt(step.PreviousHash):
-		if s.apply(t, step.Subject, view, &f.entry, chain.Next(chain.Hash(step.PreviousHash), step.Entry), len(step.Entry)) {
-			s.view = view
+	s, exists := t.standbys.claim(id)
+	if !exists {
+		if k := f.host.kindOf(step.Subject); k != nil {
+			s = t.beginStandby(k, step)
 		}
-	case view != nil && view.Position() >= f.entry.Position, f.warming <= 0:
-		s.view = view
+	}
+	if s == nil {
+		f.lap()
+		return
+	}
+	defer t.standbys.release(s)
+	allowed := &s.kind.allowance
+	switch s.steppedAt = f.now; {
+	case f.now < allowed.pausedUntil:
+		f.lap()
+	case s.view == nil && f.entry.Position == 1, s.view != nil && s.view.EndsAt(step.PreviousHash):
+		s.follow(t, &f.entry, step)
+		f.charge(s.kind, f.lap())
+	case s.view != nil && s.view.Position() >= f.entry.Position, allowed.warming <= 0:
 	default:
 		// The busier a subject is, the sooner one of its steps finds time to spare.
-		began := h.clock.Uptime()
-		s.view = f.warm(t, step.Subject, s, view)
-		f.warming -= h.clock.Uptime() - began
+		f.warm(t, s)
+		allowed.warming -= min(f.lap(), time.Second)
 	}
 }
 
-// warm loads a standby, or what its view lacks. It returns nil if that fails.
-func (f *follower) warm(t *table, id string, s *standby, view *decide.View) *decide.View {
-	ask := &pb.Load{Subject: id, EventsOnly: true}
-	ask.After, ask.AfterHash = view.End()
+// beginStandby returns a new one, claimed, or nil. It has a view if this host had the subject just before the step, which needs no more room.
+func (t *table) beginStandby(k *hostedKind, step *pb.Step) *standby {
+	view, tail := t.surrender(step.Subject, step.PreviousHash)
+	if view == nil && !t.host.hasRoomFor(k) {
+		return nil
+	}
+	s := t.standbys.add(k, step.Subject)
+	if s != nil {
+		s.view, s.tail = view, tail
+	}
+	return s
+}
+
+// takeView leaves a standby without one while the kind's code runs, so that it is dropped unless that returns well.
+func (s *standby) takeView() (view *decide.View) {
+	view, s.view = s.view, nil
+	return view
+}
+
+// follow applies the subject's next entry.
+func (s *standby) follow(t *table, entry *tesselv1.Entry, step *pb.Step) {
+	view := s.takeView()
+	first := view == nil
+	if first {
+		view = newStandbyView(s.kind, s.subject, new(pb.Image))
+	}
+	if view == nil || view.Follow(entry, chain.Next(chain.Hash(step.PreviousHash), step.Entry)) != nil {
+		return
+	}
+	doubled := s.tail.add(entry, len(step.Entry))
+	if first {
+		s.tail.guess(s.kind, view)
+	}
+	s.keep(t, view, doubled)
+}
+
+// keep gives a standby its view back, unless it must be measured and its encoder hangs.
+func (s *standby) keep(t *table, view *decide.View, doubled bool) {
+	if !s.tail.worthMeasuring(view, doubled) || t.measure(s.kind, s.subject, view, &s.tail) {
+		s.view = view
+	}
+}
+
+// warm loads a standby, or what its view lacks.
+func (f *follower) warm(t *table, s *standby) {
+	ask := &pb.Load{Subject: s.subject, EventsOnly: true}
+	ask.After, ask.AfterHash = s.view.End()
 	// A cold server spends much of its time in this read, and a kill that lands here is no kind's doing.
 	f.countInKinds(-1)
 	image := f.replicas.Peek(t.shard, &pb.Query{Query: &pb.Query_Load{Load: ask}}).GetImage()
 	f.countInKinds(1)
 	if image == nil {
-		return view
+		return
 	}
-	if hosted := f.host.kindOf(id); kind.CannotRead(hosted.code, image.Forms) != "" {
-		return nil
-	} else if image.After == 0 {
-		view, s.tail = newStandbyView(hosted, id, image), tailAfter(image.Snapshot)
+	view := s.takeView()
+	if kind.CannotRead(s.kind.code, image.Forms) != "" {
+		return
 	}
+	if image.After == 0 {
+		view, s.tail = newStandbyView(s.kind, s.subject, image), tailAfter(image.Snapshot)
+	}
+	if view == nil {
+		return
+	}
+	began := time.Now()
 	for _, saved := range image.Tail {
-		if view == nil || !s.apply(t, id, view, saved.Entry, chain.Hash(saved.Hash), saved.Entry.SizeVT()) {
-			return nil
+		if view.Follow(saved.Entry, chain.Hash(saved.Hash)) != nil {
+			return
+		}
+		// Other kinds' steps wait, so a long replay goes on at a later one.
+		if s.tail.add(saved.Entry, saved.Entry.SizeVT()); time.Since(began) > longestFollow {
+			break
 		}
 	}
-	return view
+	s.tail.guess(s.kind, view)
+	s.keep(t, view, false)
 }
 
 // newStandbyView returns nil if the image's snapshot does not restore.
@@ -268,26 +307,12 @@ func newStandbyView(hosted *hostedKind, id string, image *pb.Image) *decide.View
 	return view
 }
 
-func (s *standby) apply(t *table, id string, view *decide.View, entry *tesselv1.Entry, hash chain.Hash, bytes int) bool {
-	if view.Follow(entry, hash) != nil {
-		return false
-	}
-	doubled := s.tail.add(entry, bytes)
-	usable := t.measure(id, view, &s.tail, doubled)
-	if s.tail.changed && !s.unweighed {
-		s.unweighed = true
-		t.standbys.weighLater(strings.Clone(id))
-	}
-	return usable
-}
-
 func (t *table) followSnapshot(save *pb.SaveSnapshot) {
-	id := hashmap.OfString(save.Subject)
-	s, _ := t.standbys.claim(id)
+	s, _ := t.standbys.claim(hashmap.OfString(save.Subject))
 	if s != nil && s.view.Position() == save.Snapshot.GetPosition() {
 		s.tail = tailAfter(save.Snapshot)
 	}
-	t.standbys.release(id, s)
+	t.standbys.release(s)
 }
 
 // kindOf returns nil unless this host runs the subject's kind.

@@ -135,8 +135,9 @@ type Host struct {
 	sweptAt  atomic.Int64
 	failures failureLog
 	hung     atomic.Pointer[tesselv1.Stalled]
-	// slowErrands has each errand that has lasted too long, and whether it was given up.
+	// slowErrands has each errand that has lasted too long, and whether it was given up. hungErrands counts those that were.
 	slowErrands sync.Map
+	hungErrands atomic.Int32
 	// slowLoads counts those that have left their places to others.
 	slowLoads atomic.Int32
 	// trialRoom is shared by the trials that follow a death.
@@ -150,6 +151,8 @@ type Host struct {
 	follower     *follower
 	standbyBytes atomic.Int64
 	warmLoads    atomic.Uint64
+	// shedTurn picks the shard that sheds the next standby.
+	shedTurn atomic.Uint64
 
 	lastCommitment atomic.Uint64
 	// queued is the weight of the requests that are not yet answered.
@@ -241,7 +244,9 @@ func (h *Host) Stats() Stats {
 	}
 	for _, t := range h.tables {
 		stats.Actions, stats.Releases = stats.Actions+t.ending.actions.Load(), stats.Releases+t.ending.releases.Load()
-		stats.Standbys += int64(t.standbys.count())
+	}
+	for _, k := range h.kinds {
+		stats.Standbys += k.standing.count.Load()
 	}
 	return stats
 }

@@ -64,6 +64,7 @@ func (h *Host) watchHandlers() {
 		stalled.NoPerformer, stalled.NoPerformerExample = h.unperformed.Summary(h.clock.Uptime())
 		stalled.Ashore, stalled.AshoreExample = h.ashore.Summary(h.clock.Uptime())
 		stalled.NotRunning, stalled.NotRunningExample = h.stopped.Summary(h.clock.Uptime())
+		stalled.ColdKinds, stalled.ColdKindExample = h.coldKinds()
 		h.hung.Store(stalled)
 		h.logHung(named)
 	}

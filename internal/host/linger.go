@@ -77,10 +77,6 @@ func (t *table) takeLingering(subject string, image *pb.Image) {
 	l.known.Store(len(l.earlier) > 0)
 }
 
-func (t *table) leaveBehind(subject string, suspect uint64, _ time.Duration, returned <-chan struct{}) {
-	t.linger(subject, suspect, returned)
-}
-
 // linger keeps a suspect on trial until returned is closed. A host that is stopping begins none, since its end is no death.
 func (t *table) linger(subject string, suspect uint64, returned <-chan struct{}) {
 	if t.hasRetired() {

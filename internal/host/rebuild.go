@@ -120,20 +120,42 @@ func (l *load) replay(calls *decide.Calls, at uint64) error {
 			}
 		}
 	}
-	if l.tail.changed && l.suspectsEncoder() {
-		l.tail.measured = false
-	}
-	if at > 0 && !l.a.table.measure(l.a.id, l.view, &l.tail, true) {
+	if !l.tail.changed || !l.suspectsEncoder() || l.defersEncoder(l.view) {
+		l.tail.guess(l.a.kind, l.view)
+	} else if !l.a.table.measure(l.a.kind, l.a.id, l.view, &l.tail) {
 		return l.encoderHangs()
 	}
 	return nil
 }
 
-// suspectsEncoder reports whether an earlier host may have died as it encoded this state. The load then encodes it, so that
-// a trial can count the next death; the weigher would do so a second later, outside any. A failover to a standby is spared that, unless the host is young.
+// suspectsEncoder reports whether an earlier host may have died as it encoded this state. The next encoding
+// must then be on trial, so that its death counts. A failover to a standby is spared that, unless the host is young.
 func (l *load) suspectsEncoder() bool {
 	h := l.a.table.host
 	return l.trial != nil || h.provisional == nil && (h.young() || l.image.After == 0 && (l.image.Fallen != nil || l.image.AnotherFell))
+}
+
+// defersEncoder leaves a suspected encoding to a local trial, whenever it is next needed. It reports false if the
+// subject may have no such trial, as when one has blamed it. The load then encodes the state, before any step clears the count.
+func (l *load) defersEncoder(view *decide.View) bool {
+	trial := l.trial
+	if trial == nil {
+		if trial = l.a.table.host.localTrial(l.trialNote()); trial == nil {
+			return false
+		}
+		trial.unmark()
+	}
+	view.SuspectEncoder(trial.local)
+	return trial.local
+}
+
+// tryEncoder encodes a standby under the follower's mark. It leaves it without a view if the encoder hangs.
+func (t *table) tryEncoder(s *standby) {
+	t.host.follower.countInKinds(1)
+	defer t.host.follower.countInKinds(-1)
+	if !t.measure(s.kind, s.subject, s.view, &s.tail) {
+		s.view = nil
+	}
 }
 
 func (l *load) encoderHangs() error {
@@ -162,7 +184,7 @@ func (l *load) keepProgress(at uint64) error {
 	if errors.Is(err, errGivenUp) {
 		return l.encoderHangs()
 	}
-	if l.tail.note(snapshot, err); err == nil {
+	if l.tail.note(l.a.kind, snapshot, err); err == nil {
 		snapshot.Position, snapshot.Hash = at, l.progress.hash
 		await(t.host.ctx, t.saveSnapshot(l.a.id, snapshot))
 	}

@@ -8,18 +8,17 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host/decide"
-	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // fetch reads an image and rebuilds the state from a standby, or else from the newest snapshot that restores.
 func (l *load) fetch() error {
-	a, id := l.a, hashmap.OfString(l.a.id)
+	a := l.a
 	ask := &pb.Load{Subject: a.id, EventsOnly: a.table.host.provisional == nil}
 	l.progress.due = time.Now().Add(progressEvery)
-	warm, _ := a.table.standbys.claim(id)
-	defer a.table.standbys.release(id, warm)
-	if warm != nil && a.table.host.young() {
-		a.table.weighClaimed(a.id, warm) // See suspectsEncoder.
+	warm := a.table.standbys.claimSoon(a.id)
+	defer a.table.standbys.release(warm)
+	if warm != nil && warm.tail.changed && a.table.host.young() && !l.defersEncoder(warm.view) {
+		a.table.tryEncoder(warm)
 	}
 	if warm != nil && warm.view != nil {
 		ask.After, ask.AfterHash = warm.view.End()

@@ -11,7 +11,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
-	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // table holds one shard's subjects that are in memory, and carries mail to them.
@@ -37,8 +36,6 @@ type table struct {
 	openTrials sync.Map
 	// clockMovedAt is an uptime.
 	clockMovedAt atomic.Int64
-	// standbysSweptTo belongs to the sweep.
-	standbysSweptTo hashmap.Print
 
 	mu          sync.Mutex
 	subjects    roll

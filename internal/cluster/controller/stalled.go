@@ -29,5 +29,7 @@ func stalledWarnings(s *tesselv1.Stalled) (warnings []string) {
 		"undock it, or cancel the commitment")
 	add(s.GetEchoTimers(), "a timer is an echo of a restore or an abandonment", "timers are echoes of a restore or an abandonment", s.GetEchoTimerExample(),
 		"what an echo starts falls in doubt until you rule, so see tessel subject end-echo --all")
+	add(s.GetColdKinds(), "a kind lacks standbys on a server", "kinds lack standbys, counted on each server", s.GetColdKindExample(),
+		"its failovers are slower until the site has more memory or servers")
 	return warnings
 }

@@ -29,6 +29,8 @@ type View struct {
 	begins *tesselv1.Begin
 	// spoiled means that the view holds changes that no entry records.
 	spoiled bool
+	// suspectsEncoder means that the next encoding may be what killed an earlier host.
+	suspectsEncoder bool
 	// forms has the events that the shard is known to list, if marksForms is set.
 	marksForms bool
 	forms      kind.Forms
@@ -78,21 +80,33 @@ func (v *View) Restore(k kind.Kind, snapshot *tesselv1.Snapshot) (err error) {
 // MarkNewForms has each step say whether it records an event, or a version of one, that is not among those listed.
 func (v *View) MarkNewForms(listed kind.Forms) { v.marksForms, v.forms = true, listed }
 
+// processStart makes a reading of the clock half as costly as time.Now.
+var processStart = time.Now()
+
 // Apply folds the events of the entry at position into the state.
 func (v *View) Apply(position uint64, events []*tesselv1.Event) (err error) {
 	defer rescue(&err)
-	began := time.Now()
+	began := time.Since(processStart)
 	for _, event := range events {
 		if err := v.state.Apply(position, event); err != nil {
 			return fmt.Errorf("event %q: %w", event.Type, err)
 		}
 	}
-	v.applying += time.Since(began)
+	v.applying += time.Since(processStart) - began
 	return nil
 }
 
 // Applying is how long events have taken since the state was last encoded. A state cannot grow much in little time.
 func (v *View) Applying() time.Duration { return v.applying }
+
+// SuspectEncoder says whether the next encoding must be on trial, and returns what was said before.
+func (v *View) SuspectEncoder(is bool) (was bool) {
+	was, v.suspectsEncoder = v.suspectsEncoder, is
+	return was
+}
+
+// ForgetApplying starts that count anew.
+func (v *View) ForgetApplying() { v.applying = 0 }
 
 // StateTooLargeError is the size of a state that no snapshot holds.
 type StateTooLargeError int
