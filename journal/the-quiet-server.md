@@ -79,6 +79,7 @@ which subjects it held there. Those reads passed for load, and a link stays bris
 
 Without them a failover in a lull took 354 ms in fake time. So a server now asks only shards in which it has saved a step, and a leader keeps the links to its followers brisk on purpose: 29 to 38 ms.
 Time away matters more than the one percent of a core that this should cost.
+At first it did so for relayed links too. One stall then made both the relay and the server behind it suspect the leader, and a test of stalling links failed in 8 of 16 runs.
 
 The detector, Raft's poll, the probes and the disk's watchers now wake on multiples of their periods, and so together. With the reads gone, that took 2,450 wakings a second to 1,950; the two were not measured apart.
 Sending all idle heartbeats on one beat of 50 ms gave nothing more: 5.7 and 5.6% against 5.8 and 5.1.

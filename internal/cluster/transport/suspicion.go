@@ -86,9 +86,10 @@ func (m *Mesh) Second(name string) {
 	}
 }
 
-// KeepBrisk makes the link to a peer brisk for briskFor, however little it carries.
+// KeepBrisk makes the link to a peer brisk for briskFor, however little it carries. It leaves a relayed one to its load,
+// since that stalls with the link to its relay, and one stall would make two servers suspect this one.
 func (m *Mesh) KeepBrisk(to string) {
-	if l := m.linkTo(to); l != nil {
+	if l := m.linkTo(to); l != nil && l.via == "" {
 		l.sentNow.Add(busyFrames)
 	}
 }
