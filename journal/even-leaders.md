@@ -27,6 +27,7 @@ With 24 shards on 20 servers, four lead two. Every server had three or four repl
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Mean work over the most: founded so, grown one by one, or grown at once | 0.90 to 1 | 0.80 to 0.95 | 0.88 to 0.99 | 0.80 to 1 | 0.77 | 0.80 to 0.95 | 0.78 | 0.76 |
 
+The planner before had 0.76 to 0.88 on 20 servers, and 0.80 on 22. On 16, 19, 24, 30, 36 and 40 it did as well, so the gain is smaller than I expected.
 These are computed for shards of equal load, and **not measured on separate machines**. They leave out witnesses' work.
 
 No server gets more replicas than the fullest had before, since disks set the size of a site. That is what holds 19, 31 and 40 down: with three replicas allowed, 40 had 0.93.
