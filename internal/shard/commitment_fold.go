@@ -16,7 +16,7 @@ func (v *view) lookUpCommitment(h *head, id string) *commitment.Record {
 	if row != nil && !commitment.OfRejectedStep(row.Commitment) || !h.hasReached(id) {
 		return row
 	}
-	at := commitment.OriginIn(h.subject, id)
+	at := commitment.OriginOf(id).Position
 	f := folder{view: v, of: h, next: changeAt{position: at}, last: at, left: 1, only: id}
 	if unread := f.fold(); unread != nil {
 		must(unread)

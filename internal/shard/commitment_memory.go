@@ -30,6 +30,8 @@ type openCommitments struct {
 	bytes, unwrittenBytes, room int
 	// dropped have left the table, but a draft may still point into them.
 	dropped []*unwrittenRecord
+	// next is on its way to the processor's cache.
+	next *unwrittenRecord
 }
 
 // heldRecord has either encoded or unwritten.
@@ -163,14 +165,23 @@ func (t *openCommitments) keepUnwritten(name heldName, record *commitment.Record
 	if !t.takes(name, size) {
 		return false
 	}
-	r := copyOpen(record, size)
-	if r == nil {
+	r := t.fresh()
+	if !r.copyFrom(record, size) {
+		r.free()
 		return false
 	}
 	t.unwritten.set(name.id, r)
 	t.unwrittenBytes += r.bytes
 	t.list(name, &r.heldRecord)
 	return true
+}
+
+func (t *openCommitments) fresh() (r *unwrittenRecord) {
+	for r == nil {
+		r, t.next = t.next, unwrittenRecords.Get().(*unwrittenRecord)
+	}
+	prefetch.Value(t.next)
+	return r
 }
 
 // keepWritten holds a copy of an unsettled commitment's row, if it fits.

@@ -62,10 +62,10 @@ const textRoom = 256
 
 var unwrittenRecords = sync.Pool{New: func() any { return new(unwrittenRecord) }}
 
-// copyOpen copies a record of a given size out of its batch, without encoding it. It knows only the fields
-// that most open commitments have, and returns nil for one that has any other.
-func copyOpen(from *commitment.Record, size int) *unwrittenRecord {
-	r, c, p := unwrittenRecords.Get().(*unwrittenRecord), from.Commitment, from.Commitment.Promise
+// copyFrom copies a record of a given size out of its batch, without encoding it. It knows only the fields
+// that most open commitments have, and returns false for one that has any other.
+func (r *unwrittenRecord) copyFrom(from *commitment.Record, size int) bool {
+	c, p := from.Commitment, from.Commitment.Promise
 	r.text = r.room[:0]
 	r.record = commitment.Record{Commitment: &r.commitment, Ordinal: from.Ordinal, OpenedUnixNs: from.OpenedUnixNs, RetireBefore: from.RetireBefore}
 	r.commitment = tesselv1.Commitment{
@@ -82,15 +82,11 @@ func copyOpen(from *commitment.Record, size int) *unwrittenRecord {
 	if to := c.Release; to != nil {
 		r.release.Run, r.release.Epoch, r.release.Position, r.commitment.Release = to.Run, to.Epoch, to.Position, &r.release
 	}
-	if r.record.SizeVT() != size {
-		r.free()
-		return nil
-	}
 	r.heldRecord = heldRecord{unwritten: r, ordinal: from.Ordinal, bytes: int(unsafe.Sizeof(*r))}
 	if len(r.text) > textRoom {
 		r.bytes += cap(r.text)
 	}
-	return r
+	return r.record.SizeVT() == size
 }
 
 // own appends a value to some memory, and returns that copy.

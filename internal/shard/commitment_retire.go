@@ -36,7 +36,7 @@ func (s *commitmentStore) classify(h *head, before, after *commitment.Record) {
 	c := after.Commitment
 	if before == nil {
 		s.signpost(h, after.Ordinal)
-		if commitment.OriginIn(h.subject, c.Id) == h.position {
+		if origin := commitment.OriginOf(c.Id); origin.Position == h.position && origin.IsIn(h.subject) {
 			after.RetireBefore = s.history.segments + retireSegments
 		}
 	}
@@ -80,6 +80,6 @@ func (s *commitmentStore) standIn(h *head, id string) *commitment.Record {
 
 // hasReached reports whether the origin of an id is an entry in the subject's journal.
 func (h *head) hasReached(id string) bool {
-	at := commitment.OriginIn(h.subject, id)
-	return at != 0 && at <= h.position
+	origin := commitment.OriginOf(id)
+	return origin.Position <= h.position && origin.IsIn(h.subject)
 }

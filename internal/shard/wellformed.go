@@ -50,7 +50,7 @@ func checkSize(what string, size, limit int) *tesselv1.Refusal {
 }
 
 func checkText(what, text string, limit int) *tesselv1.Refusal {
-	if !utf8.ValidString(text) {
+	if text != "" && !utf8.ValidString(text) {
 		return invalid("%s is not UTF-8", what)
 	}
 	return checkSize(what, len(text), limit)

@@ -51,10 +51,5 @@ func OriginOf(id string) (origin Origin) {
 	return Origin{SubjectTag([]byte(id[start:end])), position}
 }
 
-// OriginIn returns the position in a subject's journal that an id names, or 0.
-func OriginIn(owner, id string) uint64 {
-	if origin := OriginOf(id); origin.Position != 0 && origin.Tag == TagOf(owner) {
-		return origin.Position
-	}
-	return 0
-}
+// IsIn reports whether an origin may be in a subject's journal.
+func (o Origin) IsIn(owner string) bool { return o.Position != 0 && o.Tag == TagOf(owner) }
