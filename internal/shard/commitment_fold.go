@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"strings"
@@ -55,9 +56,13 @@ type folded struct {
 // fold leaves in found only what is whole, and next where another may go on. It returns what stopped it early, if anything did.
 func (f *folder) fold() *SealedError {
 	f.unsettled = map[string]*commitment.Record{}
+	only := []byte(f.only)
 	unread := stopsAtSealed(func() {
-		f.checkedLinks(f.of, f.next.position-1, nil, func(link Link) bool {
-			f.read(link)
+		f.links(f.of, f.next.position-1, func(link Link) bool {
+			// A busy subject has hundreds of entries between one opening and its settlement.
+			if bytes.Contains(link.Entry, only) {
+				f.read(link)
+			}
 			return f.seeks(link.Position+1) || len(f.unsettled) > 0 && link.Position < f.last+retireEntries
 		})
 	})
