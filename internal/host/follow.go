@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/host/warmfile"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
@@ -44,10 +45,10 @@ type follower struct {
 
 	mu sync.Mutex
 	// waiting has the commands that were accepted, by shard.
-	waiting    [][][]byte
-	bytes      int
-	credit     float64
-	creditedAt time.Time
+	waiting                    [][][]byte
+	bytes                      int
+	credit                     float64
+	creditedAt, catchesUpUntil time.Time
 
 	// mark is what a death in the kinds' code leaves for the next process, and inKinds counts the goroutines in that code.
 	mark, inKinds atomic.Int32
@@ -78,6 +79,9 @@ func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result) {
 	// What is turned down is charged too, so that a lasting excess stops all following.
 	now := time.Now()
 	f.credit = max(min(f.credit+followRate*now.Sub(f.creditedAt).Seconds(), followBurst)-float64(len(commands)), -followRate/10)
+	if now.Before(f.catchesUpUntil) {
+		f.credit = followBurst
+	}
 	if f.creditedAt = now; f.credit < 0 || f.bytes > maxFollowBytes {
 		return
 	}
@@ -89,14 +93,14 @@ func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result) {
 	f.due.Ring()
 }
 
-func (h *Host) startFollowing(replicas Replicas) {
+func (h *Host) startFollowing(replicas Replicas, files *warmfile.Folder) {
 	h.follower = &follower{host: h, replicas: replicas, due: syncx.NewBell(), credit: followBurst, following: followTimeBurst, creditedAt: time.Now()}
 	h.follower.waiting = make([][][]byte, len(h.tables))
-	h.goroutines.Go(func() { h.follower.run(h.ctx) })
+	h.goroutines.Go(func() { h.follower.run(h.ctx, files) })
 }
 
 // run marks the time that it spends in the kinds' code. That code may end the process, and no trial would say whose it was.
-func (f *follower) run(ctx context.Context) {
+func (f *follower) run(ctx context.Context, files *warmfile.Folder) {
 	deaths := min(f.replicas.FollowingMark(), fatalFollows)
 	if deaths == fatalFollows {
 		f.host.log.Warn("earlier processes ended while they kept other hosts' subjects warm, so this one waits before it does", "wait", followRest)
@@ -104,22 +108,30 @@ func (f *follower) run(ctx context.Context) {
 		syncx.Sleep(ctx, followRest)
 	}
 	f.mark.Store(int32(deaths) + 1)
+	if files != nil {
+		f.recall(ctx, files)
+		f.host.goroutines.Go(func() { f.host.writeStashes(files) })
+	}
 	taken := make([][][]byte, len(f.host.tables))
 	for await(ctx, f.due); syncx.Sleep(ctx, followEvery); await(ctx, f.due) {
 		f.mu.Lock()
 		taken, f.waiting, f.bytes = f.waiting, taken, 0
 		f.mu.Unlock()
-		f.countInKinds(1)
-		// The kinds' code may end its goroutine.
-		var pass sync.WaitGroup
-		pass.Go(func() { f.pass(ctx, taken) })
-		pass.Wait()
-		f.countInKinds(-1)
+		f.inKindsCode(func() { f.pass(ctx, taken) })
 		for shard, commands := range taken {
 			clear(commands)
 			taken[shard] = commands[:0]
 		}
 	}
+}
+
+// inKindsCode does work under the mark, on a goroutine that the kinds' code may end.
+func (f *follower) inKindsCode(work func()) {
+	f.countInKinds(1)
+	defer f.countInKinds(-1)
+	var working sync.WaitGroup
+	working.Go(work)
+	working.Wait()
 }
 
 // countInKinds keeps the mark set while any goroutine runs a kind's code on a standby. A follower that rests leaves it alone, and f may be nil.

@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/host/executor"
+	"github.com/tessel-freight/tessel/internal/host/warmfile"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
@@ -56,6 +57,8 @@ type Config struct {
 	MarkSuspect func(digest uint32) (unmark func())
 	// Replicas is nil on a host that has none, and so keeps no standbys.
 	Replicas Replicas
+	// WarmFiles lets those standbys outlast the process. It may be nil.
+	WarmFiles *warmfile.Folder
 	// Inquire asks another host whether it is AtWork on a commitment. It returns false if that host is not heard, and may be nil.
 	Inquire func(ctx context.Context, host, subject, commitment string) bool
 	// WithoutBreakers is for rigs in which a test ends each call by hand, and expects the next at once.
@@ -151,6 +154,8 @@ type Host struct {
 	follower     *follower
 	standbyBytes atomic.Int64
 	warmLoads    atomic.Uint64
+	// stashedAt is the Unix time at which states were last written down, or 0 if none are.
+	stashedAt atomic.Int64
 	// shedTurn picks the shard that sheds the next standby.
 	shedTurn atomic.Uint64
 
@@ -195,7 +200,7 @@ func New(config Config) *Host {
 	}
 	h.sweptAt.Store(int64(h.clock.Uptime()))
 	if config.Replicas != nil {
-		h.startFollowing(config.Replicas)
+		h.startFollowing(config.Replicas, config.WarmFiles)
 	}
 	h.goroutines.Go(h.sweep)
 	h.goroutines.Go(h.weighChanged)

@@ -68,6 +68,7 @@ func (t *tail) note(k *hostedKind, snapshot *tesselv1.Snapshot, err error) {
 // measure reports whether the view may still be used.
 func (t *table) measure(k *hostedKind, id string, view *decide.View, into *tail) (usable bool) {
 	snapshot, err := t.encodeState(id, view)
+	t.stashState(id, view, into, snapshot)
 	into.note(k, snapshot, err)
 	return !errors.Is(err, errGivenUp)
 }

@@ -96,6 +96,7 @@ func (a *incarnation) snapshot() {
 		return
 	}
 	a.tail = tailAfter(snapshot)
+	a.table.stashState(a.id, a.view, &a.tail, snapshot)
 	a.table.saveSnapshot(a.id, snapshot)
 }
 

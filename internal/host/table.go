@@ -29,6 +29,7 @@ type table struct {
 	listeners    listeners
 	leases       leaseGauge
 	standbys     standbys
+	stash        stash
 	receipts     receipts
 	// snapshotting is this shard's part of the host's.
 	snapshotting atomic.Int64

@@ -146,6 +146,7 @@ func (c *changedSubjects) borrow(i int) *decide.View {
 func (c *changedSubjects) giveBack(_ int, snapshot *tesselv1.Snapshot, err error) {
 	t, as := c.table, c.member
 	a := as.serving
+	t.stashState(a.id, a.view, &a.tail, snapshot)
 	if a.tail.note(a.kind, snapshot, err); errors.Is(err, errGivenUp) {
 		a.discard()
 		c.how = endReady
@@ -189,6 +190,7 @@ func (c *changedStandbys) borrow(i int) *decide.View {
 
 func (c *changedStandbys) giveBack(i int, snapshot *tesselv1.Snapshot, err error) {
 	s := c.all[i]
+	c.table.stashState(s.subject, s.view, &s.tail, snapshot)
 	if s.tail.note(s.kind, snapshot, err); errors.Is(err, errGivenUp) {
 		s.view = nil
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/edge/liveness"
 	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/host/warmfile"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/routing/dispatch"
 	"github.com/tessel-freight/tessel/internal/routing/route"
@@ -158,6 +159,11 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	var markTrial func(boot, trial uint64) (func() error, error)
 	var markSuspect func(digest uint32) func()
 	var replicas host.Replicas
+	var warmFiles *warmfile.Folder
+	if data != nil && kind.Identified(presence.Code) {
+		// A cache must neither wait for room nor use up the ballast, as writes through the folder's own disk do.
+		warmFiles = warmfile.New(cfg.Env.FS, data.Path("standbys"), cfg.Shards, pb.Encode(presence.Code))
+	}
 	if data != nil {
 		following, err := data.OpenFollowing()
 		if err != nil {
@@ -203,7 +209,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	awake, _ := cfg.cacheShares()
 	n.inquiries = &inquiries{node: n}
 	n.host = host.New(host.Config{
-		Inquire: n.inquiries.ask, Build: kind.Describe(nil).Build, MarkTrial: markTrial, MarkSuspect: markSuspect, Replicas: replicas, Cores: cfg.Env.Cores,
+		Inquire: n.inquiries.ask, Build: kind.Describe(nil).Build, MarkTrial: markTrial, MarkSuspect: markSuspect, Replicas: replicas, WarmFiles: warmFiles, Cores: cfg.Env.Cores,
 		Format: n.roster.Format, HostOfCommand: func(kind, command string) string { return n.roster.View().HostOfCommand(kind, command) },
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},

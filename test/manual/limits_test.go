@@ -121,6 +121,7 @@ var limitSources = map[string]string{
 	"Claims of chosen keys on their way to one shard":                       "shard/replica.claimBatchesAtOnce shard/replica.mostClaimsInBatch",
 	"Standbys of subjects that run elsewhere":                               "host.defaultIdle",
 	"Commands that a server follows for its standbys":                       "host.followRate host.followBurst",
+	"States that a server writes down for its next start":                   "host.stashedStateBytes host.stashBytes host/warmfile.keptBytes host.recallFor",
 	"Time spent on following them":                                          "",
 	"Time spent on loading standbys, as after a restart":                    "",
 	"Processes that end in a row while they run a kind's code for standbys": "host.fatalFollows",

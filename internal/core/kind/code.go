@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -31,9 +32,14 @@ func LacksCommand(code *tesselv1.KindCode, command string) bool {
 	return !has && len(code.GetCommands()) > 0
 }
 
+const unknownBuild = "unknown"
+
+// Identified reports whether code's build tells its executable from all others.
+func Identified(code *tesselv1.Code) bool { return !strings.HasSuffix(code.Build, unknownBuild) }
+
 // build names the executable. A commit alone would not tell apart builds of a changed tree, or outside a repository.
 var build = sync.OnceValue(func() string {
-	name := "unknown"
+	name := unknownBuild
 	if sum, err := hashExecutable(); err == nil {
 		name = fmt.Sprintf("%08x", sum>>32)
 	}

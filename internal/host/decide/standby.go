@@ -43,6 +43,9 @@ func (v *View) Follow(entry *tesselv1.Entry, hash chain.Hash) error {
 	return v.Apply(entry.Position, entry.Events)
 }
 
+// Forms returns those that the shard is known to list.
+func (v *View) Forms() kind.Forms { return v.forms }
+
 // Position is that of the newest entry.
 func (v *View) Position() uint64 { return v.position }
 

@@ -1,0 +1,156 @@
+package host
+
+import (
+	"context"
+	"encoding/binary"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/host/decide"
+	"github.com/tessel-freight/tessel/internal/host/warmfile"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+)
+
+// A server writes down the small states that it has to encode anyway, and its next process starts with them as standbys.
+// The shard checks those like any other, so one that is old or from another history costs only time. See journal/standbys-on-disk.md.
+
+const (
+	// A state over stashedStateBytes takes longer to restore than to read from the store.
+	stashedStateBytes = 4 << 10
+	// Up to stashBytes are written each stashEvery.
+	stashBytes, stashEvery = 8 << 20, time.Second
+	// recallFor bounds the restoring of standbys at a start, since commands wait meanwhile.
+	recallFor = 2 * time.Second
+	// For catchUpFor from then, commands are followed at any rate: the replicas are replaying their logs.
+	catchUpFor = 5 * time.Second
+)
+
+// stash has one shard's records that are not yet written.
+type stash struct {
+	mu             sync.Mutex
+	records, state []byte
+}
+
+// stashedNumbers begin a record's state. An Image with the snapshot and the forms follows.
+type stashedNumbers struct{ unixTime, entries, bytes, first, last, snapshotBytes int64 }
+
+func (n *stashedNumbers) each() [6]*int64 {
+	return [...]*int64{&n.unixTime, &n.entries, &n.bytes, &n.first, &n.last, &n.snapshotBytes}
+}
+
+// stashState takes a view's snapshot, which may be nil.
+func (t *table) stashState(id string, view *decide.View, of *tail, snapshot *tesselv1.Snapshot) {
+	h, s := t.host, &t.stash
+	now := h.stashedAt.Load()
+	if now == 0 || snapshot == nil || len(snapshot.Data) > stashedStateBytes || !view.Whole() || of.passedOver {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.records) > stashBytes/len(h.tables) {
+		return
+	}
+	state, numbers := s.state[:0], stashedNumbers{now, int64(of.entries), int64(of.bytes), of.first, of.last, int64(of.snapshotBytes)}
+	for _, number := range numbers.each() {
+		state = binary.AppendVarint(state, *number)
+	}
+	image := pb.Image{Snapshot: snapshot, Forms: view.Forms()}
+	size := image.SizeVT()
+	s.state = slices.Grow(state, size)[:len(state)+size]
+	if _, err := image.MarshalToSizedBufferVT(s.state); err == nil {
+		s.records = warmfile.Append(s.records, id, s.state)
+	}
+}
+
+// writeStashes has a goroutine of its own, so that a stalled disk holds nothing else up.
+func (h *Host) writeStashes(files *warmfile.Folder) {
+	var records []byte
+	for h.stashedAt.Store(h.clock.Now().Unix()); syncx.Sleep(h.ctx, stashEvery); h.stashedAt.Store(h.clock.Now().Unix()) {
+		for shard, t := range h.tables {
+			t.stash.mu.Lock()
+			records, t.stash.records = t.stash.records, records[:0]
+			t.stash.mu.Unlock()
+			if len(records) > 0 && h.ctx.Err() == nil {
+				files.Add(shard, records)
+			}
+		}
+	}
+}
+
+// recall makes standbys of what earlier processes wrote, the newest first. Each shard gets its part of the time.
+func (f *follower) recall(ctx context.Context, files *warmfile.Folder) {
+	h, left := f.host, 0
+	byShard := make([][]warmfile.Record, len(h.tables))
+	for shard := range byShard {
+		byShard[shard] = files.Read(shard)
+		left += len(byShard[shard])
+	}
+	if left == 0 {
+		return
+	}
+	began := time.Now()
+	f.mu.Lock()
+	f.catchesUpUntil = began.Add(catchUpFor)
+	f.mu.Unlock()
+	f.inKindsCode(func() {
+		for shard, records := range byShard {
+			until := time.Now().Add((recallFor - time.Since(began)) * time.Duration(len(records)) / time.Duration(max(left, 1)))
+			left -= len(records)
+			for some := range slices.Chunk(records, fetchedAtOnce) {
+				if ctx.Err() != nil || time.Now().After(until) {
+					break
+				}
+				h.tables[shard].recall(some)
+				runtime.Gosched()
+			}
+		}
+	})
+	h.log.Debug("restored standbys", "standbys", h.Stats().Standbys, "took", time.Since(began))
+}
+
+func (t *table) recall(records []warmfile.Record) {
+	h := t.host
+	now, uptime := h.clock.Now(), h.clock.Uptime()
+	for _, record := range records {
+		id := string(record.Subject)
+		k := h.kindOf(id)
+		numbers, image := decodeStashed(record.State)
+		age := max(now.Sub(time.Unix(numbers.unixTime, 0)), 0)
+		if k != nil && image.GetSnapshot() != nil && age < h.memory.Idle && h.hasRoomFor(k) {
+			t.restoreStandby(k, id, numbers, image, uptime-age)
+		}
+	}
+}
+
+func (t *table) restoreStandby(k *hostedKind, id string, n stashedNumbers, image *pb.Image, steppedAt time.Duration) {
+	s := t.standbys.add(k, id)
+	if s == nil {
+		return
+	}
+	defer t.standbys.release(s)
+	s.view, s.steppedAt = newStandbyView(k, id, image), steppedAt
+	s.tail = tail{
+		entries: int(n.entries), bytes: int(n.bytes), first: n.first, last: n.last,
+		snapshotBytes: int(n.snapshotBytes), stateBytes: len(image.Snapshot.Data), sized: true,
+	}
+}
+
+// decodeStashed returns no image if it fails.
+func decodeStashed(state []byte) (numbers stashedNumbers, _ *pb.Image) {
+	for _, number := range numbers.each() {
+		var n int
+		if *number, n = binary.Varint(state); n <= 0 {
+			return numbers, nil
+		}
+		state = state[n:]
+	}
+	image := new(pb.Image)
+	if image.UnmarshalVT(state) != nil {
+		return numbers, nil
+	}
+	return numbers, image
+}

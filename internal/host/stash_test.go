@@ -1,0 +1,80 @@
+package host_test
+
+import (
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/host/warmfile"
+)
+
+func stashingOn(disk vfs.FS, code string) func(*host.Config) {
+	return func(c *host.Config) { c.WarmFiles = warmfile.New(disk, "standbys", c.Shards, []byte(code)) }
+}
+
+// stash has a host follow five events of another, which it returns, and then die.
+func (s *site) stash(disk vfs.FS) *node {
+	a := s.start("a")
+	b := s.standBy("b", scripted{}, new(replicas), stashingOn(disk, "code"))
+	a.note(box, 5)
+	pass(3 * time.Second)
+	s.setFollowing()
+	b.Close()
+	return a
+}
+
+func TestStandbysOutlastARestart(t *testing.T) {
+	for name, c := range map[string]struct {
+		code             string
+		missed, replayed int
+		damaged          bool
+	}{
+		"current":         {code: "code"},
+		"old":             {code: "code", missed: 2, replayed: 2},
+		"from other code": {code: "other", replayed: 5},
+		"damaged":         {code: "code", damaged: true, replayed: 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				disk := vfs.NewMem()
+				a := s.stash(disk)
+				a.note(box, c.missed)
+				if c.damaged {
+					file, err := disk.OpenReadWrite("standbys/0", vfs.WriteCategoryUnspecified)
+					require.NoError(t, err)
+					data, err := io.ReadAll(file)
+					require.NoError(t, err)
+					_, err = file.WriteAt([]byte{data[30] ^ 2}, 30)
+					require.NoError(t, err)
+				}
+				var applied atomic.Int64
+				b := s.standBy("b", scripted{applied: &applied}, new(replicas), stashingOn(disk, c.code))
+				pass(time.Second)
+				s.fence(a, false)
+				b.requireEvents(t, box, 5+c.missed)
+				require.EqualValues(t, c.replayed, applied.Load())
+			})
+		})
+	}
+}
+
+func TestAStoredStandbyFromAnotherHistoryIsNotUsed(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		disk := vfs.NewMem()
+		openSite(t).stash(disk)
+		a := s.start("a")
+		a.save(box, script{})
+		a.note(box, 4)
+		b := s.standBy("b", scripted{}, new(replicas), stashingOn(disk, "code"))
+		pass(time.Second)
+		require.EqualValues(t, 1, b.Stats().Standbys)
+		s.fence(a, false)
+		b.requireEvents(t, box, 4)
+		require.Zero(t, b.Stats().WarmLoads)
+	})
+}
