@@ -143,6 +143,8 @@ type Host struct {
 	hungErrands atomic.Int32
 	// slowLoads counts those that have left their places to others.
 	slowLoads atomic.Int32
+	// costlyTurns has a token for each costly rebuild under way. It is nil if the cores are not known.
+	costlyTurns chan struct{}
 	// trialRoom is shared by the trials that follow a death.
 	trialRoom   *semaphore.Weighted
 	startedAt   time.Duration
@@ -188,6 +190,7 @@ func New(config Config) *Host {
 	if config.Cores != nil {
 		h.cores.read, h.cores.places = config.Cores, map[coreLane][]*corePlace{}
 		h.cores.count, _ = config.Cores()
+		h.costlyTurns = make(chan struct{}, max(h.cores.count/2, 1))
 	}
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())

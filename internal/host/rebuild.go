@@ -30,6 +30,10 @@ func (l *load) rebuild() error {
 			h.slowLoads.Add(-1)
 		}
 	}
+	if h.costlyTurns != nil && l.costly() {
+		slow()
+		defer h.awaitCostlyTurn()()
+	}
 	var failure error
 	err := t.runErrand(errand{l.a.id, rebuilt}, slow, l.suspect.Load, func(calls *decide.Calls) { failure = l.restore(calls) })
 	if h.provisional != nil {

@@ -129,3 +129,30 @@ func TestLargeStandbysMakeWayForSmallOnes(t *testing.T) {
 		require.Zero(t, b.Stalled().ColdKinds)
 	})
 }
+
+func TestCostlyRebuildsTakeTurnsAndSmallOnesPassThem(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		const large = 40
+		a := s.start("a", alsoRunning(scripted{padding: 200_000}))
+		for i := range large {
+			a.save(fmt.Sprint("s/k2/", i), script{Note: "n", Pad: 300_000})
+			pass(time.Millisecond)
+		}
+		a.note(box, 1)
+		s.fence(a, false)
+		var begun atomic.Int64
+		b := s.start("b", func(c *host.Config) { c.Cores = func() (int, int) { return 4, 4 } }, alsoRunning(scripted{restores: func(int) bool {
+			begun.Add(1)
+			time.Sleep(20 * time.Millisecond)
+			return true
+		}}))
+		for i := range large {
+			b.begin(script{}.to(fmt.Sprint("s/k2/", i)))
+		}
+		pass(time.Millisecond)
+		b.requireEvents(t, box, 1)
+		atFirst := begun.Load()
+		pass(time.Second)
+		require.Equal(t, []int64{2, large}, []int64{atFirst, begun.Load()})
+	})
+}

@@ -122,6 +122,7 @@ var limitSources = map[string]string{
 	"Standbys of subjects that run elsewhere":                               "host.defaultIdle",
 	"Commands that a server follows for its standbys":                       "host.followRate host.followBurst",
 	"States that a server writes down for its next start":                   "host.stashedStateBytes host.stashBytes host/warmfile.keptBytes host.recallFor",
+	"Costly rebuilds at once: 128 KiB of state, or 1,024 entries":           "host.longestCostlyTurn",
 	"Time spent on following them":                                          "",
 	"Time spent on loading standbys, as after a restart":                    "",
 	"Processes that end in a row while they run a kind's code for standbys": "host.fatalFollows",
