@@ -37,6 +37,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Leases](lease-scheme.md): who may act for a subject, and for how long.
 - [Quick failover](quick-failover.md): suspecting a server before it is found silent.
 - [Standbys](warm-successor.md): a successor that has its subjects loaded.
+- [Standbys on disk](standbys-on-disk.md): a server that restarts warm.
 - [Weighing and following](weighing-and-following.md): no encoding in a load, and budgets by kind.
 - [Joining together](joining-together.md): how a restarted server opens its shards.
 - [One entry](one-entry-takeover.md): the rounds between an election and a subject's first step.

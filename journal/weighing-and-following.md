@@ -20,3 +20,28 @@ That kind also paused following for all kinds, and its standbys pushed out small
 ## What failed
 
 With the pause by kind, the cheap kind in the test still lagged by 53 of 500 steps. After its pause the costly kind replayed all that it had missed in one load, on the same goroutine. Such a replay now stops after 20 ms.
+
+## What it gained
+
+Shares of the servers' CPU at the peak of commitments, on three servers of one core with 100,000 subjects, in turn. The later build also [wrote standbys down](standbys-on-disk.md), which is counted there.
+
+| | Before | After |
+| --- | --- | --- |
+| Weighing | 5.8, 5.0, 5.1% | 1.5, 1.9, 1.9% |
+| Following, which now fetches 32 standbys at a time | 9.3, 7.9, 9.3% | 5.2, 5.4, 5.5% |
+
+The totals were too noisy to show that: 114, 83 and 79 µs before, and 75, 82 and 81 after. The follower still hashes each entry itself.
+
+`bench/failover --server-cores 2 --http-rate 0 --rate 10000 --subjects 40000 --bays 1200 --every 6s`, four or five freezes a run. Each cell is a run's median and worst, in ms.
+The later builds also have local trials and the other work on takeovers, so the first two rows do not show this change alone.
+
+| | Large subjects | Small subjects |
+| --- | --- | --- |
+| Before | 1,882, 2,717 | 1,910, 2,653 |
+| After | 118, 1,448 | 119, 2,072 |
+| And costly rebuilds on half of the cores | 262, 266; 447, 669 | 255, 275; 205, 205 |
+
+The bound on rebuilds is a trade. Large subjects wait longer at the median, and no small one waited for seconds. That long wait came at a freeze of a server that led no shard, and was not traced.
+The bound was kept for the worst case, on this thin evidence.
+
+Two runs on a machine with six times more work than cores were far worse: large subjects waited up to 29 s without the bound, and timed out after 60 s with it. Those builds also had a busy loop in trials, since mended.
