@@ -40,3 +40,19 @@ Four freezes at only 2,000 events a second, in ms from the freeze, on the same m
 
 Most is the detector, whose patience grows with a busy machine's gaps, and is 60 ms on a new link. At 25,000 a second the last shard's first step came 21 to 73 ms after the last takeover.
 Its profile is flat: system calls 23%, applying 13%, turns 11% and loads 9%.
+
+## Against version 4
+
+Three servers of four cores, 50,000 events a second, two sites side by side on one disk, and three runs of each build in turn. The new build had traces, and other changes beside these, but not yet even leaders or standbys that outlast a restart.
+The virtual machine's cores waited 44 to 352 s for their host in each run of 50 s, so only the third pair is near calm. Each cell has a run's median and worst fault, in ms. No answer was wrong.
+
+| Faults | Version 4 | New |
+| --- | --- | --- |
+| Three freezes | 117, 140; 178, 626; 155, 200 | 108, 137; 125, 170; 73, 90 |
+| The same, with 100,000 open commitments | 301, 1,664; 1,068, 1,157; 193, 412 | 888, 899; 199, 371; 143, 159 |
+| Seven kills, 5 s apart | 342, 1,478; 754, 1,678; 436, 1,244 | 1,010, 4,929; 275, 1,990; 228, 681 |
+
+In the calmest run a freeze was suspected at 36 to 42 ms, its leaders were elected by 45, and each shard's first steps were saved at 44 to 80.
+
+The worst kill was worse than before in two runs of three. In all three, the server that had restarted 3 s before the second kill won no shard, so the third victim led all 24, where in version 4 it led 16.
+Its successors then took 180 to 450 ms from their election to their tenure. Runs with only [joining together](joining-together.md) show the same 24. Why is not known.
