@@ -68,6 +68,8 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [The commitment package](a-commitment-has-one-home.md): one home for the rules, and one table.
 - [Writing rows back](writing-rows-back.md): a trail of changes, and how readers find what is only in memory.
 - [Claims in batches](claims-in-batches.md): what a chosen key costs, and what is left.
+- [Open commitments, written back](commitments-written-back.md): no rows until they are needed, and loads from memory.
+- [Retiring commitments](commitments-retire.md): a fulfilled one is read from the journal.
 - [Releasing again](releasing-again.md): how a commitment that never ran leaves doubt.
 - [Many rulings](many-rulings.md): ruling on many doubts at once.
 - [Destinations](destinations.md): a breaker for each, and one executor.

@@ -31,7 +31,7 @@ func (v *view) lookUpCommitment(h *head, id string) *commitment.Record {
 // changeAt is a place among the changes to commitments in a journal.
 type changeAt struct{ position, index uint64 }
 
-// folder reads the transient commitments that a stretch of a journal opens, both retired and open.
+// folder reads the retired commitments that a stretch of a journal opens.
 type folder struct {
 	*view
 	of *head
@@ -56,14 +56,17 @@ type folded struct {
 // fold leaves in found only what is whole, and next where another may go on. It returns what stopped it early, if anything did.
 func (f *folder) fold() *SealedError {
 	f.unsettled = map[string]*commitment.Record{}
-	only := []byte(f.only)
+	only, reach := []byte(f.only), uint64(retireEntries)
+	if f.history.near {
+		reach = fewEntries
+	}
 	unread := stopsAtSealed(func() {
 		f.links(f.of, f.next.position-1, func(link Link) bool {
 			// A busy subject has hundreds of entries between one opening and its settlement.
 			if bytes.Contains(link.Entry, only) {
 				f.read(link)
 			}
-			return f.seeks(link.Position+1) || len(f.unsettled) > 0 && link.Position < f.last+retireEntries
+			return f.seeks(link.Position+1) || len(f.unsettled) > 0 && link.Position < f.last+reach
 		})
 	})
 	for i, one := range f.found {
@@ -112,16 +115,10 @@ func (f *folder) meet(id string, at changeAt) {
 	if f.only != "" && id != f.only {
 		return
 	}
-	record := f.commitments.lasting(f.of.subject, id)
-	if record != nil && !commitment.OfRejectedStep(record.Commitment) {
+	if row := f.commitments.lasting(f.of.subject, id); row != nil && !commitment.OfRejectedStep(row.Commitment) {
 		return
 	}
-	if record = nil; f.of.UnsettledItems > 0 {
-		record = f.commitments.transient(f.of.subject, id)
-	}
-	if record == nil {
-		record = &commitment.Record{Commitment: new(tesselv1.Commitment)}
-		f.unsettled[strings.Clone(id)] = record
-	}
+	record := &commitment.Record{Commitment: new(tesselv1.Commitment)}
+	f.unsettled[strings.Clone(id)] = record
 	f.found, f.next, f.left = append(f.found, folded{at, record}), changeAt{at.position, at.index + 1}, f.left-1
 }

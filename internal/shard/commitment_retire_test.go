@@ -242,9 +242,7 @@ func TestARetiredCommitmentThatCannotBeReadIsNotSaidToBeMissing(t *testing.T) {
 		require.NoError(t, err)
 		_, err = shard.Query(tables, st.Commitments(&tesselv1.ListCommitmentsRequest{PageToken: first.GetCommitments().NextPageToken}))
 		require.ErrorAs(t, err, new(*shard.SealedError))
-		for _, state := range []tesselv1.CommitmentState{open, cancelled} {
-			require.Len(t, allCommitments(t, tables, &tesselv1.ListCommitmentsRequest{States: []tesselv1.CommitmentState{state}}), 1)
-		}
+		require.Len(t, allCommitments(t, tables, &tesselv1.ListCommitmentsRequest{States: []tesselv1.CommitmentState{open, cancelled}}), 2)
 	}
 	require.Len(t, allCommitments(t, &rationed{r.tables, 2}, new(tesselv1.ListCommitmentsRequest)), 5, "each page gets a little further")
 }

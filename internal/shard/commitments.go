@@ -33,6 +33,9 @@ func (s *commitmentStore) draft(d *draft) *tesselv1.Refusal {
 		if change.GetOpen() != nil {
 			opened++
 			e.after.Ordinal, e.after.OpenedUnixNs = opened, s.openingTime(d.entry)
+			if s.retires() {
+				e.after.OpeningIndex = uint32(i)
+			}
 		}
 		d.draftClaim(i, change, e.after.Commitment)
 	}

@@ -103,7 +103,28 @@ func (l *commitmentPager) wants(state tesselv1.CommitmentState) bool {
 
 // addTransient lists the commitments from next through an ordinal, none of which is lasting.
 func (l *commitmentPager) addTransient(through uint64) bool {
-	for l.at.position != 0 && l.next <= through {
+	more := true
+	if l.at.position != 0 && l.next <= through && l.h.UnsettledItems > 0 && through > l.h.UnsettledFloor {
+		l.scan(unsettledTable.of(l.h.subject).number(l.next), unsettledTable.of(l.h.subject).number(through).next(), func(_, id []byte) bool {
+			row := l.commitments.named(l.h.subject, string(id))
+			more = l.addRetired(row.Ordinal-1) && l.addOpen(row)
+			return more
+		})
+	}
+	return more && l.addRetired(through)
+}
+
+func (l *commitmentPager) addOpen(row *commitment.Record) bool {
+	if l.next, l.at = row.Ordinal, (changeAt{row.Commitment.OpenedAt, uint64(row.OpeningIndex)}); !l.add(l.nextKey(), row) {
+		return false
+	}
+	l.next, l.at.index = l.next+1, l.at.index+1
+	return true
+}
+
+// addRetired is addTransient where none is open.
+func (l *commitmentPager) addRetired(through uint64) bool {
+	for l.at.position != 0 && l.next <= through && l.wants(tesselv1.CommitmentState_FULFILLED) {
 		from := l.at
 		f := folder{view: l.view, of: l.h, next: from, last: from.position + signpostEntries, left: int(min(through-l.next, limits.PageItems)) + 1}
 		unread := f.fold()

@@ -269,7 +269,7 @@ func (h *Held) poll(ctx context.Context, last *tesselv1.Settlement) *tesselv1.Se
 	for ctx.Err() == nil {
 		// A settlement is final, so a leader that has it need not ask a quorum.
 		left := h.left()
-		q := &pb.Query{Query: ask, Relaxed: true, WaitMs: Milliseconds(min(left, longPoll))}
+		q := &pb.Query{Query: ask, Relaxed: true, Reader: true, WaitMs: Milliseconds(min(left, longPoll))}
 		answer, _ := h.site.Query(ctx, subject.Shard(h.subject, h.shards), q)
 		c := answer.GetCommitment()
 		if c != nil {

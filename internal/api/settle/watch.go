@@ -47,7 +47,7 @@ type watch struct {
 
 type waiter struct {
 	ask tesselv1.GetCommitmentRequest
-	// tell gets the commitment once it is settled, or nil if the process stops. It may be called again, and must not block.
+	// tell gets the commitment once it is settled, or nil if the process stops or it must be polled for. It may be called again, and must not block.
 	tell func(*tesselv1.Commitment)
 
 	watch *watch
@@ -189,6 +189,8 @@ func (ws *watches) look(ctx context.Context, w *watch) {
 		for i, c := range found {
 			if c.State.Settled() {
 				asked[i].tell(c)
+			} else if isFar(c) {
+				asked[i].tell(nil)
 			}
 		}
 		if len(found) == 0 {
@@ -196,6 +198,9 @@ func (ws *watches) look(ctx context.Context, w *watch) {
 		}
 	}
 }
+
+// isFar reports whether a leader would have to fetch a commitment's entries.
+func isFar(c *tesselv1.Commitment) bool { return c.Id != "" && c.State == 0 }
 
 func (ws *watches) takeDue(w *watch) (asked []*waiter, _ *pb.WatchSettlements) {
 	ws.mu.Lock()
@@ -220,7 +225,7 @@ func (ws *watches) note(w *watch, asked []*waiter, page *pb.Settlements) (found 
 	for i, one := range asked {
 		if i >= len(found) {
 			w.stir(one)
-		} else if c := found[i]; c.Id != "" && !c.State.Settled() {
+		} else if c := found[i]; c.Id != "" && !c.State.Settled() && !isFar(c) {
 			one.last = Standing(c)
 		}
 	}

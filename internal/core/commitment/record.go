@@ -30,6 +30,7 @@ func Copy(c *tesselv1.Commitment) *tesselv1.Commitment {
 func CopyRecord(to, r *Record) {
 	to.Ordinal, to.Orphaned, to.RetryUnixMs = r.Ordinal, r.Orphaned, r.RetryUnixMs
 	to.PassedRelease, to.OpenedUnixNs, to.RetireBefore = r.PassedRelease, r.OpenedUnixNs, r.RetireBefore
+	to.OpeningIndex = r.OpeningIndex
 	copyTo(to.Commitment, r.Commitment)
 }
 

@@ -59,6 +59,7 @@ type Query struct {
 	// For an outcome: say that nothing is known only once the subject's host has said that it does not have the request.
 	AsksHost bool `protobuf:"varint,201,opt,name=asks_host,json=asksHost,proto3" json:"asks_host,omitempty"`
 	// For an outcome: wait for no entry that is only in the archive or on another server. A receipt that is there is given as unknown.
+	// A commitment that needs those, or more than a few, is refused as unavailable.
 	Near bool `protobuf:"varint,240,opt,name=near,proto3" json:"near,omitempty"`
 	// A caller of the API asks. Its pages are built in turn, and may be refused as overloaded.
 	Reader        bool `protobuf:"varint,261,opt,name=reader,proto3" json:"reader,omitempty"`
@@ -2641,7 +2642,7 @@ type Settlements struct {
 	Hashes []uint64 `protobuf:"fixed64,3,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
 	// The leader cannot tell, so any commitment may have been settled.
 	Gap bool `protobuf:"varint,4,opt,name=gap,proto3" json:"gap,omitempty"`
-	// A page of those that were looked for, in order. One that could not be read has no id.
+	// A page of those that were looked for, in order. One that could not be read has no id. One with an id and no state must be asked for by itself.
 	Found         []*tesselv1.Commitment `protobuf:"bytes,5,rep,name=found,proto3" json:"found,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

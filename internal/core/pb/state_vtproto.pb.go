@@ -234,6 +234,7 @@ func (m *CommitmentRow) CloneVT() *CommitmentRow {
 	r.PassedRelease = m.PassedRelease
 	r.OpenedUnixNs = m.OpenedUnixNs
 	r.RetireBefore = m.RetireBefore
+	r.OpeningIndex = m.OpeningIndex
 	if rhs := m.Commitment; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Commitment }); ok {
 			r.Commitment = vtpb.CloneVT()
@@ -1081,6 +1082,11 @@ func (m *CommitmentRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.OpeningIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpeningIndex))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RetireBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetireBefore))
 		i--
@@ -1726,6 +1732,9 @@ func (m *CommitmentRow) SizeVT() (n int) {
 	}
 	if m.RetireBefore != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetireBefore))
+	}
+	if m.OpeningIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpeningIndex))
 	}
 	if m.PassedRelease != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedRelease))
@@ -3760,6 +3769,25 @@ func (m *CommitmentRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetireBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpeningIndex", wireType)
+			}
+			m.OpeningIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpeningIndex |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6412,6 +6440,25 @@ func (m *CommitmentRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetireBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpeningIndex", wireType)
+			}
+			m.OpeningIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpeningIndex |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -55,7 +55,8 @@ func (r *Replica) awaitSettlement(ctx context.Context, t *tenure, q *pb.Query) {
 	settledOrOver := func() bool {
 		grown, leave := r.followers.join(q.Subject())
 		defer leave()
-		if r.state.Ask(ctx, q).GetCommitment().GetState().Settled() {
+		// One that is not at hand has retired.
+		if answer := r.state.Ask(ctx, atHand(q)); answer.GetCommitment().GetState().Settled() || isUnavailable(answer) {
 			return true
 		}
 		select {

@@ -21,7 +21,7 @@ const (
 	farPages = 32
 )
 
-// readers gives turns to the pages that callers read from all of a server's shards. Loads and lookups by id need none.
+// readers gives turns to the pages that callers read from all of a server's shards. Loads and short lookups need none.
 type readers struct {
 	turns, far chan struct{}
 
@@ -42,8 +42,13 @@ func newReaders() *readers {
 
 // ask puts a query to a store, in turn if it is for a caller's page.
 func (r *readers) ask(ctx context.Context, q *pb.Query, ask func(context.Context, *pb.Query) *pb.Answer) *pb.Answer {
-	if !q.Reader || q.GetOutcome() != nil || q.GetCommitment() != nil {
+	if !q.Reader || q.GetOutcome() != nil {
 		return ask(ctx, q)
+	}
+	if q.GetCommitment() != nil {
+		if answer := ask(ctx, atHand(q)); !isUnavailable(answer) {
+			return answer
+		}
 	}
 	held := r.await(ctx, q.Subject())
 	if held == nil {
@@ -63,6 +68,13 @@ func (r *readers) ask(ctx context.Context, q *pb.Query, ask func(context.Context
 		}
 		return isFar
 	}), q)
+}
+
+// atHand is a query for a commitment that is refused as unavailable if it needs more than a few entries on this server.
+func atHand(q *pb.Query) *pb.Query { return &pb.Query{Query: q.Query, Near: true} }
+
+func isUnavailable(answer *pb.Answer) bool {
+	return answer.GetRefusal().GetCode() == string(refusal.Unavailable)
 }
 
 // await returns the function that ends a turn, or nil if none came in time.

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 func TestACrowdOfReadersIsServedInTurnOrRefused(t *testing.T) {
@@ -51,8 +52,13 @@ func TestACrowdOfReadersIsServedInTurnOrRefused(t *testing.T) {
 		tail.Reader = false
 		require.False(t, waits(tail), "the rest of a load")
 		require.False(t, waits(&pb.Query{Reader: true, Query: &pb.Query_Outcome{Outcome: new(tesselv1.GetOutcomeRequest)}}), "a lookup")
+		lookup := &pb.Query{Reader: true, Query: &pb.Query_Commitment{Commitment: new(tesselv1.GetCommitmentRequest)}}
+		require.False(t, waits(lookup), "a commitment that is at hand")
+		long := r.ask(t.Context(), lookup, func(context.Context, *pb.Query) *pb.Answer {
+			return shard.Refused(refusal.New(refusal.Unavailable, "far"))
+		})
+		require.EqualValues(t, refusal.Overloaded, long.GetRefusal().GetCode(), "one that is not")
 
-		time.Sleep(turnWait)
 		synctest.Wait()
 		require.EqualValues(t, cap(r.turns), built.Load())
 		require.EqualValues(t, crowd-cap(r.turns), refused.Load())

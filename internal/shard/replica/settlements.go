@@ -1,17 +1,19 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/fifo"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/store"
 )
 
 const (
@@ -88,13 +90,14 @@ func (r *Replica) look(ctx context.Context, t *tenure, wanted []*tesselv1.GetCom
 	defer func() { <-turns }()
 	page, bytes := &pb.Settlements{Term: t.term}, 0
 	for _, one := range wanted {
-		answer := r.query(ctx, &pb.Query{Query: &pb.Query_Commitment{Commitment: one}, Relaxed: true})
-		if answer == nil || answer.GetRefusal().GetCode() == string(refusal.Unavailable) {
+		// One that is in the archive must not hold up the rest.
+		answer := r.query(store.Near, &pb.Query{Query: &pb.Query_Commitment{Commitment: one}, Relaxed: true})
+		found := cmp.Or(answer.GetCommitment(), new(tesselv1.Commitment))
+		switch {
+		case isUnavailable(answer) && commitment.OriginOf(one.Id).IsIn(one.Subject):
+			found.Id = one.Id
+		case answer == nil, isUnavailable(answer):
 			return answer
-		}
-		found := answer.GetCommitment()
-		if found == nil {
-			found = new(tesselv1.Commitment)
 		}
 		page.Found = append(page.Found, found)
 		if bytes += found.SizeVT(); bytes >= limits.PageBytes {
