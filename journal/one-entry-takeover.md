@@ -55,4 +55,5 @@ The virtual machine's cores waited 44 to 352 s for their host in each run of 50 
 In the calmest run a freeze was suspected at 36 to 42 ms, its leaders were elected by 45, and each shard's first steps were saved at 44 to 80.
 
 The worst kill was worse than before in two runs of three. In all three, the server that had restarted 3 s before the second kill won no shard, so the third victim led all 24, where in version 4 it led 16.
-Its successors then took 180 to 450 ms from their election to their tenure. Runs with only [joining together](joining-together.md) show the same 24. Why is not known.
+Its successors then took 180 to 450 ms from their election to their tenure. Runs with only [joining together](joining-together.md) show the same 24.
+So did one later run with even leaders. No successor waited for a voucher. The untested guess is that the other survivor's log is still behind, so that Raft's empty entry cannot be saved.
