@@ -27,6 +27,8 @@ type disk struct {
 	small smallTables
 	still *still
 	front front
+	// filtered says that lookups use the filters of the last level too.
+	filtered bool
 	// Sealed entries are read only if there is a ctx.
 	history segment.List
 	ctx     context.Context
@@ -48,7 +50,10 @@ type disk struct {
 }
 
 func (s *Store) diskOf(now *state) *disk {
-	return &disk{store: s, tape: now.tape, slips: now.slips, runs: now.runs, small: now.small, still: now.still, front: now.front, history: now.history}
+	return &disk{
+		store: s, tape: now.tape, slips: now.slips, runs: now.runs, small: now.small, still: now.still, front: now.front, history: now.history,
+		filtered: s.blocks.holdsFiltersOf(now.tape.Shard),
+	}
 }
 
 var errUnread = errors.New("it is not in memory")
@@ -60,7 +65,7 @@ func (d *disk) pin() (err error) {
 	if d.unread {
 		return errUnread
 	}
-	if options := (pebble.IterOptions{UseL6Filters: d.store.small.Load()}); d.still != nil {
+	if options := (pebble.IterOptions{UseL6Filters: d.filtered}); d.still != nil {
 		d.points, err = d.still.newIter(&options)
 	} else {
 		d.points, err = d.store.db.NewIter(&options)

@@ -119,7 +119,6 @@ func (d *draft) ingest(replaced pebble.KeyRange) (err error) {
 	}
 	// Pebble reports some failures only to its logger.
 	if err = errors.Join(err, d.store.failure()); err == nil {
-		d.store.measure()
 		d.store.compactions.grant()
 	}
 	return err

@@ -21,6 +21,7 @@ func (s *Shard) Import(mark Mark, from io.Reader) error {
 	}
 	defer s.importing.Store(false)
 	in := &intake{Shard: s, next: s.store.newEdition(), draft: s.store.newDraft()}
+	in.draft.compressed = true
 	slips := s.slipTape(in.next)
 	in.slips = slips.Extend(0)
 	in.begin(front{})

@@ -18,7 +18,9 @@ type bounds struct {
 	// slips is how much they may take together however few heads are cached.
 	slips int64
 	// filters is for those of all shards' sorted runs.
-	filters            int64
+	filters int64
+	// blocks is how far the block cache may grow.
+	blocks             int64
 	tapeFile, slipFile int64
 	smallTable         int
 }

@@ -10,26 +10,17 @@ import (
 )
 
 const (
-	// blockCacheBytes is taken as it is needed.
-	blockCacheBytes = 80 << 20
 	// No write goes through a memtable, but Pebble keeps one.
 	memtableBytes = 64 << 10
 	// syncBytes is how much of a table is sent to the disk at a time.
 	syncBytes = 256 << 10
 )
 
-// smallBytes is the size up to which the filters of the last level fit in the block
-// cache. One that is not there is read whole, which costs far more than it saves.
-const smallBytes = 10 * blockCacheBytes
-
-func (s *Store) measure() { s.small.Store(s.db.Metrics().Total().TablesSize < smallBytes) }
-
 func (s *Store) options() *pebble.Options {
 	options := &pebble.Options{
 		FS:                 pebbleFS{s.config.FS, s},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
-		CacheSize:          blockCacheBytes,
 		MemTableSize:       memtableBytes,
 		BytesPerSync:       syncBytes,
 		// A shard's checkpoints are merged once about half this many have gathered.

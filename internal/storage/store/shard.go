@@ -110,7 +110,7 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 	machine, err := shard.Open(d)
 	count, _, failed := d.lastOrder()
 	segments, unlisted := shard.Segments(d)
-	if err = errors.Join(err, failed, unlisted, d.close()); err != nil {
+	if err = errors.Join(err, failed, unlisted, d.close(), s.measure()); err != nil {
 		return err
 	}
 	s.machine, s.saved, s.unsaved = machine, saved, false

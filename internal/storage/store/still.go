@@ -30,7 +30,10 @@ func (s *Shard) ingest(d *draft, replaced pebble.KeyRange, runs tier.Set) error 
 		return errors.Join(err, d.abandon())
 	}
 	s.change(func(next *state) { next.still = &still{iter: iter} })
-	if err = d.ingest(replaced); err != nil {
+	if err = d.ingest(replaced); err == nil {
+		err = s.measure()
+	}
+	if err != nil {
 		// Before any reader can come upon what is left.
 		err = s.fail(err)
 	}

@@ -52,7 +52,7 @@ type Config struct {
 	// Site is recorded in a new store. One of another site is refused.
 	Dir, Site string
 	// CacheBytes bounds the heads, lanes and slips that are kept in memory. Zero means 120 MiB.
-	// The filters of sorted runs may take half as much again, or 64 MiB if that is more.
+	// The filters of sorted runs may take half as much again, or 64 MiB if that is more. So may the block cache, or 80 MiB.
 	CacheBytes int64
 	// SegmentDir holds the sealed history. It is in Dir unless this is set.
 	SegmentDir string
@@ -73,8 +73,7 @@ type Store struct {
 
 	db           *pebble.DB
 	tableOptions sstable.WriterOptions
-	// small says that the database is within smallBytes.
-	small        atomic.Bool
+	blocks       *blockCache
 	tapes, slips tape.Folder
 	sealed       segment.Reader
 	// serial numbers drafts and the editions of tapes.
@@ -110,7 +109,7 @@ func Open(config Config) (*Store, error) {
 	cache := cmp.Or(config.CacheBytes, cacheBytes)
 	return openWithin(config, bounds{
 		recent: recentBytes, cache: cache, slips: min(slipBytes, cache/(headsPerSlipByte+1)), filters: max(leastFilterBytes, cache/2),
-		tapeFile: tape.FileBytes, slipFile: tape.LargeFileBytes, smallTable: smallTableBytes,
+		blocks: cache / 2, tapeFile: tape.FileBytes, slipFile: tape.LargeFileBytes, smallTable: smallTableBytes,
 	})
 }
 
@@ -127,7 +126,10 @@ func openWithin(config Config, b bounds) (*Store, error) {
 		mergeDue: syncx.NewBell(),
 	}
 	s.ended, s.end = context.WithCancelCause(context.Background())
+	s.blocks = newBlockCache(b.blocks)
+	defer s.blocks.Unref() // The database keeps it.
 	options := s.options()
+	options.Cache = s.blocks.Cache
 	var err error
 	if s.db, err = s.openDatabase(options); err != nil {
 		return nil, fmt.Errorf("store: open %s: %w", config.Dir, err)
@@ -136,7 +138,6 @@ func openWithin(config Config, b bounds) (*Store, error) {
 	if err := s.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("store: open %s: %w", config.Dir, err), s.db.Close())
 	}
-	s.measure()
 	for range checkpointers {
 		s.users.Go(s.checkpointWhenCrowded)
 	}
@@ -197,6 +198,7 @@ func (s *Store) Drop(id uint32) error {
 				doomed.forget(last)
 			})
 			s.list(func() { delete(s.shards, id) })
+			s.blocks.resize(id, 0)
 			if err := errors.Join(s.db.Excise(context.Background(), shardSpan(id)), s.failure()); err != nil {
 				return err
 			}
