@@ -46,6 +46,8 @@ type Applied struct {
 	Sealed []*pb.Segment
 	// Lacking says that some result lists what its command lacks.
 	Lacking bool
+	// Restoring says that a restore is not done. Its batch must be applied again, before any other.
+	Restoring bool
 }
 
 // applying is what all parts of a machine know of the batch that is being applied.
@@ -221,7 +223,9 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 		m.outboxes.markSentByFirstRelease()
 	}
 	if batch.GetRestore() != nil {
-		m.recovery.restore(batch.Restore, earlierRules)
+		if m.applied.Restoring = !m.recovery.restore(batch.Restore, earlierRules); m.applied.Restoring {
+			return nil
+		}
 	}
 	m.recovery.recallRestoration(batch)
 	m.recovery.followAbandonment(batch)

@@ -33,6 +33,14 @@ type recovery struct {
 	parking     *parkingStore
 	runs        *runStore
 	schedule    *timerStore
+	// restoring is nil unless a restore has timers left to mark. It has no row, since a store whose restore is cut short is deleted.
+	restoring *restoring
+}
+
+type restoring struct {
+	backupRules uint32
+	// nextTimer is where the unmarked ones begin.
+	nextTimer rowKey
 }
 
 func (rc *recovery) setRestoration(r *pb.Restoration) {
@@ -88,14 +96,22 @@ func (r reecho) markTimer(set *tesselv1.SetTimer) {
 	set.EchoMs, set.EchoUntilUnixMs = r.of(set)
 }
 
-// restore ends every run, and marks all pending work as an echo. backupRules is the newest format that the backup had applied.
-func (rc *recovery) restore(r *pb.Restoration, backupRules uint32) {
+// restore ends every run, and marks all pending work as an echo. rules is the newest format that the shard had applied before.
+// A shard may have millions of timers. So it marks a page of them, and does the rest only if that was the last.
+func (rc *recovery) restore(r *pb.Restoration, rules uint32) (done bool) {
+	if rc.restoring == nil {
+		rc.restoring = &restoring{backupRules: rules, nextTimer: timerTable.key()}
+	}
 	again := reecho{echo: Echo{MS: echoOfRestore(r).MS}, sinceUnixMS: r.TakenUnixMs}
 	if r = r.CloneVT(); rc.follows(restoresAreRemembered) {
 		again, r.Earlier = reecho{echoOfRestore(r), r.TakenUnixMs, rc.restored.GetUntilUnixMs()}, rc.restores()
 		r.Awaited = slices.Clone(rc.restored.GetAwaited())
-		r.AfterUpgrade = journalsFillGaps.isIn(backupRules) && (rc.restored == nil || rc.restored.AfterUpgrade)
+		r.AfterUpgrade = journalsFillGaps.isIn(rc.restoring.backupRules) && (rc.restored == nil || rc.restored.AfterUpgrade)
 	}
+	if rc.restoring.nextTimer = rc.schedule.echoPageOfTimers(rc.restoring.nextTimer, again); rc.restoring.nextTimer != nil {
+		return false
+	}
+	rc.restoring = nil
 	if len(r.Earlier) > mostEarlierRestores {
 		merged := r.Earlier[1].CloneVT()
 		merged.TakenUnixMs = min(merged.TakenUnixMs, r.Earlier[0].TakenUnixMs)
@@ -115,7 +131,6 @@ func (rc *recovery) restore(r *pb.Restoration, backupRules uint32) {
 	rc.echoRetries(again)
 	markAll(parkedTable, rc.parking.echoParked)
 	markAll(queueTable, rc.outboxes.echoOutbox)
-	markAll(timerTable, rc.schedule.echoTimers)
 	for _, run := range rc.runs.list {
 		if rc.live[run.Id] == nil {
 			rc.runs.endYielded(run.Id, describeRestoration(r))
@@ -131,6 +146,7 @@ func (rc *recovery) restore(r *pb.Restoration, backupRules uint32) {
 	if rc.follows(restoresAreRemembered) {
 		rc.setRestoration(r)
 	}
+	return true
 }
 
 // rowsUnder reads some rows, in the order of their keys, so that they can be written again.
@@ -152,10 +168,34 @@ func rowsUnder[T any, P decodable[T]](v *view, prefix rowKey) iter.Seq2[string, 
 
 func (sc *timerStore) echoTimers(h *head, again reecho) {
 	for key, set := range rowsUnder[tesselv1.SetTimer](sc.view, timerTable.of(h.subject)) {
-		again.markTimer(set)
-		sc.fileEcho(h.subject, nil, set)
-		sc.write(rowKey(key), set)
+		sc.echoTimer(rowKey(key), set, again)
 	}
+}
+
+// echoPageOfTimers returns where the next page begins, or nil after the last.
+func (sc *timerStore) echoPageOfTimers(from rowKey, again reecho) (next rowKey) {
+	var keys []rowKey
+	var sets []*tesselv1.SetTimer
+	room := pageOf(0)
+	sc.scan(from, timerTable.key().end(), func(key, value []byte) bool {
+		if !room.fits(len(value)) {
+			next = slices.Clone(key)
+			return false
+		}
+		keys, sets = append(keys, slices.Clone(key)), append(sets, decode[tesselv1.SetTimer](value))
+		return true
+	})
+	for i, key := range keys {
+		sc.echoTimer(key, sets[i], again)
+	}
+	return next
+}
+
+func (sc *timerStore) echoTimer(key rowKey, set *tesselv1.SetTimer, again reecho) {
+	subject, _ := cutText(key[1:])
+	again.markTimer(set)
+	sc.fileEcho(subject, nil, set)
+	sc.write(key, set)
 }
 
 func (rc *recovery) echoInbox(h *head, again reecho) {

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -322,4 +324,30 @@ func TestEachAbandonmentLeapsThoughTheClockIsBehindTheRestore(t *testing.T) {
 	requireLeap(at-3496, "the third")
 	r.restore((at+12)*1000, ranOnMS)
 	requireLeap(0, "a restore as soon as three abandonments allow")
+}
+
+func TestARestoreMarksEveryTimerAPageAtATime(t *testing.T) {
+	const each, subjects = 7, 2*limits.PageItems/7 + 1
+	r := newRig(t)
+	for i := range subjects {
+		id, step := fmt.Sprint("site/job/", i), &entry{Run: runA, Epoch: 1, Begin: &tesselv1.Begin{Host: hostOf(runA)}}
+		for n := range each {
+			step.Timers = append(step.Timers, &tesselv1.Timer{Name: fmt.Sprint("t", n), Due: timestamppb.New(time.UnixMilli(1000)), Command: "ring"})
+		}
+		require.Equal(t, pb.Verdict_ACCEPTED, r.apply(st.Batch(0, 0, r.step(id, step)))[0].Verdict)
+	}
+	for more := true; more; more = r.last.Restoring {
+		before := r.tables.writes
+		r.apply(&pb.Batch{Format: shard.BatchFormat, Restore: &pb.Restoration{EpochFloor: floor, UntilUnixMs: ranOnMS}})
+		require.Less(t, r.tables.writes-before, 2*limits.PageItems+10, "a timer has a row and a place in an index")
+	}
+	r.reopen()
+	for i := range subjects {
+		image := r.image(fmt.Sprint("site/job/", i))
+		require.Nil(t, image.Authority.Holder)
+		require.Len(t, image.Timers, each)
+		for _, set := range image.Timers {
+			require.EqualValues(t, ranOnMS-1000, set.EchoMs)
+		}
+	}
 }

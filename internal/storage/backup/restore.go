@@ -49,8 +49,10 @@ func (r *Reader) Restore(ctx context.Context, into *store.Store, to archive.Stor
 			restoration.Archived = uint64(len(state.Segments()))
 		}
 		mark := multiraft.Seed(max(state.Mark().Index, 1)+1, site.Groups[id].Want)
-		if _, err := state.Apply([]*pb.Batch{{Format: site.Logs(), Restore: restoration}}, store.Mark(mark)); err != nil {
-			return err
+		for applied := (store.Applied{Restoring: true}); applied.Restoring; {
+			if applied, err = state.Apply([]*pb.Batch{{Format: site.Logs(), Restore: restoration}}, store.Mark(mark)); err != nil {
+				return err
+			}
 		}
 		if err := state.Flush(); err != nil {
 			return err
