@@ -37,36 +37,40 @@ func (v *view) listSubjects(q *tesselv1.ListSubjectsRequest) *pb.Answer {
 	return &pb.Answer{Answer: &pb.Answer_Subjects{Subjects: pagetoken.Merge(parts, pagetoken.Limit(q))}}
 }
 
-// pageOfIndex lists an index whose keys go on with a subject. It seeks past whatever the
-// kind and name prefix rule out, so its cost does not depend on how many subjects there are.
+// pageOfIndex lists an index whose keys go on with a subject. It seeks past whatever the kind and name prefix
+// rule out, and looks at a bounded number of subjects, so its cost does not depend on how many there are.
 func (v *view) pageOfIndex(index rowKey, q *tesselv1.ListSubjectsRequest, after string) *tesselv1.SubjectPage {
-	list := new(tesselv1.SubjectPage)
-	for seeks, from := 0, beyond(after); from != ""; seeks++ {
-		id := v.subjectFrom(index, from)
-		if id == "" {
-			break
-		}
-		if len(list.Subjects) == pagetoken.Limit(q) || seeks == limits.PageItems {
-			list.NextPageToken = pagetoken.Token(after)
-			break
-		}
-		if after, from = id, nextMatch(id, q); from == id {
-			from = beyond(id)
-			if !nameContains(id, q.GetNameContains()) {
-				continue
+	list, part := new(tesselv1.SubjectPage), strings.ToLower(q.GetNameContains())
+	for seen, from, seek := 0, beyond(after), true; seek; {
+		seek = false
+		v.scan(slices.Clone(index).last(from), index.end(), func(key, _ []byte) bool {
+			id, _ := cutText(key[len(index):])
+			if seek = id < from; seek {
+				return false
 			}
-			if s := v.summary(id); q.GetHost() == "" || s.Holder.GetName() == q.Host {
-				list.Subjects = append(list.Subjects, s)
+			if len(list.Subjects) == pagetoken.Limit(q) || seen == limits.PageItems {
+				list.NextPageToken = pagetoken.Token(after)
+				return false
 			}
-		}
+			if seen, after, from = seen+1, id, nextMatch(id, q); from != id {
+				return from != ""
+			}
+			if from = beyond(id); nameContains(id, part) {
+				if s := v.summary(id); q.GetHost() == "" || s.Holder.GetName() == q.Host {
+					list.Subjects = append(list.Subjects, s)
+				}
+			}
+			return true
+		})
 	}
 	return list
 }
 
+// nameContains takes a part in lower case.
 func nameContains(id, part string) bool {
 	_, rest, _ := strings.Cut(id, "/")
 	_, name, _ := strings.Cut(rest, "/")
-	return part == "" || strings.Contains(strings.ToLower(name), strings.ToLower(part))
+	return part == "" || strings.Contains(strings.ToLower(name), part)
 }
 
 // beyond sorts after every key of a subject and before the next subject, since no id has a control character.

@@ -10,7 +10,9 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -133,4 +135,28 @@ func TestAListingReadsNoMoreOfALargeShard(t *testing.T) {
 		return r.tables.reads
 	}
 	require.Equal(t, readsAmong(3), readsAmong(300))
+}
+
+type seekCounter struct {
+	shard.Reader
+	seeks int
+}
+
+func (c *seekCounter) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	c.seeks++
+	return c.Reader.Scan(from, to, visit)
+}
+
+func TestASearchByNameDoesNotSeekForEachName(t *testing.T) {
+	r := newRig(t)
+	for i := range limits.PageItems + 1 {
+		r.apply(st.Batch(0, 0, r.begin(fmt.Sprintf("site/job/K-%05d", i), runA)))
+	}
+	tables := &seekCounter{Reader: r.tables}
+	answer, err := shard.Query(tables, &pb.Query{Query: &pb.Query_Subjects{Subjects: &search{NameContains: "none"}}})
+	require.NoError(t, err)
+	require.NotEmpty(t, answer.GetSubjects().NextPageToken)
+	require.Less(t, tables.seeks, 10)
+	require.Equal(t, []string{"site/job/K-09999"}, r.found(&search{NameContains: "9999"}))
+	require.Equal(t, []string{"site/job/K-10000"}, r.found(&search{NameContains: "k-1"}))
 }
