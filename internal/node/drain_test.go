@@ -2,16 +2,19 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
@@ -273,5 +276,41 @@ func TestAPowerCutWhileTwoOfFiveAreRemovedDoesNotWaitForTheDeadOne(t *testing.T)
 		awaitRemoved(s, "s1")
 		awaitRemoved(s, "s2")
 		s.AwaitHealth()
+	})
+}
+
+func TestADrainLeavesTheJournalsOfManyFinishedSubjectsAlone(t *testing.T) {
+	longtest.Only(t)
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		time.Sleep(20 * time.Second)
+		c, server := s.Client(), s.AwaitHealth().Shards[0].Leader
+		var finished []string
+		var sends errgroup.Group
+		sends.SetLimit(200)
+		step := func(id string) error {
+			_, err := c.Send(t.Context(), &tesselv1.SendRequest{Subject: id, Command: "append", Data: []byte(`{"events":[{"type":"e"}]}`)})
+			return err
+		}
+		for i := 0; len(finished) < 4000; i++ {
+			if id := fmt.Sprint("s/log/done-", i); subject.Shard(id, nodetest.Shards) == 0 {
+				finished = append(finished, id)
+				sends.Go(func() error { return step(id) })
+			}
+		}
+		require.NoError(t, sends.Wait())
+		pinned := finished[1]
+		_, err := c.Admin().MoveSubject(t.Context(), &tesselv1.MoveSubjectRequest{Subject: pinned, To: server})
+		require.NoError(t, err)
+		load := s.StartLoad(60, 300*time.Millisecond)
+		time.Sleep(time.Second)
+
+		require.True(t, nodetest.Host(drainFor(s, server, 2*time.Second), server).GetSafeToStop())
+		require.Less(t, load.Verify(), 250*time.Millisecond)
+		require.NotContains(t, []string{"", server}, describe(t, c, pinned).PinnedTo)
+		for i := 0; i < len(finished); i += 100 {
+			require.EqualValues(t, 1, describe(t, c, finished[i]).Position)
+			require.NoError(t, step(finished[i]))
+			require.NotEqual(t, server, describe(t, c, finished[i]).Holder.GetName())
+		}
 	})
 }

@@ -60,6 +60,27 @@ func (v *View) Readers(kindName string, needs kind.Forms) *View {
 	return v.without(func(m Member) bool { return m.CannotRead(kindName, needs) != "" })
 }
 
+// Replaceable reports whether each kind that a host runs has another that takes it, and reads all that the first does.
+func (v *View) Replaceable(host string) bool {
+	return !slices.ContainsFunc(v.Heard[host].GetKinds(), func(kindName string) bool {
+		own := v.Heard[host].GetCode().Kind(kindName)
+		for name, other := range v.Heard {
+			if name != host && !other.Guest && v.Takes(name, kindName) && readsAllOf(other.GetCode().Kind(kindName), own) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// readsAllOf takes nil for code that reads everything, as kind.CannotRead does.
+func readsAllOf(code, of *tesselv1.KindCode) bool {
+	if of == nil || of.ReadsAll {
+		return code == nil || code.ReadsAll
+	}
+	return kind.CannotRead(code, of.Reads) == ""
+}
+
 func (v *View) without(unfit func(Member) bool) *View {
 	rest := *v
 	rest.Heard = maps.Clone(v.Heard)

@@ -75,6 +75,7 @@ func (k *Keeper) handOverSubjects(ctx context.Context) {
 }
 
 // drain makes one pass over all shards, and returns nil if it could not see them all. With shed, it yields each shard first.
+// Otherwise it yields only those that have more than their share of a second's moves.
 func (k *Keeper) drain(ctx context.Context, number uint64, shards int, shed bool) *emptiness {
 	var (
 		mu     sync.Mutex
@@ -84,7 +85,7 @@ func (k *Keeper) drain(ctx context.Context, number uint64, shards int, shed bool
 	budget := rate.NewLimiter(drainRate, drainRate/100)
 	for shard := range uint32(shards) {
 		passes.Go(func() error {
-			if shed {
+			if shed || k.hasTooManyToMove(ctx, shard, drainRate/shards) {
 				k.shed(ctx, shard)
 			}
 			found, err := k.sweep(ctx, shard, budget, k.drainTarget)

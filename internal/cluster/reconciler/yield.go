@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessel-freight/tessel/internal/cluster/controller"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -64,7 +65,20 @@ func (k *Keeper) holdsUnpinned(ctx context.Context, shard uint32) bool {
 	return err == nil && (held.More || len(held.Subjects) > len(held.Pinned))
 }
 
-// shed gets a shard's subjects off a slow server, whose callers suffer for as long as it keeps them.
+// hasTooManyToMove is false if some subject may have to stay, since only a look at each finds those.
+func (k *Keeper) hasTooManyToMove(ctx context.Context, shard uint32, most int) bool {
+	if !k.Host.HasSubjects(shard) || !k.Roster.View().Replaceable(k.Roster.Name()) {
+		return false
+	}
+	// A yield waits for its shard, and a drain must not wait for one that is stopped or of another site.
+	if k.HomeDrains != nil || !controller.CanSave(k.Maps.Map(), k.Roster.View(), shard) {
+		return false
+	}
+	held, err := k.listHeld(ctx, shard, &pb.ListHeld{Run: k.Host.Runs()[shard]})
+	return err == nil && (held.More || len(held.Subjects)-len(held.Pinned) > most)
+}
+
+// shed gives up all of a shard's subjects at once, to its next leader.
 func (k *Keeper) shed(ctx context.Context, shard uint32) {
 	if k.Host.HasSubjects(shard) {
 		k.awaitHeir(ctx, shard)
