@@ -24,6 +24,8 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [The journal's layout](journal-layout.md): tapes, against a key for each entry.
 - [Sealed history](sealed-history.md): segments, their codec and who makes them.
 - [Sorted runs](sorted-runs.md): ids, keys and commitments that pile up.
+- [Cliffs](cliffs.md): filters, copies, restores, drains and searches on an old site.
+- [Sealed keys](sealed-keys.md): a design that takes old keys out of live state.
 - [Cold loads](cold-loads.md): reading a subject's tail from the disk.
 - [Exact snapshots](exact-snapshots.md): a state that comes back as it was.
 - [The archive](archive.md): moving history to object storage, and checking it there.
