@@ -85,8 +85,10 @@ func (k *Keeper) drain(ctx context.Context, number uint64, shards int, shed bool
 	budget := rate.NewLimiter(drainRate, drainRate/100)
 	for shard := range uint32(shards) {
 		passes.Go(func() error {
-			if shed || k.hasTooManyToMove(ctx, shard, drainRate/shards) {
+			if shed {
 				k.shed(ctx, shard)
+			} else if err := k.shedIfMany(ctx, shard, drainRate/shards); err != nil {
+				return err
 			}
 			found, err := k.sweep(ctx, shard, budget, k.drainTarget)
 			// A pinned subject is vacant, and so not swept, from a yield or a needless fence until its next step.

@@ -3,6 +3,7 @@ package reconciler
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -65,17 +66,23 @@ func (k *Keeper) holdsUnpinned(ctx context.Context, shard uint32) bool {
 	return err == nil && (held.More || len(held.Subjects) > len(held.Pinned))
 }
 
-// hasTooManyToMove is false if some subject may have to stay, since only a look at each finds those.
-func (k *Keeper) hasTooManyToMove(ctx context.Context, shard uint32, most int) bool {
-	if !k.Host.HasSubjects(shard) || !k.Roster.View().Replaceable(k.Roster.Name()) {
-		return false
-	}
-	// A yield waits for its shard, and a drain must not wait for one that is stopped or of another site.
-	if k.HomeDrains != nil || !controller.CanSave(k.Maps.Map(), k.Roster.View(), shard) {
-		return false
+var errCannotSave = errors.New("the shard cannot save")
+
+// shedIfMany sheds a shard in which the host has more than most subjects to move. It leaves alone one where some
+// subject may have to stay, since only a look at each finds those. Nor may a drain wait for another site, as a yield would.
+func (k *Keeper) shedIfMany(ctx context.Context, shard uint32, most int) error {
+	if k.HomeDrains != nil || !k.Host.HasSubjects(shard) || !k.Roster.View().Replaceable(k.Roster.Name()) {
+		return nil
 	}
 	held, err := k.listHeld(ctx, shard, &pb.ListHeld{Run: k.Host.Runs()[shard]})
-	return err == nil && (held.More || len(held.Subjects)-len(held.Pinned) > most)
+	if err != nil || !held.More && len(held.Subjects)-len(held.Pinned) <= most {
+		return err
+	}
+	if !controller.CanSave(k.Maps.Map(), k.Roster.View(), shard) {
+		return errCannotSave
+	}
+	k.shed(ctx, shard)
+	return nil
 }
 
 // shed gives up all of a shard's subjects at once, to its next leader.
