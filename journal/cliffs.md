@@ -48,3 +48,8 @@ A shard that has more than its share of a second's moves is now [yielded](yieldi
 
 Each name cost a seek and a new iterator. A page is now one scan, which seeks only past what the kind or prefix rules out. With 500,000 subjects a page was refused after its second's wait, and now takes 0.08 s.
 Four at once take 0.27 s. A whole search still reads every name. An index of trigrams would end that, for some thirty more rows a subject, and was not built.
+
+## The survey of segments
+
+Each new segment, and each half minute, made a server walk its shard's whole list, which at a terminal's peak gains about 100,000 a year. It now keeps a list without those that it has left to the archive.
+That is made afresh if the history changes, if an archived copy is found bad, or if the newest that it left of some level is wanted again. With no limit on local history, a survey still looks at every file. This was counted, and not timed.

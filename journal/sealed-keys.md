@@ -8,6 +8,9 @@ A chosen key may never be forgotten, so tables `k` and `d` only grow. Every copy
 backup's first copy. Their filters take 2.7 bytes of memory a key. Once those outgrow their share, [runs](sorted-runs.md) become ordinary rows: with `cache_mib: 256`
 a keyed commitment went from 248 µs at 12 million to 642 µs at 16 million.
 
+With fulfilled commitments leaving no row, keys are what is left. From 400,000 keyed commitments to 4 million, with an archive, a rebuilt server's live state went from 176 to 623 MB,
+which is 124 bytes each. Its rebuild went from 7.7 to 18.5 s, and a commitment from 149 to 185 µs. That is one run, on a busy machine.
+
 ## Options
 
 | Option | Verdict |

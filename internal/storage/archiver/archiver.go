@@ -60,6 +60,7 @@ type Archiver struct {
 	marked *marked
 	// surveys has nil for a shard with no replica here.
 	surveys []atomic.Pointer[survey]
+	spoiled atomic.Uint64
 	// own has what this server has itself read back from the archive, which a shard's log may not count yet.
 	own []atomic.Pointer[prefix]
 	// passed has the same, but goes on past segments that are lost. No log counts those, so nothing is given up for them.
@@ -149,6 +150,7 @@ func (a *Archiver) judge(info segment.Info, err error) error {
 	case archive.IsBad(err) && was == nil:
 		a.Log.Error("an object in the archive is bad, and will be mended if a copy remains", "error", err)
 		a.bad[info] = err
+		a.spoiled.Add(1)
 	}
 	if archive.IsBad(err) {
 		return nil
@@ -190,6 +192,9 @@ func (a *Archiver) Holds(info segment.Info) bool {
 func (a *Archiver) Evicts(info segment.Info) bool {
 	return a.surveys[info.Shard].Load().evicts(info) && !a.isBad(info) && !a.marked.unconfirmed.Load()
 }
+
+// Spoiled counts the times that a copy was found bad.
+func (a *Archiver) Spoiled() uint64 { return a.spoiled.Load() }
 
 // Status counts the segments of the shards that this server leads, and says what it has found wrong.
 func (a *Archiver) Status() *tesselv1.ArchiveStatus {

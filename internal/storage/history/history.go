@@ -30,6 +30,8 @@ type Archive interface {
 	Holds(segment.Info) bool
 	// Evicts says that a segment is past the limit on local history, and is not to be fetched.
 	Evicts(segment.Info) bool
+	// Spoiled rises when a copy is found bad. But for those, it evicts each level's oldest segments.
+	Spoiled() uint64
 }
 
 // Config is a keeper's server.
@@ -105,5 +107,12 @@ func (k *Keeper) Close() {
 func shards(m *pb.SiteMap) uint32 { return uint32(max(len(m.GetGroups())-1, 0)) }
 
 func (k *Keeper) archived(info segment.Info) bool { return k.Archive != nil && k.Archive.Holds(info) }
+
+func (k *Keeper) spoiled() uint64 {
+	if k.Archive == nil {
+		return 0
+	}
+	return k.Archive.Spoiled()
+}
 
 func (k *Keeper) evicted(info segment.Info) bool { return k.Archive != nil && k.Archive.Evicts(info) }

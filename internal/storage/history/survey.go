@@ -24,8 +24,9 @@ const (
 
 // survey is what this server lacks of one shard's history.
 type survey struct {
-	of inventory
-	at time.Duration
+	of        inventory
+	at        time.Duration
+	shortlist shortlist
 	// absent has what is to be fetched, the newest last. Loads read the newest.
 	absent []segment.Info
 	// indexes has those that can be made here.
@@ -78,31 +79,37 @@ func (k *Keeper) Survey() {
 		}
 		found := inventory{r, len(r.State().Segments()), k.folder.Count(shard), r.State().Freed(), k.folder.Losses(), m.Groups[shard].Awaited(m.ID(k.Roster.Name())).GetHeld()}
 		if last := k.surveys[shard]; last == nil || last.of != found || k.Archive != nil && now-last.at >= last.life() {
-			k.surveys[shard] = k.count(found, now)
+			k.surveys[shard] = k.count(found, last, now)
 		}
 	}
 	k.plan(now)
 	k.announce(k.report(m), now)
 }
 
-func (k *Keeper) count(of inventory, now time.Duration) *survey {
-	s, list, kept := &survey{of: of, at: now}, of.replica.State().History(), of.replica.State().Kept()
-	// elsewhere has the segments that neither are here nor can be made here.
-	elsewhere := map[segment.Info]bool{}
-	for _, info := range list.All() {
-		if info.Level == 0 && info.After == s.held && (k.folder.Has(info) || k.archived(info)) {
-			s.held = info.Through
+func (k *Keeper) count(of inventory, last *survey, now time.Duration) *survey {
+	list, kept := of.replica.State().History(), of.replica.State().Kept()
+	s := &survey{of: of, at: now, held: list.Through(0)}
+	if last != nil && last.of.replica == of.replica {
+		s.shortlist = last.shortlist
+	}
+	left := func(info segment.Info) bool { return info.Through <= kept && !k.folder.Has(info) && k.evicted(info) }
+	// lacking has the others that neither are here nor can be made here.
+	lacking := map[segment.Info]bool{}
+	elsewhere := func(info segment.Info) bool { return lacking[info] || left(info) }
+	for _, info := range s.shortlist.update(list.All(), k.spoiled(), left) {
+		here := k.folder.Has(info)
+		if info.Level == 0 && !here && !k.archived(info) {
+			s.held = min(s.held, info.After)
 		}
 		switch {
-		case k.folder.Has(info):
+		case here:
 			of.held--
-		case info.Through <= kept && k.evicted(info):
-			elsewhere[info] = true
+		case left(info): // It was dropped just now.
 		case info.Level == 0 && info.After >= max(of.freed, kept):
-		case info.Level > 0 && !slices.ContainsFunc(list.Below(info), func(below segment.Info) bool { return elsewhere[below] }):
+		case info.Level > 0 && !slices.ContainsFunc(list.Below(info), elsewhere):
 			s.indexes = append(s.indexes, info)
 		default:
-			elsewhere[info] = true
+			lacking[info] = true
 			s.lack(info, k.archived(info))
 		}
 	}
