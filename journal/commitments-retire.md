@@ -43,7 +43,8 @@ Three servers, in turn, on an overloaded machine: 88, 108 and 91 µs before, and
 - **Listing fulfilled commitments reads journals.** 20,100 of them on 100 subjects, in an archive that answers in 20 ms, took 9.6 s and 400 calls. From rows that took under a second. Many idle subjects will be slower still; that was not measured.
   While the archive is down, such a listing or lookup is refused.
 - **A lookup** from memory took 15 to 18 µs of CPU from a row, and 33 to 41 from two entries. With 160 entries in between it took 107 µs, and with 1,000 it took 438.
-  Decoding only those that hold the id, and not hashing them, made that 54 and 98. Callers who wait on a worker's subjects pay this for each settlement.
+  Decoding only those that hold the id, and not hashing them, made that 54 and 98. Leaving out the hashes was a mistake, so each entry that is decoded, after the first, is checked against its chain again.
+  Callers who wait on a worker's subjects pay this for each settlement.
 - An id is about 12 bytes longer.
 
 ## What went wrong

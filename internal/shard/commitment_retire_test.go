@@ -262,3 +262,14 @@ func TestNoPageTokenMakesAListingFail(t *testing.T) {
 		r.Query(st.Commitments(&tesselv1.ListCommitmentsRequest{PageToken: base64.RawURLEncoding.EncodeToString(raw)}))
 	}
 }
+
+func TestARetiredCommitmentsSettlementMustFollowItsChain(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	id := r.start()
+	r.ok(r.change(job))
+	r.ok(r.change(job, fulfil(id)))
+	r.tables.journals[job][3].Hash[0]++
+	_, err := shard.Query(r.tables, askCommitment(job, id))
+	require.ErrorIs(t, err, shard.ErrBrokenChain)
+}
