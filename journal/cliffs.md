@@ -25,6 +25,8 @@ These are one replica's µs for a new subject in `BenchmarkAge -subjects 1000000
 
 The hump at 7 million is in both, and is probably the first filing of slips. The cache's bound was not reached. The filters of chosen keys have a cliff too, which [sealed keys](sealed-keys.md) would remove.
 
+Three real servers with `cache_mib: 1024` now took 126 µs for each of their first million subjects, 176 for the tenth, and 198 at worst. Those names were in sequence, which is kinder than random ones.
+
 ## Copies
 
 Merges compressed their tables and copies did not, so a keyed commitment took 518 bytes on a rebuilt server and 280 on the others. Copies now compress.
@@ -33,7 +35,12 @@ That cost little: 2.0 µs for a subject against 1.9, with random names, which sh
 ## Restores
 
 A restore marked all of a shard's timers in one batch, and read and kept the head of each one's subject. Nothing could be written or evicted meanwhile, and 10 million took 3.4 GB.
-It now marks a page for each batch, and reads no head. The rows are the same, so it needs no format. How far it has come is only in memory, since a store whose restore is cut short is deleted.
+It now marks a page for each batch, and reads no head. The rows are the same, so it needs no format. How far it has come is only in memory, since a store whose restore is cut short is deleted. The memory was not measured again.
+
+**A restore's CPU still grows faster than its subjects.** With no archive, 1 and 10 million took 6.1 and 117 s, against 7.2 and 120 s before. The guess that the filters caused this too was wrong.
+In the store alone, with nothing sealed, a subject costs about the same at both sizes. A profile of the first third of the real restore has 56% in the census, and over half of that in reading segments.
+Each journal is checked by itself, which searches the indexes and unpacks a block of 8 KiB for one entry. The smaller site's entries were probably all on its tapes.
+Segments are sorted by subject, so checking each in one pass should cure that. It is not built.
 
 ## Drains
 
