@@ -63,12 +63,6 @@ func (a *incarnation) MayWait(behind int) bool {
 	return false
 }
 
-// Overloaded implements decide.Host.
-func (a *incarnation) Overloaded(name string) bool {
-	action := a.kind.actions[name]
-	return action != nil && action.calls.Overloaded()
-}
-
 func (a *incarnation) free(call *executor.Call) {
 	if a.seats.Free(call) {
 		a.choresDue = true

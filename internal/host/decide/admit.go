@@ -37,7 +37,7 @@ func (d *Draft) admit(out *kind.Output) *tesselv1.Refusal {
 	if bytes > decisionBytes {
 		return refusal.New(refusal.TooLarge, "the step has about %d bytes; the limit is %d", bytes, decisionBytes)
 	}
-	if refused := cmp.Or(d.checkTimers(out.Timers), d.checkTerms(out.Opens), d.checkOpens(out.Opens), d.checkLoad(out.Opens)); refused != nil {
+	if refused := cmp.Or(d.checkTimers(out.Timers), d.checkTerms(out.Opens), d.checkOpens(out.Opens)); refused != nil {
 		return refused
 	}
 	claims := slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Key != "" })
@@ -138,19 +138,6 @@ func (d *Draft) checkTimers(timers []*tesselv1.Timer) *tesselv1.Refusal {
 	if count > limits.Timers || bytes > limits.TimerBytes {
 		return refusal.New(refusal.TooLarge, "the step leaves %d timers of %d bytes; the limits are %d and %d",
 			count, bytes, limits.Timers, limits.TimerBytes)
-	}
-	return nil
-}
-
-// checkLoad refuses only callers, who can come again. What comes from the inbox is accepted work.
-func (d *Draft) checkLoad(opens []kind.Open) *tesselv1.Refusal {
-	if d.in.Command == "" || d.step.Entry.Takes != 0 {
-		return nil
-	}
-	for _, open := range opens {
-		if action := open.Promise.Action; d.host.Overloaded(action) {
-			return refusal.New(refusal.Overloaded, "commitments to %s come faster than host %s can settle them", action, d.host.Self().Name)
-		}
 	}
 	return nil
 }

@@ -37,8 +37,6 @@ type Host interface {
 	SiteTime(own time.Time) time.Time
 	// OutboxFull reports whether steps that send or claim must wait.
 	OutboxFull() bool
-	// Overloaded reports whether the host must finish what is open for an action before it takes more from callers.
-	Overloaded(action string) bool
 	// HandlerFailed tells of a handler that failed.
 	HandlerFailed(Failure)
 	// Deciding comes before a handler runs. It returns nil, or a failure to stand in for one that keeps killing the process.

@@ -32,7 +32,6 @@ type destination struct {
 	hold    hold
 	catchUp catchUp
 	cancels cancelRun
-	lag     lag
 	runner
 	board
 
@@ -194,7 +193,6 @@ func (d *destination) watch() {
 	}
 	d.timerAt, d.moved = 0, false
 	d.saving.age()
-	d.watchLag(d.pool.executor.now())
 	if d.breaker.open && d.pool.executor.now() >= d.breaker.probeAt {
 		d.admit()
 	}

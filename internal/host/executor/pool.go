@@ -3,7 +3,6 @@ package executor
 import (
 	"maps"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -21,8 +20,6 @@ type Pool struct {
 	// most bounds the calls of all its destinations together, and each those of any one.
 	most, each int
 	unnamed    *destination
-	// overloaded counts the destinations that are.
-	overloaded atomic.Int32
 
 	mu    sync.Mutex
 	named map[string]*destination
