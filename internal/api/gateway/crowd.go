@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -14,15 +15,19 @@ import (
 const (
 	// crowdRequests in flight keep a server busy, and more would only wait.
 	crowdRequests = 8 << 10
+	// While its cores are full it takes only what it answers in crowdTime, down to leastCrowd. Longer waits let
+	// leases lapse and callers try again, which is more work. See journal/commitments-under-overload.md.
+	crowdTime  = 100 * time.Millisecond
+	leastCrowd = 1024
 	// A stream with under fewRequests in flight is never held back.
 	fewRequests = 256
 	// Between them, the streams that wait look for room every crowdPoll, and each at least every longPoll.
 	crowdPoll = time.Millisecond
 	longPoll  = 20 * time.Millisecond
-	// A crowd of which under leastAnswered are answered in stuckTime does not wait for this
+	// A crowd of which under one in stuckShare is answered in stuckTime does not wait for this
 	// server's cores, but for a slow handler or a lost shard. It must keep nobody out.
-	stuckTime     = 250 * time.Millisecond
-	leastAnswered = 1024
+	stuckTime  = 250 * time.Millisecond
+	stuckShare = 8
 )
 
 // crowd holds streams back while their server has enough to do.
@@ -31,15 +36,22 @@ type crowd struct {
 	counted atomic.Pointer[tally]
 	// waiting counts the streams that are held back.
 	waiting atomic.Int64
+	// size is how many requests make a crowd.
+	size atomic.Int64
+	// cores may be nil.
+	cores env.Cores
 
 	// mu guards when the answers were last counted, and how many there had been.
 	mu       sync.Mutex
 	lookedAt time.Time
 	answered int64
+	// full is how many more of the looks since then found the cores full than not.
+	full int
 }
 
-func newCrowd() *crowd {
-	c := new(crowd)
+func newCrowd(cores env.Cores) *crowd {
+	c := &crowd{cores: cores}
+	c.size.Store(crowdRequests)
 	c.counted.Store(new(tally))
 	return c
 }
@@ -54,8 +66,9 @@ func (c *crowd) join(requests int) *tally {
 // holdsBack reports whether a stream must wait, with so many others waiting. It may always have its share
 // of the crowd, as if one more stream were busy. So a stream whose requests are slow cannot take all the room.
 func (c *crowd) holdsBack(stream *load, others int64) bool {
-	share := max(crowdRequests/(others+2), fewRequests)
-	return stream.requests.open() >= share && c.counted.Load().open() >= crowdRequests
+	size := c.size.Load()
+	share := max(size/(others+2), fewRequests)
+	return stream.requests.open() >= share && c.counted.Load().open() >= size
 }
 
 // awaitRoom returns when a stream may start another batch, or ctx ends.
@@ -71,17 +84,38 @@ func (c *crowd) awaitRoom(ctx context.Context, stream, server *load) {
 	}
 }
 
-// look gives the crowd up if it is stuck.
+// piece is how many of a stream's requests start together.
+func (c *crowd) piece() int { return int(c.size.Load() / 2) }
+
+func (c *crowd) coresFull() bool {
+	if c.cores == nil {
+		return false
+	}
+	count, waiting := c.cores()
+	return waiting >= count
+}
+
+// look sizes the crowd, and gives it up if it is stuck.
 func (c *crowd) look(answered int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.coresFull() {
+		c.full++
+	} else {
+		c.full--
+	}
 	since := time.Since(c.lookedAt)
 	if since < stuckTime {
 		return
 	}
+	size, lately := int64(crowdRequests), answered-c.answered
 	// After a longer time the server was not crowded all along, which says nothing.
-	if since < 2*stuckTime && answered-c.answered < leastAnswered {
+	if since < 2*stuckTime && lately < c.size.Load()/stuckShare {
 		c.counted.Store(new(tally))
 	}
-	c.lookedAt, c.answered = time.Now(), answered
+	if since < 8*stuckTime && c.full > 0 {
+		size = min(max(lately*int64(crowdTime)/int64(since), leastCrowd), size)
+	}
+	c.size.Store(min(size, 2*c.size.Load()))
+	c.lookedAt, c.answered, c.full = time.Now(), answered, 0
 }

@@ -30,6 +30,15 @@ func (s *service) SendStream(stream tesselv1.Subjects_SendStreamServer) error {
 	return nil
 }
 
+func (s *service) submitInPieces(ctx context.Context, from *caller, batch *tesselv1.SendBatch) {
+	for requests, tags := batch.Requests, batch.Tags; len(requests) > 0; {
+		s.crowd.awaitRoom(ctx, &from.inFlight, &s.load)
+		n := min(len(requests), s.crowd.piece())
+		batch.Requests, batch.Tags, requests, tags = requests[:n], tags[:n], requests[n:], tags[n:]
+		s.submit(from, batch)
+	}
+}
+
 func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *outbox) error {
 	from := &caller{digest: connOf(stream.Context()).caller(), answer: out.put}
 	forbidden := allow(stream.Context(), tesselv1.Subjects_Send_FullMethodName)
@@ -46,8 +55,7 @@ func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *o
 			return err
 		}
 		if forbidden == nil {
-			s.crowd.awaitRoom(stream.Context(), &from.inFlight, &s.load)
-			s.submit(from, batch)
+			s.submitInPieces(stream.Context(), from, batch)
 			continue
 		}
 		for _, tag := range batch.Tags {
