@@ -19,6 +19,8 @@ const (
 	// leases lapse and callers try again, which is more work. See journal/commitments-under-overload.md.
 	crowdTime  = 100 * time.Millisecond
 	leastCrowd = 1024
+	// That is forgotten after calmTime with no crowd.
+	calmTime = 2 * time.Second
 	// A stream with under fewRequests in flight is never held back.
 	fewRequests = 256
 	// Between them, the streams that wait look for room every crowdPoll, and each at least every longPoll.
@@ -113,9 +115,12 @@ func (c *crowd) look(answered int64) {
 	if since < 2*stuckTime && lately < c.size.Load()/stuckShare {
 		c.counted.Store(new(tally))
 	}
-	if since < 8*stuckTime && c.full > 0 {
-		size = min(max(lately*int64(crowdTime)/int64(since), leastCrowd), size)
+	if since < calmTime {
+		size = min(size, 2*c.size.Load())
+		if c.full > 0 {
+			size = min(size, max(lately*int64(crowdTime)/int64(since), leastCrowd))
+		}
 	}
-	c.size.Store(min(size, 2*c.size.Load()))
+	c.size.Store(size)
 	c.lookedAt, c.answered, c.full = time.Now(), answered, 0
 }
