@@ -32,11 +32,18 @@ func benchCommand() *cobra.Command {
 	windows := flags.Bool("windows", false, "before the figures, print the waits of each 5 s, a line each")
 	listen := flags.String("listen", "", "with --server and --action http: the address at which the servers' target bench-http finds this process")
 	cmd.MarkFlagsMutuallyExclusive("rate", "concurrency")
+	cmd.MarkFlagsMutuallyExclusive("new", "skew")
 	cmd.MarkFlagsMutuallyExclusive("local", "server")
 
 	cmd.PreRunE = func(*cobra.Command, []string) (err error) {
 		if flags.Changed("concurrency") {
 			shape.Rate = 0
+		}
+		if shape.New && !flags.Changed("subjects") {
+			shape.Subjects = shape.EnoughNew()
+		}
+		if shape.New {
+			shape.Skew = 0
 		}
 		if !*own && rig != (loadgen.Rig{}) {
 			return errors.New("--server-cores, --tls, --kill-at and --freeze-at need --local")
@@ -85,6 +92,7 @@ func shapeFlags(flags *pflag.FlagSet, shape *loadgen.Shape) {
 	flags.DurationVar(&shape.Warmup, "warmup", 5*time.Second, "unmeasured load first, once the subjects are created")
 	flags.Uint64Var(&shape.Seed, "seed", 1, "seed of the subjects chosen and the payloads")
 	flags.StringVar((*string)(&shape.Action), "action", "", "open a commitment with each event, and wait for its settlement; its action runs in the servers (process) or calls this process (http)")
+	flags.BoolVar(&shape.New, "new", false, "have each request create its subject; --subjects is then the most, by default enough for --rate, or 5 million")
 	flags.BoolVar(&shape.IDs, "ids", false, "choose a random id of 36 bytes for each request")
 	flags.BoolVar(&shape.Keys, "keys", false, "with --action: choose each commitment's idempotency key")
 }

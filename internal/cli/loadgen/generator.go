@@ -48,7 +48,7 @@ type generator struct {
 
 func (l *Load) newGenerator(stream, slots int) *generator {
 	g := &generator{load: l, random: rand.NewPCG(l.Seed, uint64(stream)), slots: slots, rung: syncx.NewBell()}
-	for range 2 * ahead {
+	for i := 0; i < 2*ahead && !l.New; i++ {
 		g.nextSubject()
 	}
 	return g
@@ -75,7 +75,7 @@ func (g *generator) openLoop(ctx context.Context, begin time.Duration, first, st
 		if due >= g.load.start {
 			g.lag = max(g.lag, now-due)
 		}
-		g.send(g.nextSubject(), due)
+		g.sendNext(due)
 	}
 }
 
@@ -86,7 +86,7 @@ func (g *generator) closedLoop(ctx context.Context) {
 		if now >= g.load.end {
 			return
 		}
-		g.send(g.nextSubject(), now)
+		g.sendNext(now)
 	}
 }
 
@@ -170,6 +170,16 @@ func (g *generator) nextSubject() int {
 	picker.expect(g.drawn[g.turn%ahead])
 	g.turn++
 	return subject
+}
+
+func (g *generator) sendNext(intended time.Duration) {
+	if l := g.load; !l.New {
+		g.send(g.nextSubject(), intended)
+	} else if created := int(l.created.Add(1)); created <= l.Subjects {
+		g.send(created-1, intended)
+	} else {
+		l.giveUp(errOutOfSubjects)
+	}
 }
 
 // send needs a slot, which the answer gives back.

@@ -24,6 +24,8 @@ const (
 // ErrOverloaded ends a run that has passed its MaxBacklog.
 var ErrOverloaded = errors.New("the offered rate is above what the store can save")
 
+var errOutOfSubjects = errors.New("the run has created all of its subjects; give it more with --subjects")
+
 // Load is one run of a shape against a store.
 type Load struct {
 	Shape
@@ -48,6 +50,8 @@ type Load struct {
 	// run keeps this load's actions and keys apart from others'.
 	run    uint64
 	doubts atomic.Int64
+	// created counts the subjects that have been given a request.
+	created atomic.Int64
 }
 
 // Run creates the subjects, applies the load and checks the store. It returns
@@ -58,9 +62,11 @@ func (l *Load) Run(ctx context.Context) (Figures, error) {
 	}
 	ctx, l.giveUp = context.WithCancelCause(ctx)
 	defer l.giveUp(nil)
-	l.picker = newPicker(shares(l.Subjects, l.Skew))
 	l.ledger.accounts = make([]account, l.Subjects)
 	l.origin, l.run = time.Now(), rand.Uint64()
+	if !l.New {
+		l.picker = newPicker(shares(l.Subjects, l.Skew))
+	}
 	if err := l.create(ctx); err != nil {
 		return Figures{}, err
 	}
@@ -70,6 +76,11 @@ func (l *Load) Run(ctx context.Context) (Figures, error) {
 		}
 	}
 	generators := l.apply(ctx)
+	if ctx.Err() != nil {
+		return Figures{}, context.Cause(ctx)
+	}
+	l.Subjects = int(l.created.Load())
+	l.ledger.accounts = l.ledger.accounts[:l.Subjects]
 	if l.Action != NoAction {
 		l.probe(ctx)
 	}
@@ -89,7 +100,12 @@ func (l *Load) now() time.Duration { return time.Since(l.origin) }
 
 func (l *Load) create(ctx context.Context) error {
 	g := l.newGenerator(0, creating)
-	for subject := 0; subject < l.Subjects && !g.failed.Load() && g.acquire(ctx); subject++ {
+	first := l.Subjects
+	if l.New {
+		first = 1 // A fault hits its server.
+	}
+	l.created.Store(int64(first))
+	for subject := 0; subject < first && !g.failed.Load() && g.acquire(ctx); subject++ {
 		g.send(subject, l.now())
 	}
 	if !g.drain(ctx) {

@@ -88,6 +88,20 @@ func TestAnHonestStorePassesWhateverTheOrder(t *testing.T) {
 	require.NoError(t, runOn(t, m, closed).Err())
 }
 
+func TestEachRequestCanCreateItsSubject(t *testing.T) {
+	m, shape := &memory{}, small
+	shape.New, shape.Subjects = true, shape.EnoughNew()
+	figures := runOn(t, m, shape)
+	require.NoError(t, figures.Err())
+	require.Equal(t, 1+1000, m.appends)
+	require.Len(t, m.journals, m.appends)
+	require.Equal(t, m.appends, figures.Shape.Subjects)
+
+	shape.Subjects = 100
+	_, err := (&Load{Shape: shape, Store: &memory{journals: map[int][][]byte{}}}).Run(t.Context())
+	require.ErrorIs(t, err, errOutOfSubjects)
+}
+
 func TestEveryKindOfLieIsCaught(t *testing.T) {
 	for name, bend := range map[string]func(m *memory, a Append) Answer{
 		"lost": func(_ *memory, a Append) Answer {

@@ -30,6 +30,19 @@ type Shape struct {
 	Keys   bool
 	// IDs chooses an id for each request, which its shard must then remember.
 	IDs bool
+	// New has each request create the next of the subjects, so only one is created first and Skew plays no part.
+	New bool
+}
+
+// closedLoopSubjects is a guess, since nobody knows beforehand how many requests a closed loop will send.
+const closedLoopSubjects = 5_000_000
+
+// EnoughNew is how many subjects to allow a load whose every request creates one.
+func (s Shape) EnoughNew() int {
+	if s.Rate <= 0 {
+		return closedLoopSubjects
+	}
+	return int(float64(s.Rate)*(s.Warmup+s.Duration).Seconds()) + 2
 }
 
 // MaxInFlight bounds the unanswered requests. An open loop that reaches it falls behind.
