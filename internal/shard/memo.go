@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // keptEndedRuns is far more than a failover involves.
@@ -114,8 +115,17 @@ func (l lookups) Get(key []byte) ([]byte, bool, error) { return l.get(key) }
 
 // CachedAuthority is Authority for a subject that is in memory, and otherwise nil.
 func (m *Machine) CachedAuthority(subject string) (authority *pb.Authority) {
+	if m.heads.cached.get(hashmap.OfString(subject)) == nil {
+		return nil // Every new subject comes this way, and a read that fails costs a panic.
+	}
 	m.fromMemory(unreadable{}, func() { authority = m.authority(m.head(subject).SubjectRow) })
 	return authority
+}
+
+// KnowsAbsent reports whether the machine has it in memory that a subject does not exist.
+func (m *Machine) KnowsAbsent(subject string) bool {
+	cached := m.heads.cached.get(hashmap.OfString(subject))
+	return cached != nil && cached.row.size == 0
 }
 
 // fromMemory ends work at its first read of the tables that fails.

@@ -208,7 +208,7 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 		previous = image.Snapshot.GetHash()
 	}
 	after := max(image.After, image.Snapshot.GetPosition())
-	if image.After == 0 || after < h.position {
+	if h.position > 0 && (image.After == 0 || after < h.position) {
 		image.Forms = v.forms(h.subject)
 	}
 	v.noteRestoration(h, image)

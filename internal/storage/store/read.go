@@ -114,6 +114,11 @@ func (s *Shard) Ask(ctx context.Context, q *pb.Query) *pb.Answer {
 			return cached
 		}
 	}
+	if load := q.GetLoad(); load != nil && load.After == 0 {
+		if answer := s.loadAbsent(q); answer != nil {
+			return answer
+		}
+	}
 	if asked := q.GetOutcome(); asked != nil && asked.Sequence == 0 {
 		if answer := s.outcomeFromMemory(q); answer != nil {
 			return answer
@@ -169,17 +174,12 @@ func (s *Shard) queryInTime(ctx context.Context, q *pb.Query) (*pb.Answer, error
 // outcomeFromMemory answers for a chosen id from the cached head and the filters, or returns nil. A host asks
 // this for each such request, and most are new. It waits for nothing.
 func (s *Shard) outcomeFromMemory(q *pb.Query) *pb.Answer {
-	if !s.writing.TryLock() {
-		return nil
-	}
-	defer s.writing.Unlock()
-	if !s.usable() {
-		return nil
-	}
-	now := s.state.Load()
-	d := s.store.diskOf(now)
-	d.unread = true
-	return s.machine.QuickQuery(now.active.Over(now.frozen.Over(d)).Get, q)
+	return recallAtOnce(s, func(m *shard.Machine) *pb.Answer {
+		now := s.state.Load()
+		d := s.store.diskOf(now)
+		d.unread = true
+		return m.QuickQuery(now.active.Over(now.frozen.Over(d)).Get, q)
+	})
 }
 
 // Peek is Query for one who can do without an answer, and gets nil instead of a refusal. Damage that it meets does not fail
@@ -197,14 +197,18 @@ func (s *Shard) Peek(q *pb.Query) *pb.Answer {
 
 // warm readies the machine for a subject's next load. The rows that it needs have just been read, so Apply waits for no disk.
 func (s *Shard) warm(subject string) {
-	recall(s, func(m *shard.Machine) *struct{} {
+	recall(s, func(*shard.Machine) *struct{} {
 		now := s.state.Load()
-		d := s.store.diskOf(now)
-		// Only a read can fail, which changes nothing.
-		_ = errors.Join(m.Warm(now.writable(d), subject, int(s.store.headRoom())), d.close())
-		s.showWritten(now)
+		s.warmFrom(now, s.store.diskOf(now), subject)
 		return nil
 	})
+}
+
+// warmFrom runs under writing.
+func (s *Shard) warmFrom(now *state, d *disk, subject string) {
+	// Only a read can fail, which changes nothing.
+	_ = errors.Join(s.machine.Warm(now.writable(d), subject, int(s.store.headRoom())), d.close())
+	s.showWritten(now)
 }
 
 // query ends its read with unpin.
@@ -224,19 +228,24 @@ func (s *Shard) Authority(subject string) (*pb.Authority, error) {
 	if cached := recall(s, func(m *shard.Machine) *pb.Authority { return m.CachedAuthority(subject) }); cached != nil {
 		return cached, nil
 	}
-	return readWithin(s.store.ended, s, shard.Scope{Subject: subject}, func(r shard.Reader) (*pb.Authority, error) { return shard.Authority(r, subject) })
+	var authority *pb.Authority
+	var seen pinned
+	if err := s.readWritten(shard.Scope{Subject: subject}, func(p pinned) (err error) {
+		seen = p
+		authority, err = shard.Authority(p.tables(), subject)
+		return err
+	}, s.unpin); err != nil {
+		return nil, err
+	}
+	if authority.Epoch == 0 {
+		s.keepAbsence(subject, seen)
+	}
+	return authority, nil
 }
 
 // CachedAuthority is Authority for a subject that is in memory, and otherwise nil. It never waits.
 func (s *Shard) CachedAuthority(subject string) *pb.Authority {
-	if !s.writing.TryLock() {
-		return nil
-	}
-	defer s.writing.Unlock()
-	if !s.usable() {
-		return nil
-	}
-	return s.machine.CachedAuthority(subject)
+	return recallAtOnce(s, func(m *shard.Machine) *pb.Authority { return m.CachedAuthority(subject) })
 }
 
 func (s *Shard) usable() bool {
@@ -248,6 +257,18 @@ func recall[T any](s *Shard, ask func(*shard.Machine) *T) *T {
 	s.recalling.Lock()
 	defer s.recalling.Unlock()
 	s.writing.Lock()
+	defer s.writing.Unlock()
+	if !s.usable() {
+		return nil
+	}
+	return ask(s.machine)
+}
+
+// recallAtOnce is recall, but also returns nil rather than wait.
+func recallAtOnce[T any](s *Shard, ask func(*shard.Machine) *T) *T {
+	if !s.writing.TryLock() {
+		return nil
+	}
 	defer s.writing.Unlock()
 	if !s.usable() {
 		return nil
