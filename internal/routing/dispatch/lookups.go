@@ -28,6 +28,8 @@ type lookupLine struct {
 	// The first job is running.
 	jobs      fifo.Queue[lookup]
 	bySubject map[string]int
+	// added wakes the line's goroutine. That stays, since a new one would have to grow its stack for each job.
+	added syncx.Bell
 }
 
 type lookup struct {
@@ -56,14 +58,26 @@ func (l *lookups) add(id string, run func()) bool {
 	line.mu.Lock()
 	defer line.mu.Unlock()
 	if line.bySubject == nil {
-		line.bySubject = map[string]int{}
+		line.bySubject, line.added = map[string]int{}, syncx.NewBell()
+		l.tasks.Go(func(ctx context.Context) { l.serve(ctx, line) })
 	}
 	line.bySubject[id]++
 	line.jobs.Push(lookup{id, run})
 	if line.jobs.Len() == 1 {
-		l.tasks.Go(func(ctx context.Context) { l.work(ctx, line) })
+		line.added.Ring()
 	}
 	return true
+}
+
+func (l *lookups) serve(ctx context.Context, line *lookupLine) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-line.added:
+			l.work(ctx, line)
+		}
+	}
 }
 
 func (l *lookups) work(ctx context.Context, line *lookupLine) {
