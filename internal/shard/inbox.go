@@ -147,7 +147,7 @@ func (ib *inboxStore) dequeue(h *head, item *tesselv1.InboxItem) {
 	if h.InboxItems == 0 {
 		h.InboxFloor = h.LastSequence
 	} else if item.Sequence == h.InboxFloor+1 {
-		ib.scan(inboxKey(h.subject, item.Sequence), inboxTable.of(h.subject).end(), func(key, _ []byte) bool {
+		ib.inboxRows(h, item.Sequence, func(key, _ []byte) bool {
 			h.InboxFloor = decodeNumber(key[len(key)-numberBytes:]) - 1
 			return false
 		})
@@ -180,11 +180,28 @@ func (v *view) inbox(h *head, after uint64, room page) *pb.Inbox {
 	if outage, found := v.get(outageTable.key()); found {
 		inbox.OutageMs = decodeNumber(outage)
 	}
-	v.scan(inboxKey(h.subject, max(after, h.InboxFloor)+1), inboxTable.of(h.subject).end(), func(_, value []byte) bool {
+	v.inboxRows(h, max(after, h.InboxFloor), func(_, value []byte) bool {
 		if inbox.More = !room.fits(len(value)); !inbox.More {
 			inbox.Items = append(inbox.Items, decode[tesselv1.InboxItem](value))
 		}
 		return !inbox.More
 	})
 	return inbox
+}
+
+// fewItems are looked up one by one, since a scan would put every subject's recent items in order, and search the disk too.
+const fewItems = 8
+
+// inboxRows visits the rows of the items after a sequence.
+func (v *view) inboxRows(h *head, after uint64, visit func(key, value []byte) bool) {
+	if after+fewItems < h.LastSequence {
+		v.scan(inboxKey(h.subject, after+1), inboxTable.of(h.subject).end(), visit)
+		return
+	}
+	for sequence := after + 1; sequence <= h.LastSequence; sequence++ {
+		key := inboxKey(h.subject, sequence)
+		if value, found := v.get(key); found && !visit(key, value) {
+			return
+		}
+	}
 }
