@@ -190,7 +190,10 @@ func (d *disk) readHead(subject string) (*head, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &head{stretch: stretch{chunks: make([]chunk, 0, stretchChunks)}}
+	h := new(head)
+	if value != nil {
+		h.chunks = make([]chunk, 0, stretchChunks)
+	}
 	var found [mostSlips][]byte
 	if err := errors.Join(h.decode(value), h.amend(d.slips.Find(found[:0], subject), new(amendment))); err != nil {
 		return nil, fmt.Errorf("the head of %q: %w", subject, err)
