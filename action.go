@@ -45,7 +45,7 @@ type Outcome[A any] struct {
 	Owed[A]
 	// Fulfilled is false if the commitment was cancelled.
 	Fulfilled bool
-	// Expired says that it was cancelled because its [NotAfter] time came.
+	// Expired says that it was cancelled because its [NotAfter] time came, and that its action never started.
 	Expired bool
 	// Basis is how the end is known, and By is the host or operator that said so.
 	Basis  Basis
@@ -163,7 +163,7 @@ func (a *ActionType[S, A]) handleSettled(d *Decision, state *S) error {
 	}
 	end := d.in.Settled.Settlement
 	a.settled(d, *state, Outcome[A]{
-		Owed: owed, Fulfilled: end.GetState() == Fulfilled, Expired: end.GetState() == Cancelled && d.in.Settled.Unmet == tesselv1.Term_LATEST_START,
+		Owed: owed, Fulfilled: end.GetState() == Fulfilled, Expired: end.GetBasis() == tesselv1.Basis_UNSTARTED && d.in.Settled.Unmet == tesselv1.Term_LATEST_START,
 		Basis: end.GetBasis(), By: end.GetBy(), Reason: end.GetReason(), Answer: end.GetData(),
 	})
 	return nil

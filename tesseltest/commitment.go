@@ -88,13 +88,13 @@ func (c *Commitment) Fail(reason string) {
 	c.end(kind.Result{Ending: kind.Failed, Reason: reason})
 }
 
-// LoseReply ends the action under way with no word of how it went. One that is declared Deduplicated or Harmless then starts again.
+// LoseReply ends the action under way with no word of how it went. One that is declared Deduplicated or Harmless then starts again, unless its latest start has come.
 func (c *Commitment) LoseReply() {
 	c.site.t.Helper()
 	starts, repeats := c.Starts(), commitment.MayRepeat(c.Saved())
 	c.end(kind.Result{Reason: "the reply was lost"})
 	if repeats && !c.site.fleet.of(c.subject).silent {
-		c.site.await("the action to be repeated", func() bool { return c.Starts() > starts || c.State().Settled() })
+		c.site.await("the action to be repeated", func() bool { return c.Starts() > starts || c.State().Settled() || !commitment.MayRepeat(c.Saved()) })
 	}
 }
 

@@ -28,6 +28,11 @@ func within(job string, from, until time.Duration) *tesselv1.Call {
 	return call
 }
 
+func halt(call *tesselv1.Call) *tesselv1.Call {
+	call.Target = "brake"
+	return call
+}
+
 func next(call *tesselv1.Call) *tesselv1.Call {
 	call.AfterPrevious = true
 	return call
@@ -83,6 +88,20 @@ func TestAfterARestoreAMissingReleaseIsNoProofOfExpiry(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		job.awaitState(id, inDoubt)
 		require.Equal(t, 1, y.crane.started("lift"))
+	})
+}
+
+func TestAHaltThatRanOfflineIsNotCalledExpiredAfterATakeover(t *testing.T) {
+	inYard(t, 12, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		id := tr.record(tesselv1.Status_SAVED, "move", halt(within("halt", 3*time.Second, 20*time.Second))).Commitments[0]
+		tr.goOffline()
+		y.await("it halts", func() bool { return y.crane.started("halt") == 1 })
+		tr.takeOver()
+		end := tr.awaitState(id, cancelled).Settlement
+		require.Equal(t, tesselv1.Basis_GIVEN_UP, end.Basis)
+		require.NotContains(t, end.Reason, "expired")
+		require.Contains(t, end.Reason, "may have started")
 	})
 }
 

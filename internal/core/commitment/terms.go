@@ -66,7 +66,11 @@ func WhyUnwanted(c *tesselv1.Commitment) string {
 	case tesselv1.Term_AFTER:
 		return "it was to follow commitment " + c.Promise.After + ", which was cancelled"
 	case tesselv1.Term_LATEST_START:
-		return "it expired: its latest start was " + c.Promise.LatestStart.AsTime().Format(time.RFC3339Nano)
+		latest := c.Promise.LatestStart.AsTime().Format(time.RFC3339Nano)
+		if c.Promise.StartsOffline {
+			return "it was given up at its latest start, " + latest + ", before which a tractor may have started it"
+		}
+		return "it expired: its latest start was " + latest
 	default:
 		return "cancelled on request"
 	}
