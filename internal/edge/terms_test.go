@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/edge"
 	"github.com/tessel-freight/tessel/internal/host/executor"
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
@@ -60,6 +61,22 @@ func TestAServerReleasesACommitmentOnlyOnceItsTermsAreMet(t *testing.T) {
 		require.Nil(t, job.commitment(ids[0]).Release)
 		time.Sleep(200 * time.Millisecond)
 		require.Equal(t, []int{1, 1, 0}, []int{y.crane.started("drive"), y.crane.started("lift"), y.crane.started("never")})
+	})
+}
+
+func TestASubjectThatHasLeftMemoryIsWokenForItsStartAndItsExpiry(t *testing.T) {
+	inYard(t, 13, func(t *testing.T, y *yard) {
+		for i := range 4 { // The leader's sweep comes by each second, so it is late for some.
+			job, wait := y.park(fmt.Sprint("job", i)), 10*time.Second+time.Duration(i)*time.Second/4
+			lift, late := within(job.name, wait, 0), next(within("late", 0, 2*wait))
+			ids := job.call("move", lift, within("tomorrow", 24*time.Hour, 0), late).Commitments
+			time.Sleep(time.Until(lift.EarliestStart.AsTime()) + 100*time.Millisecond)
+			require.Equal(t, 1, y.crane.started(job.name))
+			time.Sleep(time.Until(late.LatestStart.AsTime()) + 100*time.Millisecond)
+			require.Equal(t, cancelled, job.commitment(ids[2]).State)
+		}
+	}, func(y *yard) {
+		y.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards, cfg.CacheBytes = y.kinds(), 1, 2 }
 	})
 }
 

@@ -118,10 +118,13 @@ func (a *incarnation) lookAgainAt(at time.Time, now env.Bounds) {
 	a.lookAgainIn(wait)
 }
 
-// lookAgainIn keeps the subject in memory if nothing else would bring it back in time. A shard's leader reminds a server of it, but slowly.
+// lookAgainIn keeps the subject in memory if nothing else would bring it back in time. A shard's leader wakes it for an earliest or latest start,
+// but by its own clock, which may be a little ahead.
 func (a *incarnation) lookAgainIn(wait time.Duration) {
 	h, at := a.table.host, a.uptime()+min(max(wait, time.Millisecond), longestAlarm)
 	if a.setAlarm(at); h.provisional != nil || wait < h.memory.Idle && !h.overBudget() {
 		a.firstCheckAt = max(a.firstCheckAt, at+longestAlarm)
+	} else if wait <= recheck {
+		a.firstCheckAt = max(a.firstCheckAt, at+recheck)
 	}
 }

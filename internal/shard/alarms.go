@@ -10,11 +10,13 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
-// An alarm is a timer, a deadline or a failed handler's next try that has not fired.
+// An alarm is a timer, a deadline, an earliest or latest start, or a failed handler's next try that has not fired.
 const (
 	timerAlarm    = 't'
 	deadlineAlarm = 'd'
 	retryAlarm    = 'r'
+	startAlarm    = 's'
+	expiryAlarm   = 'x'
 )
 
 // alarmsPerBatch keeps a backlog of alarms from holding up the log.
@@ -119,6 +121,10 @@ func (x *alarmIndex) fireDue(wallUnixMS int64, most int, fire func(key rowKey, s
 func (sc *timerStore) fire(key rowKey, setAt uint64) {
 	subject, rest := cutText(key[1+numberBytes:])
 	alarm, name := rest[0], string(rest[1:])
+	if alarm == startAlarm || alarm == expiryAlarm {
+		sc.stir(subject) // Its host may have dropped it from memory. A wake that is lost is made up for, so it needs no item.
+		return
+	}
 	h := sc.head(subject)
 	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Overdue{Overdue: name}}
 	switch alarm {

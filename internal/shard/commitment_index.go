@@ -66,6 +66,23 @@ func deadlineKey(row *commitment.Record) rowKey {
 	return alarmKey(c.Promise.GetDeadline(), c.Subject, deadlineAlarm, c.Id)
 }
 
+// termKeys are the alarms of a commitment's earliest and latest starts.
+func termKeys(row *commitment.Record) (start, expiry rowKey) {
+	if !isUnsettled(row) {
+		return nil, nil
+	}
+	c := row.Commitment
+	return alarmKey(c.Promise.GetEarliestStart(), c.Subject, startAlarm, c.Id), alarmKey(c.Promise.GetLatestStart(), c.Subject, expiryAlarm, c.Id)
+}
+
+// moveTerms moves those of a commitment whose record, or nil, is replaced.
+func (x *alarmIndex) moveTerms(before, after *commitment.Record) {
+	oldStart, oldExpiry := termKeys(before)
+	start, expiry := termKeys(after)
+	x.move(oldStart, start, 0)
+	x.move(oldExpiry, expiry, 0)
+}
+
 func doubtKey(row *commitment.Record) rowKey {
 	if row == nil || commitment.Shown(row).State != tesselv1.CommitmentState_IN_DOUBT {
 		return nil

@@ -88,6 +88,9 @@ func (s *commitmentStore) store(h *head, before, after *commitment.Record) {
 	c := after.Commitment
 	s.out.note(commitmentTable, h.subject, c.Id, after.Ordinal, uint64(commitment.PhaseOf(c)), uint64(c.State), c.Release.GetPosition(), after.RetireBefore)
 	s.alarms.move(deadlineKey(before), deadlineKey(after), 0)
+	if commitment.Timed(c.Promise) && s.follows(startsHaveTerms) {
+		s.alarms.moveTerms(before, after)
+	}
 	if before == nil {
 		h.Opened = after.Ordinal
 	}
