@@ -29,6 +29,26 @@ Any old copy of it is still true. With the same boot id the uptime carries it on
 On real processes, after 30 s offline, the halt was 306 to 311 ms late in six lanes, with the tractor's clock right or two days off either way. 300 ms of that is the allowance for drift.
 The lift began 1 to 2.5 ms after its drive had ended.
 
+### The time is needed before it is awaited
+
+Asking and keeping only while a time is awaited was a wrong guess. A halt may first be owed in the lane, when nobody can be asked. Each of these was seen on real processes.
+
+| Story | Before | After |
+| --- | --- | --- |
+| Linked and idle for 50 s, then given a halt 1 s into a lane | 536 ms late | 22 ms |
+| Has never awaited a time, and restarts in a lane | Nothing fired until the link was back | 50 ms late |
+| Restarts after a target's wait of 2 s is long over | A new halt waited 18.7 s | At once |
+
+So the time rides on the heartbeats after all. The tractor sends its uptime, and the server's next message gives that back with both bounds. That adds about 25 bytes a second,
+and no message. Asking the shard every few seconds would have cost a query for each tractor. A lower bound alone would need no echo, but latest starts would still come 600 ms too soon.
+
+The file is now always kept. Replacing it once a minute would lose 600 ms again if the process died as the link went, and replacing it each second would wear the disk.
+So it is written in place each second, which outlasts the process, and flushed on the old schedule. It has two slots, so that a power cut cannot tear the flushed one.
+A flush only once a minute was simpler, but two stories in `tesseltest` showed a deadline of 8 s late after a power cut.
+
+The third story had a second cause. Waits went by an older reckoning of the site's time, which after a start knew only the last inbox item. It now takes the kept bound too,
+and a wait that is kept flushes the time.
+
 ## Once in the journal
 
 The shard may have put the timer in the inbox meanwhile. It cannot take the item out when the tractor's step arrives, since the tractor may have fetched it, and a step that takes
@@ -50,6 +70,10 @@ A settled commitment leaves the holder's view, and may be in a sealed file that 
 from that entry alone. That is why there are at most 256, and why `After` refuses an id that is settled. A lookup would spare callers that refusal, but it could not work in a lane.
 
 A tractor takes no release ahead whose start is over a lease away. It could not use it without a link in between, and each crash until then would put it in doubt.
+
+At first an earliest start was only an alarm in the host's memory. A host over its budget dropped the subject, and only the leader's sweep brought it back, at 500 a second.
+With 40,000 subjects that each owed a call for tomorrow, 19 of 40 others missed a window of 5 s on an idle site. A timer left behind by each eviction would be memory with no bound.
+So both times are rows among the shard's alarms, and all 40 start. Such an alarm only wakes the subject. An inbox item would cost an entry, and the sweep makes up for a lost wake.
 
 ## A halt is never "not started"
 

@@ -6,19 +6,15 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/limits"
-	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
-	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
 const (
-	// timeFile holds a pb.KeptTime. Without it, a tractor that starts in a lane fires nothing.
-	timeFile = "time"
 	// Monotonic clocks differ by at most one part in drift.
 	drift = 100
-	// While a time is awaited, the site's is asked for and kept after half of what is left, within these limits.
-	shortestTimeGap, longestTimeGap = 2 * time.Second, time.Minute
+	// leap is more than the lower bound loses between heartbeats.
+	leap = 40 * time.Millisecond
 )
 
 // siteClock bounds the site's time by its last word and the uptime since, so the tractor's own wall clock may be wrong by any amount.
@@ -27,7 +23,8 @@ type siteClock struct {
 	last atomic.Pointer[timeReading]
 	// awaitedAt is the uptime of the next time that the host waits for.
 	awaitedAt atomic.Int64
-	awaited   syncx.Bell
+	// leapt says that what was planned or kept by the earlier bounds is off.
+	leapt, flushDue syncx.Bell
 }
 
 // timeReading is what was known at an uptime.
@@ -36,36 +33,45 @@ type timeReading struct {
 	at time.Duration
 }
 
-// openClock knows no latest time, since nothing says for how long the tractor was off, or that its disk is no old copy.
-func openClock(machine env.Env, data *datadir.Folder) *siteClock {
-	c, kept := &siteClock{Clock: machine.Clock, awaited: syncx.NewBell()}, new(pb.KeptTime)
-	reading := timeReading{env.Unbounded, c.Uptime()}
-	if data.Load(timeFile, kept) == nil {
-		if reading.Earliest = time.UnixMilli(kept.ReachedUnixMs); kept.Machine == machine.Machine {
-			reading.at = min(reading.at, time.Duration(kept.UptimeNs))
-		}
-	}
-	c.last.Store(&reading)
+func newSiteClock(own env.Clock) *siteClock {
+	c := &siteClock{Clock: own, leapt: syncx.NewBell(), flushDue: syncx.NewBell()}
+	c.last.Store(&timeReading{Bounds: env.Unbounded})
 	return c
 }
 
+// timeWord is a message with bounds on the site's time.
+type timeWord interface {
+	GetReachedUnixMs() int64
+	GetUnreachedUnixMs() int64
+}
+
 // hear takes the site's word, which has just come and was asked for at an uptime.
-func (c *siteClock) hear(standing *pb.Standing, asked time.Duration) {
-	if standing.ReachedUnixMs == 0 {
-		return
+func (c *siteClock) hear(word timeWord, asked time.Duration) {
+	for word.GetReachedUnixMs() != 0 {
+		last, now := c.last.Load(), c.Uptime()
+		known, took := last.asOf(now), now-asked
+		heard := env.Bounds{Earliest: time.UnixMilli(word.GetReachedUnixMs()), Latest: time.UnixMilli(word.GetUnreachedUnixMs()).Add(took + took/(drift-1))}
+		// The last answer before a lane is often a slow one. If it contradicts what was known, the site's clock has been set.
+		if !known.Earliest.After(heard.Latest) && !known.Latest.Before(heard.Earliest) {
+			heard = env.Bounds{Earliest: known.Clamp(heard.Earliest), Latest: known.Clamp(heard.Latest)}
+		}
+		if c.last.CompareAndSwap(last, &timeReading{heard, now}) {
+			if heard.Earliest.Sub(known.Earliest).Abs() > leap {
+				c.leapt.Ring()
+				c.flushDue.Ring()
+			}
+			return
+		}
 	}
-	now := c.Uptime()
-	took := now - asked
-	heard := env.Bounds{Earliest: time.UnixMilli(standing.ReachedUnixMs), Latest: time.UnixMilli(standing.UnreachedUnixMs).Add(took + took/(drift-1))}
-	// The last answer before a lane is often a slow one. If it contradicts what was known, the site's clock has been set.
-	if known := c.last.Load().asOf(now); !known.Earliest.After(heard.Latest) && !known.Latest.Before(heard.Earliest) {
-		heard = env.Bounds{Earliest: known.Clamp(heard.Earliest), Latest: known.Clamp(heard.Latest)}
-	}
-	c.last.Store(&timeReading{heard, now})
 }
 
 // Bounds is for env.BoundsOf.
-func (c *siteClock) Bounds() env.Bounds { return c.last.Load().asOf(c.Uptime()) }
+func (c *siteClock) Bounds() env.Bounds { return c.reading().Bounds }
+
+func (c *siteClock) reading() timeReading {
+	last, now := c.last.Load(), c.Uptime()
+	return timeReading{last.asOf(now), now}
+}
 
 func (r *timeReading) asOf(uptime time.Duration) env.Bounds {
 	now, since := r.Bounds, uptime-r.at
@@ -90,36 +96,19 @@ func (s localShard) AwaitsTime(wait time.Duration) {
 	now, before := c.Uptime(), time.Duration(c.awaitedAt.Load())
 	if at := now + min(wait, limits.MaxTractorLease); before <= now || at < before {
 		c.awaitedAt.Store(int64(at))
-		c.awaited.Ring()
 	}
 }
 
-func (c *siteClock) untilAwaited() time.Duration {
-	return time.Duration(c.awaitedAt.Load()) - c.Uptime()
-}
-
-// keepTime narrows the bounds as an awaited time nears, so that drift counts from about when the link went, and a reboot loses little.
-func (t *Tractor) keepTime(ctx context.Context) {
-	c := t.ledger.clock
-	for next := (<-chan time.Time)(nil); ; {
+// followLeaps has the host set its alarms anew.
+func (t *Tractor) followLeaps(ctx context.Context) {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-c.awaited:
-		case <-next:
+		case <-t.ledger.clock.leapt:
 		}
-		left := c.untilAwaited()
-		if left <= 0 {
-			continue
+		if t.ledger.hasWork() {
+			t.host.Resume(t.cfg.Subject)
 		}
-		t.ledger.stewardDue.Ring()
-		// In this order, a pause between the two readings makes the kept time earlier.
-		if reached := c.Bounds().Earliest; !reached.IsZero() {
-			if err := t.data.Save(timeFile, &pb.KeptTime{ReachedUnixMs: reached.UnixMilli(), Machine: t.cfg.Env.Machine, UptimeNs: int64(c.Uptime())}); err != nil {
-				t.cfg.Log.Debug("keeping the site's time", "error", err)
-			}
-		}
-		next = time.After(min(left/2, longestTimeGap))
-		syncx.Sleep(ctx, shortestTimeGap)
 	}
 }

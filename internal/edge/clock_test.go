@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // stoppedClock has a wall time that is decades behind.
@@ -18,8 +17,7 @@ func (c *stoppedClock) Uptime() time.Duration { return c.uptime }
 
 func TestASlowLastAnswerDoesNotWidenTheBoundsOnTheSitesTime(t *testing.T) {
 	own, noon := new(stoppedClock), time.Unix(1_900_000_000, 0)
-	c := &siteClock{Clock: own}
-	c.last.Store(&timeReading{Bounds: env.Unbounded})
+	c := newSiteClock(own)
 	say := func(site time.Time, took time.Duration) {
 		own.uptime += took
 		c.hear(&pb.Standing{ReachedUnixMs: site.UnixMilli(), UnreachedUnixMs: site.UnixMilli() + 1}, own.uptime-took)

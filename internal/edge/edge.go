@@ -158,11 +158,13 @@ func (t *Tractor) start(site string) (err error) {
 	cfg.Build = cmp.Or(cfg.Build, t.code.described.Build)
 	t.deaths = openDeaths(cfg, t.data, cfg.Build)
 	t.parts.Add(t.deaths.close)
-	waits := openWaits(t.data, cfg.Log)
+	t.keepTime()
+	waits := openWaits(t.data, t.ledger.clock, cfg.Log)
 	t.parts.Add(waits.close)
 	t.uplink = uplink.Start(uplink.Config{
 		Servers: cfg.Servers, Net: cfg.Env.Net, Keys: keys, Log: cfg.Log, Code: t.code.described,
 		Standing: t.standing, Woken: t.ledger.stewardDue.Ring, Credited: t.ledger.uploadDue.Ring, Has: t.ledger.hasUnsaved,
+		Uptime: cfg.Env.Clock.Uptime, HeardTime: func(word *pb.TimeWord) { t.ledger.clock.hear(word, time.Duration(word.AskedMs)*time.Millisecond) },
 	})
 	t.host = host.New(host.Config{
 		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: watchedShard{localShard{t.ledger, t.uplink}, t.deaths, waits}, Clock: t.ledger.clock, Log: cfg.Log,
@@ -175,7 +177,7 @@ func (t *Tractor) start(site string) (err error) {
 		t.host.Close()
 	})
 	t.wakeForWork()
-	t.tasks.Go(t.keepTime)
+	t.tasks.Go(t.followLeaps)
 	t.tasks.Go(t.sync)
 	t.tasks.Go(t.keepSilentWhileStranded)
 	t.tasks.Go(func(ctx context.Context) { keys.Follow(ctx, cfg.Log) })

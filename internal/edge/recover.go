@@ -16,7 +16,7 @@ import (
 
 func openLedger(cfg *Config, self *tesselv1.Host, data *datadir.Folder, fatal func(error)) (*ledger, error) {
 	l := &ledger{
-		Config: cfg, self: self, data: data, clock: openClock(cfg.Env, data), run: self.Boot, tasks: syncx.NewGroup(),
+		Config: cfg, self: self, data: data, clock: newSiteClock(cfg.Env.Clock), run: self.Boot, tasks: syncx.NewGroup(),
 		flushDue: syncx.NewBell(), uploadDue: syncx.NewBell(), stewardDue: syncx.NewBell(), learnDue: syncx.NewBell(), strandedDue: syncx.NewBell(),
 		archive: archive{pinned: map[requestKey]int{}}, queued: queuedIDs{},
 	}

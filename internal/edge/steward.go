@@ -134,7 +134,7 @@ func (s *steward) stir() {
 	s.ledger.mu.Lock()
 	release := s.ledger.takeReleaseWish()
 	s.ledger.mu.Unlock()
-	if s.host.Wake(s.cfg.Subject); release || s.ledger.clock.untilAwaited() > 0 {
+	if s.host.Wake(s.cfg.Subject); release {
 		s.host.Resume(s.cfg.Subject)
 	}
 }

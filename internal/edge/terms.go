@@ -42,11 +42,13 @@ func (s localShard) SpoolFull() bool {
 
 // wakeForWork loads a subject that may have to act by itself, when the steward cannot.
 func (t *Tractor) wakeForWork() {
-	l := t.ledger
-	l.mu.Lock()
-	hasWork := l.holds() && l.Format() >= commitment.KnowsTerms && l.mirror.HasWork()
-	l.mu.Unlock()
-	if hasWork {
+	if t.ledger.hasWork() {
 		t.host.Wake(t.cfg.Subject)
 	}
+}
+
+func (l *ledger) hasWork() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.holds() && l.Format() >= commitment.KnowsTerms && l.mirror.HasWork()
 }

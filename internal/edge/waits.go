@@ -17,7 +17,8 @@ const waitsFile = "waits"
 // waits keeps the waits that targets ask for through a power cut. No step has them while their releases are kept.
 // It goes on if the disk fails it.
 type waits struct {
-	log *slog.Logger
+	log   *slog.Logger
+	clock *siteClock
 	// earlier is what the file held at the start. It never changes.
 	earlier map[string]int64
 
@@ -28,8 +29,8 @@ type waits struct {
 	warned bool
 }
 
-func openWaits(data *datadir.Folder, log *slog.Logger) *waits {
-	w, saved := &waits{log: log, mu: syncx.NewLock(), data: data, own: map[string]int64{}}, new(pb.Waits)
+func openWaits(data *datadir.Folder, clock *siteClock, log *slog.Logger) *waits {
+	w, saved := &waits{log: log, clock: clock, mu: syncx.NewLock(), data: data, own: map[string]int64{}}, new(pb.Waits)
 	if err := data.Load(waitsFile, saved); !errors.Is(err, fs.ErrNotExist) {
 		w.warn(err)
 	}
@@ -53,6 +54,7 @@ func (w *waits) KeepWait(action string, until time.Time) {
 		maps.Copy(all, w.earlier)
 		maps.Copy(all, w.own)
 		w.warn(w.data.Save(waitsFile, &pb.Waits{UntilUnixSeconds: all}))
+		w.clock.flushDue.Ring() // By an older time, the wait would be longer after a power cut.
 	}
 }
 

@@ -27,7 +27,7 @@ type Provisional interface {
 	AwaitPrior(ctx context.Context, id string) bool
 	// MayExpire reports whether no other host can have started a commitment that this one has not.
 	MayExpire(c *tesselv1.Commitment) bool
-	// AwaitsTime says how soon the host needs narrow bounds on the site's time.
+	// AwaitsTime says how soon a time comes that the host waits for.
 	AwaitsTime(wait time.Duration)
 	Linked() bool
 	SpoolFull() bool

@@ -39,6 +39,8 @@ type Up struct {
 	OnCredit bool `protobuf:"varint,6,opt,name=on_credit,json=onCredit,proto3" json:"on_credit,omitempty"`
 	// With link: the tractor has a backlog to send. False gives its credit back.
 	WantsCredit bool `protobuf:"varint,7,opt,name=wants_credit,json=wantsCredit,proto3" json:"wants_credit,omitempty"`
+	// With link: the tractor's uptime. It asks for Down.time.
+	AskedMs uint64 `protobuf:"varint,8,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
 	// The answer to Down.question. It comes alone.
 	Answered      *RequestQuestion `protobuf:"bytes,200,opt,name=answered,proto3" json:"answered,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -122,6 +124,13 @@ func (x *Up) GetWantsCredit() bool {
 		return x.WantsCredit
 	}
 	return false
+}
+
+func (x *Up) GetAskedMs() uint64 {
+	if x != nil {
+		return x.AskedMs
+	}
+	return 0
 }
 
 func (x *Up) GetAnswered() *RequestQuestion {
@@ -327,6 +336,8 @@ type Down struct {
 	Version uint32 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
 	// The server's monotonic clock.
 	UptimeMs uint64 `protobuf:"varint,12,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// In the first message after an Up.asked_ms.
+	Time *TimeWord `protobuf:"bytes,13,opt,name=time,proto3" json:"time,omitempty"`
 	// In answer to a heartbeat that names no tractor: the server's name.
 	Server string `protobuf:"bytes,100,opt,name=server,proto3" json:"server,omitempty"`
 	// Servers that the site has just begun to suspect. A tractor that uses one should take its other link.
@@ -436,6 +447,13 @@ func (x *Down) GetUptimeMs() uint64 {
 	return 0
 }
 
+func (x *Down) GetTime() *TimeWord {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 func (x *Down) GetServer() string {
 	if x != nil {
 		return x.Server
@@ -455,6 +473,68 @@ func (x *Down) GetQuestion() *RequestQuestion {
 		return x.Question
 	}
 	return nil
+}
+
+// TimeWord bounds the site's time at some moment after a tractor asked for it.
+type TimeWord struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	AskedMs uint64                 `protobuf:"varint,1,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
+	// As in Standing.
+	ReachedUnixMs   int64 `protobuf:"varint,2,opt,name=reached_unix_ms,json=reachedUnixMs,proto3" json:"reached_unix_ms,omitempty"`
+	UnreachedUnixMs int64 `protobuf:"varint,3,opt,name=unreached_unix_ms,json=unreachedUnixMs,proto3" json:"unreached_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *TimeWord) Reset() {
+	*x = TimeWord{}
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeWord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeWord) ProtoMessage() {}
+
+func (x *TimeWord) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeWord.ProtoReflect.Descriptor instead.
+func (*TimeWord) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TimeWord) GetAskedMs() uint64 {
+	if x != nil {
+		return x.AskedMs
+	}
+	return 0
+}
+
+func (x *TimeWord) GetReachedUnixMs() int64 {
+	if x != nil {
+		return x.ReachedUnixMs
+	}
+	return 0
+}
+
+func (x *TimeWord) GetUnreachedUnixMs() int64 {
+	if x != nil {
+		return x.UnreachedUnixMs
+	}
+	return 0
 }
 
 // TractorLink is how one lifetime of a tractor stands.
@@ -495,7 +575,7 @@ type TractorLink struct {
 
 func (x *TractorLink) Reset() {
 	*x = TractorLink{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[4]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +587,7 @@ func (x *TractorLink) String() string {
 func (*TractorLink) ProtoMessage() {}
 
 func (x *TractorLink) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[4]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +600,7 @@ func (x *TractorLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TractorLink.ProtoReflect.Descriptor instead.
 func (*TractorLink) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TractorLink) GetName() string {
@@ -668,7 +748,7 @@ type TractorLinks struct {
 
 func (x *TractorLinks) Reset() {
 	*x = TractorLinks{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[5]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +760,7 @@ func (x *TractorLinks) String() string {
 func (*TractorLinks) ProtoMessage() {}
 
 func (x *TractorLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[5]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +773,7 @@ func (x *TractorLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TractorLinks.ProtoReflect.Descriptor instead.
 func (*TractorLinks) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TractorLinks) GetLinks() []*TractorLink {
@@ -720,7 +800,7 @@ type Spooled struct {
 
 func (x *Spooled) Reset() {
 	*x = Spooled{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[6]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +812,7 @@ func (x *Spooled) String() string {
 func (*Spooled) ProtoMessage() {}
 
 func (x *Spooled) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[6]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +825,7 @@ func (x *Spooled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spooled.ProtoReflect.Descriptor instead.
 func (*Spooled) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Spooled) GetRecords() []*SpoolRecord {
@@ -777,7 +857,7 @@ type SpoolRecord struct {
 
 func (x *SpoolRecord) Reset() {
 	*x = SpoolRecord{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[7]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +869,7 @@ func (x *SpoolRecord) String() string {
 func (*SpoolRecord) ProtoMessage() {}
 
 func (x *SpoolRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[7]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +882,7 @@ func (x *SpoolRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpoolRecord.ProtoReflect.Descriptor instead.
 func (*SpoolRecord) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SpoolRecord) GetRecord() isSpoolRecord_Record {
@@ -998,7 +1078,7 @@ type SpooledStep struct {
 
 func (x *SpooledStep) Reset() {
 	*x = SpooledStep{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[8]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1090,7 @@ func (x *SpooledStep) String() string {
 func (*SpooledStep) ProtoMessage() {}
 
 func (x *SpooledStep) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[8]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1103,7 @@ func (x *SpooledStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpooledStep.ProtoReflect.Descriptor instead.
 func (*SpooledStep) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SpooledStep) GetPosition() uint64 {
@@ -1061,7 +1141,7 @@ type Stock struct {
 
 func (x *Stock) Reset() {
 	*x = Stock{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[9]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1153,7 @@ func (x *Stock) String() string {
 func (*Stock) ProtoMessage() {}
 
 func (x *Stock) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[9]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1166,7 @@ func (x *Stock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stock.ProtoReflect.Descriptor instead.
 func (*Stock) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stock) GetItems() []*tesselv1.InboxItem {
@@ -1124,7 +1204,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[10]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1216,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[10]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1229,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Loss) GetSaved() uint64 {
@@ -1185,7 +1265,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[11]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1277,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[11]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1290,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetOffset() uint64 {
@@ -1260,7 +1340,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[12]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1352,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[12]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1365,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetFormat() uint32 {
@@ -1406,7 +1486,7 @@ type Deaths struct {
 
 func (x *Deaths) Reset() {
 	*x = Deaths{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[13]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1498,7 @@ func (x *Deaths) String() string {
 func (*Deaths) ProtoMessage() {}
 
 func (x *Deaths) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[13]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1511,7 @@ func (x *Deaths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deaths.ProtoReflect.Descriptor instead.
 func (*Deaths) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{13}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Deaths) GetBuild() string {
@@ -1459,7 +1539,7 @@ type Waits struct {
 
 func (x *Waits) Reset() {
 	*x = Waits{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1551,7 @@ func (x *Waits) String() string {
 func (*Waits) ProtoMessage() {}
 
 func (x *Waits) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[14]
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1564,7 @@ func (x *Waits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waits.ProtoReflect.Descriptor instead.
 func (*Waits) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{14}
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Waits) GetUntilUnixSeconds() map[string]int64 {
@@ -1492,67 +1572,6 @@ func (x *Waits) GetUntilUnixSeconds() map[string]int64 {
 		return x.UntilUnixSeconds
 	}
 	return nil
-}
-
-// KeptTime is a time that the site's clock had reached at an uptime of one boot of a tractor's computer.
-type KeptTime struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReachedUnixMs int64                  `protobuf:"varint,1,opt,name=reached_unix_ms,json=reachedUnixMs,proto3" json:"reached_unix_ms,omitempty"`
-	Machine       string                 `protobuf:"bytes,2,opt,name=machine,proto3" json:"machine,omitempty"`
-	UptimeNs      int64                  `protobuf:"varint,3,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeptTime) Reset() {
-	*x = KeptTime{}
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeptTime) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeptTime) ProtoMessage() {}
-
-func (x *KeptTime) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_tractor_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeptTime.ProtoReflect.Descriptor instead.
-func (*KeptTime) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *KeptTime) GetReachedUnixMs() int64 {
-	if x != nil {
-		return x.ReachedUnixMs
-	}
-	return 0
-}
-
-func (x *KeptTime) GetMachine() string {
-	if x != nil {
-		return x.Machine
-	}
-	return ""
-}
-
-func (x *KeptTime) GetUptimeNs() int64 {
-	if x != nil {
-		return x.UptimeNs
-	}
-	return 0
 }
 
 // Replay is how far a tractor's replay has come.
@@ -1691,7 +1710,7 @@ var File_tessel_cluster_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\x8d\x02\n" +
+	"\x1ctessel/cluster/tractor.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1atessel/cluster/query.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xb2\x02\n" +
 	"\x02Up\x12/\n" +
 	"\x04link\x18\x01 \x01(\v2\x1b.tessel.cluster.TractorLinkR\x04link\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x04R\x03tag\x12\x12\n" +
@@ -1701,7 +1720,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"compressed\x18\x05 \x01(\bR\n" +
 	"compressed\x12\x1b\n" +
 	"\ton_credit\x18\x06 \x01(\bR\bonCredit\x12!\n" +
-	"\fwants_credit\x18\a \x01(\bR\vwantsCredit\x12<\n" +
+	"\fwants_credit\x18\a \x01(\bR\vwantsCredit\x12#\n" +
+	"\basked_ms\x18\b \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\aaskedMs\x12<\n" +
 	"\banswered\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\banswered\"v\n" +
 	"\x0fRequestQuestion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
@@ -1715,7 +1735,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x04send\x18\x03 \x01(\v2\x16.tessel.v1.SendRequestH\x00R\x04send\x12\x19\n" +
 	"\bheard_ms\x18\n" +
 	" \x01(\x04R\aheardMsB\x06\n" +
-	"\x04call\"\xc1\x03\n" +
+	"\x04call\"\xf9\x03\n" +
 	"\x04Down\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.tessel.cluster.ResultR\x06result\x12.\n" +
@@ -1726,10 +1746,15 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x06leader\x18\a \x01(\tR\x06leader\x12,\n" +
 	"\arefusal\x18\b \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x18\n" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x12\x1b\n" +
-	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\x12\x16\n" +
+	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\x126\n" +
+	"\x04time\x18\r \x01(\v2\x18.tessel.cluster.TimeWordB\b\xf8\xf3(\x05\x80\xf4(\x01R\x04time\x12\x16\n" +
 	"\x06server\x18d \x01(\tR\x06server\x12\x1a\n" +
 	"\bsuspects\x18e \x03(\tR\bsuspects\x12<\n" +
-	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\"\xd5\x04\n" +
+	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\"\x7f\n" +
+	"\bTimeWord\x12\x19\n" +
+	"\basked_ms\x18\x01 \x01(\x04R\aaskedMs\x12&\n" +
+	"\x0freached_unix_ms\x18\x02 \x01(\x03R\rreachedUnixMs\x12*\n" +
+	"\x11unreached_unix_ms\x18\x03 \x01(\x03R\x0funreachedUnixMs:\x04\xf8\xf3(\x05\"\xd5\x04\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1821,11 +1846,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x12until_unix_seconds\x18\x01 \x03(\v2+.tessel.cluster.Waits.UntilUnixSecondsEntryR\x10untilUnixSeconds\x1aC\n" +
 	"\x15UntilUnixSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"o\n" +
-	"\bKeptTime\x12&\n" +
-	"\x0freached_unix_ms\x18\x01 \x01(\x03R\rreachedUnixMs\x12\x18\n" +
-	"\amachine\x18\x02 \x01(\tR\amachine\x12\x1b\n" +
-	"\tuptime_ns\x18\x03 \x01(\x03R\buptimeNs:\x04\xf8\xf3(\x05\"c\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"c\n" +
 	"\x06Replay\x12/\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
@@ -1854,18 +1875,18 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*RequestQuestion)(nil),      // 1: tessel.cluster.RequestQuestion
 	(*Call)(nil),                 // 2: tessel.cluster.Call
 	(*Down)(nil),                 // 3: tessel.cluster.Down
-	(*TractorLink)(nil),          // 4: tessel.cluster.TractorLink
-	(*TractorLinks)(nil),         // 5: tessel.cluster.TractorLinks
-	(*Spooled)(nil),              // 6: tessel.cluster.Spooled
-	(*SpoolRecord)(nil),          // 7: tessel.cluster.SpoolRecord
-	(*SpooledStep)(nil),          // 8: tessel.cluster.SpooledStep
-	(*Stock)(nil),                // 9: tessel.cluster.Stock
-	(*Loss)(nil),                 // 10: tessel.cluster.Loss
-	(*Progress)(nil),             // 11: tessel.cluster.Progress
-	(*Checkpoint)(nil),           // 12: tessel.cluster.Checkpoint
-	(*Deaths)(nil),               // 13: tessel.cluster.Deaths
-	(*Waits)(nil),                // 14: tessel.cluster.Waits
-	(*KeptTime)(nil),             // 15: tessel.cluster.KeptTime
+	(*TimeWord)(nil),             // 4: tessel.cluster.TimeWord
+	(*TractorLink)(nil),          // 5: tessel.cluster.TractorLink
+	(*TractorLinks)(nil),         // 6: tessel.cluster.TractorLinks
+	(*Spooled)(nil),              // 7: tessel.cluster.Spooled
+	(*SpoolRecord)(nil),          // 8: tessel.cluster.SpoolRecord
+	(*SpooledStep)(nil),          // 9: tessel.cluster.SpooledStep
+	(*Stock)(nil),                // 10: tessel.cluster.Stock
+	(*Loss)(nil),                 // 11: tessel.cluster.Loss
+	(*Progress)(nil),             // 12: tessel.cluster.Progress
+	(*Checkpoint)(nil),           // 13: tessel.cluster.Checkpoint
+	(*Deaths)(nil),               // 14: tessel.cluster.Deaths
+	(*Waits)(nil),                // 15: tessel.cluster.Waits
 	(*Replay)(nil),               // 16: tessel.cluster.Replay
 	(*MarkFile)(nil),             // 17: tessel.cluster.MarkFile
 	nil,                          // 18: tessel.cluster.Deaths.ByInputEntry
@@ -1888,7 +1909,7 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*tesselv1.RequestID)(nil),   // 35: tessel.v1.RequestID
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
-	4,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
+	5,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
 	1,  // 1: tessel.cluster.Up.answered:type_name -> tessel.cluster.RequestQuestion
 	20, // 2: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
 	21, // 3: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
@@ -1897,36 +1918,37 @@ var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	24, // 6: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
 	25, // 7: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
 	26, // 8: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
-	1,  // 9: tessel.cluster.Down.question:type_name -> tessel.cluster.RequestQuestion
-	27, // 10: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
-	28, // 11: tessel.cluster.TractorLink.failing:type_name -> tessel.v1.Breaker
-	4,  // 12: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
-	4,  // 13: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
-	7,  // 14: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
-	8,  // 15: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
-	29, // 16: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
-	30, // 17: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
-	9,  // 18: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
-	31, // 19: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
-	10, // 20: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
-	11, // 21: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
-	32, // 22: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
-	32, // 23: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
-	33, // 24: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	34, // 25: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
-	11, // 26: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	31, // 27: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
-	9,  // 28: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	17, // 29: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
-	35, // 30: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
-	18, // 31: tessel.cluster.Deaths.by_input:type_name -> tessel.cluster.Deaths.ByInputEntry
-	19, // 32: tessel.cluster.Waits.until_unix_seconds:type_name -> tessel.cluster.Waits.UntilUnixSecondsEntry
-	29, // 33: tessel.cluster.Replay.snapshot:type_name -> tessel.v1.Snapshot
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	4,  // 9: tessel.cluster.Down.time:type_name -> tessel.cluster.TimeWord
+	1,  // 10: tessel.cluster.Down.question:type_name -> tessel.cluster.RequestQuestion
+	27, // 11: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
+	28, // 12: tessel.cluster.TractorLink.failing:type_name -> tessel.v1.Breaker
+	5,  // 13: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
+	5,  // 14: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
+	8,  // 15: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
+	9,  // 16: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
+	29, // 17: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
+	30, // 18: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
+	10, // 19: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
+	31, // 20: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
+	11, // 21: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
+	12, // 22: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
+	32, // 23: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
+	32, // 24: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
+	33, // 25: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	34, // 26: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	12, // 27: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
+	31, // 28: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	10, // 29: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
+	17, // 30: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
+	35, // 31: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
+	18, // 32: tessel.cluster.Deaths.by_input:type_name -> tessel.cluster.Deaths.ByInputEntry
+	19, // 33: tessel.cluster.Waits.until_unix_seconds:type_name -> tessel.cluster.Waits.UntilUnixSecondsEntry
+	29, // 34: tessel.cluster.Replay.snapshot:type_name -> tessel.v1.Snapshot
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }
@@ -1941,7 +1963,7 @@ func file_tessel_cluster_tractor_proto_init() {
 		(*Call_Query)(nil),
 		(*Call_Send)(nil),
 	}
-	file_tessel_cluster_tractor_proto_msgTypes[7].OneofWrappers = []any{
+	file_tessel_cluster_tractor_proto_msgTypes[8].OneofWrappers = []any{
 		(*SpoolRecord_Step)(nil),
 		(*SpoolRecord_Snapshot)(nil),
 		(*SpoolRecord_Report)(nil),

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
 	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // maxUnsent ends a link whose tractor has stopped reading.
@@ -42,6 +43,8 @@ type link struct {
 	heardAt, usedAt time.Duration
 	calls           int
 	refused         refusedUpload
+	// askedMS is that of a heartbeat which has yet to be told the time, or 0.
+	askedMS uint64
 	// spoke says that something was sent since the last beat, or a call began.
 	spoke bool
 	// questions holds those that the tractor has yet to answer, by their numbers.
@@ -77,7 +80,7 @@ func (l *link) receive() error {
 
 func (l *link) heartbeat(up *pb.Up) error {
 	l.mu.Lock()
-	l.heardAt = l.Clock.Uptime()
+	l.heardAt, l.askedMS = l.Clock.Uptime(), up.AskedMs
 	earlier := l.tractor
 	l.mu.Unlock()
 	down := new(pb.Down)
@@ -209,6 +212,10 @@ func (l *link) piece(joiner *uplink.Joiner, up *pb.Up) error {
 func (l *link) send(down *pb.Down) {
 	l.mu.Lock()
 	l.spoke, down.UptimeMs = true, limits.Reading(l.heardAt)
+	if l.askedMS != 0 {
+		down.Time, l.askedMS = &pb.TimeWord{AskedMs: l.askedMS}, 0
+		down.Time.ReachedUnixMs, down.Time.UnreachedUnixMs = env.BoundsOf(l.Clock).UnixMilli()
+	}
 	l.mu.Unlock()
 	if l.ctx.Err() != nil {
 		return

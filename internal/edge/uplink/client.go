@@ -57,6 +57,9 @@ type Config struct {
 	Woken, Credited func()
 	// Has says whether the tractor may have a request of which its shard does not know. It must not block.
 	Has func(*tesselv1.GetOutcomeRequest) bool
+	// With Uptime, each heartbeat asks for the site's time, and HeardTime gets the answer. It must not block.
+	Uptime    func() time.Duration
+	HeardTime func(*pb.TimeWord)
 }
 
 // Client keeps links to two servers, and uses one of them at a time.

@@ -60,6 +60,9 @@ func (l *link) stamp(up *pb.Up) {
 	if s := l.client.session; l.inUse() {
 		up.Link, up.WantsCredit = l.client.cfg.Standing(), s.wantsCredit
 		up.Link.Attachment, up.Link.Version = s.attachment, version.Current
+		if uptime := l.client.cfg.Uptime; uptime != nil {
+			up.AskedMs = uint64(uptime().Milliseconds())
+		}
 		if !l.introduced {
 			up.Link.Code, l.introduced = l.client.cfg.Code, true
 		}
@@ -146,6 +149,9 @@ func (l *link) dial() (*Wire, error) {
 
 func (l *link) receive(down *pb.Down) {
 	c := l.client
+	if down.Time != nil {
+		c.cfg.HeardTime(down.Time)
+	}
 	c.mu.Lock()
 	if !l.lively && l.everLively {
 		c.patience = min(maxPatience, c.patience+1)

@@ -17,6 +17,11 @@ func BoundsOf(c Clock) Bounds {
 	return Bounds{now, now}
 }
 
+// UnixMilli rounds outwards. reached is 0 if there is no lower bound.
+func (b Bounds) UnixMilli() (reached, unreached int64) {
+	return max(b.Earliest.UnixMilli(), 0), b.Latest.UnixMilli() + 1
+}
+
 // Clamp returns the nearest time within the bounds.
 func (b Bounds) Clamp(t time.Time) time.Time {
 	if t.Before(b.Earliest) {

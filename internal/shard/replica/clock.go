@@ -76,8 +76,7 @@ func (r *Replica) withExpiries(t *tenure, answer *pb.Answer) *pb.Answer {
 // withBounds tells a tractor the site's time.
 func (r *Replica) withBounds(q *pb.Query, answer *pb.Answer) *pb.Answer {
 	if standing := answer.GetStanding(); standing != nil && q.GetStanding().GetVersion() >= commitment.KnowsTerms {
-		now := env.BoundsOf(r.Clock)
-		standing.ReachedUnixMs, standing.UnreachedUnixMs = max(now.Earliest.UnixMilli(), 0), now.Latest.UnixMilli()+1
+		standing.ReachedUnixMs, standing.UnreachedUnixMs = env.BoundsOf(r.Clock).UnixMilli()
 	}
 	return answer
 }
