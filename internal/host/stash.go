@@ -84,6 +84,12 @@ func (h *Host) writeStashes(files *warmfile.Folder) {
 // recall makes standbys of what earlier processes wrote, the newest first. Each shard gets its part of the time.
 func (f *follower) recall(ctx context.Context, files *warmfile.Folder) {
 	h, left := f.host, 0
+	trust, err := files.Distrust()
+	if err != nil {
+		h.log.Warn("the stored standbys are passed over", "error", err)
+		return
+	}
+	defer trust()
 	byShard := make([][]warmfile.Record, len(h.tables))
 	for shard := range byShard {
 		byShard[shard] = files.Read(shard)

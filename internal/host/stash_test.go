@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"io"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,5 +77,38 @@ func TestAStoredStandbyFromAnotherHistoryIsNotUsed(t *testing.T) {
 		s.fence(a, false)
 		b.requireEvents(t, box, 4)
 		require.Zero(t, b.Stats().WarmLoads)
+	})
+}
+
+func TestAStoredStandbyWhoseDecoderKillsCostsOneStart(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		disk := vfs.NewCrashableMem()
+		s.stash(disk)
+		deaths := 0
+		for range 3 {
+			left := make(chan *vfs.MemFS, 1)
+			b := s.standBy("b", scripted{restores: func(int) bool {
+				left <- disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+				return true
+			}}, new(replicas), stashingOn(disk, "code"))
+			pass(time.Second)
+			if b.Close(); len(left) > 0 {
+				disk, deaths = <-left, deaths+1
+			}
+		}
+		require.Equal(t, 1, deaths)
+	})
+}
+
+func TestStoredStandbysOutlastManyStarts(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		disk := vfs.NewMem()
+		s.stash(disk)
+		for range 3 {
+			b := s.standBy("b", scripted{}, new(replicas), stashingOn(disk, "code"))
+			pass(time.Second)
+			require.EqualValues(t, 1, b.Stats().Standbys)
+			b.Close()
+		}
 	})
 }

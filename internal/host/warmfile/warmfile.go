@@ -19,6 +19,7 @@ import (
 )
 
 const (
+	markFile    = "restoring"
 	headerBytes = 4 + 8
 	// A file is rewritten without its old records once it has grown by growth times, and by leastGrowth.
 	growth, leastGrowth = 3, 64 << 10
@@ -69,6 +70,26 @@ func (f *Folder) sum(records []byte) uint64 {
 	digest := xxhash.NewWithSeed(f.code)
 	_, _ = digest.Write(records)
 	return digest.Sum64()
+}
+
+// Distrust lasts until trust is called. If the process ends first, the next call removes every record, since one may have ended it.
+func (f *Folder) Distrust() (trust func(), err error) {
+	mark := f.fs.PathJoin(f.dir, markFile)
+	if _, err := f.fs.Stat(mark); err == nil {
+		for shard := range f.files {
+			if err := f.fs.RemoveAll(f.path(shard)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if err := f.fs.MkdirAll(f.dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := f.fs.OpenReadWrite(mark, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return func() { _ = f.fs.Remove(mark) }, file.Close()
 }
 
 // Read returns each subject's newest record, the newest first.
