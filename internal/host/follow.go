@@ -42,6 +42,8 @@ type follower struct {
 	host     *Host
 	replicas Replicas
 	due      syncx.Bell
+	// followsDeath says that the last process left the mark.
+	followsDeath bool
 
 	mu sync.Mutex
 	// waiting has the commands that were accepted, by shard.
@@ -95,7 +97,7 @@ func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result) {
 
 func (h *Host) startFollowing(replicas Replicas, files *warmfile.Folder) {
 	h.follower = &follower{host: h, replicas: replicas, due: syncx.NewBell(), credit: followBurst, following: followTimeBurst, creditedAt: time.Now()}
-	h.follower.waiting = make([][][]byte, len(h.tables))
+	h.follower.waiting, h.follower.followsDeath = make([][][]byte, len(h.tables)), replicas.FollowingMark() > 0
 	h.goroutines.Go(func() { h.follower.run(h.ctx, files) })
 }
 
@@ -225,12 +227,12 @@ func (f *follower) followStep(t *table, id hashmap.Print, step *pb.Step) {
 	case f.now < allowed.pausedUntil:
 		f.lap()
 	case s.view == nil && f.entry.Position == 1, s.view != nil && s.view.EndsAt(step.PreviousHash):
-		s.follow(t, &f.entry, step)
+		f.named(s, func() { s.follow(t, &f.entry, step) })
 		f.charge(s.kind, f.lap())
 	case s.view != nil && s.view.Position() >= f.entry.Position, allowed.warming <= 0:
 	default:
 		// The busier a subject is, the sooner one of its steps finds time to spare.
-		f.warm(t, s)
+		f.named(s, func() { f.warm(t, s) })
 		allowed.warming -= min(f.lap(), time.Second)
 	}
 }
@@ -238,7 +240,7 @@ func (f *follower) followStep(t *table, id hashmap.Print, step *pb.Step) {
 // beginStandby returns a new one, claimed, or nil. It has a view if this host had the subject just before the step, which needs no more room.
 func (t *table) beginStandby(k *hostedKind, step *pb.Step) *standby {
 	view, tail := t.surrender(step.Subject, step.PreviousHash)
-	if view == nil && !t.host.hasRoomFor(k) {
+	if view == nil && !t.host.hasRoomFor(k) || t.host.blamed(step.Subject) {
 		return nil
 	}
 	s := t.standbys.add(k, step.Subject)

@@ -55,6 +55,8 @@ type Config struct {
 	// MarkSuspect leaves a sign on this host that stands in for a first trial's note, until unmark is called. It returns nil if the note
 	// must be saved, as when a host has died with the same sign. It must be quick, and is nil on a host without a disk.
 	MarkSuspect func(digest uint32) (unmark func())
+	// DiedIn reports whether some server came back with such a sign. It may be nil.
+	DiedIn func(digest uint32) bool
 	// Replicas is nil on a host that has none, and so keeps no standbys.
 	Replicas Replicas
 	// WarmFiles lets those standbys outlast the process. It may be nil.
@@ -151,6 +153,7 @@ type Host struct {
 	build       string
 	markTrial   func(boot, trial uint64) (unmark func() error, _ error)
 	markSuspect func(digest uint32) (unmark func())
+	diedIn      func(digest uint32) bool
 
 	// follower is nil without Replicas.
 	follower     *follower
@@ -185,7 +188,7 @@ func New(config Config) *Host {
 	h.failures.lines = rate.NewLimiter(failureLinesPerSecond, failureLinesBurst)
 	h.trialRoom, h.startedAt, h.build, h.markTrial = semaphore.NewWeighted(mostTrials), h.clock.Uptime(), config.Build, config.MarkTrial
 	h.mayStart, h.onBoard = config.MayStart, config.OnBoard
-	h.markSuspect = config.MarkSuspect
+	h.markSuspect, h.diedIn = config.MarkSuspect, config.DiedIn
 	h.inquire = config.Inquire
 	if config.Cores != nil {
 		h.cores.read, h.cores.places = config.Cores, map[coreLane][]*corePlace{}

@@ -17,7 +17,9 @@ func (l *load) fetch() error {
 	l.progress.due = time.Now().Add(progressEvery)
 	warm := a.table.standbys.claimSoon(a.id)
 	defer a.table.standbys.release(warm)
-	if warm != nil && warm.tail.changed && a.table.host.young() && !l.defersEncoder(warm.view) {
+	if warm != nil && a.table.host.blamed(a.id) {
+		warm.view = nil
+	} else if warm != nil && warm.tail.changed && a.table.host.young() && !l.defersEncoder(warm.view) {
 		a.table.tryEncoder(warm)
 	}
 	if warm != nil && warm.view != nil {

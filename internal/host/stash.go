@@ -126,7 +126,7 @@ func (t *table) recall(records []warmfile.Record) {
 		k := h.kindOf(id)
 		numbers, image := decodeStashed(record.State)
 		age := max(now.Sub(time.Unix(numbers.unixTime, 0)), 0)
-		if k != nil && image.GetSnapshot() != nil && age < h.memory.Idle && h.hasRoomFor(k) {
+		if k != nil && image.GetSnapshot() != nil && age < h.memory.Idle && h.hasRoomFor(k) && !h.blamed(id) {
 			t.restoreStandby(k, id, numbers, image, uptime-age)
 		}
 	}

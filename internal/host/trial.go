@@ -299,7 +299,7 @@ func (h *Host) localTrial(note *pb.Trial) *trial {
 	if h.markSuspect == nil {
 		return nil
 	}
-	unmark := h.markSuspect(uint32(chain.Digest(note.Subject, "", []byte{byte(note.Input)})) | 1)
+	unmark := h.markSuspect(suspectDigest(note.Subject, note.Input))
 	if unmark == nil {
 		return nil
 	}
@@ -401,7 +401,7 @@ func (l *load) awaitTrial() error {
 	case l.trial != nil || h.provisional != nil:
 	case unendedTrial(l.image.Trials, pb.TrialInput_JOURNAL_INPUT) != nil:
 		return errAwaitsTrial
-	case l.repeats && (h.young() || l.image.AnotherFell) && l.view.Begins() && l.image.Position > 0:
+	case (l.repeats && (h.young() || l.image.AnotherFell) || h.blamed(l.a.id)) && l.view.Begins() && l.image.Position > 0:
 		if l.trial = h.localTrial(l.trialNote()); l.trial != nil {
 			return nil
 		}

@@ -181,7 +181,12 @@ func (c *changedStandbys) borrow(i int) *decide.View {
 	}
 	if s.unweighed = s.tail.changed && c.sitsOut(s.subject, &s.tail); s.unweighed {
 		standbys.weighLater(s)
+	} else if c.host.blamed(s.subject) {
+		s.view = nil
 	} else if s.tail.changed {
+		if c.host.follower.wary() {
+			s.view.SuspectEncoder(true)
+		}
 		return s.view
 	}
 	standbys.release(s)
