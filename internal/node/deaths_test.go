@@ -26,41 +26,63 @@ func TestOnlyAHostWhoseProcessEndedCountsAgainstItsSubject(t *testing.T) {
 		"power cut": func(s *nodetest.Site, host string) { s.Kill(host) },
 		"killed":    func(s *nodetest.Site, host string) { s.Net.Kill(host) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name+" in a first trial", func(t *testing.T) {
 			t.Parallel()
-			var runs, suspicions atomic.Int32
-			k := tessel.Define[int]("k")
+			require.False(t, failureCounts(t, 0, fail))
+		})
+		// The second host has begun before the first is back with its mark.
+		t.Run(name+" once a mark has blamed the subject", func(t *testing.T) {
+			t.Parallel()
+			require.Equal(t, name == "killed", failureCounts(t, 2, fail))
+		})
+	}
+}
+
+// failureCounts kills and restarts some servers in a handler, fails the next one there, and reports whether that is held against the subject.
+func failureCounts(t *testing.T, kills int32, fail func(*nodetest.Site, string)) bool {
+	var runs, suspicions atomic.Int32
+	synctest.Test(t, func(t *testing.T) {
+		s, hosts := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), make(chan string, kills+1)
+		var tell *tessel.CommandType[int, tessel.None]
+		s.Adjust = func(cfg *node.Config) {
+			k, host := tessel.Define[int]("k"), cfg.Name
 			slow := tessel.Command(k, "slow", func(*tessel.Decision, int, int) error {
-				if runs.Add(1) == 1 {
+				if runs.Add(1) <= kills+1 {
+					hosts <- host
 					time.Sleep(5 * time.Second)
 				}
 				return nil
 			})
-			tell := tessel.Command(k, "tell", func(d *tessel.Decision, _ int, _ int) error { slow.Tell(d, "s/k/b", 0); return nil })
-			synctest.Test(t, func(t *testing.T) {
-				s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
-				s.Adjust = func(cfg *node.Config) {
-					cfg.Shards, cfg.Kinds = 1, []kind.Hosted{k.Hosted()}
-					cfg.Log = slog.New(logTrap{slog.DiscardHandler, "", func(message, _ string) {
-						if strings.Contains(message, "may have died") {
-							suspicions.Add(1)
-						}
-					}})
+			tell = tessel.Command(k, "tell", func(d *tessel.Decision, _ int, _ int) error { slow.Tell(d, "s/k/b", 0); return nil })
+			cfg.Shards, cfg.Kinds = 1, []kind.Hosted{k.Hosted()}
+			cfg.Log = slog.New(logTrap{slog.DiscardHandler, "", func(message, _ string) {
+				if strings.Contains(message, "may have died") {
+					suspicions.Add(1)
 				}
-				c := s.Found().Client()
-				host := s.AwaitHealth().Shards[0].Leader
-				s.Running[host].SaveFirstTrials()
-				_, _, err := tell.Send(t.Context(), c, "s/k/a", 0)
-				require.NoError(t, err)
-				time.Sleep(time.Second)
-				require.EqualValues(t, 1, runs.Load())
-				fail(s, host)
-				time.Sleep(5 * time.Second)
-				require.EqualValues(t, 2, runs.Load())
-				require.Equal(t, name == "killed", suspicions.Load() > 0)
-			})
-		})
-	}
+			}})
+		}
+		c := s.Found().Client()
+		s.AwaitHealth()
+		_, _, err := tell.Send(t.Context(), c, "s/k/a", 0)
+		require.NoError(t, err)
+		host := <-hosts
+		for range kills {
+			time.Sleep(3 * time.Second)
+			victim := host
+			s.Net.Kill(victim)
+			left := fault.CrashClone(s.Disks[victim], vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+			host = <-hosts
+			s.Kill(victim)
+			s.Disks[victim] = left
+			s.Start(victim)
+		}
+		time.Sleep(time.Second)
+		require.Equal(t, []int32{kills + 1, 0}, []int32{runs.Load(), suspicions.Load()})
+		fail(s, host)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, kills+2, runs.Load())
+	})
+	return suspicions.Load() > 0
 }
 
 func TestKillsThatFallOutsideTheHandlersSetNoSubjectAside(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,14 +23,17 @@ import (
 
 // slowCrane takes seconds over each call, and keeps its own count.
 type slowCrane struct {
-	mu    sync.Mutex
-	calls map[string]int
+	mu       sync.Mutex
+	calls    map[string]int
+	underWay atomic.Int32
 }
 
 func (c *slowCrane) Do(_ context.Context, commitment *tesselv1.Commitment) kind.Result {
 	c.mu.Lock()
 	c.calls[commitment.Id]++
 	c.mu.Unlock()
+	c.underWay.Add(1)
+	defer c.underWay.Add(-1)
 	time.Sleep(5 * time.Second)
 	return kind.Result{Ending: kind.Done}
 }
@@ -38,14 +42,20 @@ func (*slowCrane) Check(context.Context, *tesselv1.Commitment) kind.Result { ret
 
 func TestADrainDuringASlowCallRunsItOnce(t *testing.T) {
 	t.Parallel()
+	// Six calls wait as the drain begins. They may all fall to one heir, which makes four at once.
+	t.Run("by default", func(t *testing.T) { drainDuringSlowCalls(t, builtin.Target{}, 2) })
+	t.Run("with room on any heir", func(t *testing.T) { drainDuringSlowCalls(t, builtin.Target{MinCalls: 5}, 0) })
+}
+
+// drainDuringSlowCalls allows so many calls to begin only after a second round.
+func drainDuringSlowCalls(t *testing.T, target builtin.Target, late int) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		crane := &slowCrane{calls: map[string]int{}}
 		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
 		s.Adjust = func(cfg *node.Config) {
-			hosted := builtin.Log(map[string]builtin.Target{"crane": {}}).Hosted()
+			hosted := builtin.Log(map[string]builtin.Target{"crane": target}).Hosted()
 			hosted.Performers = map[string]kind.Performer{"crane": crane}
-			// Some calls wait as the drain begins, but so few that any one heir has room for them all.
-			hosted.Limits["crane"] = kind.Limits{MinCalls: 5}
 			cfg.Kinds = []kind.Hosted{hosted}
 		}
 		c, once := s.Found().Client(), map[string]int{}
@@ -67,12 +77,20 @@ func TestADrainDuringASlowCallRunsItOnce(t *testing.T) {
 		require.Greater(t, time.Since(began), 4*time.Second)
 		s.Kill("s1")
 		time.Sleep(6 * time.Second)
-		for _, now := range describeAll(t, c, subjects) {
-			require.Empty(t, now.Owes, now.Subject)
+		requireOnce := func(underWay int) {
+			var owed []*tesselv1.Commitment
+			for _, now := range describeAll(t, c, subjects) {
+				owed = append(owed, now.Owes...)
+			}
+			require.LessOrEqual(t, len(owed), underWay, owed)
+			crane.mu.Lock()
+			defer crane.mu.Unlock()
+			require.Equal(t, once, crane.calls)
+			require.Len(t, owed, int(crane.underWay.Load()), "every call that has ended is settled")
 		}
-		crane.mu.Lock()
-		defer crane.mu.Unlock()
-		require.Equal(t, once, crane.calls)
+		requireOnce(late)
+		time.Sleep(5 * time.Second)
+		requireOnce(0)
 	})
 }
 
