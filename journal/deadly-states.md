@@ -29,7 +29,7 @@ The first guess was that weighing in batches had caused the encoder's cost, sinc
 
 ## Result
 
-The decoder cost three processes in two runs of two, one for each server, and the subject went on. The encoder cost 8, 9 and 9: one for each server, since all weigh the state in the same second;
-one or two to name it; and the four trials. A load that no mark has blamed still encodes nothing.
+The decoder cost three processes in three runs of three, one for each server, and the subject went on. The encoder cost 8, 9, 9, 10 and 10: one for each server, since all weigh the state in the same second;
+one to three to name it; and the four trials. A load that no mark has blamed still encodes nothing.
 
 If such a decoder's state is stored again, the next restart again costs each server one start. A decoder that hangs at a start leaves that process without standbys.

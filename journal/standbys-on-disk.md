@@ -31,6 +31,7 @@ Three more runs shared their cores with far too much other work. They collapsed 
 | From other code | The same checksum, which is seeded by the executable's hash and its kinds' forms |
 | Old | The shard, which gives the entries that it lacks |
 | From another history, or ahead by steps that were never saved | The shard, which does not find its hash |
+| Deadly to its decoder | [The next start](deadly-states.md), which deletes the files |
 
 ## What it costs
 
