@@ -69,6 +69,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [The commitment protocol](commitment-protocol.md): releases, outcomes and doubt.
 - [The commitment package](a-commitment-has-one-home.md): one home for the rules, and one table.
 - [Writing rows back](writing-rows-back.md): a trail of changes, and how readers find what is only in memory.
+- [New subjects](new-subjects.md): what the first step costs, and a look at messages and timers.
 - [Claims in batches](claims-in-batches.md): what a chosen key costs, and what is left.
 - [Open commitments, written back](commitments-written-back.md): no rows until they are needed, and loads from memory.
 - [Retiring commitments](commitments-retire.md): a fulfilled one is read from the journal.
