@@ -86,7 +86,7 @@ func (s *site) apply(commands ...*pb.Command) []*pb.Result {
 	applied, err := s.shard.Apply([]*pb.Batch{batch}, store.Mark{Index: s.index, Term: 1})
 	assert.NoError(s.t, err)
 	for _, n := range s.following {
-		n.Follow(0, batch.Commands, applied.Results[0])
+		n.Follow(0, batch.Commands, applied.Results[0], applied.Hashes[0])
 	}
 	s.wake(applied.Stirred)
 	if applied.RunEnded {

@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/host/warmfile"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -24,6 +25,8 @@ const (
 	followRate, followBurst = 100_000, 300_000
 	// maxFollowBytes bounds the commands that wait.
 	maxFollowBytes = 64 << 20
+	// commandsAhead is how long before its turn a command is asked of memory. It has left the processor's cache while it waited.
+	commandsAhead = 4
 	// fatalFollows is how many processes in a row must end while they follow, before one waits for followRest first.
 	fatalFollows, followRest = 2, time.Hour
 )
@@ -37,6 +40,12 @@ type Replicas interface {
 	FollowingMark() byte
 }
 
+// followed is a command that was accepted, and its hash if it is a step.
+type followed struct {
+	command []byte
+	hash    chain.Hash
+}
+
 // follower keeps a host's standbys up to date, on one goroutine.
 type follower struct {
 	host     *Host
@@ -47,7 +56,7 @@ type follower struct {
 
 	mu sync.Mutex
 	// waiting has the commands that were accepted, by shard.
-	waiting                    [][][]byte
+	waiting                    [][]followed
 	bytes                      int
 	credit                     float64
 	creditedAt, catchesUpUntil time.Time
@@ -57,6 +66,7 @@ type follower struct {
 
 	// The rest belongs to the goroutine.
 	steps   [fetchedAtOnce]pb.Step
+	hashes  [fetchedAtOnce]chain.Hash
 	command pb.Command
 	asStep  pb.Command_Step
 	entry   tesselv1.Entry
@@ -70,8 +80,8 @@ type follower struct {
 	steppedAt time.Duration
 }
 
-// Follow tells the host of commands that a replica has applied. It keeps them, and never blocks.
-func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result) {
+// Follow tells the host of commands that a replica has applied, with the hashes of the steps. It keeps the commands, and never blocks.
+func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result, hashes []chain.Hash) {
 	f := h.follower
 	if f == nil || len(commands) == 0 {
 		return
@@ -89,7 +99,7 @@ func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result) {
 	}
 	for i, command := range commands {
 		if results[i].Verdict == pb.Verdict_ACCEPTED {
-			f.waiting[shard], f.bytes = append(f.waiting[shard], command), f.bytes+len(command)
+			f.waiting[shard], f.bytes = append(f.waiting[shard], followed{command, hashes[i]}), f.bytes+len(command)
 		}
 	}
 	f.due.Ring()
@@ -97,7 +107,7 @@ func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result) {
 
 func (h *Host) startFollowing(replicas Replicas, files *warmfile.Folder) {
 	h.follower = &follower{host: h, replicas: replicas, due: syncx.NewBell(), credit: followBurst, following: followTimeBurst, creditedAt: time.Now()}
-	h.follower.waiting, h.follower.followsDeath = make([][][]byte, len(h.tables)), replicas.FollowingMark() > 0
+	h.follower.waiting, h.follower.followsDeath = make([][]followed, len(h.tables)), replicas.FollowingMark() > 0
 	h.goroutines.Go(func() { h.follower.run(h.ctx, files) })
 }
 
@@ -114,7 +124,7 @@ func (f *follower) run(ctx context.Context, files *warmfile.Folder) {
 		f.recall(ctx, files)
 		f.host.goroutines.Go(func() { f.host.writeStashes(files) })
 	}
-	taken := make([][][]byte, len(f.host.tables))
+	taken := make([][]followed, len(f.host.tables))
 	for await(ctx, f.due); syncx.Sleep(ctx, followEvery); await(ctx, f.due) {
 		f.mu.Lock()
 		taken, f.waiting, f.bytes = f.waiting, taken, 0
@@ -165,7 +175,7 @@ func (f *follower) markUntil(returned <-chan struct{}) {
 	})
 }
 
-func (f *follower) pass(ctx context.Context, byShard [][][]byte) {
+func (f *follower) pass(ctx context.Context, byShard [][]followed) {
 	f.allow()
 	f.began, f.charged = time.Now(), 0
 	for shard, commands := range byShard {
@@ -184,13 +194,17 @@ func (f *follower) lap() time.Duration {
 }
 
 // followSome follows as many steps as are fetched together, or those up to a snapshot, and returns the commands that are left.
-func (f *follower) followSome(t *table, commands [][]byte) [][]byte {
+func (f *follower) followSome(t *table, commands []followed) []followed {
 	ids := make([]hashmap.Print, 0, fetchedAtOnce)
 	var save *pb.SaveSnapshot
 	for ; len(commands) > 0 && len(ids) < fetchedAtOnce && save == nil; commands = commands[1:] {
+		if len(commands) > commandsAhead {
+			prefetch.Bytes(commands[commandsAhead].command)
+		}
 		step := &f.steps[len(ids)]
+		f.hashes[len(ids)] = commands[0].hash
 		f.asStep.Step, f.command.Command, *step = step, &f.asStep, pb.Step{}
-		if f.command.UnmarshalVTUnsafe(commands[0]) != nil {
+		if f.command.UnmarshalVTUnsafe(commands[0].command) != nil {
 			continue
 		}
 		if save = f.command.GetSnapshot(); f.command.GetStep() == step {
@@ -199,7 +213,7 @@ func (f *follower) followSome(t *table, commands [][]byte) [][]byte {
 	}
 	t.standbys.expect(ids)
 	for i, id := range ids {
-		f.followStep(t, id, &f.steps[i])
+		f.followStep(t, id, &f.steps[i], f.hashes[i])
 	}
 	if save != nil {
 		t.followSnapshot(save)
@@ -207,7 +221,7 @@ func (f *follower) followSome(t *table, commands [][]byte) [][]byte {
 	return commands
 }
 
-func (f *follower) followStep(t *table, id hashmap.Print, step *pb.Step) {
+func (f *follower) followStep(t *table, id hashmap.Print, step *pb.Step, hash chain.Hash) {
 	if pb.DecodeRecorded(&f.entry, step.Entry) != nil || f.entry.Run == t.run.Load() {
 		return
 	}
@@ -227,7 +241,7 @@ func (f *follower) followStep(t *table, id hashmap.Print, step *pb.Step) {
 	case f.now < allowed.pausedUntil:
 		f.lap()
 	case s.view == nil && f.entry.Position == 1, s.view != nil && s.view.EndsAt(step.PreviousHash):
-		f.named(s, func() { s.follow(t, &f.entry, step) })
+		f.named(s, func() { s.follow(t, &f.entry, len(step.Entry), hash) })
 		f.charge(s.kind, f.lap())
 	case s.view != nil && s.view.Position() >= f.entry.Position, allowed.warming <= 0:
 	default:
@@ -257,16 +271,16 @@ func (s *standby) takeView() (view *decide.View) {
 }
 
 // follow applies the subject's next entry.
-func (s *standby) follow(t *table, entry *tesselv1.Entry, step *pb.Step) {
+func (s *standby) follow(t *table, entry *tesselv1.Entry, size int, hash chain.Hash) {
 	view := s.takeView()
 	first := view == nil
 	if first {
 		view = newStandbyView(s.kind, s.subject, new(pb.Image))
 	}
-	if view == nil || view.Follow(entry, chain.Next(chain.Hash(step.PreviousHash), step.Entry)) != nil {
+	if view == nil || view.Follow(entry, hash) != nil {
 		return
 	}
-	doubled := s.tail.add(entry, len(step.Entry))
+	doubled := s.tail.add(entry, size)
 	if first {
 		s.tail.guess(s.kind, view)
 	}

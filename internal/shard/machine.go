@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -27,6 +28,8 @@ const mostLaneBytes = 4 << 20
 type Applied struct {
 	// Results is indexed by batch and command. None is nil.
 	Results [][]*pb.Result
+	// Hashes is indexed alike. It has the hash of each step that was accepted.
+	Hashes [][]chain.Hash
 	// Appended lists the subjects whose journals grew, perhaps with repeats.
 	Appended []string
 	// Settled has the hashes of the ids of the commitments that were settled, perhaps with repeats.
@@ -48,6 +51,23 @@ type Applied struct {
 	Lacking bool
 	// Restoring says that a restore is not done. Its batch must be applied again, before any other.
 	Restoring bool
+}
+
+// roomFor returns an Applied that has a place for each command of some batches.
+func roomFor(batches []*pb.Batch) Applied {
+	commands := 0
+	for _, batch := range batches {
+		commands += len(batch.GetCommands())
+	}
+	a := Applied{Results: make([][]*pb.Result, len(batches)), Hashes: make([][]chain.Hash, len(batches))}
+	a.Appended = slices.Grow(a.Appended, commands)
+	results, hashes := make([]*pb.Result, commands), make([]chain.Hash, commands)
+	for i, batch := range batches {
+		n := len(batch.GetCommands())
+		a.Results[i], results = results[:n:n], results[n:]
+		a.Hashes[i], hashes = hashes[:n:n], hashes[n:]
+	}
+	return a
 }
 
 // applying is what all parts of a machine know of the batch that is being applied.
@@ -162,9 +182,9 @@ func (m *Machine) ApplyDeferring(tables Tables, batches []*pb.Batch, cacheBytes 
 	}()
 	err := guard(func() {
 		clock, reached, sum := m.clock, m.reachedUnixMS, m.trail.sum
-		m.applied.Results = make([][]*pb.Result, len(batches))
+		m.applied = roomFor(batches)
 		for i, batch := range batches {
-			m.applied.Results[i] = m.applyBatch(batch, cacheBytes)
+			m.applyBatch(batch, m.applied.Results[i], m.applied.Hashes[i], cacheBytes)
 		}
 		// Replicas differ in how many batches they apply at once, so these writes leave no trail.
 		m.trail.follow(0)
@@ -204,7 +224,7 @@ func (m *Machine) HeadBytes() int {
 	return m.heads.cached.rows.Len() * m.heads.cached.rows.BytesPerKey()
 }
 
-func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
+func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []chain.Hash, cacheBytes int) {
 	if !rowsAreWrittenBack.isIn(batch.GetFormat()) {
 		m.writeBack(Everything)
 	}
@@ -224,16 +244,14 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	}
 	if batch.GetRestore() != nil {
 		if m.applied.Restoring = !m.recovery.restore(batch.Restore, earlierRules); m.applied.Restoring {
-			return nil
+			return
 		}
 	}
 	m.recovery.recallRestoration(batch)
 	m.recovery.followAbandonment(batch)
-	results := make([]*pb.Result, len(batch.GetCommands()))
-	m.applied.Appended = slices.Grow(m.applied.Appended, len(results))
 	for done := 0; done < len(results); {
 		for _, next := range m.decodeAhead(batch.Commands[done:]) {
-			results[done] = cmp.Or(m.applyCommand(next), pb.Accepted)
+			results[done], hashes[done] = cmp.Or(m.applyCommand(next), pb.Accepted), next.prepared.hash
 			if m.history.lacks != nil {
 				results[done] = m.withLacks(results[done])
 			}
@@ -248,7 +266,6 @@ func (m *Machine) applyBatch(batch *pb.Batch, cacheBytes int) []*pb.Result {
 	}
 	m.heads.endCommand()
 	m.trim(cacheBytes)
-	return results
 }
 
 func (m *Machine) trim(cacheBytes int) {

@@ -121,7 +121,7 @@ func (m machine) apply(entries []multiraft.Entry, batches []*pb.Batch, through m
 	t := m.tenure.Load()
 	if m.Follow != nil && (t == nil || time.Since(t.began) < subjectsFollowIn) {
 		for i, batch := range batches {
-			m.Follow(m.shard, batch.Commands, applied.Results[i])
+			m.Follow(m.shard, batch.Commands, applied.Results[i], applied.Hashes[i])
 		}
 	}
 	if t != nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/edge/liveness"
 	"github.com/tessel-freight/tessel/internal/platform/env"
@@ -55,7 +56,7 @@ type Config struct {
 	Enrolment func(shard uint32, live []*pb.Run) (*pb.Command, func(*pb.Result))
 	RunEnded  func(shard uint32, run uint64)
 	// Follow takes the commands that a replica has applied, while others may hold its subjects. It must not block, and may be nil.
-	Follow func(shard uint32, commands [][]byte, results []*pb.Result)
+	Follow func(shard uint32, commands [][]byte, results []*pb.Result, hashes []chain.Hash)
 	// Grant offers a key's grant to this server's host; see host.Host.Grant. It may be nil.
 	Grant func(subject, commitment string, done func(recorded bool)) bool
 	// Digested takes the replica's digest of a slice, with the lap of the comparison.
