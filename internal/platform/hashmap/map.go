@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
+	"github.com/tessel-freight/tessel/internal/platform/scratch"
 )
 
 const (
@@ -95,11 +96,23 @@ func (m *Map[V]) Add(key Print) *V {
 	return &s.value
 }
 
-// Reserve makes room in an empty map for about that many keys.
-func (m *Map[V]) Reserve(keys int) {
+// Pool recycles the memory of maps. Its zero value is ready.
+type Pool[V any] struct{ slots scratch.Pool[slot[V]] }
+
+// Get returns an empty map with room for about that many keys.
+func (p *Pool[V]) Get(keys int) (m Map[V]) {
 	for i := range m.parts {
-		m.parts[i].resize(keys / parts * 2)
+		m.parts[i].slots = p.slots.Zeros(max(keys/parts*2, leastSlots))
 	}
+	return m
+}
+
+// Put takes a map's memory, and leaves it empty.
+func (p *Pool[V]) Put(m *Map[V]) {
+	for _, part := range m.parts {
+		p.slots.Put(part.slots)
+	}
+	*m = Map[V]{}
 }
 
 func (p *part[V]) resize(slots int) {

@@ -59,17 +59,19 @@ func (s *Shard) flush() error {
 // freeze sets aside what was applied since the last checkpoint, if anything was,
 // and returns the last state in which that was active.
 func (s *Shard) freeze() (last *state, size int64, _ error) {
-	successor := s.state.Load().active.Table.Successor()
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if err := s.writeBack(shard.Everything); err != nil {
 		return nil, 0, err
 	}
+	if !s.unsaved {
+		return nil, 0, nil
+	}
+	// Only now does the table show how many rows it needs room for.
+	successor := s.state.Load().active.Table.Successor()
 	s.switchTo(func(next *state) {
-		if s.unsaved {
-			last, size, s.unsaved = s.state.Load(), s.activeBytes.Swap(0), false
-			next.frozen, next.active, next.beforeActive = last.active, successor.View(), last.count()
-		}
+		last, size, s.unsaved = s.state.Load(), s.activeBytes.Swap(0), false
+		next.frozen, next.active, next.beforeActive = last.active, successor.View(), last.count()
 	})
 	return last, size, nil
 }

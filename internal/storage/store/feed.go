@@ -92,6 +92,8 @@ func (w *saver) order(before uint64, from int64) {
 		spots, before = spots[n:], before+uint64(n)
 		w.draft.set(orderKey(w.shard, before), row.encode())
 	}
+	spareSpots.Put(w.spots)
+	w.spots = nil
 }
 
 // lastOrder returns how many entries have reached the tape, and where it ends.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tessel-freight/tessel/internal/platform/scratch"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/store/indexdelta"
 	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
@@ -18,6 +19,13 @@ import (
 
 // usualAmendmentBytes sizes a slip, so that it seldom has to grow.
 const usualAmendmentBytes = 96
+
+// These hold what one checkpoint after another needs.
+var (
+	spareRows    scratch.Pool[memtable.Row]
+	spareSpots   scratch.Pool[tape.Spot]
+	spareRecords scratch.Pool[byte]
+)
 
 // saver writes one checkpoint.
 type saver struct {
@@ -43,12 +51,16 @@ type saver struct {
 
 // journals puts a table's entries on the tape. It returns an amendment for each subject that has new entries, a new row or both.
 func (w *saver) journals(view memtable.View) indexdelta.Records {
-	rows := slices.AppendSeq(make([]memtable.Row, 0, view.Table.Keys(shard.SubjectTable)), view.Table.Rows(shard.SubjectTable))
+	rows := slices.AppendSeq(spareRows.Get(view.Table.Keys(shard.SubjectTable)), view.Table.Rows(shard.SubjectTable))
+	defer func(all []memtable.Row) {
+		clear(all)
+		spareRows.Put(all)
+	}(rows)
 	for i := range rows {
 		rows[i].Key, _ = shard.SubjectOf(rows[i].Key)
 	}
-	w.spots = make([]tape.Spot, view.Count())
-	w.records = make(indexdelta.Records, 0, usualAmendmentBytes*max(view.Table.Subjects(), len(rows)))
+	w.spots = spareSpots.Get(view.Count())[:view.Count()]
+	w.records = spareRecords.Get(usualAmendmentBytes * max(view.Table.Subjects(), len(rows)))
 	for subject, journal := range view.Table.Journals() {
 		var row *memtable.Row
 		for ; len(rows) > 0 && bytes.Compare(rows[0].Key, subject) <= 0; rows = rows[1:] {
@@ -63,6 +75,7 @@ func (w *saver) journals(view memtable.View) indexdelta.Records {
 	for i := range rows {
 		w.amend(rows[i].Key, &rows[i], memtable.Journal{})
 	}
+	defer spareRecords.Put(w.records)
 	return slices.Clone(w.records)
 }
 

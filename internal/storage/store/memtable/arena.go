@@ -4,7 +4,9 @@ import (
 	"math"
 	"sync"
 
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
+	"github.com/tessel-freight/tessel/internal/platform/scratch"
 )
 
 const (
@@ -15,7 +17,11 @@ const (
 
 // Pool recycles the memory of tables, which spares the collector and the kernel
 // a steady stream of fresh pages. Its zero value is ready.
-type Pool struct{ blocks sync.Pool }
+type Pool struct {
+	blocks  sync.Pool
+	writes  scratch.Pool[write]
+	indexes hashmap.Pool[tip]
+}
 
 func (p *Pool) get(size int) []byte {
 	if size > blockBytes {

@@ -29,6 +29,7 @@ func (t *Table) Journals() iter.Seq2[[]byte, Journal] {
 	return func(yield func([]byte, Journal) bool) {
 		h := history{t.entries.writes, t.blocks}
 		ranks := h.bySubject(t.Subjects())
+		defer spareIndexes.Put(ranks)
 		var j Journal
 		for i, rank := range ranks {
 			prefetch.Value(&h.writes[ranks[min(i+2*ahead, len(ranks)-1)]])
@@ -47,7 +48,8 @@ func (t *Table) Journals() iter.Seq2[[]byte, Journal] {
 
 // bySubject returns the ranks of all entries, by subject and then by position. Only the subjects are sorted, and the entries are counted into place.
 func (h history) bySubject(subjects int) []uint32 {
-	firsts, places := make([]number, 0, subjects), make([]uint32, len(h.writes)+1)
+	firsts, places := make([]number, 0, subjects), spareIndexes.Zeros(len(h.writes)+1)
+	defer spareIndexes.Put(places)
 	for i := range h.writes {
 		w := &h.writes[i]
 		if places[w.first]++; w.previous == 0 {
@@ -58,7 +60,7 @@ func (h history) bySubject(subjects int) []uint32 {
 	for _, first := range h.byKey(firsts) {
 		places[first], next = next, next+places[first]
 	}
-	ranks := make([]uint32, len(h.writes))
+	ranks := spareIndexes.Get(len(h.writes))[:len(h.writes)]
 	for i := range h.writes {
 		place := &places[h.writes[i].first]
 		ranks[*place] = uint32(i)

@@ -54,11 +54,17 @@ func (s *series) add(key hashmap.Print, w write) bool {
 	return w.previous == 0
 }
 
-// successor returns an empty series with room for as much.
-func successor(writes, keys int) *series {
-	next := &series{writes: make([]write, 0, writes+writes/8)}
-	next.newest.Reserve(keys)
-	return next
+// getSeries returns an empty one with room for some writes and keys.
+func (p *Pool) getSeries(writes, keys int) *series {
+	return &series{writes: p.writes.Get(writes + writes/8), newest: p.indexes.Get(keys)}
+}
+
+func (p *Pool) putSeries(s *series) {
+	if s != nil {
+		p.writes.Put(s.writes)
+		p.indexes.Put(&s.newest)
+		s.writes = nil
+	}
 }
 
 // history reads the writes that a series had at one moment. They never change.

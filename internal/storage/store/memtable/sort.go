@@ -5,16 +5,25 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"github.com/tessel-freight/tessel/internal/platform/scratch"
 )
 
 // usualKeyBytes sizes a copy of many keys, so that it seldom has to grow.
 const usualKeyBytes = 48
 
-// byKey returns some writes, whose keys all differ, in the order of those keys.
+// These hold what it takes to put a table in order.
+var (
+	spareKeys    scratch.Pool[byte]
+	spareItems   scratch.Pool[uint64]
+	spareIndexes scratch.Pool[uint32]
+)
+
+// byKey sorts some writes, whose keys all differ, by those keys, and returns the list.
 func (h history) byKey(list []number) []number {
 	// Keys are far apart in the blocks, so they are sorted as a copy.
-	s := sorter{keys: make([]byte, 0, usualKeyBytes*len(list)), ends: make([]uint32, 1, len(list)+1)}
-	items := make([]uint64, len(list))
+	s := sorter{keys: spareKeys.Get(usualKeyBytes * len(list)), ends: append(spareIndexes.Get(len(list)+1), 0)}
+	items := spareItems.Get(len(list))[:len(list)]
 	for i, n := range list {
 		h.blocks.expect(h.write(list[min(i+ahead, len(list)-1)]), false)
 		s.keys = append(s.keys, h.blocks.key(h.write(n))...)
@@ -22,11 +31,16 @@ func (h history) byKey(list []number) []number {
 	}
 	s.indexBytes = (bits.Len(uint(len(list))) + 7) / 8
 	s.sort(items, 0)
-	sorted := make([]number, len(list))
 	for i, item := range items {
-		sorted[i] = list[s.index(item)]
+		items[i] = uint64(list[s.index(item)])
 	}
-	return sorted
+	for i, n := range items {
+		list[i] = number(n)
+	}
+	spareKeys.Put(s.keys)
+	spareIndexes.Put(s.ends)
+	spareItems.Put(items)
+	return list
 }
 
 // sorter orders keys that have long beginnings in common. An item holds a few bytes of a key above the key's index, so

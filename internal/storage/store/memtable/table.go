@@ -48,7 +48,7 @@ func New(pool *Pool) *Table {
 	return t
 }
 
-// Successor returns an empty table with room for as many keys. Anyone may ask.
+// Successor returns an empty table with room for as many keys. Any of its users may ask.
 func (t *Table) Successor() *Table {
 	like := func(place **series) *series {
 		var writes, keys int
@@ -60,7 +60,7 @@ func (t *Table) Successor() *Table {
 		if writes == 0 {
 			return nil
 		}
-		return successor(writes, keys)
+		return t.pool.getSeries(writes, keys)
 	}
 	next := New(t.pool)
 	for i := range t.rows {
@@ -81,6 +81,10 @@ func (t *Table) Release() {
 		for _, block := range t.blocks {
 			t.pool.put(block)
 		}
+		for _, s := range t.rows {
+			t.pool.putSeries(s)
+		}
+		t.pool.putSeries(t.entries)
 	}
 }
 

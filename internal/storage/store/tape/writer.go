@@ -5,12 +5,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-freight/tessel/internal/platform/scratch"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // pieceBytes is about how much is on its way to the disk at a time, and so how
 // much a flush of the Raft log may find ahead of it.
 const pieceBytes = 256 << 10
+
+var sparePieces scratch.Pool[byte]
 
 // Writer extends a tape. After a failure it writes nothing, and Close says why.
 type Writer struct {
@@ -24,7 +27,9 @@ type Writer struct {
 
 // Extend starts writing at a tape's end, over whatever a crash left after it.
 // The caller must close the writer.
-func (t *Tape) Extend(end int64) *Writer { return &Writer{tape: t, written: end} }
+func (t *Tape) Extend(end int64) *Writer {
+	return &Writer{tape: t, written: end, pending: sparePieces.Get(pieceBytes + 2*chunkBytes)}
+}
 
 // End is where the next chunk will go.
 func (w *Writer) End() int64 { return w.written + int64(len(w.pending)) }
@@ -32,9 +37,6 @@ func (w *Writer) End() int64 { return w.written + int64(len(w.pending)) }
 // Add writes a chunk of a subject's entries, and says where and how many it took.
 func (w *Writer) Add(subject []byte, links []shard.Link) (place Place, count int) {
 	place.At = w.End()
-	if w.pending == nil {
-		w.pending = make([]byte, 0, pieceBytes+2*chunkBytes)
-	}
 	w.pending, count = AppendChunk(w.pending, subject, links)
 	place.Size = int(w.End() - place.At)
 	w.writeIfFull()
@@ -109,6 +111,8 @@ func (w *Writer) closeFile() error {
 // Close makes all that was added durable.
 func (w *Writer) Close() error {
 	w.writePending()
+	sparePieces.Put(w.pending)
+	w.pending = nil
 	w.err = errors.Join(w.err, w.closeFile())
 	return w.err
 }
