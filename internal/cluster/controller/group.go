@@ -129,7 +129,7 @@ func (m machine) Led(leadership multiraft.Leadership) {
 	m.stirred.Ring()
 }
 
-func (m machine) NextProposal(term uint64) ([]byte, multiraft.Waiter) {
+func (m machine) NextProposal(term uint64, _ []byte) ([]byte, multiraft.Waiter) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.term != term {

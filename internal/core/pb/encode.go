@@ -10,3 +10,13 @@ func Encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
 	}
 	return data
 }
+
+// EncodeIn is Encode into the start of room, if the batch fits there.
+func EncodeIn(room []byte, batch *Batch) []byte {
+	size := batch.SizeVT()
+	if size > len(room) {
+		room = make([]byte, size)
+	}
+	_, _ = batch.MarshalToSizedBufferVT(room[:size]) // It cannot fail.
+	return room[:size:size]
+}

@@ -78,8 +78,9 @@ type Machine interface {
 	// NextProposal returns the next entry to append, or nil if there is none.
 	// After Group.Notify it is called, while this node leads and is ready to
 	// write, until it returns nil. Ready means that everything from earlier
-	// terms has been applied. The waiter may be nil.
-	NextProposal(term uint64) ([]byte, Waiter)
+	// terms has been applied. The waiter may be nil. The entry may be put at
+	// the start of room, which the machine must not keep.
+	NextProposal(term uint64, room []byte) ([]byte, Waiter)
 	// Apply takes committed, non-empty entries in order; there may be none, if
 	// only the mark moves. Different groups apply in parallel. An error is fatal.
 	Apply(entries []Entry, through Mark) error

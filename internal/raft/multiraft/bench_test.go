@@ -77,7 +77,7 @@ func (m *timingMachine) submit() {
 	m.group.Notify()
 }
 
-func (m *timingMachine) NextProposal(uint64) ([]byte, Waiter) {
+func (m *timingMachine) NextProposal(uint64, []byte) ([]byte, Waiter) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	n := min(len(m.gathered), 1000)

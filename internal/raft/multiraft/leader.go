@@ -89,9 +89,11 @@ func (g *Group) pull() bool {
 	}
 	last, size := g.log.lastIndex(), g.log.bytesAfter(g.applied.index)
 	var entries []*raftpb.Entry
+	// Raft copies what it is proposed, so this is free again afterwards.
+	room, proposed := g.engine.proposalRoom, 0
 	for last-g.log.commit < maxUncommittedEntries && size < maxUnappliedBytes {
 		g.notified.Store(false)
-		data, waiter := g.machine.NextProposal(g.leadership.Term)
+		data, waiter := g.machine.NextProposal(g.leadership.Term, room[min(proposed, len(room)):])
 		if data == nil {
 			break
 		}
@@ -103,7 +105,7 @@ func (g *Group) pull() bool {
 			}
 			continue
 		}
-		last, size = last+1, size+uint64(len(data))
+		last, size, proposed = last+1, size+uint64(len(data)), proposed+len(data)
 		entries = append(entries, &raftpb.Entry{Data: data})
 		if waiter != nil {
 			g.leading.waiters = append(g.leading.waiters, proposal{last, waiter})
@@ -112,10 +114,16 @@ func (g *Group) pull() bool {
 	if len(entries) == 0 {
 		return false
 	}
+	if len(room) < min(proposed, mostProposalRoom) {
+		g.engine.proposalRoom = make([]byte, min(2*proposed, mostProposalRoom))
+	}
 	// Raft drops a proposal only in cases that writable rules out.
 	must(g.raft().Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.self)), Entries: entries}))
 	return true
 }
+
+// mostProposalRoom holds what a busy group proposes at a time.
+const mostProposalRoom = 1 << 20
 
 func (g *Group) stopLeading(reason error) {
 	abandon(g.leading.waiters)

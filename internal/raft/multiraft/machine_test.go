@@ -87,7 +87,7 @@ func (m *listMachine) snapshot() state {
 
 func (m *listMachine) Applied() Mark { return m.snapshot().Mark }
 
-func (m *listMachine) NextProposal(uint64) ([]byte, Waiter) {
+func (m *listMachine) NextProposal(_ uint64, room []byte) ([]byte, Waiter) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(m.queue) == 0 {
@@ -95,6 +95,9 @@ func (m *listMachine) NextProposal(uint64) ([]byte, Waiter) {
 	}
 	r := m.queue[0]
 	m.queue, m.pulled = m.queue[1:], append(m.pulled, r)
+	if len(r.data) < len(room) {
+		return append(room[:0], r.data...), r
+	}
 	return []byte(r.data), r
 }
 

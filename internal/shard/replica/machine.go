@@ -38,7 +38,7 @@ func (m machine) Led(leadership multiraft.Leadership) {
 	}
 }
 
-func (m machine) NextProposal(term uint64) ([]byte, multiraft.Waiter) {
+func (m machine) NextProposal(term uint64, room []byte) ([]byte, multiraft.Waiter) {
 	if !m.knowsTime.Load() { // Until then it may not have its group either.
 		return nil, nil
 	}
@@ -58,7 +58,7 @@ func (m machine) NextProposal(term uint64) ([]byte, multiraft.Waiter) {
 	if m.comparison.due.Load() != nil {
 		return pb.Encode(&pb.Batch{Format: t.format.Load(), Compare: m.comparison.due.Swap(nil)}), nil
 	}
-	if data, p := m.nextBatch(t); p != nil {
+	if data, p := m.nextBatch(t, room); p != nil {
 		return data, p
 	}
 	return nil, nil

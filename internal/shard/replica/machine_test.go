@@ -11,6 +11,6 @@ func TestAReplicaThatIsElectedBeforeItHasItsGroupProposesNothing(t *testing.T) {
 	f.Outvoted = func(uint32) bool { return false }
 	f.take(1, 1, 1)
 	f.comparison.unvouched.Store(true)
-	data, _ := f.NextProposal(2)
+	data, _ := f.NextProposal(2, nil)
 	require.Nil(t, data)
 }

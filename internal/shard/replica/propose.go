@@ -129,7 +129,7 @@ func screen(commands [][]byte, done func([]*pb.Result), format uint32) submissio
 
 // nextBatch takes the front of the queue. It reads the clock afterwards, so a
 // batch is stamped no earlier than any lease in or before it was asked for.
-func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
+func (r *Replica) nextBatch(t *tenure, room []byte) ([]byte, *proposal) {
 	r.mu.Lock()
 	queued, taken, count, size := r.queue.submissions, 0, 0, 0
 	for ; taken < len(queued) && size < batchBytes; taken++ {
@@ -152,7 +152,7 @@ func (r *Replica) nextBatch(t *tenure) ([]byte, *proposal) {
 	}
 	reached, wall := r.Clock.Reached().UnixMilli(), r.Clock.Now().UnixMilli()
 	site := r.Map()
-	return pb.Encode(&pb.Batch{
+	return pb.EncodeIn(room, &pb.Batch{
 		Format:       t.format.Load(),
 		SiteEra:      site.GetEra(),
 		BackupUnixMs: site.GetBackupUnixMs(),
