@@ -14,6 +14,12 @@ func Bytes(b []byte) { lines(unsafe.Pointer(unsafe.SliceData(b)), uintptr(min(le
 // mostBytes is enough for the processor to go on by itself.
 const mostBytes = 1024
 
+// Span is Bytes for a reader that will leap through them, which the processor cannot foresee.
+func Span(b []byte) { lines(unsafe.Pointer(unsafe.SliceData(b)), uintptr(min(len(b), mostSpanBytes))) }
+
+// mostSpanBytes is a small part of one core's cache.
+const mostSpanBytes = 64 << 10
+
 // Text starts to fetch the start of a string.
 func Text(s string) { lines(unsafe.Pointer(unsafe.StringData(s)), uintptr(min(len(s), lineBytes))) }
 

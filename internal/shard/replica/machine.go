@@ -5,17 +5,16 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/store"
 )
-
-// usualCommandBytes sizes a list of commands, so that it seldom has to grow.
-const usualCommandBytes = 320
 
 // subjectsFollowIn is how long after an election the last leader may still hold the subjects. Later they are the leader's own, or a worker's.
 const subjectsFollowIn = 10 * time.Second
@@ -66,8 +65,13 @@ func (m machine) NextProposal(term uint64, room []byte) ([]byte, multiraft.Waite
 
 func (m machine) Apply(entries []multiraft.Entry, through multiraft.Mark) error {
 	batches := make([]*pb.Batch, len(entries))
+	for i := range batches {
+		batches[i] = spareBatches.Get().(*pb.Batch)
+	}
+	defer recycle(batches)
 	for i, entry := range entries {
-		batches[i] = &pb.Batch{Commands: make([][]byte, 0, min(len(entry.Data)/usualCommandBytes+1, 1<<10))}
+		// Each command's place follows from the one before, so the misses of the cache would not overlap.
+		prefetch.Span(entry.Data)
 		if err := batches[i].UnmarshalVTUnsafe(entry.Data); err != nil {
 			return fmt.Errorf("shard %d, entry %d: %w", m.shard, entry.Index, err)
 		}
@@ -87,6 +91,17 @@ func (m machine) Apply(entries []multiraft.Entry, through multiraft.Mark) error 
 		}
 	}
 	return m.apply(entries[done:], batches[done:], through)
+}
+
+var spareBatches = sync.Pool{New: func() any { return new(pb.Batch) }}
+
+// recycle frees batches and their lists of commands. It leaves alone whatever else they point to.
+func recycle(batches []*pb.Batch) {
+	for _, batch := range batches {
+		clear(batch.Commands)
+		*batch = pb.Batch{Commands: batch.Commands[:0]}
+		spareBatches.Put(batch)
+	}
 }
 
 func (m machine) apply(entries []multiraft.Entry, batches []*pb.Batch, through multiraft.Mark) error {
