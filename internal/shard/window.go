@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -15,6 +18,7 @@ const windowCommands = 8
 type window struct {
 	commands [windowCommands]decoded
 	entries  [windowCommands]entryDecoder
+	claims   [windowCommands]claimsRoom
 	list     [windowCommands]*decoded
 	pair     chain.Pair
 }
@@ -28,6 +32,22 @@ type decoded struct {
 
 	asStep pb.Command_Step
 	step   pb.Step
+}
+
+// claimsRoom is a command of claims whose lists are used again.
+type claimsRoom struct {
+	command pb.Command_Claims
+	claims  pb.Claims
+}
+
+func (r *claimsRoom) empty() *pb.Command_Claims {
+	c := &r.claims
+	// They would keep their batch alive.
+	clear(c.Keys)
+	clear(c.Subjects)
+	clear(c.Commitments)
+	*c, r.command.Claims = pb.Claims{Keys: c.Keys[:0], Subjects: c.Subjects[:0], Commitments: c.Commitments[:0]}, c
+	return &r.command
 }
 
 // preparedStep is a step with the print of its subject, its decoded entry, and its hash if it is hashable.
@@ -50,7 +70,7 @@ func (m *Machine) decodeAhead(commands [][]byte) []*decoded {
 	list := w.list[:min(len(commands), windowCommands)]
 	for i := range list {
 		list[i] = &w.commands[i]
-		m.decodeCommand(list[i], commands[i])
+		m.decodeCommand(list[i], commands[i], &w.claims[i])
 		if step := list[i].command.GetStep(); step != nil {
 			m.prepare(&list[i].prepared, step, &w.entries[i])
 		}
@@ -78,17 +98,25 @@ func (m *Machine) decodeAhead(commands [][]byte) []*decoded {
 	return list
 }
 
-// stepTag is the first byte of an encoded Command that holds a Step.
-const stepTag = 1<<3 | 2
+// The fields of a Command that get memory which is used again.
+var stepField, claimsField = commandField("step"), commandField("claims")
 
-func (m *Machine) decodeCommand(d *decoded, encoded []byte) {
+func commandField(name protoreflect.Name) protowire.Number {
+	return new(pb.Command).ProtoReflect().Descriptor().Fields().ByName(name).Number()
+}
+
+func (m *Machine) decodeCommand(d *decoded, encoded []byte, claims *claimsRoom) {
 	*d = decoded{}
 	if d.refused = checkSize("the command", len(encoded), maxCommandBytes); d.refused != nil {
 		return
 	}
 	m.haltIfUnknown(encoded)
-	if len(encoded) > 0 && encoded[0] == stepTag {
+	switch first, _, _ := protowire.ConsumeTag(encoded); first {
+	case stepField:
 		d.asStep.Step, d.command.Command = &d.step, &d.asStep
+	case claimsField:
+		d.command.Command = claims.empty()
+	default:
 	}
 	if err := d.command.UnmarshalVTUnsafe(encoded); err != nil {
 		d.refused = invalid("the command cannot be decoded: %v", err)
