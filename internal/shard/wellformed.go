@@ -49,8 +49,16 @@ func checkSize(what string, size, limit int) *tesselv1.Refusal {
 	return nil
 }
 
+// checkText is small enough to be inlined, since most of an entry's texts are empty.
 func checkText(what, text string, limit int) *tesselv1.Refusal {
-	if text != "" && !utf8.ValidString(text) {
+	if text == "" {
+		return nil
+	}
+	return checkGivenText(what, text, limit)
+}
+
+func checkGivenText(what, text string, limit int) *tesselv1.Refusal {
+	if !utf8.ValidString(text) {
 		return invalid("%s is not UTF-8", what)
 	}
 	return checkSize(what, len(text), limit)
@@ -67,7 +75,11 @@ func checkID(what, id string) *tesselv1.Refusal {
 	if id == "" {
 		return invalid("%s is missing", what)
 	}
-	return cmp.Or(checkName(what, id), asInvalid(subject.CheckText(what, id)))
+	err := subject.CheckText(what, id)
+	if err == nil {
+		return checkSize(what, len(id), limits.NameBytes)
+	}
+	return cmp.Or(checkName(what, id), asInvalid(err))
 }
 
 func checkCommitmentID(id string) *tesselv1.Refusal { return checkID("the commitment id", id) }

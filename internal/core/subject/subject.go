@@ -2,6 +2,7 @@
 package subject
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/bits"
 	"strings"
@@ -51,11 +52,24 @@ func CheckLabel(what, label string) error {
 // byteSet says which bytes are in it.
 type byteSet [256]bool
 
-var (
-	labelBytes = spans("az", "AZ", "09", "--", "__", "..")
-	// printableASCII is the usual text, which needs no decoding.
-	printableASCII = spans(" ~")
-)
+var labelBytes = spans("az", "AZ", "09", "--", "__", "..")
+
+// isPrintableASCII finds the usual text, which needs no decoding, eight bytes at a time.
+func isPrintableASCII(text string) bool {
+	const each = 0x0101010101010101
+	for ; len(text) >= 8; text = text[8:] {
+		// A byte gets its top bit from the subtraction if it is below a space or is 0xff, and from the addition if it is any other above '~'.
+		if word := binary.LittleEndian.Uint64([]byte(text[:8])); ((word-' '*each)|(word+each))&(0x80*each) != 0 {
+			return false
+		}
+	}
+	for i := range len(text) {
+		if text[i] < ' ' || text[i] > '~' {
+			return false
+		}
+	}
+	return true
+}
 
 // spans makes a set from pairs of a first and a last byte.
 func spans(pairs ...string) (set byteSet) {
@@ -87,7 +101,7 @@ func CheckName(what, name string) error {
 // CheckText checks free-form text that identifies something. Stored keys rely
 // on it to hold no zero byte.
 func CheckText(what, text string) error {
-	if !printableASCII.holds(text) && (!utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl)) {
+	if !isPrintableASCII(text) && (!utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl)) {
 		return fmt.Errorf("%s %q must be UTF-8 without control characters", what, text)
 	}
 	return nil
