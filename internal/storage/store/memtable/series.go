@@ -44,12 +44,16 @@ const (
 func (w *write) deleted() bool { return w.valueBytes == deleted }
 
 // add makes a write the newest of its key, and reports whether the key is new.
-func (s *series) add(key hashmap.Print, w write) bool {
+func (s *series) add(key hashmap.Print, w write, pool *Pool) bool {
 	n, known := number(len(s.writes)+1), s.newest.Add(key)
 	if known.first == 0 {
 		known.first = n
 	}
 	w.first, w.previous, known.last = known.first, known.last, n
+	if len(s.writes) == cap(s.writes) {
+		// Readers may still have the old list, so it is left to the collector.
+		s.writes = append(pool.writes.Get(2*len(s.writes)), s.writes...)
+	}
 	s.writes = append(s.writes, w)
 	return w.previous == 0
 }

@@ -116,7 +116,7 @@ func (t *Table) settle() {
 	defer t.mu.Unlock()
 	for i := range t.arrivals {
 		a := &t.arrivals[i]
-		isNew := a.series.add(a.key, a.write)
+		isNew := a.series.add(a.key, a.write, t.pool)
 		if t.bytes += writeBytes; isNew {
 			t.bytes += a.series.newest.BytesPerKey()
 		}
