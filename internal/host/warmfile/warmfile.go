@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/platform/scratch"
 )
 
 const (
@@ -25,6 +26,11 @@ const (
 	growth, leastGrowth = 3, 64 << 10
 	// keptBytes bounds what the rewritten files of all shards hold.
 	keptBytes = 64 << 20
+)
+
+var (
+	spareBytes scratch.Pool[byte]
+	spareSets  hashmap.Pool[bool]
 )
 
 // Record is a subject's state. It replaces the subject's earlier ones.
@@ -94,8 +100,17 @@ func (f *Folder) Distrust() (trust func(), err error) {
 
 // Read returns each subject's newest record, the newest first.
 func (f *Folder) Read(shard int) (newest []Record) {
-	data, file := f.content(shard), &f.files[shard]
-	var starts []int
+	data := f.content(shard)
+	for _, at := range slices.Backward(f.newest(shard, data)) {
+		record, _ := cut(data[at:])
+		newest = append(newest, record)
+	}
+	return newest
+}
+
+// newest returns where each subject's newest record starts in a file's content, in order.
+func (f *Folder) newest(shard int, data []byte) (starts []int) {
+	file := &f.files[shard]
 	for *file = (extent{}); len(data)-file.sound >= headerBytes; {
 		header, at := data[file.sound:], file.sound+headerBytes
 		length := binary.LittleEndian.Uint32(header)
@@ -107,17 +122,19 @@ func (f *Folder) Read(shard int) (newest []Record) {
 			starts, at = append(starts, at), at+n
 		}
 	}
-	var seen hashmap.Map[bool]
+	seen, kept := spareSets.Get(len(starts)), len(starts)
+	defer spareSets.Put(&seen)
 	for _, at := range slices.Backward(starts) {
 		record, n := cut(data[at:])
 		if file.live+n > keptBytes/len(f.files) {
 			break
 		}
 		if known := seen.Add(hashmap.Of(record.Subject)); !*known {
-			*known, file.live, newest = true, file.live+n, append(newest, record)
+			kept--
+			*known, file.live, starts[kept] = true, file.live+n, at
 		}
 	}
-	return newest
+	return starts[kept:]
 }
 
 // content is as much as can be read.
@@ -131,7 +148,8 @@ func (f *Folder) content(shard int) []byte {
 	if err != nil {
 		return nil
 	}
-	data := make([]byte, min(info.Size(), (growth+1)*keptBytes))
+	size := int(min(info.Size(), (growth+1)*keptBytes))
+	data := spareBytes.Get(size)[:size]
 	n, _ := io.ReadFull(file, data)
 	return data[:n]
 }
@@ -141,18 +159,25 @@ func (f *Folder) Add(shard int, records []byte) {
 	file := &f.files[shard]
 	err := f.write(shard, records)
 	if err == nil && file.sound > growth*file.live+leastGrowth {
-		newest := f.Read(shard)
-		records = make([]byte, 0, file.live)
-		for _, record := range slices.Backward(newest) {
-			records = Append(records, string(record.Subject), record.State)
-		}
-		file.sound = 0
-		err = f.write(shard, records)
+		err = f.rewrite(shard)
 	}
 	if err != nil {
 		*file = extent{}
 		_ = f.fs.Remove(f.path(shard))
 	}
+}
+
+// rewrite leaves a file with only its newest records.
+func (f *Folder) rewrite(shard int) error {
+	data := f.content(shard)
+	defer spareBytes.Put(data)
+	records := data[:0]
+	for _, at := range f.newest(shard, data) {
+		_, n := cut(data[at:])
+		records = append(records, data[at:at+n]...)
+	}
+	f.files[shard].sound = 0
+	return f.write(shard, records)
 }
 
 // write puts a block after the sound ones.
@@ -170,7 +195,9 @@ func (f *Folder) write(shard int, records []byte) error {
 		return err
 	}
 	header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(len(records))), f.sum(records))
-	n, err := file.WriteAt(slices.Concat(header, records), int64(*sound))
+	block := append(append(spareBytes.Get(len(header)+len(records)), header...), records...)
+	defer spareBytes.Put(block)
+	n, err := file.WriteAt(block, int64(*sound))
 	*sound += n
 	return errors.Join(err, file.Close())
 }
