@@ -49,8 +49,8 @@ type Waits struct {
 	open  atomic.Int64
 	// bytes is the size of the receipts that wait and are not small.
 	bytes atomic.Int64
-	// polling counts those that have a goroutine.
-	polling atomic.Int64
+	// overdue counts those that began to poll with no time left.
+	overdue atomic.Int64
 	watches watches
 }
 
@@ -241,7 +241,8 @@ func (h *Held) watch() bool {
 
 // pollRest reads all that is left. last is how the awaited commitment stood before, if it was found.
 func (h *Held) pollRest(last *tesselv1.Settlement) {
-	patience := h.left() + grace
+	left := h.left()
+	patience := left + grace
 	if last != nil {
 		h.noteSaved()
 	}
@@ -252,10 +253,12 @@ func (h *Held) pollRest(last *tesselv1.Settlement) {
 		for ; len(h.receipt.Settlements) < len(h.receipt.Commitments); last = nil {
 			h.add(h.poll(ctx, cmp.Or(last, Standing(nil))))
 		}
-		h.waits.polling.Add(-1)
+		if left == 0 {
+			h.waits.overdue.Add(-1)
+		}
 		h.finish(&h.receipt, nil)
 	}
-	if h.waits.polling.Add(1) > lastReads && last != nil {
+	if left == 0 && h.waits.overdue.Add(1) > lastReads && last != nil {
 		patience = 0
 	}
 	if patience == 0 || !h.waits.tasks.Go(poll) {

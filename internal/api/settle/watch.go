@@ -227,6 +227,9 @@ func (ws *watches) note(w *watch, asked []*waiter, page *pb.Settlements) (found 
 			w.stir(one)
 		} else if c := found[i]; c.Id != "" && !c.State.Settled() && !isFar(c) {
 			one.last = Standing(c)
+		} else if isFar(c) && one.last != nil {
+			// It may have been settled since it was read.
+			one.last = Standing(nil)
 		}
 	}
 	return found

@@ -110,3 +110,61 @@ func TestAsManyRequestsAsMayWaitAreReadOnceUntilTheyAreSettled(t *testing.T) {
 		require.Len(t, answers, 1, "a stop ends the wait")
 	})
 }
+
+// archivedLeader must fetch each settled commitment from an archive, which is away until back.
+type archivedLeader struct {
+	*leader
+	back time.Time
+}
+
+func (l archivedLeader) Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error) {
+	if syncx.Sleep(ctx, time.Until(l.back)); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return l.leader.Query(ctx, shard, q)
+}
+
+func (l archivedLeader) Settlements(ctx context.Context, shard uint32, ask *pb.WatchSettlements, wait time.Duration) (*pb.Settlements, error) {
+	news, err := l.leader.Settlements(ctx, shard, ask, wait)
+	for i, c := range news.Found {
+		if c.State.Settled() {
+			news.Found[i] = &tesselv1.Commitment{Id: c.Id}
+		}
+	}
+	return news, err
+}
+
+func TestWaitsForTheArchiveLastTheirTimeAndNeverSayOpen(t *testing.T) {
+	for away, want := range map[time.Duration]*tesselv1.Settlement{
+		5 * time.Second: {State: tesselv1.CommitmentState_FULFILLED},
+		time.Hour:       settle.Standing(nil),
+	} {
+		t.Run(away.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const all = 600
+				tasks, site := syncx.NewGroup(), archivedLeader{&leader{term: 1, settled: map[string]bool{}}, time.Now().Add(away)}
+				defer tasks.Stop()
+				waits, answers := settle.NewWaits(tasks), make(chan *tesselv1.Receipt, all)
+				for i := range all {
+					request := &tesselv1.SendRequest{Subject: "a/log/1", AwaitSettlementMs: 10_000}
+					answered, refused := waits.Hold(context.Background(), site, 1, request, func(r *tesselv1.Receipt) { answers <- r })
+					require.Nil(t, refused)
+					answered(&tesselv1.Receipt{Status: tesselv1.Status_SAVED, Commitments: []string{strconv.Itoa(i)}})
+				}
+				time.Sleep(time.Second)
+				for i := range all {
+					site.settle(strconv.Itoa(i), false)
+				}
+				time.Sleep(3 * time.Second)
+				require.Equal(t, all, waits.Open(), "waits that have time left")
+				time.Sleep(7 * time.Second)
+				require.Len(t, answers, all)
+				for range all {
+					got := (<-answers).Settlements[0]
+					require.Equal(t, want.State, got.State)
+					require.Equal(t, want.Reason, got.Reason)
+				}
+			})
+		})
+	}
+}
