@@ -82,7 +82,7 @@ func (t *table) watchErrand(current func() errand, slow func(), suspect func() u
 			h.hungErrands.Add(1)
 			h.slowErrands.Store(e, true)
 			if t.linger(e.subject, suspect(), ended); seenFor >= giveUpAfter {
-				h.follower.markUntil(ended)
+				h.follower.markUntil(t.shard, ended)
 			}
 			go func() {
 				<-ended

@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -27,8 +26,6 @@ const (
 	maxFollowBytes = 64 << 20
 	// commandsAhead is how long before its turn a command is asked of memory. It has left the processor's cache while it waited.
 	commandsAhead = 4
-	// fatalFollows is how many processes in a row must end while they follow, before one waits for followRest first.
-	fatalFollows, followRest = 2, time.Hour
 )
 
 // Replicas is a server's own copies of shards, which its standbys follow.
@@ -61,8 +58,7 @@ type follower struct {
 	credit                     float64
 	creditedAt, catchesUpUntil time.Time
 
-	// mark is what a death in the kinds' code leaves for the next process, and inKinds counts the goroutines in that code.
-	mark, inKinds atomic.Int32
+	followMark
 
 	// The rest belongs to the goroutine.
 	steps   [fetchedAtOnce]pb.Step
@@ -113,13 +109,7 @@ func (h *Host) startFollowing(replicas Replicas, files *warmfile.Folder) {
 
 // run marks the time that it spends in the kinds' code. That code may end the process, and no trial would say whose it was.
 func (f *follower) run(ctx context.Context, files *warmfile.Folder) {
-	deaths := min(f.replicas.FollowingMark(), fatalFollows)
-	if deaths == fatalFollows {
-		f.host.log.Warn("earlier processes ended while they kept other hosts' subjects warm, so this one waits before it does", "wait", followRest)
-		f.replicas.MarkFollowing(fatalFollows - 1)
-		syncx.Sleep(ctx, followRest)
-	}
-	f.mark.Store(int32(deaths) + 1)
+	f.heedMark(ctx)
 	if files != nil {
 		f.recall(ctx, files)
 		f.host.goroutines.Go(func() { f.host.writeStashes(files) })
@@ -137,49 +127,11 @@ func (f *follower) run(ctx context.Context, files *warmfile.Folder) {
 	}
 }
 
-// inKindsCode does work under the mark, on a goroutine that the kinds' code may end.
-func (f *follower) inKindsCode(work func()) {
-	f.countInKinds(1)
-	defer f.countInKinds(-1)
-	var working sync.WaitGroup
-	working.Go(work)
-	working.Wait()
-}
-
-// countInKinds keeps the mark set while any goroutine runs a kind's code on a standby. A follower that rests leaves it alone, and f may be nil.
-func (f *follower) countInKinds(change int32) {
-	if f == nil {
-		return
-	}
-	// A write may wait for the disk, so no lock orders them. Whoever writes last finds that it is right.
-	for inside := f.inKinds.Add(change) > 0; f.mark.Load() != 0; inside = !inside {
-		var mark byte
-		if inside {
-			mark = byte(f.mark.Load())
-		}
-		if f.replicas.MarkFollowing(mark); inside == (f.inKinds.Load() > 0) {
-			return
-		}
-	}
-}
-
-// markUntil keeps the mark set for code that was given up, which may have had a standby. f may be nil.
-func (f *follower) markUntil(returned <-chan struct{}) {
-	if f == nil {
-		return
-	}
-	f.countInKinds(1)
-	f.host.goroutines.Go(func() {
-		await(f.host.ctx, returned)
-		f.countInKinds(-1)
-	})
-}
-
 func (f *follower) pass(ctx context.Context, byShard [][]followed) {
 	f.allow()
 	f.began, f.charged = time.Now(), 0
 	for shard, commands := range byShard {
-		for len(commands) > 0 && ctx.Err() == nil {
+		for len(commands) > 0 && ctx.Err() == nil && f.turnTo(uint32(shard)) {
 			commands = f.followSome(f.host.tables[shard], commands)
 		}
 	}
@@ -299,9 +251,9 @@ func (f *follower) warm(t *table, s *standby) {
 	ask := &pb.Load{Subject: s.subject, EventsOnly: true}
 	ask.After, ask.AfterHash = s.view.End()
 	// A cold server spends much of its time in this read, and a kill that lands here is no kind's doing.
-	f.countInKinds(-1)
+	f.countInKinds(t.shard, -1)
 	image := f.replicas.Peek(t.shard, &pb.Query{Query: &pb.Query_Load{Load: ask}}).GetImage()
-	f.countInKinds(1)
+	f.countInKinds(t.shard, 1)
 	if image == nil {
 		return
 	}

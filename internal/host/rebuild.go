@@ -155,8 +155,8 @@ func (l *load) defersEncoder(view *decide.View) bool {
 
 // tryEncoder encodes a standby under the follower's mark. It leaves it without a view if the encoder hangs.
 func (t *table) tryEncoder(s *standby) {
-	t.host.follower.countInKinds(1)
-	defer t.host.follower.countInKinds(-1)
+	t.host.follower.countInKinds(t.shard, 1)
+	defer t.host.follower.countInKinds(t.shard, -1)
 	if !t.measure(s.kind, s.subject, s.view, &s.tail) {
 		s.view = nil
 	}

@@ -166,6 +166,9 @@ func TestStandbysGiveWayToAwakeSubjectsAndExpire(t *testing.T) {
 	})
 }
 
+// The marks that a follower's death leaves, after an earlier one.
+const restsAll, restsAllInVersion4, restsShard0, restsShard1 = 2, 3, 4, 5
+
 func TestAHostThatKeepsDyingAsItFollowsWaits(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		a, own := s.start("a"), &replicas{left: 1}
@@ -175,15 +178,30 @@ func TestAHostThatKeepsDyingAsItFollowsWaits(t *testing.T) {
 		a.note(box, 300)
 		s.setFollowing(s.nodes[1])
 		a.note(box, 1)
-		require.Equal(t, []uint32{2, 0}, []uint32{marked.Load(), own.mark.Load()}, "in the kind's code, and after it")
+		require.Equal(t, []uint32{restsShard0, 0}, []uint32{marked.Load(), own.mark.Load()}, "in the kind's code, and after it")
 		require.False(t, own.readMarked.Load(), "a read runs no kind's code")
 
-		c := s.standBy("c", scripted{}, &replicas{left: 2})
+		for _, left := range []byte{restsShard0, restsAll, restsAllInVersion4} {
+			c := s.standBy("c"+strconv.Itoa(int(left)), scripted{}, &replicas{left: left})
+			a.note(box, 1)
+			require.Zero(t, c.Stats().Standbys)
+			pass(time.Hour)
+			a.note(box, 1)
+			require.EqualValues(t, 1, c.Stats().Standbys)
+		}
+	})
+}
+
+func TestTwoDeathsAsAHostFollowsLeaveItsOtherShardsWarm(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a, own := s.start("a"), &replicas{left: restsShard1}
+		a.note(box, 300)
+		var marked atomic.Uint32
+		b := s.standBy("b", scripted{restores: func(int) bool { marked.Store(own.mark.Load()); return true }}, own)
+		pass(time.Second)
 		a.note(box, 1)
-		require.Zero(t, c.Stats().Standbys)
-		pass(time.Hour)
-		a.note(box, 1)
-		require.EqualValues(t, 1, c.Stats().Standbys)
+		require.EqualValues(t, 1, b.Stats().Standbys)
+		require.EqualValues(t, restsAll, marked.Load(), "after a third")
 	})
 }
 

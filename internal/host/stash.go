@@ -107,7 +107,7 @@ func (f *follower) recall(ctx context.Context, files *warmfile.Folder) {
 			until := time.Now().Add((recallFor - time.Since(began)) * time.Duration(len(records)) / time.Duration(max(left, 1)))
 			left -= len(records)
 			for some := range slices.Chunk(records, fetchedAtOnce) {
-				if ctx.Err() != nil || time.Now().After(until) {
+				if ctx.Err() != nil || time.Now().After(until) || !f.turnTo(uint32(shard)) {
 					break
 				}
 				h.tables[shard].recall(some)

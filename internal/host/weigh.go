@@ -47,9 +47,9 @@ func (h *Host) weighChanged() {
 func (w *weigher) weighAll(t *table, list encodables, marking *follower) {
 	for next := 0; next < list.len() && w.host.ctx.Err() == nil; {
 		began := time.Now()
-		marking.countInKinds(1)
+		marking.countInKinds(t.shard, 1)
 		next = t.encodeSome(list, next)
-		marking.countInKinds(-1)
+		marking.countInKinds(t.shard, -1)
 		// An encoder that hangs is not charged in full.
 		if w.owed += (weighShare - 1) * min(time.Since(began), weighEvery); w.owed > 10*time.Millisecond {
 			syncx.Sleep(w.host.ctx, w.owed)
