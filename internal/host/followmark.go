@@ -14,8 +14,10 @@ import (
 // third all of them. See journal/bugs/two-kills-turned-standbys-off.md.
 
 const (
+	// fatalFollows is how many processes in a row must end under the mark before any shard rests.
+	fatalFollows = 2
 	// These are the marks. Version 4 also wrote 3, and takes any above restAll for that.
-	diedOnce, restAll, restFirstShard = 1, 2, 4
+	diedOnce, restAll, restFirstShard = 1, fatalFollows, 4
 	// followRest is how long a shard that rests is not followed.
 	followRest = time.Hour
 )
