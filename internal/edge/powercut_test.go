@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,10 +23,14 @@ import (
 // It returns once that has happened, with the tractor off.
 func (tr *tractor) startUntil(fatal func(errorfs.Op) bool, meanwhile func()) {
 	var left atomic.Pointer[vfs.MemFS]
+	var asking sync.Mutex // Several goroutines use the disk.
 	cfg := tr.config()
 	cfg.Env.FS = errorfs.Wrap(fault.Clonable{MemFS: tr.disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if left.Load() == nil && fatal(op) {
-			left.Store(tr.copyDisk())
+		asking.Lock()
+		cut := left.Load() == nil && fatal(op)
+		asking.Unlock()
+		if cut {
+			left.CompareAndSwap(nil, tr.copyDisk())
 		}
 		if left.Load() != nil {
 			return errors.New("the power is off")
