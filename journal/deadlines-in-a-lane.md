@@ -49,6 +49,12 @@ A flush only once a minute was simpler, but two stories in `tesseltest` showed a
 The third story had a second cause. Waits went by an older reckoning of the site's time, which after a start knew only the last inbox item. It now takes the kept bound too,
 and a wait that is kept flushes the time.
 
+### A jump after a restart
+
+Seeded day 384 restarted a tractor offline, and then set its clock two days ahead. With no upper bound, `d.Now()` followed, and its lifts were owed for then.
+I first took that for a fault of the day's load, and timed its lifts by the true clock. That hid a real fault, since no handler has that clock. Now `d.Now()` goes no faster than the uptime until the site is heard.
+A clock that is already ahead at the start still misleads it: that looks like a long time with the power off.
+
 ## Once in the journal
 
 The shard may have put the timer in the inbox meanwhile. It cannot take the item out when the tractor's step arrives, since the tractor may have fetched it, and a step that takes

@@ -21,6 +21,8 @@ const (
 type siteClock struct {
 	env.Clock
 	last atomic.Pointer[timeReading]
+	// booted is when the uptime began, by the wall clock as this process started.
+	booted time.Time
 	// awaitedAt is the uptime of the next time that the host waits for.
 	awaitedAt atomic.Int64
 	// leapt says that what was planned or kept by the earlier bounds is off.
@@ -34,7 +36,7 @@ type timeReading struct {
 }
 
 func newSiteClock(own env.Clock) *siteClock {
-	c := &siteClock{Clock: own, leapt: syncx.NewBell(), flushDue: syncx.NewBell()}
+	c := &siteClock{Clock: own, booted: own.Now().Round(0).Add(-own.Uptime()), leapt: syncx.NewBell(), flushDue: syncx.NewBell()}
 	c.last.Store(&timeReading{Bounds: env.Unbounded})
 	return c
 }
@@ -86,8 +88,14 @@ func (r *timeReading) asOf(uptime time.Duration) env.Bounds {
 
 // Now is the tractor's own time, as far as that can be the site's.
 func (c *siteClock) Now() time.Time {
-	own := c.Clock.Now()
-	return c.Bounds().Clamp(own)
+	own, bounds := c.Clock.Now(), c.Bounds()
+	if bounds.Latest.Equal(env.Unbounded.Latest) {
+		// Until the site is heard, only the uptime can show that the wall clock has jumped ahead.
+		if steady := c.booted.Add(c.Uptime()); own.After(steady) {
+			own = steady
+		}
+	}
+	return bounds.Clamp(own)
 }
 
 // AwaitsTime implements host.Provisional.

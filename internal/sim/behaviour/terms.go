@@ -25,8 +25,7 @@ func (s sequel) owe(d *tessel.Decision, order record.Order, work string) {
 	upTo := func(most ...time.Duration) time.Duration {
 		return time.Duration(random.Int64N(int64(most[random.IntN(len(most))])))
 	}
-	// As with timers, a host's wrong clock must not move it: a lift that is due in two days rightly outlasts the run.
-	earliest := time.Now().Add(upTo(time.Millisecond, 3*time.Second))
+	earliest := d.Now().Add(upTo(time.Millisecond, 3*time.Second))
 	s.lift.Owe(d, order.Marshal(), tessel.After(work), tessel.NotBefore(earliest), tessel.NotAfter(earliest.Add(upTo(300*time.Millisecond, 10*time.Second))))
 	if d.OnBoard() {
 		s.halt.Owe(d, order.Marshal())

@@ -1,0 +1,41 @@
+package edge_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/platform/env"
+)
+
+type jumpingClock struct {
+	env.Clock
+	ahead atomic.Int64
+}
+
+func (c *jumpingClock) Now() time.Time { return c.Clock.Now().Add(time.Duration(c.ahead.Load())) }
+
+func TestAClockThatJumpsAheadAfterARestartOfflineMovesNoTimer(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.radioTractor(pki.Everywhere)
+		cfg := tr.config()
+		clock := &jumpingClock{Clock: cfg.Env.Clock}
+		cfg.Kinds, cfg.Env.Clock = y.radios(), clock
+		tr.run(cfg).awaitHolding()
+		time.Sleep(5 * time.Second)
+		tr.goOffline()
+		tr.run(cfg)
+		time.Sleep(5 * time.Second)
+
+		clock.ahead.Store(int64(48 * time.Hour))
+		go func() { _, _, _ = radioCallSoon.Send(y.ctx, tr, tr.subject, "yard/radio/x") }() // The call that is heard shows that it ran.
+		time.Sleep(100 * time.Millisecond)
+		clock.ahead.Store(0)
+		tr.heal()
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 1, y.callsHeardBy("yard/radio/x"))
+	}, withTLS, withRadios)
+}
