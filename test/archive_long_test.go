@@ -109,10 +109,17 @@ func (s *site) awaitLevelling() {
 	})
 }
 
-func (s *site) readBulk() (entries int) {
+func (s *site) bulkJournals() (journals [][]*tesselv1.JournalEntry) {
 	for i := range bulkSubjects {
 		journal, err := s.reader.VerifiedJournal(s.t.Context(), bulkSubject(i))
 		require.NoError(s.t, err)
+		journals = append(journals, journal)
+	}
+	return journals
+}
+
+func (s *site) readBulk() (entries int) {
+	for _, journal := range s.bulkJournals() {
 		entries += len(journal)
 	}
 	return entries
@@ -176,7 +183,7 @@ func TestAnArchiveThatIsSlowFailsGoesDownAndLosesObjects(t *testing.T) {
 		})
 	})
 	s.awaitLevelling()
-	entries := s.readBulk()
+	journals := s.bulkJournals()
 
 	// This one has none left.
 	data, err := server.Direct.Get(t.Context(), objectOf(kept[0]), 0, 1<<30)
@@ -202,7 +209,17 @@ func TestAnArchiveThatIsSlowFailsGoesDownAndLosesObjects(t *testing.T) {
 	tr.awaitSaves()
 	require.NoError(t, server.Direct.Put(t.Context(), objectOf(kept[0]), archive.Bytes(data)))
 	s.awaitLevelling()
-	require.Equal(t, entries, s.readBulk())
+	for i, now := range s.bulkJournals() {
+		length := len(journals[i])
+		require.GreaterOrEqual(t, len(now), length)
+		require.Equal(t, journals[i][length-1].Hash, now[length-1].Hash)
+		for _, later := range now[length:] { // Subjects may still be moving back to the restarted servers.
+			t.Log("a later entry:", later.Entry)
+			require.Empty(t, later.Entry.Events)
+			require.Nil(t, later.Entry.Request)
+			require.True(t, later.Entry.Begin != nil || later.Entry.HandOver != nil)
+		}
+	}
 	tr.judge()
 	for _, server := range s.Servers {
 		require.NotContains(t, logOf(t, server.Process), archivetest.SecretKey)
