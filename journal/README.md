@@ -73,7 +73,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [New subjects](new-subjects.md): what the first step costs, and a look at messages and timers.
 - [Claims in batches](claims-in-batches.md): what a chosen key costs, and what is left.
 - [Open commitments, written back](commitments-written-back.md): no rows until they are needed, and loads from memory.
-- [Retiring commitments](commitments-retire.md): a fulfilled one is read from the journal.
+- [Folding commitments](commitments-fold.md): a fulfilled one is read from the journal.
 - [Releasing again](releasing-again.md): how a commitment that never ran leaves doubt.
 - [Many rulings](many-rulings.md): ruling on many doubts at once.
 - [Destinations](destinations.md): a breaker for each, and one executor.

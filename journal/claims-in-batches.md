@@ -33,7 +33,7 @@ Each claim also had its own frame, answer and garbage. The rest of the differenc
 | Before these steps, with rows written back | 239 | 208 | 185 |
 | 1. No reads | 223 | 198 | 185 |
 | 2. No rows | 219 | 185 | 157 |
-| 3. Batches, on a build that also has the host's batches and retires commitments | 259 | 174 | 152 |
+| 3. Batches, on a build that also has the host's batches and folds commitments | 259 | 174 | 152 |
 | And sweeps write less, 20 s later | 199 | 163 | 180 |
 | 4. Fetched ahead, beside that | 196 | 166 | 156 |
 

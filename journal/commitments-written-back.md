@@ -33,7 +33,7 @@ Laying unwritten records over readers' snapshots was not built. Records are reus
 
 That is about 2 µs a replica. `tessel bench --local --server-cores 1 --concurrency 4096 --subjects 100000 --action process`, in turn, gave 104, 108 and 88 µs before, and 85, 88 and 100 after, which is too noisy to confirm it.
 
-**The wrong guess was 11 µs for three replicas.** The three rows that a settlement leaves for good cost more than all that an open commitment had. [Retiring](commitments-retire.md) removes those.
+**The wrong guess was 11 µs for three replicas.** The three rows that a settlement leaves for good cost more than all that an open commitment had. [Folding](commitments-fold.md) removes those.
 Nor were checkpoints the main cause of write-backs: the leader's sweep for pending subjects wrote everything back each second.
 
 ## Loads from memory

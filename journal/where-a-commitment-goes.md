@@ -1,6 +1,6 @@
 # Where a commitment's CPU goes
 
-**Problem.** [Writing back](writing-rows-back.md), retiring, [claims](claims-in-batches.md) and [the host's batches](the-host-in-batches.md) were each measured alone.
+**Problem.** [Writing back](writing-rows-back.md), folding, [claims](claims-in-batches.md) and [the host's batches](the-host-in-batches.md) were each measured alone.
 Together they were expected to take a commitment from 94 µs to 45. It took 71. Either something was undoing them, or the cost lay elsewhere.
 
 **Method.** `tessel bench --local --server-cores 1 --concurrency 4096`, on a disk, with all three servers profiled for 20 s once the subjects existed.

@@ -44,7 +44,7 @@ func (t *table) enrol(run uint64) error {
 func (h *Host) Enrolment(shard uint32, live []*pb.Run) (_ *pb.Command, done func(*pb.Result)) {
 	t := h.tables[shard]
 	run := t.run.Load()
-	if t.hasRetired() || slices.ContainsFunc(live, func(r *pb.Run) bool { return r.Id == run }) {
+	if t.hasLeft() || slices.ContainsFunc(live, func(r *pb.Run) bool { return r.Id == run }) {
 		return nil, nil
 	}
 	t.enrolment.at.Store(int64(h.clock.Uptime())) // A load may find the run live before the result has come.

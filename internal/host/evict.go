@@ -68,8 +68,8 @@ func (t *table) remove(a *incarnation) {
 func (h *Host) sweep() {
 	ticker := time.NewTicker(sweepEvery)
 	defer ticker.Stop()
-	retired := make(chan retiree, mostRetirees)
-	h.goroutines.Go(func() { h.snapshotRetirees(retired) })
+	sleepers := make(chan sleeper, mostSleepers)
+	h.goroutines.Go(func() { h.snapshotSleepers(sleepers) })
 	for {
 		select {
 		case <-h.ctx.Done():
@@ -83,7 +83,7 @@ func (h *Host) sweep() {
 		for more := true; more; {
 			more = false
 			for _, t := range h.tables {
-				more = t.sweep(retired) || more
+				more = t.sweep(sleepers) || more
 			}
 		}
 		for _, t := range h.tables {
@@ -95,7 +95,7 @@ func (h *Host) sweep() {
 
 // sweep evicts subjects that are long idle, over the budget or no longer held,
 // and reports whether there may be more.
-func (t *table) sweep(retired chan<- retiree) bool {
+func (t *table) sweep(sleepers chan<- sleeper) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.sweptAt, t.spareWork, t.spareDuties = t.host.clock.Uptime(), nil, nil
@@ -108,7 +108,7 @@ func (t *table) sweep(retired chan<- retiree) bool {
 		if a.idle && a.run != t.run.Load() {
 			a.standBy()
 		} else if a.idle && a.idleSince <= since {
-			a.retire(retired)
+			a.fallAsleep(sleepers)
 		}
 		t.evict(a)
 	}

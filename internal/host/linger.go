@@ -79,7 +79,7 @@ func (t *table) takeLingering(subject string, image *pb.Image) {
 
 // linger keeps a suspect on trial until returned is closed. A host that is stopping begins none, since its end is no death.
 func (t *table) linger(subject string, suspect uint64, returned <-chan struct{}) {
-	if t.hasRetired() {
+	if t.hasLeft() {
 		return
 	}
 	h, key := t.host, lingerer{subject, suspect}

@@ -247,7 +247,7 @@ func TestAHandlerThatAStopLeftBehindIsNotBlamed(t *testing.T) {
 		a := s.start("a")
 		a.save(box, script{Timers: []*tesselv1.Timer{timer("t", 0, script{Sleep: time.Minute})}})
 		pass(2 * time.Second)
-		a.Retire(0)
+		a.Leave(0)
 		_, err := a.Yield(t.Context(), 0)
 		require.NoError(t, err)
 		pass(40 * time.Second) // It waits for an action.

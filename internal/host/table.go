@@ -50,8 +50,8 @@ type table struct {
 	sweptAt time.Duration
 	// now is zero, or a reading of the wall clock that is later than all mail, and about as young as helpAfter at most.
 	now time.Time
-	// retired means that the last run has ended, and no other may begin.
-	retired, closed bool
+	// left means that the last run has ended, and no other may begin.
+	left, closed bool
 }
 
 // mail is what has come for a subject since its last turn.
@@ -134,7 +134,7 @@ func (t *table) open(id string) (*incarnation, *tesselv1.Refusal) {
 	if t.closed {
 		return nil, refusal.New(refusal.Unavailable, "host %s is shutting down", t.host.self.Name)
 	}
-	if t.retired {
+	if t.left {
 		return nil, refusal.New(refusal.Moving, "host %s is stopping", t.host.self.Name)
 	}
 	if a := t.subjects.find(id); a != nil {

@@ -273,7 +273,7 @@ func TestAHostThatStopsDuringATrialIsNoDeath(t *testing.T) {
 			n := s.start("stopped")
 			pass(5 * time.Second)
 			s.chosen.Store(nil)
-			n.Retire(0)
+			n.Leave(0)
 			_, err := n.Yield(t.Context(), 0)
 			require.NoError(t, err)
 			n.commands.shut() // Its process ends.

@@ -14,7 +14,7 @@ import (
 // lookUpCommitment is find for a query, which may read the journal.
 func (v *view) lookUpCommitment(h *head, id string) *commitment.Record {
 	row := v.commitments.find(h.subject, id)
-	// A rejected step is listed without a look at the journal, so a faulty tractor's could have the id of one that has retired.
+	// A rejected step is listed without a look at the journal, so a faulty tractor's could have the id of one that is folded.
 	if row != nil && !commitment.OfRejectedStep(row.Commitment) || !h.hasReached(id) {
 		return row
 	}
@@ -32,7 +32,7 @@ func (v *view) lookUpCommitment(h *head, id string) *commitment.Record {
 // changeAt is a place among the changes to commitments in a journal.
 type changeAt struct{ position, index uint64 }
 
-// folder reads the retired commitments that a stretch of a journal opens.
+// folder reads the folded commitments that a stretch of a journal opens.
 type folder struct {
 	*view
 	of *head
@@ -57,7 +57,7 @@ type folded struct {
 // fold leaves in found only what is whole, and next where another may go on. It returns what stopped it early, if anything did.
 func (f *folder) fold() *SealedError {
 	f.unsettled = map[string]*commitment.Record{}
-	only, reach := []byte(f.only), uint64(retireEntries)
+	only, reach := []byte(f.only), uint64(foldEntries)
 	if f.history.near {
 		reach = fewEntries
 	}

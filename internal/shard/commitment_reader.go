@@ -16,7 +16,7 @@ type commitmentReader struct {
 	open *openCommitments
 }
 
-// find returns nil if there is no such commitment, or it has retired.
+// find returns nil if there is no such commitment, or it is folded.
 func (r commitmentReader) find(subject, id string) *commitment.Record {
 	if held := r.open.get(nameOf(subject, id)); held != nil {
 		return held.clone()

@@ -67,7 +67,7 @@ var unwrittenRecords = sync.Pool{New: func() any { return new(unwrittenRecord) }
 func (r *unwrittenRecord) copyFrom(from *commitment.Record, size int) bool {
 	c, p := from.Commitment, from.Commitment.Promise
 	r.text = r.room[:0]
-	r.record = commitment.Record{Commitment: &r.commitment, Ordinal: from.Ordinal, OpenedUnixNs: from.OpenedUnixNs, RetireBefore: from.RetireBefore, OpeningIndex: from.OpeningIndex}
+	r.record = commitment.Record{Commitment: &r.commitment, Ordinal: from.Ordinal, OpenedUnixNs: from.OpenedUnixNs, FoldBefore: from.FoldBefore, OpeningIndex: from.OpeningIndex}
 	r.commitment = tesselv1.Commitment{
 		Subject: r.ownText(c.Subject), Id: r.ownText(c.Id), IdempotencyKey: r.ownText(c.IdempotencyKey),
 		State: c.State, Promise: &r.promise, OpenedAt: c.OpenedAt, AwaitingKey: c.AwaitingKey,

@@ -60,7 +60,7 @@ func (s *commitmentStore) borrow(h *head, id string, room *recordRoom) *commitme
 func (s *commitmentStore) commit(d *draft) {
 	h, floorLeft := d.head, false
 	for _, e := range d.commitments.list {
-		if s.retires() {
+		if s.folds() {
 			s.classify(h, e.before, e.after)
 		}
 		s.store(h, e.before, e.after)
@@ -86,7 +86,7 @@ func (s *commitmentStore) addRejected(h *head, opening *commitment.Change, entry
 // store replaces a record, or nil, by another.
 func (s *commitmentStore) store(h *head, before, after *commitment.Record) {
 	c := after.Commitment
-	s.out.note(commitmentTable, h.subject, c.Id, after.Ordinal, uint64(commitment.PhaseOf(c)), uint64(c.State), c.Release.GetPosition(), after.RetireBefore)
+	s.out.note(commitmentTable, h.subject, c.Id, after.Ordinal, uint64(commitment.PhaseOf(c)), uint64(c.State), c.Release.GetPosition(), after.FoldBefore)
 	s.alarms.move(deadlineKey(before), deadlineKey(after), 0)
 	if commitment.Timed(c.Promise) && s.follows(startsHaveTerms) {
 		s.alarms.moveTerms(before, after)
@@ -154,7 +154,7 @@ func (s *commitmentStore) amend(row *commitment.Record) {
 	if s.open.drop(held); held != nil && held.unwritten != nil {
 		written = nil
 	}
-	row.RetireBefore = 0
+	row.FoldBefore = 0
 	s.out.noteRow(keyRoom().record(row), s.out.encode(row))
 	s.write(name, written, row)
 	s.open.trim(s.writeUnwritten)

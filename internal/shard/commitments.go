@@ -33,7 +33,7 @@ func (s *commitmentStore) draft(d *draft) *tesselv1.Refusal {
 		if change.GetOpen() != nil {
 			opened++
 			e.after.Ordinal, e.after.OpenedUnixNs = opened, s.openingTime(d.entry)
-			if s.retires() {
+			if s.folds() {
 				e.after.OpeningIndex = uint32(i)
 			}
 		}

@@ -36,7 +36,7 @@ const (
 	// A promise's destination is a name.
 	destinationsAreNames rule = commitment.HasDestinations
 	// A commitment that is fulfilled without trouble leaves no row, and is read from the journal.
-	fulfilledCommitmentsRetire rule = commitment.HasOrigins
+	fulfilledCommitmentsFold rule = commitment.HasOrigins
 	// A promise may have terms for its start, and a step may fire a timer without taking an item.
 	startsHaveTerms rule = commitment.KnowsTerms
 )

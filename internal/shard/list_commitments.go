@@ -107,11 +107,11 @@ func (l *commitmentPager) addTransient(through uint64) bool {
 	if l.at.position != 0 && l.next <= through && l.h.UnsettledItems > 0 && through > l.h.UnsettledFloor {
 		l.scan(unsettledTable.of(l.h.subject).number(l.next), unsettledTable.of(l.h.subject).number(through).next(), func(_, id []byte) bool {
 			row := l.commitments.named(l.h.subject, string(id))
-			more = l.addRetired(row.Ordinal-1) && l.addOpen(row)
+			more = l.addFolded(row.Ordinal-1) && l.addOpen(row)
 			return more
 		})
 	}
-	return more && l.addRetired(through)
+	return more && l.addFolded(through)
 }
 
 func (l *commitmentPager) addOpen(row *commitment.Record) bool {
@@ -122,8 +122,8 @@ func (l *commitmentPager) addOpen(row *commitment.Record) bool {
 	return true
 }
 
-// addRetired is addTransient where none is open.
-func (l *commitmentPager) addRetired(through uint64) bool {
+// addFolded is addTransient where none is open.
+func (l *commitmentPager) addFolded(through uint64) bool {
 	for l.at.position != 0 && l.next <= through && l.wants(tesselv1.CommitmentState_FULFILLED) {
 		from := l.at
 		f := folder{view: l.view, of: l.h, next: from, last: from.position + signpostEntries, left: int(min(through-l.next, limits.PageItems)) + 1}
@@ -144,7 +144,7 @@ func (l *commitmentPager) addRetired(through uint64) bool {
 	return true
 }
 
-// addNamed lists a commitment that has a row in the index. Only under a chosen key can it have retired.
+// addNamed lists a commitment that has a row in the index. Only under a chosen key can it be folded.
 func (l *commitmentPager) addNamed(key rowKey, id string) bool {
 	if l.q.GetKey() == "" {
 		return l.add(key, l.commitments.named(l.h.subject, id))
@@ -156,7 +156,7 @@ func (l *commitmentPager) addNamed(key rowKey, id string) bool {
 	return row == nil || l.add(key, row)
 }
 
-// lookUp reads the journal only if what has retired is wanted.
+// lookUp reads the journal only if what is folded is wanted.
 func (l *commitmentPager) lookUp(id string) *commitment.Record {
 	if l.wants(tesselv1.CommitmentState_FULFILLED) {
 		return l.lookUpCommitment(l.h, id)

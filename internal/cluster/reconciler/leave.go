@@ -129,7 +129,7 @@ func (k *Keeper) leaveShard(ctx context.Context, shard uint32) error {
 		return err
 	}
 	k.awaitHeir(ctx, shard)
-	k.Host.Retire(shard)
+	k.Host.Leave(shard)
 	run, err := k.Host.Yield(ctx, shard)
 	if err != nil {
 		return err

@@ -813,7 +813,7 @@ type CommitmentRow struct {
 	OpenedUnixNs int64 `protobuf:"varint,240,opt,name=opened_unix_ns,json=openedUnixNs,proto3" json:"opened_unix_ns,omitempty"`
 	// Set while the journal alone gives this record, so that it may leave no row once it is fulfilled.
 	// After the shard has this many segments, it may do so only within a few entries of its opening.
-	RetireBefore uint64 `protobuf:"varint,5,opt,name=retire_before,json=retireBefore,proto3" json:"retire_before,omitempty"`
+	FoldBefore uint64 `protobuf:"varint,5,opt,name=fold_before,json=foldBefore,proto3" json:"fold_before,omitempty"`
 	// Which of its entry's changes opened it, so that a listing can pass it without reading that entry.
 	OpeningIndex  uint32 `protobuf:"varint,6,opt,name=opening_index,json=openingIndex,proto3" json:"opening_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -892,9 +892,9 @@ func (x *CommitmentRow) GetOpenedUnixNs() int64 {
 	return 0
 }
 
-func (x *CommitmentRow) GetRetireBefore() uint64 {
+func (x *CommitmentRow) GetFoldBefore() uint64 {
 	if x != nil {
-		return x.RetireBefore
+		return x.FoldBefore
 	}
 	return 0
 }
@@ -1298,7 +1298,7 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	" \x01(\x04R\x0fextendedUntilMs\x12\x18\n" +
 	"\ayielded\x18n \x01(\bR\ayielded\x12\x1d\n" +
 	"\n" +
-	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xc5\x02\n" +
+	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xc1\x02\n" +
 	"\rCommitmentRow\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
@@ -1307,8 +1307,9 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\borphaned\x18\x03 \x01(\tR\borphaned\x12\"\n" +
 	"\rretry_unix_ms\x18\x04 \x01(\x03R\vretryUnixMs\x12&\n" +
 	"\x0epassed_release\x18\xc8\x01 \x01(\x04R\rpassedRelease\x12%\n" +
-	"\x0eopened_unix_ns\x18\xf0\x01 \x01(\x03R\fopenedUnixNs\x12)\n" +
-	"\rretire_before\x18\x05 \x01(\x04B\x04\xf8\xf3(\x05R\fretireBefore\x12)\n" +
+	"\x0eopened_unix_ns\x18\xf0\x01 \x01(\x03R\fopenedUnixNs\x12%\n" +
+	"\vfold_before\x18\x05 \x01(\x04B\x04\xf8\xf3(\x05R\n" +
+	"foldBefore\x12)\n" +
 	"\ropening_index\x18\x06 \x01(\rB\x04\xf8\xf3(\x05R\fopeningIndex\"\x94\x01\n" +
 	"\n" +
 	"RequestRow\x12\x18\n" +

@@ -233,7 +233,7 @@ func (m *CommitmentRow) CloneVT() *CommitmentRow {
 	r.RetryUnixMs = m.RetryUnixMs
 	r.PassedRelease = m.PassedRelease
 	r.OpenedUnixNs = m.OpenedUnixNs
-	r.RetireBefore = m.RetireBefore
+	r.FoldBefore = m.FoldBefore
 	r.OpeningIndex = m.OpeningIndex
 	if rhs := m.Commitment; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Commitment }); ok {
@@ -1087,8 +1087,8 @@ func (m *CommitmentRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.RetireBefore != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetireBefore))
+	if m.FoldBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FoldBefore))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1730,8 +1730,8 @@ func (m *CommitmentRow) SizeVT() (n int) {
 	if m.RetryUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryUnixMs))
 	}
-	if m.RetireBefore != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetireBefore))
+	if m.FoldBefore != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FoldBefore))
 	}
 	if m.OpeningIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpeningIndex))
@@ -3756,9 +3756,9 @@ func (m *CommitmentRow) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetireBefore", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FoldBefore", wireType)
 			}
-			m.RetireBefore = 0
+			m.FoldBefore = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3768,7 +3768,7 @@ func (m *CommitmentRow) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RetireBefore |= uint64(b&0x7F) << shift
+				m.FoldBefore |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6427,9 +6427,9 @@ func (m *CommitmentRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetireBefore", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FoldBefore", wireType)
 			}
-			m.RetireBefore = 0
+			m.FoldBefore = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6439,7 +6439,7 @@ func (m *CommitmentRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RetireBefore |= uint64(b&0x7F) << shift
+				m.FoldBefore |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

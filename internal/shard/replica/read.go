@@ -55,7 +55,7 @@ func (r *Replica) awaitSettlement(ctx context.Context, t *tenure, q *pb.Query) {
 	settledOrOver := func() bool {
 		grown, leave := r.followers.join(q.Subject())
 		defer leave()
-		// One that is not at hand has retired.
+		// One that is not at hand is folded.
 		if answer := r.state.Ask(ctx, atHand(q)); answer.GetCommitment().GetState().Settled() || isUnavailable(answer) {
 			return true
 		}

@@ -140,7 +140,7 @@ func TestARetryThatWaitsForTheArchiveHoldsUpNoOtherRequest(t *testing.T) {
 	})
 }
 
-func TestOnlyRetiredCommitmentsNeedTheArchiveToBeListedByAge(t *testing.T) {
+func TestOnlyFoldedCommitmentsNeedTheArchiveToBeListedByAge(t *testing.T) {
 	onSite(t, limit, func(t *testing.T, s *site) {
 		adjust := s.Adjust
 		s.Adjust = func(cfg *node.Config) {

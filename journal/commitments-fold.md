@@ -17,7 +17,7 @@ Stubs were only designed, not built. Both they and this need the id to name its 
 
 ## Why nothing is enough
 
-- **Only the plain case retires:** fulfilled by a report, with no doubt, echo or failed handler. Every change that is in no journal goes through `amend`, which makes the record lasting. So what retires is what the journal folds to.
+- **Only the plain case folds:** fulfilled by a report, with no doubt, echo or failed handler. Every change that is in no journal goes through `amend`, which makes the record lasting. So what folds is what the journal folds to.
 - **No command can change such a commitment.** So the machine need not know whether one exists: an id with no row, at a position that the journal has passed, is judged as fulfilled.
   The first design sent the folded record through the log, as an excerpt. That would only have improved the words of a refusal, and the gateway reads the commitment before it posts anyway.
 - **Cancelled ones keep their rows.** Operators list those in an incident, which must not need the archive.

@@ -90,7 +90,7 @@ func busyStep(r *rig, subject string, random *rand.Rand) *pb.Command {
 }
 
 // Format 4 keeps a row for every commitment, so it says what the journal must give.
-func TestRetiredCommitmentsReadAsTheirRowsWould(t *testing.T) {
+func TestFoldedCommitmentsReadAsTheirRowsWould(t *testing.T) {
 	t.Parallel()
 	for seed := range min(uint64(propertySeeds)/8, 50) {
 		r, rows, random := newRig(t), newDeferrer(t, 0), rand.New(rand.NewPCG(seed, 4))
@@ -120,15 +120,15 @@ func TestRetiredCommitmentsReadAsTheirRowsWould(t *testing.T) {
 			{}, {Subject: other}, {NamePrefix: "1"}, {Action: "act1"}, {OpenedBefore: timestamppb.New(time.Unix(50, 0))},
 			{States: []tesselv1.CommitmentState{fulfilled}}, {States: []tesselv1.CommitmentState{cancelled}}, {States: []tesselv1.CommitmentState{open, cancelled}},
 		}
-		retired := 0
+		folded := 0
 		for _, c := range all {
 			require.True(t, same(c, r.Query(askCommitment(c.Subject, c.Id)).GetCommitment()), "%v", c)
 			lists = append(lists, &tesselv1.ListCommitmentsRequest{Key: c.IdempotencyKey, Subject: []string{"", job}[random.IntN(2)]})
 			if r.tables.rows["c"+c.Subject+"\x00"+c.Id] == nil {
-				retired++
+				folded++
 			}
 		}
-		require.Greater(t, retired, len(all)/2)
+		require.Greater(t, folded, len(all)/2)
 		for _, q := range lists {
 			q.Limit = uint32(random.IntN(8))
 			require.True(t, slices.EqualFunc(allCommitments(t, rows.tables, q), allCommitments(t, r.tables, q), same), "seed %d: %v", seed, q)
@@ -136,7 +136,7 @@ func TestRetiredCommitmentsReadAsTheirRowsWould(t *testing.T) {
 	}
 }
 
-func TestNothingChangesARetiredCommitment(t *testing.T) {
+func TestNothingChangesAFoldedCommitment(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA))
 	id := r.start()
@@ -157,7 +157,7 @@ func TestNothingChangesARetiredCommitment(t *testing.T) {
 	}
 }
 
-func TestARejectedStepDoesNotHideARetiredCommitment(t *testing.T) {
+func TestARejectedStepDoesNotHideAFoldedCommitment(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, firstBoot))
 	id := r.start()
@@ -217,7 +217,7 @@ func (s *rationed) Links(subject string, after uint64, visit func(shard.Link) bo
 	return unread
 }
 
-func TestARetiredCommitmentThatCannotBeReadIsNotSaidToBeMissing(t *testing.T) {
+func TestAFoldedCommitmentThatCannotBeReadIsNotSaidToBeMissing(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA))
 	var id string
@@ -263,7 +263,7 @@ func TestNoPageTokenMakesAListingFail(t *testing.T) {
 	}
 }
 
-func TestARetiredCommitmentsSettlementMustFollowItsChain(t *testing.T) {
+func TestAFoldedCommitmentsSettlementMustFollowItsChain(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA))
 	id := r.start()

@@ -48,18 +48,18 @@ func (h *Host) OwesOutcomes(shard uint32) bool {
 	return h.Acting(shard) || slices.ContainsFunc(h.tables, func(t *table) bool { return t.ending.releases.Load() > 0 })
 }
 
-// Retire makes the host take no more of a shard's subjects, for good.
-func (h *Host) Retire(shard uint32) {
+// Leave makes the host take no more of a shard's subjects, for good.
+func (h *Host) Leave(shard uint32) {
 	t := h.tables[shard]
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.retired = true
+	t.left = true
 }
 
-func (t *table) hasRetired() bool {
+func (t *table) hasLeft() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.retired
+	return t.left
 }
 
 // Yield hands all of a shard's subjects over with one command, and returns the run that held them. Actions under
@@ -98,7 +98,7 @@ func (t *table) takingTurns() bool {
 	return t.crew.due.Len() > 0 || slices.ContainsFunc(t.crew.members, func(m *member) bool { return m.serving != nil })
 }
 
-// visitIfAwake runs a note in the turn of a subject that is in memory, even once the table has retired.
+// visitIfAwake runs a note in the turn of a subject that is in memory, even once the host has left its shard.
 func (t *table) visitIfAwake(id string, note func(*incarnation)) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -6,14 +6,14 @@ import (
 )
 
 // A commitment whose id has its origin is transient: it has rows only while it is open. If a report then fulfils it,
-// it retires, and readers fold it from the journal. Anything else makes it lasting, with the rows that earlier formats give to all.
+// it folds, and readers fold it from the journal. Anything else makes it lasting, with the rows that earlier formats give to all.
 //
-// Nothing can change a retired commitment, and no inbox item needs one. So applying never reads it, and nor does a takeover.
+// Nothing can change a folded commitment, and no inbox item needs one. So applying never reads it, and nor does a takeover.
 
 // These bound what a reader goes through from an opening to its settlement, since each segment may be a trip to the archive.
 const (
-	retireEntries  = 1024
-	retireSegments = 4
+	foldEntries  = 1024
+	foldSegments = 4
 	// fewEntries may lie in any number of segments.
 	fewEntries = 8
 )
@@ -21,7 +21,7 @@ const (
 // signpostEntries is how far an opening may lie beyond the signpost that leads a listing to it.
 const signpostEntries = 256
 
-func isTransient(row *commitment.Record) bool { return row.GetRetireBefore() != 0 }
+func isTransient(row *commitment.Record) bool { return row.GetFoldBefore() != 0 }
 
 // signpostKey sorts just before the row of an ordinal.
 func signpostKey(subject string, ordinal uint64) rowKey {
@@ -37,21 +37,21 @@ func (s *commitmentStore) classify(h *head, before, after *commitment.Record) {
 	if before == nil {
 		s.signpost(h, after.Ordinal)
 		if origin := commitment.OriginOf(c.Id); origin.Position == h.position && origin.IsIn(h.subject) {
-			after.RetireBefore = s.history.segments + retireSegments
+			after.FoldBefore = s.history.segments + foldSegments
 		}
 	}
 	// A step can mark an echo without its entry saying so.
 	troubled := commitment.InDoubt.Has(c) || c.Doubt != "" || c.FreshKeys > 0 || c.HandlerFailures > 0 || c.Reopened
-	if troubled || c.State.Settled() && !s.mayRetire(after, h.position) {
-		after.RetireBefore = 0
+	if troubled || c.State.Settled() && !s.mayFold(after, h.position) {
+		after.FoldBefore = 0
 	}
 }
 
-func (s *commitmentStore) mayRetire(row *commitment.Record, settledAt uint64) bool {
+func (s *commitmentStore) mayFold(row *commitment.Record, settledAt uint64) bool {
 	c := row.Commitment
 	entries := settledAt - c.OpenedAt
 	return c.State == tesselv1.CommitmentState_FULFILLED && c.Settlement.Basis == tesselv1.Basis_REPORT &&
-		(entries <= fewEntries || entries <= retireEntries && s.history.segments < row.RetireBefore)
+		(entries <= fewEntries || entries <= foldEntries && s.history.segments < row.FoldBefore)
 }
 
 // signpost lets listings and searches find the commitment that is being opened.
@@ -65,13 +65,13 @@ func (s *commitmentStore) signpost(h *head, ordinal uint64) {
 	}
 }
 
-// retires is false in a mirror, which has no journal.
-func (s *commitmentStore) retires() bool { return s.follows(fulfilledCommitmentsRetire) && !s.mirrors }
+// folds is false in a mirror, which has no journal.
+func (s *commitmentStore) folds() bool { return s.follows(fulfilledCommitmentsFold) && !s.mirrors }
 
-// standIn returns what is known of a commitment that has no row, if it may have retired. It may also never have existed.
+// standIn returns what is known of a commitment that has no row, if it may be folded. It may also never have existed.
 // Either way a command about it changes nothing, so only the words of a refusal could be the better for reading the journal.
 func (s *commitmentStore) standIn(h *head, id string) *commitment.Record {
-	if !s.retires() || !h.hasReached(id) {
+	if !s.folds() || !h.hasReached(id) {
 		return nil
 	}
 	ending := &tesselv1.Settlement{State: tesselv1.CommitmentState_FULFILLED, Basis: tesselv1.Basis_REPORT}
