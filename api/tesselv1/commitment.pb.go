@@ -198,6 +198,8 @@ const (
 	Basis_KEY_CLOSED Basis = 5
 	// An action that starts offline is no longer owed. A tractor may have carried it out in steps that were never saved.
 	Basis_GIVEN_UP Basis = 6
+	// The outside system reported on a long action, with its call's token. Even one that failed has used its key.
+	Basis_OUTSIDE_REPORT Basis = 7
 )
 
 // Enum value maps for Basis.
@@ -210,6 +212,7 @@ var (
 		4: "UNSTARTED",
 		5: "KEY_CLOSED",
 		6: "GIVEN_UP",
+		7: "OUTSIDE_REPORT",
 	}
 	Basis_value = map[string]int32{
 		"BASIS_UNSPECIFIED": 0,
@@ -219,6 +222,7 @@ var (
 		"UNSTARTED":         4,
 		"KEY_CLOSED":        5,
 		"GIVEN_UP":          6,
+		"OUTSIDE_REPORT":    7,
 	}
 )
 
@@ -329,7 +333,7 @@ func (x Wait_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Wait_Cause.Descriptor instead.
 func (Wait_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{2, 0}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Commitment is an outside action that a subject owes, or owed.
@@ -354,7 +358,7 @@ type Commitment struct {
 	CancelRequested bool        `protobuf:"varint,10,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
 	Overdue         bool        `protobuf:"varint,11,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	Settlement      *Settlement `protobuf:"bytes,12,opt,name=settlement,proto3" json:"settlement,omitempty"`
-	// Evidence that arrived after an operator's ruling and disagrees with it.
+	// Evidence that arrived after an operator's ruling and disagrees with it, or a long action's report that disagrees with any settlement.
 	Contradiction *Settlement `protobuf:"bytes,13,opt,name=contradiction,proto3" json:"contradiction,omitempty"`
 	// Why the subject's handler for its settlement or missed deadline last failed. It runs again until it succeeds, which clears both fields.
 	HandlerFailure string `protobuf:"bytes,14,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
@@ -386,7 +390,13 @@ type Commitment struct {
 	// The commitment that its promise names in `after` is fulfilled.
 	PriorFulfilled bool `protobuf:"varint,50,opt,name=prior_fulfilled,json=priorFulfilled,proto3" json:"prior_fulfilled,omitempty"`
 	// With cancel_requested: nobody asked, but this term of its promise can no longer be met.
-	Unmet         Term `protobuf:"varint,51,opt,name=unmet,proto3,enum=tessel.v1.Term" json:"unmet,omitempty"`
+	Unmet Term `protobuf:"varint,51,opt,name=unmet,proto3,enum=tessel.v1.Term" json:"unmet,omitempty"`
+	// If not 0, its release is of a long action: the outside system may accept the work, and must then report at least this often.
+	ReportWithinMs uint32 `protobuf:"varint,60,opt,name=report_within_ms,json=reportWithinMs,proto3" json:"report_within_ms,omitempty"`
+	// Set once the outside system has accepted the work under the present key. It stays through a doubt and a settlement.
+	Acceptance *Acceptance `protobuf:"bytes,61,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
+	// The last report that matched no saved release, and so settled nothing. Its data is not kept.
+	StrayReport   *OutsideReport `protobuf:"bytes,62,opt,name=stray_report,json=strayReport,proto3" json:"stray_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +634,231 @@ func (x *Commitment) GetUnmet() Term {
 	return Term_TERM_UNSPECIFIED
 }
 
+func (x *Commitment) GetReportWithinMs() uint32 {
+	if x != nil {
+		return x.ReportWithinMs
+	}
+	return 0
+}
+
+func (x *Commitment) GetAcceptance() *Acceptance {
+	if x != nil {
+		return x.Acceptance
+	}
+	return nil
+}
+
+func (x *Commitment) GetStrayReport() *OutsideReport {
+	if x != nil {
+		return x.StrayReport
+	}
+	return nil
+}
+
+// Acceptance is the outside system's last word that it is at work on a long action.
+type Acceptance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The host that was told, or whoever reported.
+	By     string `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// With no further word by then, the commitment is in doubt.
+	ReportBy      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=report_by,json=reportBy,proto3" json:"report_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acceptance) Reset() {
+	*x = Acceptance{}
+	mi := &file_tessel_v1_commitment_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acceptance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acceptance) ProtoMessage() {}
+
+func (x *Acceptance) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_commitment_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acceptance.ProtoReflect.Descriptor instead.
+func (*Acceptance) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Acceptance) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Acceptance) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Acceptance) GetReportBy() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ReportBy
+	}
+	return nil
+}
+
+// Token is what the token of a call says, besides the subject and the commitment.
+type Token struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// Which of the commitment's keys the call had.
+	FreshKeys     uint32 `protobuf:"varint,2,opt,name=fresh_keys,json=freshKeys,proto3" json:"fresh_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Token) Reset() {
+	*x = Token{}
+	mi := &file_tessel_v1_commitment_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Token) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Token) ProtoMessage() {}
+
+func (x *Token) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_commitment_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Token.ProtoReflect.Descriptor instead.
+func (*Token) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Token) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *Token) GetFreshKeys() uint32 {
+	if x != nil {
+		return x.FreshKeys
+	}
+	return 0
+}
+
+// OutsideReport is what the outside system says of a long action.
+type OutsideReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// OPEN says that it is still at work.
+	State  CommitmentState `protobuf:"varint,2,opt,name=state,proto3,enum=tessel.v1.CommitmentState" json:"state,omitempty"`
+	By     string          `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
+	Reason string          `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Data   []byte          `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// In an inbox: the token matched no saved release when the report came.
+	Stray         bool `protobuf:"varint,6,opt,name=stray,proto3" json:"stray,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutsideReport) Reset() {
+	*x = OutsideReport{}
+	mi := &file_tessel_v1_commitment_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutsideReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutsideReport) ProtoMessage() {}
+
+func (x *OutsideReport) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_commitment_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutsideReport.ProtoReflect.Descriptor instead.
+func (*OutsideReport) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OutsideReport) GetToken() *Token {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *OutsideReport) GetState() CommitmentState {
+	if x != nil {
+		return x.State
+	}
+	return CommitmentState_COMMITMENT_STATE_UNSPECIFIED
+}
+
+func (x *OutsideReport) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *OutsideReport) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *OutsideReport) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *OutsideReport) GetStray() bool {
+	if x != nil {
+		return x.Stray
+	}
+	return false
+}
+
 // Promise is what a commitment is for.
 type Promise struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -653,7 +888,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[1]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +900,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[1]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +913,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{1}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Promise) GetAction() string {
@@ -786,7 +1021,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[2]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +1033,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[2]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +1046,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{2}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Wait) GetCause() Wait_Cause {
@@ -847,7 +1082,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[3]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1094,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[3]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1107,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{3}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Release) GetRun() uint64 {
@@ -912,7 +1147,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[4]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1159,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[4]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1172,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{4}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settlement) GetState() CommitmentState {
@@ -994,7 +1229,13 @@ type CommitmentChange struct {
 	//	*CommitmentChange_FreshKey
 	//	*CommitmentChange_Setback
 	//	*CommitmentChange_PriorFulfilled
+	//	*CommitmentChange_Accept
+	//	*CommitmentChange_StrayReport
 	Change isCommitmentChange_Change `protobuf_oneof:"change"`
+	// With accept, settle or contradict: that of the outside system's report.
+	Token *Token `protobuf:"bytes,18,opt,name=token,proto3" json:"token,omitempty"`
+	// With release: as in Commitment.
+	ReportWithinMs uint32 `protobuf:"varint,19,opt,name=report_within_ms,json=reportWithinMs,proto3" json:"report_within_ms,omitempty"`
 	// With cancel_requested: as in Commitment.
 	Unmet Term `protobuf:"varint,17,opt,name=unmet,proto3,enum=tessel.v1.Term" json:"unmet,omitempty"`
 	// Set if the subject's handler for this settlement or missed deadline failed,
@@ -1014,7 +1255,7 @@ type CommitmentChange struct {
 
 func (x *CommitmentChange) Reset() {
 	*x = CommitmentChange{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1267,7 @@ func (x *CommitmentChange) String() string {
 func (*CommitmentChange) ProtoMessage() {}
 
 func (x *CommitmentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[5]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1280,7 @@ func (x *CommitmentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitmentChange.ProtoReflect.Descriptor instead.
 func (*CommitmentChange) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{5}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitmentChange) GetId() string {
@@ -1173,6 +1414,38 @@ func (x *CommitmentChange) GetPriorFulfilled() bool {
 	return false
 }
 
+func (x *CommitmentChange) GetAccept() *Acceptance {
+	if x != nil {
+		if x, ok := x.Change.(*CommitmentChange_Accept); ok {
+			return x.Accept
+		}
+	}
+	return nil
+}
+
+func (x *CommitmentChange) GetStrayReport() *OutsideReport {
+	if x != nil {
+		if x, ok := x.Change.(*CommitmentChange_StrayReport); ok {
+			return x.StrayReport
+		}
+	}
+	return nil
+}
+
+func (x *CommitmentChange) GetToken() *Token {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *CommitmentChange) GetReportWithinMs() uint32 {
+	if x != nil {
+		return x.ReportWithinMs
+	}
+	return 0
+}
+
 func (x *CommitmentChange) GetUnmet() Term {
 	if x != nil {
 		return x.Unmet
@@ -1278,6 +1551,15 @@ type CommitmentChange_PriorFulfilled struct {
 	PriorFulfilled bool `protobuf:"varint,22,opt,name=prior_fulfilled,json=priorFulfilled,proto3,oneof"`
 }
 
+type CommitmentChange_Accept struct {
+	// The outside system has accepted the work, or is still at it.
+	Accept *Acceptance `protobuf:"bytes,23,opt,name=accept,proto3,oneof"`
+}
+
+type CommitmentChange_StrayReport struct {
+	StrayReport *OutsideReport `protobuf:"bytes,24,opt,name=stray_report,json=strayReport,proto3,oneof"`
+}
+
 func (*CommitmentChange_Open) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_KeyGranted) isCommitmentChange_Change() {}
@@ -1304,6 +1586,10 @@ func (*CommitmentChange_Setback) isCommitmentChange_Change() {}
 
 func (*CommitmentChange_PriorFulfilled) isCommitmentChange_Change() {}
 
+func (*CommitmentChange_Accept) isCommitmentChange_Change() {}
+
+func (*CommitmentChange_StrayReport) isCommitmentChange_Change() {}
+
 // FreshKey replaces a key that the runtime made, under which the action never ran and never will.
 type FreshKey struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1318,7 +1604,7 @@ type FreshKey struct {
 
 func (x *FreshKey) Reset() {
 	*x = FreshKey{}
-	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1616,7 @@ func (x *FreshKey) String() string {
 func (*FreshKey) ProtoMessage() {}
 
 func (x *FreshKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_commitment_proto_msgTypes[6]
+	mi := &file_tessel_v1_commitment_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1629,7 @@ func (x *FreshKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreshKey.ProtoReflect.Descriptor instead.
 func (*FreshKey) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{6}
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FreshKey) GetOldKey() string {
@@ -1378,7 +1664,8 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\x80\t\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xb0\n" +
+	"\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -1415,7 +1702,28 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"not_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\x12+\n" +
 	"\flast_failure\x18\x19 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\vlastFailure\x12-\n" +
 	"\x0fprior_fulfilled\x182 \x01(\bB\x04\xf8\xf3(\x05R\x0epriorFulfilled\x12+\n" +
-	"\x05unmet\x183 \x01(\x0e2\x0f.tessel.v1.TermB\x04\xf8\xf3(\x05R\x05unmet\"\xf9\x03\n" +
+	"\x05unmet\x183 \x01(\x0e2\x0f.tessel.v1.TermB\x04\xf8\xf3(\x05R\x05unmet\x12.\n" +
+	"\x10report_within_ms\x18< \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x12;\n" +
+	"\n" +
+	"acceptance\x18= \x01(\v2\x15.tessel.v1.AcceptanceB\x04\xf8\xf3(\x05R\n" +
+	"acceptance\x12A\n" +
+	"\fstray_report\x18> \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05R\vstrayReport\"s\n" +
+	"\n" +
+	"Acceptance\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x127\n" +
+	"\treport_by\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\breportBy:\x04\xf8\xf3(\x05\"Z\n" +
+	"\x05Token\x12,\n" +
+	"\arelease\x18\x01 \x01(\v2\x12.tessel.v1.ReleaseR\arelease\x12\x1d\n" +
+	"\n" +
+	"fresh_keys\x18\x02 \x01(\rR\tfreshKeys:\x04\xf8\xf3(\x05\"\xc1\x01\n" +
+	"\rOutsideReport\x12&\n" +
+	"\x05token\x18\x01 \x01(\v2\x10.tessel.v1.TokenR\x05token\x120\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x1a.tessel.v1.CommitmentStateR\x05state\x12\x0e\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12\x14\n" +
+	"\x05stray\x18\x06 \x01(\bR\x05stray:\x04\xf8\xf3(\x05\"\xf9\x03\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -1458,7 +1766,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05basis\x18\x02 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xa2\x06\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xfc\a\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -1477,7 +1785,11 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x0fhandler_retried\x18\r \x01(\bH\x00R\x0ehandlerRetried\x122\n" +
 	"\tfresh_key\x18\x14 \x01(\v2\x13.tessel.v1.FreshKeyH\x00R\bfreshKey\x12$\n" +
 	"\asetback\x18\x15 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01H\x00R\asetback\x12/\n" +
-	"\x0fprior_fulfilled\x18\x16 \x01(\bB\x04\xf8\xf3(\x05H\x00R\x0epriorFulfilled\x12+\n" +
+	"\x0fprior_fulfilled\x18\x16 \x01(\bB\x04\xf8\xf3(\x05H\x00R\x0epriorFulfilled\x125\n" +
+	"\x06accept\x18\x17 \x01(\v2\x15.tessel.v1.AcceptanceB\x04\xf8\xf3(\x05H\x00R\x06accept\x12C\n" +
+	"\fstray_report\x18\x18 \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05H\x00R\vstrayReport\x12,\n" +
+	"\x05token\x18\x12 \x01(\v2\x10.tessel.v1.TokenB\x04\xf8\xf3(\x05R\x05token\x12.\n" +
+	"\x10report_within_ms\x18\x13 \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x12+\n" +
 	"\x05unmet\x18\x11 \x01(\x0e2\x0f.tessel.v1.TermB\x04\xf8\xf3(\x05R\x05unmet\x12'\n" +
 	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12&\n" +
 	"\x0foverdue_put_off\x18\x0f \x01(\bR\roverduePutOff\x12\x0e\n" +
@@ -1504,7 +1816,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x06Repeat\x12\t\n" +
 	"\x05NEVER\x10\x00\x12\x10\n" +
 	"\fDEDUPLICATED\x10\x01\x12\f\n" +
-	"\bHARMLESS\x10\x02*y\n" +
+	"\bHARMLESS\x10\x02*\x93\x01\n" +
 	"\x05Basis\x12\x15\n" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1516,7 +1828,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\tUNSTARTED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"KEY_CLOSED\x10\x05\x12\x16\n" +
-	"\bGIVEN_UP\x10\x06\x1a\b\xf8\xf3(\x05\x80\xf4(\x01B/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\bGIVEN_UP\x10\x06\x1a\b\xf8\xf3(\x05\x80\xf4(\x01\x12\x18\n" +
+	"\x0eOUTSIDE_REPORT\x10\a\x1a\x04\xf8\xf3(\x05B/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_commitment_proto_rawDescOnce sync.Once
@@ -1531,7 +1844,7 @@ func file_tessel_v1_commitment_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_commitment_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tessel_v1_commitment_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tessel_v1_commitment_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tessel_v1_commitment_proto_goTypes = []any{
 	(Term)(0),                     // 0: tessel.v1.Term
 	(CommitmentState)(0),          // 1: tessel.v1.CommitmentState
@@ -1539,43 +1852,55 @@ var file_tessel_v1_commitment_proto_goTypes = []any{
 	(Basis)(0),                    // 3: tessel.v1.Basis
 	(Wait_Cause)(0),               // 4: tessel.v1.Wait.Cause
 	(*Commitment)(nil),            // 5: tessel.v1.Commitment
-	(*Promise)(nil),               // 6: tessel.v1.Promise
-	(*Wait)(nil),                  // 7: tessel.v1.Wait
-	(*Release)(nil),               // 8: tessel.v1.Release
-	(*Settlement)(nil),            // 9: tessel.v1.Settlement
-	(*CommitmentChange)(nil),      // 10: tessel.v1.CommitmentChange
-	(*FreshKey)(nil),              // 11: tessel.v1.FreshKey
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*Acceptance)(nil),            // 6: tessel.v1.Acceptance
+	(*Token)(nil),                 // 7: tessel.v1.Token
+	(*OutsideReport)(nil),         // 8: tessel.v1.OutsideReport
+	(*Promise)(nil),               // 9: tessel.v1.Promise
+	(*Wait)(nil),                  // 10: tessel.v1.Wait
+	(*Release)(nil),               // 11: tessel.v1.Release
+	(*Settlement)(nil),            // 12: tessel.v1.Settlement
+	(*CommitmentChange)(nil),      // 13: tessel.v1.CommitmentChange
+	(*FreshKey)(nil),              // 14: tessel.v1.FreshKey
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
 }
 var file_tessel_v1_commitment_proto_depIdxs = []int32{
 	1,  // 0: tessel.v1.Commitment.state:type_name -> tessel.v1.CommitmentState
-	6,  // 1: tessel.v1.Commitment.promise:type_name -> tessel.v1.Promise
-	8,  // 2: tessel.v1.Commitment.release:type_name -> tessel.v1.Release
-	9,  // 3: tessel.v1.Commitment.settlement:type_name -> tessel.v1.Settlement
-	9,  // 4: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
-	7,  // 5: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
-	9,  // 6: tessel.v1.Commitment.pending_ruling:type_name -> tessel.v1.Settlement
-	12, // 7: tessel.v1.Commitment.not_before:type_name -> google.protobuf.Timestamp
+	9,  // 1: tessel.v1.Commitment.promise:type_name -> tessel.v1.Promise
+	11, // 2: tessel.v1.Commitment.release:type_name -> tessel.v1.Release
+	12, // 3: tessel.v1.Commitment.settlement:type_name -> tessel.v1.Settlement
+	12, // 4: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
+	10, // 5: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
+	12, // 6: tessel.v1.Commitment.pending_ruling:type_name -> tessel.v1.Settlement
+	15, // 7: tessel.v1.Commitment.not_before:type_name -> google.protobuf.Timestamp
 	0,  // 8: tessel.v1.Commitment.unmet:type_name -> tessel.v1.Term
-	12, // 9: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
-	2,  // 10: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
-	12, // 11: tessel.v1.Promise.earliest_start:type_name -> google.protobuf.Timestamp
-	12, // 12: tessel.v1.Promise.latest_start:type_name -> google.protobuf.Timestamp
-	4,  // 13: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
-	1,  // 14: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
-	3,  // 15: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
-	6,  // 16: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
-	9,  // 17: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
-	9,  // 18: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
-	11, // 19: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
-	0,  // 20: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
-	12, // 21: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
-	3,  // 22: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	6,  // 9: tessel.v1.Commitment.acceptance:type_name -> tessel.v1.Acceptance
+	8,  // 10: tessel.v1.Commitment.stray_report:type_name -> tessel.v1.OutsideReport
+	15, // 11: tessel.v1.Acceptance.report_by:type_name -> google.protobuf.Timestamp
+	11, // 12: tessel.v1.Token.release:type_name -> tessel.v1.Release
+	7,  // 13: tessel.v1.OutsideReport.token:type_name -> tessel.v1.Token
+	1,  // 14: tessel.v1.OutsideReport.state:type_name -> tessel.v1.CommitmentState
+	15, // 15: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
+	2,  // 16: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
+	15, // 17: tessel.v1.Promise.earliest_start:type_name -> google.protobuf.Timestamp
+	15, // 18: tessel.v1.Promise.latest_start:type_name -> google.protobuf.Timestamp
+	4,  // 19: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
+	1,  // 20: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
+	3,  // 21: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
+	9,  // 22: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
+	12, // 23: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
+	12, // 24: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
+	14, // 25: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
+	6,  // 26: tessel.v1.CommitmentChange.accept:type_name -> tessel.v1.Acceptance
+	8,  // 27: tessel.v1.CommitmentChange.stray_report:type_name -> tessel.v1.OutsideReport
+	7,  // 28: tessel.v1.CommitmentChange.token:type_name -> tessel.v1.Token
+	0,  // 29: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
+	15, // 30: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
+	3,  // 31: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_commitment_proto_init() }
@@ -1584,7 +1909,7 @@ func file_tessel_v1_commitment_proto_init() {
 		return
 	}
 	file_tessel_v1_since_proto_init()
-	file_tessel_v1_commitment_proto_msgTypes[5].OneofWrappers = []any{
+	file_tessel_v1_commitment_proto_msgTypes[8].OneofWrappers = []any{
 		(*CommitmentChange_Open)(nil),
 		(*CommitmentChange_KeyGranted)(nil),
 		(*CommitmentChange_Release)(nil),
@@ -1598,6 +1923,8 @@ func file_tessel_v1_commitment_proto_init() {
 		(*CommitmentChange_FreshKey)(nil),
 		(*CommitmentChange_Setback)(nil),
 		(*CommitmentChange_PriorFulfilled)(nil),
+		(*CommitmentChange_Accept)(nil),
+		(*CommitmentChange_StrayReport)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1605,7 +1932,7 @@ func file_tessel_v1_commitment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_commitment_proto_rawDesc), len(file_tessel_v1_commitment_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,6 +42,7 @@ type InboxItem struct {
 	//	*InboxItem_Move
 	//	*InboxItem_HandlerRetry
 	//	*InboxItem_EndEcho
+	//	*InboxItem_Silence
 	Item isInboxItem_Item `protobuf_oneof:"item"`
 	// As in Entry.
 	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
@@ -210,6 +211,15 @@ func (x *InboxItem) GetEndEcho() *EchoEnding {
 	return nil
 }
 
+func (x *InboxItem) GetSilence() *Silence {
+	if x != nil {
+		if x, ok := x.Item.(*InboxItem_Silence); ok {
+			return x.Silence
+		}
+	}
+	return nil
+}
+
 func (x *InboxItem) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
@@ -305,6 +315,10 @@ type InboxItem_EndEcho struct {
 	EndEcho *EchoEnding `protobuf:"bytes,410,opt,name=end_echo,json=endEcho,proto3,oneof"`
 }
 
+type InboxItem_Silence struct {
+	Silence *Silence `protobuf:"bytes,14,opt,name=silence,proto3,oneof"`
+}
+
 func (*InboxItem_Request) isInboxItem_Item() {}
 
 func (*InboxItem_Message) isInboxItem_Item() {}
@@ -328,6 +342,8 @@ func (*InboxItem_Move) isInboxItem_Item() {}
 func (*InboxItem_HandlerRetry) isInboxItem_Item() {}
 
 func (*InboxItem_EndEcho) isInboxItem_Item() {}
+
+func (*InboxItem_Silence) isInboxItem_Item() {}
 
 // HandlerRetry asks for a commitment's failed handler to run again. It counts only while the commitment has so many failures.
 type HandlerRetry struct {
@@ -689,6 +705,8 @@ type Report struct {
 	//	*Report_Settled
 	//	*Report_Unknown
 	//	*Report_Unstarted
+	//	*Report_Accepted
+	//	*Report_Outside
 	Outcome isReport_Outcome `protobuf_oneof:"outcome"`
 	// The outside system asked for no further call before this time.
 	NotBefore *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
@@ -776,6 +794,24 @@ func (x *Report) GetUnstarted() bool {
 	return false
 }
 
+func (x *Report) GetAccepted() *Acceptance {
+	if x != nil {
+		if x, ok := x.Outcome.(*Report_Accepted); ok {
+			return x.Accepted
+		}
+	}
+	return nil
+}
+
+func (x *Report) GetOutside() *OutsideReport {
+	if x != nil {
+		if x, ok := x.Outcome.(*Report_Outside); ok {
+			return x.Outside
+		}
+	}
+	return nil
+}
+
 func (x *Report) GetNotBefore() *timestamppb.Timestamp {
 	if x != nil {
 		return x.NotBefore
@@ -808,11 +844,78 @@ type Report_Unstarted struct {
 	Unstarted bool `protobuf:"varint,5,opt,name=unstarted,proto3,oneof"`
 }
 
+type Report_Accepted struct {
+	// The outside system told the run that it will report later. It has no report_by yet.
+	Accepted *Acceptance `protobuf:"bytes,8,opt,name=accepted,proto3,oneof"`
+}
+
+type Report_Outside struct {
+	// The outside system's own word, in place of a run's. Only its token names a release.
+	Outside *OutsideReport `protobuf:"bytes,9,opt,name=outside,proto3,oneof"`
+}
+
 func (*Report_Settled) isReport_Outcome() {}
 
 func (*Report_Unknown) isReport_Outcome() {}
 
 func (*Report_Unstarted) isReport_Outcome() {}
+
+func (*Report_Accepted) isReport_Outcome() {}
+
+func (*Report_Outside) isReport_Outcome() {}
+
+// Silence says that a long action's report is late. It counts only while the commitment's report_by is this time.
+type Silence struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Commitment     string                 `protobuf:"bytes,1,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	ReportByUnixMs int64                  `protobuf:"varint,2,opt,name=report_by_unix_ms,json=reportByUnixMs,proto3" json:"report_by_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_tessel_v1_inbox_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_inbox_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Silence) GetCommitment() string {
+	if x != nil {
+		return x.Commitment
+	}
+	return ""
+}
+
+func (x *Silence) GetReportByUnixMs() int64 {
+	if x != nil {
+		return x.ReportByUnixMs
+	}
+	return 0
+}
 
 // Ruling is an operator's decision on a commitment in doubt.
 type Ruling struct {
@@ -829,7 +932,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[7]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +944,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[7]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +957,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{7}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ruling) GetCommitment() string {
@@ -897,7 +1000,7 @@ type CancelWish struct {
 
 func (x *CancelWish) Reset() {
 	*x = CancelWish{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[8]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1012,7 @@ func (x *CancelWish) String() string {
 func (*CancelWish) ProtoMessage() {}
 
 func (x *CancelWish) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[8]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1025,7 @@ func (x *CancelWish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelWish.ProtoReflect.Descriptor instead.
 func (*CancelWish) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CancelWish) GetCommitment() string {
@@ -960,7 +1063,7 @@ type KeyVerdict struct {
 
 func (x *KeyVerdict) Reset() {
 	*x = KeyVerdict{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1075,7 @@ func (x *KeyVerdict) String() string {
 func (*KeyVerdict) ProtoMessage() {}
 
 func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1088,7 @@ func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVerdict.ProtoReflect.Descriptor instead.
 func (*KeyVerdict) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyVerdict) GetCommitment() string {
@@ -1028,7 +1131,7 @@ type MoveWish struct {
 
 func (x *MoveWish) Reset() {
 	*x = MoveWish{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1143,7 @@ func (x *MoveWish) String() string {
 func (*MoveWish) ProtoMessage() {}
 
 func (x *MoveWish) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1156,7 @@ func (x *MoveWish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveWish.ProtoReflect.Descriptor instead.
 func (*MoveWish) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveWish) GetHandOver() *HandOver {
@@ -1081,7 +1184,7 @@ type RunEnded struct {
 
 func (x *RunEnded) Reset() {
 	*x = RunEnded{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[11]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1196,7 @@ func (x *RunEnded) String() string {
 func (*RunEnded) ProtoMessage() {}
 
 func (x *RunEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[11]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1209,7 @@ func (x *RunEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunEnded.ProtoReflect.Descriptor instead.
 func (*RunEnded) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{11}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RunEnded) GetRun() uint64 {
@@ -1127,7 +1230,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xc4\x06\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xfa\x06\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -1142,7 +1245,8 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	" \x01(\v2\x13.tessel.v1.RunEndedH\x00R\brunEnded\x12)\n" +
 	"\x04move\x18\v \x01(\v2\x13.tessel.v1.MoveWishH\x00R\x04move\x12>\n" +
 	"\rhandler_retry\x18\r \x01(\v2\x17.tessel.v1.HandlerRetryH\x00R\fhandlerRetry\x123\n" +
-	"\bend_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingH\x00R\aendEcho\x12\x17\n" +
+	"\bend_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingH\x00R\aendEcho\x124\n" +
+	"\asilence\x18\x0e \x01(\v2\x12.tessel.v1.SilenceB\x04\xf8\xf3(\x05H\x00R\asilence\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12\x1f\n" +
 	"\vanswered_at\x18\f \x01(\x04R\n" +
@@ -1178,7 +1282,7 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
 	"FiredTimer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
-	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\"\xaf\x02\n" +
+	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\"\xa6\x03\n" +
 	"\x06Report\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
@@ -1187,10 +1291,17 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\asettled\x18\x03 \x01(\v2\x15.tessel.v1.SettlementH\x00R\asettled\x12\x1a\n" +
 	"\aunknown\x18\x04 \x01(\tH\x00R\aunknown\x12\x1e\n" +
 	"\tunstarted\x18\x05 \x01(\bH\x00R\tunstarted\x129\n" +
+	"\baccepted\x18\b \x01(\v2\x15.tessel.v1.AcceptanceB\x04\xf8\xf3(\x05H\x00R\baccepted\x12:\n" +
+	"\aoutside\x18\t \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05H\x00R\aoutside\x129\n" +
 	"\n" +
 	"not_before\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\x12\"\n" +
 	"\afailure\x18\a \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\afailureB\t\n" +
-	"\aoutcome\"\xa9\x01\n" +
+	"\aoutcome\"Z\n" +
+	"\aSilence\x12\x1e\n" +
+	"\n" +
+	"commitment\x18\x01 \x01(\tR\n" +
+	"commitment\x12)\n" +
+	"\x11report_by_unix_ms\x18\x02 \x01(\x03R\x0ereportByUnixMs:\x04\xf8\xf3(\x05\"\xa9\x01\n" +
 	"\x06Ruling\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
@@ -1235,7 +1346,7 @@ func file_tessel_v1_inbox_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_inbox_proto_rawDescData
 }
 
-var file_tessel_v1_inbox_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tessel_v1_inbox_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*InboxItem)(nil),             // 0: tessel.v1.InboxItem
 	(*HandlerRetry)(nil),          // 1: tessel.v1.HandlerRetry
@@ -1244,46 +1355,52 @@ var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*SetTimer)(nil),              // 4: tessel.v1.SetTimer
 	(*FiredTimer)(nil),            // 5: tessel.v1.FiredTimer
 	(*Report)(nil),                // 6: tessel.v1.Report
-	(*Ruling)(nil),                // 7: tessel.v1.Ruling
-	(*CancelWish)(nil),            // 8: tessel.v1.CancelWish
-	(*KeyVerdict)(nil),            // 9: tessel.v1.KeyVerdict
-	(*MoveWish)(nil),              // 10: tessel.v1.MoveWish
-	(*RunEnded)(nil),              // 11: tessel.v1.RunEnded
-	(*EchoEnding)(nil),            // 12: tessel.v1.EchoEnding
-	(*Refusal)(nil),               // 13: tessel.v1.Refusal
-	(*RequestID)(nil),             // 14: tessel.v1.RequestID
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
-	(*Timer)(nil),                 // 16: tessel.v1.Timer
-	(*Release)(nil),               // 17: tessel.v1.Release
-	(*Settlement)(nil),            // 18: tessel.v1.Settlement
-	(*HandOver)(nil),              // 19: tessel.v1.HandOver
+	(*Silence)(nil),               // 7: tessel.v1.Silence
+	(*Ruling)(nil),                // 8: tessel.v1.Ruling
+	(*CancelWish)(nil),            // 9: tessel.v1.CancelWish
+	(*KeyVerdict)(nil),            // 10: tessel.v1.KeyVerdict
+	(*MoveWish)(nil),              // 11: tessel.v1.MoveWish
+	(*RunEnded)(nil),              // 12: tessel.v1.RunEnded
+	(*EchoEnding)(nil),            // 13: tessel.v1.EchoEnding
+	(*Refusal)(nil),               // 14: tessel.v1.Refusal
+	(*RequestID)(nil),             // 15: tessel.v1.RequestID
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*Timer)(nil),                 // 17: tessel.v1.Timer
+	(*Release)(nil),               // 18: tessel.v1.Release
+	(*Settlement)(nil),            // 19: tessel.v1.Settlement
+	(*Acceptance)(nil),            // 20: tessel.v1.Acceptance
+	(*OutsideReport)(nil),         // 21: tessel.v1.OutsideReport
+	(*HandOver)(nil),              // 22: tessel.v1.HandOver
 }
 var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	2,  // 0: tessel.v1.InboxItem.request:type_name -> tessel.v1.QueuedRequest
 	3,  // 1: tessel.v1.InboxItem.message:type_name -> tessel.v1.Delivery
 	5,  // 2: tessel.v1.InboxItem.timer:type_name -> tessel.v1.FiredTimer
 	6,  // 3: tessel.v1.InboxItem.report:type_name -> tessel.v1.Report
-	7,  // 4: tessel.v1.InboxItem.ruling:type_name -> tessel.v1.Ruling
-	8,  // 5: tessel.v1.InboxItem.cancel:type_name -> tessel.v1.CancelWish
-	9,  // 6: tessel.v1.InboxItem.verdict:type_name -> tessel.v1.KeyVerdict
-	11, // 7: tessel.v1.InboxItem.run_ended:type_name -> tessel.v1.RunEnded
-	10, // 8: tessel.v1.InboxItem.move:type_name -> tessel.v1.MoveWish
+	8,  // 4: tessel.v1.InboxItem.ruling:type_name -> tessel.v1.Ruling
+	9,  // 5: tessel.v1.InboxItem.cancel:type_name -> tessel.v1.CancelWish
+	10, // 6: tessel.v1.InboxItem.verdict:type_name -> tessel.v1.KeyVerdict
+	12, // 7: tessel.v1.InboxItem.run_ended:type_name -> tessel.v1.RunEnded
+	11, // 8: tessel.v1.InboxItem.move:type_name -> tessel.v1.MoveWish
 	1,  // 9: tessel.v1.InboxItem.handler_retry:type_name -> tessel.v1.HandlerRetry
-	12, // 10: tessel.v1.InboxItem.end_echo:type_name -> tessel.v1.EchoEnding
-	13, // 11: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
-	14, // 12: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
-	15, // 13: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
-	16, // 14: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
-	17, // 15: tessel.v1.Report.release:type_name -> tessel.v1.Release
-	18, // 16: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
-	15, // 17: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
-	18, // 18: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
-	19, // 19: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 10: tessel.v1.InboxItem.end_echo:type_name -> tessel.v1.EchoEnding
+	7,  // 11: tessel.v1.InboxItem.silence:type_name -> tessel.v1.Silence
+	14, // 12: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
+	15, // 13: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
+	16, // 14: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
+	17, // 15: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
+	18, // 16: tessel.v1.Report.release:type_name -> tessel.v1.Release
+	19, // 17: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
+	20, // 18: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
+	21, // 19: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
+	16, // 20: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
+	19, // 21: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
+	22, // 22: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_inbox_proto_init() }
@@ -1308,11 +1425,14 @@ func file_tessel_v1_inbox_proto_init() {
 		(*InboxItem_Move)(nil),
 		(*InboxItem_HandlerRetry)(nil),
 		(*InboxItem_EndEcho)(nil),
+		(*InboxItem_Silence)(nil),
 	}
 	file_tessel_v1_inbox_proto_msgTypes[6].OneofWrappers = []any{
 		(*Report_Settled)(nil),
 		(*Report_Unknown)(nil),
 		(*Report_Unstarted)(nil),
+		(*Report_Accepted)(nil),
+		(*Report_Outside)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1320,7 +1440,7 @@ func file_tessel_v1_inbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_inbox_proto_rawDesc), len(file_tessel_v1_inbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReportCommitmentRequest_Outcome int32
+
+const (
+	ReportCommitmentRequest_OUTCOME_UNSPECIFIED ReportCommitmentRequest_Outcome = 0
+	// Fulfils the commitment.
+	ReportCommitmentRequest_DONE ReportCommitmentRequest_Outcome = 1
+	// Cancels it. The work may be partly done, so its key stays used.
+	ReportCommitmentRequest_FAILED ReportCommitmentRequest_Outcome = 2
+	// Still at work: the time for the next report begins anew.
+	ReportCommitmentRequest_WORKING ReportCommitmentRequest_Outcome = 3
+)
+
+// Enum value maps for ReportCommitmentRequest_Outcome.
+var (
+	ReportCommitmentRequest_Outcome_name = map[int32]string{
+		0: "OUTCOME_UNSPECIFIED",
+		1: "DONE",
+		2: "FAILED",
+		3: "WORKING",
+	}
+	ReportCommitmentRequest_Outcome_value = map[string]int32{
+		"OUTCOME_UNSPECIFIED": 0,
+		"DONE":                1,
+		"FAILED":              2,
+		"WORKING":             3,
+	}
+)
+
+func (x ReportCommitmentRequest_Outcome) Enum() *ReportCommitmentRequest_Outcome {
+	p := new(ReportCommitmentRequest_Outcome)
+	*p = x
+	return p
+}
+
+func (x ReportCommitmentRequest_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReportCommitmentRequest_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_tessel_v1_subjects_proto_enumTypes[0].Descriptor()
+}
+
+func (ReportCommitmentRequest_Outcome) Type() protoreflect.EnumType {
+	return &file_tessel_v1_subjects_proto_enumTypes[0]
+}
+
+func (x ReportCommitmentRequest_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReportCommitmentRequest_Outcome.Descriptor instead.
+func (ReportCommitmentRequest_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{17, 0}
+}
+
 type SendBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*SendRequest         `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -1524,6 +1579,157 @@ func (x *Decided) GetPending() bool {
 	return false
 }
 
+type ReportCommitmentRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As the call gave it.
+	Token   string                          `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Outcome ReportCommitmentRequest_Outcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=tessel.v1.ReportCommitmentRequest_Outcome" json:"outcome,omitempty"`
+	// Who reports. With TLS it is the name in the credential.
+	By     string `protobuf:"bytes,3,opt,name=by,proto3" json:"by,omitempty"`
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// With DONE or FAILED: the answer, which is saved with the settlement.
+	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportCommitmentRequest) Reset() {
+	*x = ReportCommitmentRequest{}
+	mi := &file_tessel_v1_subjects_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportCommitmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportCommitmentRequest) ProtoMessage() {}
+
+func (x *ReportCommitmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_subjects_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportCommitmentRequest.ProtoReflect.Descriptor instead.
+func (*ReportCommitmentRequest) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReportCommitmentRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *ReportCommitmentRequest) GetOutcome() ReportCommitmentRequest_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return ReportCommitmentRequest_OUTCOME_UNSPECIFIED
+}
+
+func (x *ReportCommitmentRequest) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *ReportCommitmentRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *ReportCommitmentRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type ReportCommitmentResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The commitment's, as it stands.
+	State CommitmentState `protobuf:"varint,1,opt,name=state,proto3,enum=tessel.v1.CommitmentState" json:"state,omitempty"`
+	// The report is kept, and waits for the subject's holder. It need not be sent again.
+	Pending bool `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	// It is only on a tractor's disk so far.
+	Provisional bool `protobuf:"varint,3,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// The commitment is no longer wanted. If the work can be stopped, stop it and report FAILED.
+	CancelRequested bool `protobuf:"varint,4,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReportCommitmentResponse) Reset() {
+	*x = ReportCommitmentResponse{}
+	mi := &file_tessel_v1_subjects_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportCommitmentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportCommitmentResponse) ProtoMessage() {}
+
+func (x *ReportCommitmentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_subjects_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportCommitmentResponse.ProtoReflect.Descriptor instead.
+func (*ReportCommitmentResponse) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReportCommitmentResponse) GetState() CommitmentState {
+	if x != nil {
+		return x.State
+	}
+	return CommitmentState_COMMITMENT_STATE_UNSPECIFIED
+}
+
+func (x *ReportCommitmentResponse) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *ReportCommitmentResponse) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *ReportCommitmentResponse) GetCancelRequested() bool {
+	if x != nil {
+		return x.CancelRequested
+	}
+	return false
+}
+
 type EndEchoRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -1537,7 +1743,7 @@ type EndEchoRequest struct {
 
 func (x *EndEchoRequest) Reset() {
 	*x = EndEchoRequest{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[17]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1755,7 @@ func (x *EndEchoRequest) String() string {
 func (*EndEchoRequest) ProtoMessage() {}
 
 func (x *EndEchoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[17]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1768,7 @@ func (x *EndEchoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndEchoRequest.ProtoReflect.Descriptor instead.
 func (*EndEchoRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{17}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EndEchoRequest) GetSubject() string {
@@ -1606,7 +1812,7 @@ type EndEchoResponse struct {
 
 func (x *EndEchoResponse) Reset() {
 	*x = EndEchoResponse{}
-	mi := &file_tessel_v1_subjects_proto_msgTypes[18]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1824,7 @@ func (x *EndEchoResponse) String() string {
 func (*EndEchoResponse) ProtoMessage() {}
 
 func (x *EndEchoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_subjects_proto_msgTypes[18]
+	mi := &file_tessel_v1_subjects_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1837,7 @@ func (x *EndEchoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndEchoResponse.ProtoReflect.Descriptor instead.
 func (*EndEchoResponse) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{18}
+	return file_tessel_v1_subjects_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EndEchoResponse) GetSubject() string {
@@ -1799,7 +2005,24 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
 	"commitment\x12\x18\n" +
-	"\apending\x18\x02 \x01(\bR\apending\"k\n" +
+	"\apending\x18\x02 \x01(\bR\apending\"\x84\x02\n" +
+	"\x17ReportCommitmentRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12D\n" +
+	"\aoutcome\x18\x02 \x01(\x0e2*.tessel.v1.ReportCommitmentRequest.OutcomeR\aoutcome\x12\x0e\n" +
+	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"K\n" +
+	"\aOutcome\x12\x17\n" +
+	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\b\n" +
+	"\x04DONE\x10\x01\x12\n" +
+	"\n" +
+	"\x06FAILED\x10\x02\x12\v\n" +
+	"\aWORKING\x10\x03\x1a\x04\xf8\xf3(\x05:\x04\xf8\xf3(\x05\"\xb9\x01\n" +
+	"\x18ReportCommitmentResponse\x120\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1a.tessel.v1.CommitmentStateR\x05state\x12\x18\n" +
+	"\apending\x18\x02 \x01(\bR\apending\x12 \n" +
+	"\vprovisional\x18\x03 \x01(\bR\vprovisional\x12)\n" +
+	"\x10cancel_requested\x18\x04 \x01(\bR\x0fcancelRequested:\x04\xf8\xf3(\x05\"k\n" +
 	"\x0eEndEchoRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +
@@ -1844,115 +2067,121 @@ func file_tessel_v1_subjects_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_subjects_proto_rawDescData
 }
 
-var file_tessel_v1_subjects_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tessel_v1_subjects_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tessel_v1_subjects_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tessel_v1_subjects_proto_goTypes = []any{
-	(*SendBatch)(nil),                // 0: tessel.v1.SendBatch
-	(*ReceiptBatch)(nil),             // 1: tessel.v1.ReceiptBatch
-	(*Routes)(nil),                   // 2: tessel.v1.Routes
-	(*GetOutcomeRequest)(nil),        // 3: tessel.v1.GetOutcomeRequest
-	(*DescribeRequest)(nil),          // 4: tessel.v1.DescribeRequest
-	(*Description)(nil),              // 5: tessel.v1.Description
-	(*ActionWait)(nil),               // 6: tessel.v1.ActionWait
-	(*ReadJournalRequest)(nil),       // 7: tessel.v1.ReadJournalRequest
-	(*JournalPage)(nil),              // 8: tessel.v1.JournalPage
-	(*ListRejectedRequest)(nil),      // 9: tessel.v1.ListRejectedRequest
-	(*RejectedPage)(nil),             // 10: tessel.v1.RejectedPage
-	(*ListCommitmentsRequest)(nil),   // 11: tessel.v1.ListCommitmentsRequest
-	(*CommitmentPage)(nil),           // 12: tessel.v1.CommitmentPage
-	(*GetCommitmentRequest)(nil),     // 13: tessel.v1.GetCommitmentRequest
-	(*CancelCommitmentRequest)(nil),  // 14: tessel.v1.CancelCommitmentRequest
-	(*ResolveCommitmentRequest)(nil), // 15: tessel.v1.ResolveCommitmentRequest
-	(*Decided)(nil),                  // 16: tessel.v1.Decided
-	(*EndEchoRequest)(nil),           // 17: tessel.v1.EndEchoRequest
-	(*EndEchoResponse)(nil),          // 18: tessel.v1.EndEchoResponse
-	(*SendRequest)(nil),              // 19: tessel.v1.SendRequest
-	(*Receipt)(nil),                  // 20: tessel.v1.Receipt
-	(*Host)(nil),                     // 21: tessel.v1.Host
-	(*JournalEntry)(nil),             // 22: tessel.v1.JournalEntry
-	(*Commitment)(nil),               // 23: tessel.v1.Commitment
-	(*InboxItem)(nil),                // 24: tessel.v1.InboxItem
-	(*SetTimer)(nil),                 // 25: tessel.v1.SetTimer
-	(*TractorStatus)(nil),            // 26: tessel.v1.TractorStatus
-	(*Parked)(nil),                   // 27: tessel.v1.Parked
-	(*Undelivered)(nil),              // 28: tessel.v1.Undelivered
-	(*timestamppb.Timestamp)(nil),    // 29: google.protobuf.Timestamp
-	(*Snapshot)(nil),                 // 30: tessel.v1.Snapshot
-	(*RejectedStep)(nil),             // 31: tessel.v1.RejectedStep
-	(CommitmentState)(0),             // 32: tessel.v1.CommitmentState
-	(*FollowFeedRequest)(nil),        // 33: tessel.v1.FollowFeedRequest
-	(*ListSubjectsRequest)(nil),      // 34: tessel.v1.ListSubjectsRequest
-	(*ListParkedRequest)(nil),        // 35: tessel.v1.ListParkedRequest
-	(*RetryParkedRequest)(nil),       // 36: tessel.v1.RetryParkedRequest
-	(*DiscardParkedRequest)(nil),     // 37: tessel.v1.DiscardParkedRequest
-	(*FeedPage)(nil),                 // 38: tessel.v1.FeedPage
-	(*SubjectPage)(nil),              // 39: tessel.v1.SubjectPage
-	(*ParkedPage)(nil),               // 40: tessel.v1.ParkedPage
-	(*RetryParkedResponse)(nil),      // 41: tessel.v1.RetryParkedResponse
-	(*DiscardParkedResponse)(nil),    // 42: tessel.v1.DiscardParkedResponse
+	(ReportCommitmentRequest_Outcome)(0), // 0: tessel.v1.ReportCommitmentRequest.Outcome
+	(*SendBatch)(nil),                    // 1: tessel.v1.SendBatch
+	(*ReceiptBatch)(nil),                 // 2: tessel.v1.ReceiptBatch
+	(*Routes)(nil),                       // 3: tessel.v1.Routes
+	(*GetOutcomeRequest)(nil),            // 4: tessel.v1.GetOutcomeRequest
+	(*DescribeRequest)(nil),              // 5: tessel.v1.DescribeRequest
+	(*Description)(nil),                  // 6: tessel.v1.Description
+	(*ActionWait)(nil),                   // 7: tessel.v1.ActionWait
+	(*ReadJournalRequest)(nil),           // 8: tessel.v1.ReadJournalRequest
+	(*JournalPage)(nil),                  // 9: tessel.v1.JournalPage
+	(*ListRejectedRequest)(nil),          // 10: tessel.v1.ListRejectedRequest
+	(*RejectedPage)(nil),                 // 11: tessel.v1.RejectedPage
+	(*ListCommitmentsRequest)(nil),       // 12: tessel.v1.ListCommitmentsRequest
+	(*CommitmentPage)(nil),               // 13: tessel.v1.CommitmentPage
+	(*GetCommitmentRequest)(nil),         // 14: tessel.v1.GetCommitmentRequest
+	(*CancelCommitmentRequest)(nil),      // 15: tessel.v1.CancelCommitmentRequest
+	(*ResolveCommitmentRequest)(nil),     // 16: tessel.v1.ResolveCommitmentRequest
+	(*Decided)(nil),                      // 17: tessel.v1.Decided
+	(*ReportCommitmentRequest)(nil),      // 18: tessel.v1.ReportCommitmentRequest
+	(*ReportCommitmentResponse)(nil),     // 19: tessel.v1.ReportCommitmentResponse
+	(*EndEchoRequest)(nil),               // 20: tessel.v1.EndEchoRequest
+	(*EndEchoResponse)(nil),              // 21: tessel.v1.EndEchoResponse
+	(*SendRequest)(nil),                  // 22: tessel.v1.SendRequest
+	(*Receipt)(nil),                      // 23: tessel.v1.Receipt
+	(*Host)(nil),                         // 24: tessel.v1.Host
+	(*JournalEntry)(nil),                 // 25: tessel.v1.JournalEntry
+	(*Commitment)(nil),                   // 26: tessel.v1.Commitment
+	(*InboxItem)(nil),                    // 27: tessel.v1.InboxItem
+	(*SetTimer)(nil),                     // 28: tessel.v1.SetTimer
+	(*TractorStatus)(nil),                // 29: tessel.v1.TractorStatus
+	(*Parked)(nil),                       // 30: tessel.v1.Parked
+	(*Undelivered)(nil),                  // 31: tessel.v1.Undelivered
+	(*timestamppb.Timestamp)(nil),        // 32: google.protobuf.Timestamp
+	(*Snapshot)(nil),                     // 33: tessel.v1.Snapshot
+	(*RejectedStep)(nil),                 // 34: tessel.v1.RejectedStep
+	(CommitmentState)(0),                 // 35: tessel.v1.CommitmentState
+	(*FollowFeedRequest)(nil),            // 36: tessel.v1.FollowFeedRequest
+	(*ListSubjectsRequest)(nil),          // 37: tessel.v1.ListSubjectsRequest
+	(*ListParkedRequest)(nil),            // 38: tessel.v1.ListParkedRequest
+	(*RetryParkedRequest)(nil),           // 39: tessel.v1.RetryParkedRequest
+	(*DiscardParkedRequest)(nil),         // 40: tessel.v1.DiscardParkedRequest
+	(*FeedPage)(nil),                     // 41: tessel.v1.FeedPage
+	(*SubjectPage)(nil),                  // 42: tessel.v1.SubjectPage
+	(*ParkedPage)(nil),                   // 43: tessel.v1.ParkedPage
+	(*RetryParkedResponse)(nil),          // 44: tessel.v1.RetryParkedResponse
+	(*DiscardParkedResponse)(nil),        // 45: tessel.v1.DiscardParkedResponse
 }
 var file_tessel_v1_subjects_proto_depIdxs = []int32{
-	19, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
-	20, // 1: tessel.v1.ReceiptBatch.receipts:type_name -> tessel.v1.Receipt
-	2,  // 2: tessel.v1.ReceiptBatch.routes:type_name -> tessel.v1.Routes
-	21, // 3: tessel.v1.Description.holder:type_name -> tessel.v1.Host
-	22, // 4: tessel.v1.Description.recent:type_name -> tessel.v1.JournalEntry
-	23, // 5: tessel.v1.Description.owes:type_name -> tessel.v1.Commitment
-	24, // 6: tessel.v1.Description.inbox:type_name -> tessel.v1.InboxItem
-	25, // 7: tessel.v1.Description.timers:type_name -> tessel.v1.SetTimer
-	26, // 8: tessel.v1.Description.tractor:type_name -> tessel.v1.TractorStatus
-	6,  // 9: tessel.v1.Description.action_wait:type_name -> tessel.v1.ActionWait
-	27, // 10: tessel.v1.Description.parked:type_name -> tessel.v1.Parked
-	28, // 11: tessel.v1.Description.undelivered:type_name -> tessel.v1.Undelivered
-	29, // 12: tessel.v1.ActionWait.until:type_name -> google.protobuf.Timestamp
-	22, // 13: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
-	30, // 14: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
-	22, // 15: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
-	31, // 16: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
-	32, // 17: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
-	29, // 18: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
-	29, // 19: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
-	23, // 20: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
-	32, // 21: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
-	23, // 22: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
-	19, // 23: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
-	0,  // 24: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
-	3,  // 25: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
-	4,  // 26: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
-	7,  // 27: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
-	7,  // 28: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	33, // 29: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
-	9,  // 30: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
-	34, // 31: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
-	11, // 32: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
-	13, // 33: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
-	14, // 34: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
-	15, // 35: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	17, // 36: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
-	35, // 37: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
-	36, // 38: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
-	37, // 39: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
-	20, // 40: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	1,  // 41: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	20, // 42: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	5,  // 43: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	8,  // 44: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	8,  // 45: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	38, // 46: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
-	10, // 47: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	39, // 48: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	12, // 49: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	23, // 50: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	16, // 51: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	16, // 52: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	18, // 53: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
-	40, // 54: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
-	41, // 55: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
-	42, // 56: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
-	40, // [40:57] is the sub-list for method output_type
-	23, // [23:40] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
+	23, // 1: tessel.v1.ReceiptBatch.receipts:type_name -> tessel.v1.Receipt
+	3,  // 2: tessel.v1.ReceiptBatch.routes:type_name -> tessel.v1.Routes
+	24, // 3: tessel.v1.Description.holder:type_name -> tessel.v1.Host
+	25, // 4: tessel.v1.Description.recent:type_name -> tessel.v1.JournalEntry
+	26, // 5: tessel.v1.Description.owes:type_name -> tessel.v1.Commitment
+	27, // 6: tessel.v1.Description.inbox:type_name -> tessel.v1.InboxItem
+	28, // 7: tessel.v1.Description.timers:type_name -> tessel.v1.SetTimer
+	29, // 8: tessel.v1.Description.tractor:type_name -> tessel.v1.TractorStatus
+	7,  // 9: tessel.v1.Description.action_wait:type_name -> tessel.v1.ActionWait
+	30, // 10: tessel.v1.Description.parked:type_name -> tessel.v1.Parked
+	31, // 11: tessel.v1.Description.undelivered:type_name -> tessel.v1.Undelivered
+	32, // 12: tessel.v1.ActionWait.until:type_name -> google.protobuf.Timestamp
+	25, // 13: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
+	33, // 14: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
+	25, // 15: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
+	34, // 16: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
+	35, // 17: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
+	32, // 18: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
+	32, // 19: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
+	26, // 20: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
+	35, // 21: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
+	26, // 22: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
+	0,  // 23: tessel.v1.ReportCommitmentRequest.outcome:type_name -> tessel.v1.ReportCommitmentRequest.Outcome
+	35, // 24: tessel.v1.ReportCommitmentResponse.state:type_name -> tessel.v1.CommitmentState
+	22, // 25: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
+	1,  // 26: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
+	4,  // 27: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
+	5,  // 28: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
+	8,  // 29: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
+	8,  // 30: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
+	36, // 31: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
+	10, // 32: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
+	37, // 33: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
+	12, // 34: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
+	14, // 35: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
+	15, // 36: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
+	16, // 37: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
+	20, // 38: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
+	38, // 39: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
+	39, // 40: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
+	40, // 41: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
+	23, // 42: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	2,  // 43: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	23, // 44: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	6,  // 45: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	9,  // 46: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	9,  // 47: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	41, // 48: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	11, // 49: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	42, // 50: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	13, // 51: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	26, // 52: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	17, // 53: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	17, // 54: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	21, // 55: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
+	43, // 56: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
+	44, // 57: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
+	45, // 58: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
+	42, // [42:59] is the sub-list for method output_type
+	25, // [25:42] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_subjects_proto_init() }
@@ -1977,13 +2206,14 @@ func file_tessel_v1_subjects_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_subjects_proto_rawDesc), len(file_tessel_v1_subjects_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   19,
+			NumEnums:      1,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_tessel_v1_subjects_proto_goTypes,
 		DependencyIndexes: file_tessel_v1_subjects_proto_depIdxs,
+		EnumInfos:         file_tessel_v1_subjects_proto_enumTypes,
 		MessageInfos:      file_tessel_v1_subjects_proto_msgTypes,
 	}.Build()
 	File_tessel_v1_subjects_proto = out.File
