@@ -102,3 +102,12 @@ func (s *state[S]) Snapshot() (uint32, []byte, error) {
 	data, err := s.kind.snapshots.encode(&s.value)
 	return s.kind.snapshots.version, data, err
 }
+
+// Show leaves out what a snapshot adds to the JSON to make it exact.
+func (s *state[S]) Show() (uint32, []byte, error) {
+	version, data, err := s.Snapshot()
+	if !s.kind.snapshots.binary {
+		data = exactjson.JSON(data)
+	}
+	return version, data, err
+}

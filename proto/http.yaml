@@ -5,6 +5,7 @@ http:
   rules:
     - {selector: tessel.v1.Subjects.Send, post: "/v1/subjects/{subject=**}", body: "*"}
     - {selector: tessel.v1.Subjects.Describe, get: "/v1/subjects/{subject=**}"}
+    - {selector: tessel.v1.Subjects.GetState, get: "/v1/state/{subject=**}"}
     - {selector: tessel.v1.Subjects.GetOutcome, get: "/v1/outcomes/{subject=**}"}
     - {selector: tessel.v1.Subjects.ReadJournal, get: "/v1/journal/{subject=**}"}
     - {selector: tessel.v1.Subjects.FollowJournal, get: "/v1/follow/{subject=**}"}

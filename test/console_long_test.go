@@ -92,6 +92,7 @@ func TestConsoleResolvesByKeyboardAndKeepsMarkupAsText(t *testing.T) {
 	b.press("dialog", "Review")
 	b.press("dialog", "Record as fulfilled")
 	b.awaitText(card("What it owes"), "No commitment is unsettled.")
+	b.awaitText(card("Its state"), `"last_event_at"`)
 	b.awaitText(card("What it did"), "ruling by kim: "+markup)
 	requireOnlyText()
 	b.snap("markup")

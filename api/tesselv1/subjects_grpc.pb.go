@@ -23,6 +23,7 @@ const (
 	Subjects_SendStream_FullMethodName        = "/tessel.v1.Subjects/SendStream"
 	Subjects_GetOutcome_FullMethodName        = "/tessel.v1.Subjects/GetOutcome"
 	Subjects_Describe_FullMethodName          = "/tessel.v1.Subjects/Describe"
+	Subjects_GetState_FullMethodName          = "/tessel.v1.Subjects/GetState"
 	Subjects_ReadJournal_FullMethodName       = "/tessel.v1.Subjects/ReadJournal"
 	Subjects_FollowJournal_FullMethodName     = "/tessel.v1.Subjects/FollowJournal"
 	Subjects_FollowFeed_FullMethodName        = "/tessel.v1.Subjects/FollowFeed"
@@ -54,6 +55,8 @@ type SubjectsClient interface {
 	GetOutcome(ctx context.Context, in *GetOutcomeRequest, opts ...grpc.CallOption) (*Receipt, error)
 	// Describe says who a subject is, what it did and what it owes.
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*Description, error)
+	// GetState gives what a subject's saved events add up to. It writes nothing, and wakes no subject.
+	GetState(ctx context.Context, in *GetStateRequest, opts ...grpc.CallOption) (*SubjectState, error)
 	ReadJournal(ctx context.Context, in *ReadJournalRequest, opts ...grpc.CallOption) (*JournalPage, error)
 	// FollowJournal reads on for ever. While nothing is new it sends empty pages.
 	FollowJournal(ctx context.Context, in *ReadJournalRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[JournalPage], error)
@@ -125,6 +128,16 @@ func (c *subjectsClient) Describe(ctx context.Context, in *DescribeRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Description)
 	err := c.cc.Invoke(ctx, Subjects_Describe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *subjectsClient) GetState(ctx context.Context, in *GetStateRequest, opts ...grpc.CallOption) (*SubjectState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SubjectState)
+	err := c.cc.Invoke(ctx, Subjects_GetState_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -295,6 +308,8 @@ type SubjectsServer interface {
 	GetOutcome(context.Context, *GetOutcomeRequest) (*Receipt, error)
 	// Describe says who a subject is, what it did and what it owes.
 	Describe(context.Context, *DescribeRequest) (*Description, error)
+	// GetState gives what a subject's saved events add up to. It writes nothing, and wakes no subject.
+	GetState(context.Context, *GetStateRequest) (*SubjectState, error)
 	ReadJournal(context.Context, *ReadJournalRequest) (*JournalPage, error)
 	// FollowJournal reads on for ever. While nothing is new it sends empty pages.
 	FollowJournal(*ReadJournalRequest, grpc.ServerStreamingServer[JournalPage]) error
@@ -340,6 +355,9 @@ func (UnimplementedSubjectsServer) GetOutcome(context.Context, *GetOutcomeReques
 }
 func (UnimplementedSubjectsServer) Describe(context.Context, *DescribeRequest) (*Description, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
+}
+func (UnimplementedSubjectsServer) GetState(context.Context, *GetStateRequest) (*SubjectState, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetState not implemented")
 }
 func (UnimplementedSubjectsServer) ReadJournal(context.Context, *ReadJournalRequest) (*JournalPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadJournal not implemented")
@@ -458,6 +476,24 @@ func _Subjects_Describe_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(SubjectsServer).Describe(ctx, req.(*DescribeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Subjects_GetState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SubjectsServer).GetState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Subjects_GetState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SubjectsServer).GetState(ctx, req.(*GetStateRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -700,6 +736,10 @@ var Subjects_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Describe",
 			Handler:    _Subjects_Describe_Handler,
+		},
+		{
+			MethodName: "GetState",
+			Handler:    _Subjects_GetState_Handler,
 		},
 		{
 			MethodName: "ReadJournal",

@@ -22,7 +22,7 @@ import (
 
 func subjectCommand() *cobra.Command {
 	return group("subject", "Send to a subject, and see who it is, what it did and what it owes",
-		listSubjectsCommand(), sendCommand(), describeCommand(), journalCommand(), outcomeCommand(), rejectedCommand(), moveCommand(), takeoverCommand(),
+		listSubjectsCommand(), sendCommand(), describeCommand(), stateCommand(), journalCommand(), outcomeCommand(), rejectedCommand(), moveCommand(), takeoverCommand(),
 		endEchoCommand())
 }
 
@@ -147,6 +147,14 @@ func describeCommand() *cobra.Command {
 			format = render.OnBoard
 		}
 		return emitAnswer(ctx, r, r.API.Describe, &tesselv1.DescribeRequest{Subject: args[0], Provisional: *provisional}, format)
+	})
+}
+
+func stateCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "state SUBJECT", Short: "Print a subject's state, without waking it", Args: cobra.ExactArgs(1)}
+	provisional := cmd.Flags().Bool("provisional", false, "with --server set to a tractor: as the tractor has it, offline too")
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		return emitAnswer(ctx, r, r.API.GetState, &tesselv1.GetStateRequest{Subject: args[0], Provisional: *provisional}, render.SubjectState)
 	})
 }
 

@@ -45,6 +45,8 @@ func (b backend) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answer, 
 	switch {
 	case q.Subject() == "":
 		return nil, refusal.New(refusal.Invalid, "a tractor answers for one subject at a time; ask a server about the whole site")
+	case q.GetState() != nil:
+		return b.readState(ctx, q)
 	case q.Subject() != b.cfg.Subject:
 	case q.GetJournal() != nil:
 		page, err := b.readJournal(ctx, q.GetJournal(), time.Duration(q.WaitMs)*time.Millisecond)

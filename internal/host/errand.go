@@ -11,7 +11,7 @@ import (
 type errand struct{ subject, what string }
 
 // What an errand does to its subject's state.
-const rebuilt, encoded = "rebuilt", "encoded"
+const rebuilt, encoded, shown = "rebuilt", "encoded", "read"
 
 var (
 	errExited = errors.New("the kind's code ended its goroutine")

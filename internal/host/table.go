@@ -31,6 +31,7 @@ type table struct {
 	standbys     standbys
 	stash        stash
 	receipts     receipts
+	stateReads   stateReads
 	// snapshotting is this shard's part of the host's.
 	snapshotting atomic.Int64
 	// openTrials has the notes of the trials that have begun and not ended.
@@ -71,8 +72,9 @@ type mail struct {
 func newTable(h *Host, shard uint32, shards int) *table {
 	t := &table{
 		host: h, shard: shard, sweptAt: h.clock.Uptime(), subjects: newRoll(),
-		loads: newPool(min(max(hostLoads/shards, minShardLoads), maxShardLoads), &h.goroutines),
-		reads: newPool(maxShardReads, &h.goroutines),
+		loads:      newPool(min(max(hostLoads/shards, minShardLoads), maxShardLoads), &h.goroutines),
+		reads:      newPool(maxShardReads, &h.goroutines),
+		stateReads: stateReads{turns: make(chan struct{}, stateReadsAtOnce)},
 	}
 	t.crew.wake, t.standbys.total = make(chan struct{}, 1), &h.standbyBytes
 	t.receipts.asking = make(chan struct{}, receiptsAtOnce)

@@ -54,6 +54,7 @@ type lifetime struct {
 	router     *route.Router
 	host       *host.Host
 	inquiries  *inquiries
+	states     stateReaders
 	dispatcher *dispatch.Dispatcher
 	gateway    *gateway.Gateway
 	visits     visits
@@ -215,6 +216,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake},
 	})
 	n.inquiries.listen()
+	n.states.listen(n)
 	n.dispatcher = dispatch.New(dispatch.Config{
 		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Fleet: n.fleet, Shards: n.router,
 		Clock: n.clock, ConfirmTime: n.clock.Confirm,

@@ -153,6 +153,7 @@ var limitSources = map[string]string{
 	"Pages of journals, descriptions and listings that a server builds at once for callers": "shard/replica.leastTurns",
 	"Further pages, which wait for entries that are not on the server":                      "shard/replica.farPages",
 	"Callers' reads that other servers have passed to a leader":                             "routing/route.maxServedQueries",
+	"Reads of states, for each shard":                                                       "host.stateReadsAtOnce host.maxStateReads",
 	"Reads a second for followers that are new or idle":                                     "api/gateway.leastPolls",
 	"Lines that wait for the log's reader":                                                  "platform/logqueue.mostWaiting platform/logqueue.flushTime",
 	"Snapshots that a host is saving":                                                       "host.hostSnapshotBytes host.shardSnapshotBytes",

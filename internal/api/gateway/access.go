@@ -41,6 +41,7 @@ var access = map[string]pki.Role{
 	"GET /v1/feed":                pki.Read,
 	tesselv1.Subjects_FollowFeed_FullMethodName:                        pki.Read,
 	tesselv1.Subjects_Describe_FullMethodName:                          pki.Read,
+	tesselv1.Subjects_GetState_FullMethodName:                          pki.Read,
 	tesselv1.Subjects_GetOutcome_FullMethodName:                        pki.Read,
 	tesselv1.Subjects_ReadJournal_FullMethodName:                       pki.Read,
 	tesselv1.Subjects_FollowJournal_FullMethodName:                     pki.Read,

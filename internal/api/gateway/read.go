@@ -57,6 +57,16 @@ func (s *service) Describe(ctx context.Context, req *tesselv1.DescribeRequest) (
 	return answer.GetDescription(), err
 }
 
+// GetState gives what a subject's events add up to.
+func (s *service) GetState(ctx context.Context, req *tesselv1.GetStateRequest) (*tesselv1.SubjectState, error) {
+	at, err := s.shardOf(req.Subject)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_State{State: req}})
+	return answer.GetState(), err
+}
+
 // ListRejected lists the steps that a tractor recorded and the shard rejected.
 func (s *service) ListRejected(ctx context.Context, req *tesselv1.ListRejectedRequest) (*tesselv1.RejectedPage, error) {
 	at, err := s.shardOf(req.Subject)

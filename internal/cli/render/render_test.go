@@ -51,6 +51,7 @@ func requireSafe[M proto.Message](t *testing.T, m M, choice int, words func(M) s
 func TestNoFieldCanActOnTheTerminal(t *testing.T) {
 	for choice := range 10 {
 		requireSafe(t, &tesselv1.Description{}, choice, Description)
+		requireSafe(t, &tesselv1.SubjectState{}, choice, SubjectState)
 		requireSafe(t, &tesselv1.Receipt{}, choice, Receipt)
 		requireSafe(t, &tesselv1.Decided{}, choice, Decided)
 		requireSafe(t, &tesselv1.Commitment{}, choice, CommitmentLine)

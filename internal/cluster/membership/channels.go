@@ -35,6 +35,9 @@ const (
 	ProbeChannel
 	// StrangerChannel carries what has halted a server. It is from version 5.
 	StrangerChannel
+	// StateChannel carries a read of a subject's state to a host that has its kind. It is from version 5.
+	StateChannel
+	StateAnswerChannel
 )
 
 // OpenChannels says who besides the site's own servers may send on a channel. Raft and the site map are not among them.
@@ -44,6 +47,7 @@ func OpenChannels() map[transport.Channel]transport.Rank {
 		WakeChannel: transport.Worker, TractorWakeChannel: transport.Worker, RollCallChannel: transport.Worker, PresentChannel: transport.Worker,
 		TimeAskChannel: transport.Worker,
 		InquiryChannel: transport.Worker, InquiryAnswerChannel: transport.Worker,
+		StateChannel: transport.Worker, StateAnswerChannel: transport.Worker,
 		// A guest passes on the calls of its own site's operators.
 		RescueChannel: transport.Guest,
 	}

@@ -60,6 +60,11 @@ func (v *View) Readers(kindName string, needs kind.Forms) *View {
 	return v.without(func(m Member) bool { return m.CannotRead(kindName, needs) != "" })
 }
 
+// Since narrows the view to the hosts that run a version of Tessel, or a later one.
+func (v *View) Since(version uint32) *View {
+	return v.without(func(m Member) bool { return m.GetCode().GetVersion() < version })
+}
+
 // Replaceable reports whether each kind that a host runs has another that takes it, and reads all that the first does.
 func (v *View) Replaceable(host string) bool {
 	return !slices.ContainsFunc(v.Heard[host].GetKinds(), func(kindName string) bool {

@@ -32,6 +32,11 @@ type State interface {
 	Snapshot() (version uint32, data []byte, err error)
 }
 
+// Shown is a State whose snapshot is not the form that readers should get.
+type Shown interface {
+	Show() (version uint32, data []byte, err error)
+}
+
 // Input is one thing for a subject to decide on. Exactly one of Command,
 // Settled and Overdue is set.
 type Input struct {

@@ -48,6 +48,7 @@ type Query struct {
 	//	*Query_AtWork
 	//	*Query_SiteStatus
 	//	*Query_Settlements
+	//	*Query_State
 	Query isQuery_Query `protobuf_oneof:"query"`
 	// The leader may answer from what it has applied, without asking a quorum.
 	// For hosts, whose every write the shard checks anyway.
@@ -293,6 +294,15 @@ func (x *Query) GetSettlements() *WatchSettlements {
 	return nil
 }
 
+func (x *Query) GetState() *tesselv1.GetStateRequest {
+	if x != nil {
+		if x, ok := x.Query.(*Query_State); ok {
+			return x.State
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetRelaxed() bool {
 	if x != nil {
 		return x.Relaxed
@@ -429,6 +439,11 @@ type Query_Settlements struct {
 	Settlements *WatchSettlements `protobuf:"bytes,260,opt,name=settlements,proto3,oneof"`
 }
 
+type Query_State struct {
+	// A host that has the kind answers this, and no shard does.
+	State *tesselv1.GetStateRequest `protobuf:"bytes,360,opt,name=state,proto3,oneof"`
+}
+
 func (*Query_Describe) isQuery_Query() {}
 
 func (*Query_Journal) isQuery_Query() {}
@@ -471,6 +486,8 @@ func (*Query_SiteStatus) isQuery_Query() {}
 
 func (*Query_Settlements) isQuery_Query() {}
 
+func (*Query_State) isQuery_Query() {}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Answer:
@@ -497,6 +514,7 @@ type Answer struct {
 	//	*Answer_AtWork
 	//	*Answer_SiteStatus
 	//	*Answer_Settlements
+	//	*Answer_State
 	Answer isAnswer_Answer `protobuf_oneof:"answer"`
 	// For a command that the asker will send now.
 	Validity *Validity `protobuf:"bytes,13,opt,name=validity,proto3" json:"validity,omitempty"`
@@ -741,6 +759,15 @@ func (x *Answer) GetSettlements() *Settlements {
 	return nil
 }
 
+func (x *Answer) GetState() *tesselv1.SubjectState {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_State); ok {
+			return x.State
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetValidity() *Validity {
 	if x != nil {
 		return x.Validity
@@ -847,6 +874,10 @@ type Answer_Settlements struct {
 	Settlements *Settlements `protobuf:"bytes,260,opt,name=settlements,proto3,oneof"`
 }
 
+type Answer_State struct {
+	State *tesselv1.SubjectState `protobuf:"bytes,360,opt,name=state,proto3,oneof"`
+}
+
 func (*Answer_Refusal) isAnswer_Answer() {}
 
 func (*Answer_Description) isAnswer_Answer() {}
@@ -890,6 +921,8 @@ func (*Answer_AtWork) isAnswer_Answer() {}
 func (*Answer_SiteStatus) isAnswer_Answer() {}
 
 func (*Answer_Settlements) isAnswer_Answer() {}
+
+func (*Answer_State) isAnswer_Answer() {}
 
 // Outcome is what a shard remembers of a request id. The zero Outcome means nothing.
 type Outcome struct {
@@ -2788,7 +2821,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x18tessel/v1/subjects.proto\"\x9a\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\xd5\n" +
 	"\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
@@ -2814,14 +2847,16 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\aat_work\x186 \x01(\v2\x19.tessel.cluster.AskAtWorkH\x00R\x06atWork\x12!\n" +
 	"\vsite_status\x18Z \x01(\x04H\x00R\n" +
 	"siteStatus\x12E\n" +
-	"\vsettlements\x18\x84\x02 \x01(\v2 .tessel.cluster.WatchSettlementsH\x00R\vsettlements\x12\x18\n" +
+	"\vsettlements\x18\x84\x02 \x01(\v2 .tessel.cluster.WatchSettlementsH\x00R\vsettlements\x129\n" +
+	"\x05state\x18\xe8\x02 \x01(\v2\x1a.tessel.v1.GetStateRequestB\x04\xf8\xf3(\x05H\x00R\x05state\x12\x18\n" +
 	"\arelaxed\x18\x0e \x01(\bR\arelaxed\x12\x17\n" +
 	"\await_ms\x18\x0f \x01(\rR\x06waitMs\x12%\n" +
 	"\x0ewants_validity\x18\r \x01(\bR\rwantsValidity\x12\x1c\n" +
 	"\tasks_host\x18\xc9\x01 \x01(\bR\basksHost\x12\x13\n" +
 	"\x04near\x18\xf0\x01 \x01(\bR\x04near\x12\x17\n" +
 	"\x06reader\x18\x85\x02 \x01(\bR\x06readerB\a\n" +
-	"\x05query\"\xdd\t\n" +
+	"\x05query\"\x95\n" +
+	"\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -2847,7 +2882,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\aat_work\x186 \x01(\bH\x00R\x06atWork\x128\n" +
 	"\vsite_status\x18Z \x01(\v2\x15.tessel.v1.SiteStatusH\x00R\n" +
 	"siteStatus\x12@\n" +
-	"\vsettlements\x18\x84\x02 \x01(\v2\x1b.tessel.cluster.SettlementsH\x00R\vsettlements\x124\n" +
+	"\vsettlements\x18\x84\x02 \x01(\v2\x1b.tessel.cluster.SettlementsH\x00R\vsettlements\x126\n" +
+	"\x05state\x18\xe8\x02 \x01(\v2\x17.tessel.v1.SubjectStateB\x04\xf8\xf3(\x05H\x00R\x05state\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12,\n" +
 	"\x12hand_backs_unnoted\x18\x0e \x01(\bR\x10handBacksUnnotedB\b\n" +
 	"\x06answer\"\xc7\x03\n" +
@@ -3076,27 +3112,29 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*ReadFeed)(nil),                        // 32: tessel.cluster.ReadFeed
 	(*KeyHolder)(nil),                       // 33: tessel.cluster.KeyHolder
 	(*tesselv1.ListParkedRequest)(nil),      // 34: tessel.v1.ListParkedRequest
-	(*tesselv1.Refusal)(nil),                // 35: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 36: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 37: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 38: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 39: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 40: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 41: tessel.v1.SubjectPage
-	(*FeedPart)(nil),                        // 42: tessel.cluster.FeedPart
-	(*HolderWord)(nil),                      // 43: tessel.cluster.HolderWord
-	(*tesselv1.ParkedPage)(nil),             // 44: tessel.v1.ParkedPage
-	(*tesselv1.SiteStatus)(nil),             // 45: tessel.v1.SiteStatus
-	(*Validity)(nil),                        // 46: tessel.cluster.Validity
-	(*tesselv1.Receipt)(nil),                // 47: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 48: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 49: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 50: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 51: tessel.v1.Host
-	(*Trial)(nil),                           // 52: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 53: tessel.v1.Form
-	(*tesselv1.InboxItem)(nil),              // 54: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 55: tessel.v1.RequestID
+	(*tesselv1.GetStateRequest)(nil),        // 35: tessel.v1.GetStateRequest
+	(*tesselv1.Refusal)(nil),                // 36: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 37: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 38: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 39: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 40: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 41: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 42: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 43: tessel.cluster.FeedPart
+	(*HolderWord)(nil),                      // 44: tessel.cluster.HolderWord
+	(*tesselv1.ParkedPage)(nil),             // 45: tessel.v1.ParkedPage
+	(*tesselv1.SiteStatus)(nil),             // 46: tessel.v1.SiteStatus
+	(*tesselv1.SubjectState)(nil),           // 47: tessel.v1.SubjectState
+	(*Validity)(nil),                        // 48: tessel.cluster.Validity
+	(*tesselv1.Receipt)(nil),                // 49: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 50: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 51: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 52: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 53: tessel.v1.Host
+	(*Trial)(nil),                           // 54: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 55: tessel.v1.Form
+	(*tesselv1.InboxItem)(nil),              // 56: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 57: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	25, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -3118,66 +3156,68 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	34, // 16: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
 	20, // 17: tessel.cluster.Query.at_work:type_name -> tessel.cluster.AskAtWork
 	21, // 18: tessel.cluster.Query.settlements:type_name -> tessel.cluster.WatchSettlements
-	35, // 19: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	36, // 20: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	37, // 21: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 22: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	38, // 23: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	39, // 24: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 25: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 26: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 27: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	40, // 28: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 29: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	16, // 30: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	18, // 31: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
-	41, // 32: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	42, // 33: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
-	14, // 34: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
-	43, // 35: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
-	44, // 36: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
-	6,  // 37: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
-	45, // 38: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	22, // 39: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
-	46, // 40: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
-	47, // 41: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	35, // 42: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
-	6,  // 43: tessel.cluster.Outcome.runs:type_name -> tessel.cluster.Run
-	5,  // 44: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	48, // 45: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	49, // 46: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	38, // 47: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	50, // 48: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 49: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	51, // 50: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
-	52, // 51: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	53, // 52: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	6,  // 53: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	51, // 54: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	54, // 55: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	6,  // 56: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
-	5,  // 57: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 58: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	38, // 59: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 60: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	6,  // 61: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
-	53, // 62: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 63: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 64: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 65: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	24, // 66: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
-	23, // 67: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
-	55, // 68: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 69: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	55, // 70: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	47, // 71: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	28, // 72: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	38, // 73: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	35, // 19: tessel.cluster.Query.state:type_name -> tessel.v1.GetStateRequest
+	36, // 20: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	37, // 21: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	38, // 22: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 23: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	39, // 24: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	40, // 25: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 26: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 27: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 28: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	41, // 29: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 30: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	16, // 31: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	18, // 32: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
+	42, // 33: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	43, // 34: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	14, // 35: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
+	44, // 36: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
+	45, // 37: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
+	6,  // 38: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
+	46, // 39: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	22, // 40: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
+	47, // 41: tessel.cluster.Answer.state:type_name -> tessel.v1.SubjectState
+	48, // 42: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
+	49, // 43: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	36, // 44: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	6,  // 45: tessel.cluster.Outcome.runs:type_name -> tessel.cluster.Run
+	5,  // 46: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	50, // 47: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	51, // 48: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	39, // 49: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	52, // 50: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 51: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	53, // 52: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
+	54, // 53: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	55, // 54: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	6,  // 55: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	53, // 56: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	56, // 57: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	6,  // 58: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
+	5,  // 59: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 60: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	39, // 61: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 62: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	6,  // 63: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
+	55, // 64: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 65: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 66: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 67: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	24, // 68: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
+	23, // 69: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
+	57, // 70: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 71: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	57, // 72: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	49, // 73: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	28, // 74: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	39, // 75: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -3210,6 +3250,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_AtWork)(nil),
 		(*Query_SiteStatus)(nil),
 		(*Query_Settlements)(nil),
+		(*Query_State)(nil),
 	}
 	file_tessel_cluster_query_proto_msgTypes[1].OneofWrappers = []any{
 		(*Answer_Refusal)(nil),
@@ -3234,6 +3275,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_AtWork)(nil),
 		(*Answer_SiteStatus)(nil),
 		(*Answer_Settlements)(nil),
+		(*Answer_State)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -8,6 +8,6 @@ func (q *Query) Subject() string {
 		q.GetDescribe().GetSubject(), q.GetJournal().GetSubject(), q.GetOutcome().GetSubject(), q.GetCommitment().GetSubject(),
 		q.GetCommitments().GetSubject(), q.GetLoad().GetSubject(), q.GetInbox().GetSubject(), q.GetRejected().GetSubject(),
 		q.GetStanding().GetSubject(), q.GetBase().GetSubject(), q.GetNeeds().GetSubject(), q.GetRecall().GetSubject(), q.GetParked().GetSubject(),
-		q.GetHolder().GetSubject(), q.GetAtWork().GetSubject(),
+		q.GetHolder().GetSubject(), q.GetAtWork().GetSubject(), q.GetState().GetSubject(),
 	)
 }

@@ -50,3 +50,6 @@ func (r Range) String() string {
 	}
 	return fmt.Sprintf("versions %d to %d", r.Oldest, r.Newest)
 }
+
+// ReadsStates is the first version whose hosts give a subject's state to readers.
+const ReadsStates = 5

@@ -10,6 +10,7 @@ var Waiting = []string{
 	"A wait that a target asks of a linked tractor outlasts a takeover or a lapse.",
 
 	// Requests, messages and hosts.
+	"A subject's state can be read through the API.",
 	"An outcome or overdue handler that hangs gets its one more try, even if a move had cut it short before.",
 
 	// Tractors.

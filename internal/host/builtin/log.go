@@ -78,3 +78,7 @@ func (s *logState) Snapshot() (uint32, []byte, error) {
 	data := binary.BigEndian.AppendUint64(make([]byte, 0, snapshotBytes), s.events)
 	return snapshotVersion, binary.BigEndian.AppendUint64(data, s.lastEventAt), nil
 }
+
+func (s *logState) Show() (uint32, []byte, error) {
+	return snapshotVersion, fmt.Appendf(nil, `{"events":%d,"last_event_at":%d}`, s.events, s.lastEventAt), nil
+}

@@ -7,7 +7,7 @@ import { tractorLink } from './fleet.js';
 import { Journal } from './journal.js';
 import { Card, paged, poll } from './panel.js';
 import { discardButton, parkedTable, reporting, undeliveredTable } from './stalled.js';
-import { backlog, host, link, moment, named, number, relative, word } from './words.js';
+import { backlog, host, link, moment, named, number, payload, relative, word } from './words.js';
 
 const hex = base64 => [...atob(base64 ?? '')].map(c => c.charCodeAt(0).toString(16).padStart(2, '0')).join('');
 
@@ -22,6 +22,17 @@ const identity = d => facts({
   Link: d.tractor && tractorLink(d.tractor),
   'Not yet synced, when last heard': d.tractor && backlog(d.tractor),
   'Its actions wait': d.action_wait && [said(d.action_wait.cause), el('div.soft', 'This ends ', relative(d.action_wait.until), '.')],
+});
+
+const stateFacts = s => facts({
+  'As of position': [number(s.position), ' ', s.provisional && badge('provisional', 'warn')],
+  State: payload(s),
+});
+
+/** A state that the site cannot give just now is no failure of the page. */
+const stateReader = (id, provisional) => () => get(about('state', id), { provisional }).catch(error => {
+  if (['not_found', 'no_host', 'wrong_state', 'subject_stopped', 'too_large'].includes(error.code)) return { lacking: error.message };
+  throw error;
 });
 
 const cutShort = (some = [], count = 0) => some.length < count && el('p.more', `The first ${some.length} of ${number(count)}.`);
@@ -66,6 +77,7 @@ function describer(id, onBoard) {
 export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
   const [site, kind = '', ...name] = id.split('/');
   const who = new Card('Who it is', '');
+  const state = new Card('Its state', 'What its events add up to.');
   const owes = new Card('What it owes', '', link('commitments', { subject: id, site }, 'All its commitments'));
   const parked = new Card('Parked work', 'Its code could not decide these. They are kept, and tried again.');
   const undelivered = new Card('Undelivered messages', 'Saved, and not yet taken by their receivers.');
@@ -79,7 +91,7 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
 
   poll(signal, describer(id, onBoard), d => {
     who.show(d.subject ? identity(d) : empty('There is no such subject yet. It begins with the first request that is sent to it.'));
-    [owes, journal.card].forEach(card => card.setHidden(!d.subject));
+    [state, owes, journal.card].forEach(card => card.setHidden(!d.subject));
     owes.show(d.owes ? [commitmentTable(d.owes, { withSubject: false, mayRule: !d.offline }), cutShort(d.owes, d.owes_count)] : empty('No commitment is unsettled.'));
     parked.setHidden(!d.parked);
     parked.show(parkedTable(d.parked ?? [], { withSubject: false }), cutShort(d.parked, d.parked_count));
@@ -98,6 +110,8 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
     [who, owes, parked, undelivered, waiting, rejected, journal].forEach(part => part.fail(error));
   });
 
+  poll(signal, stateReader(id, Boolean(onBoard)), s => state.show(s.lacking ? empty(said(s.lacking)) : stateFacts(s)), error => state.fail(error));
+
   // Only its host knows of a hung handler, and each host names one.
   const hungOn = async () => reporting(await get('v1/site', { site }), 'hung_handlers', 'hung_handler_example').filter(r => r.example === `${id}, on ${r.host}`);
   if (!onBoard) {
@@ -109,6 +123,6 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
 
   return [
     heading(said(name.join('/') || id), ['Kind ', onBoard ? said(kind) : link('subjects', { site, kind }, said(kind)), ' at site ', said(site)]),
-    [who, owes, ...extras, journal.card].map(card => card.node),
+    [who, owes, ...extras, state, journal.card].map(card => card.node),
   ];
 }
