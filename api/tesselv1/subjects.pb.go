@@ -1865,7 +1865,7 @@ var File_tessel_v1_subjects_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
-	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x17tessel/v1/tractor.proto\"n\n" +
+	"\x18tessel/v1/subjects.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x14tessel/v1/feed.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x17tessel/v1/tractor.proto\"n\n" +
 	"\tSendBatch\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.tessel.v1.SendRequestR\brequests\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12\x19\n" +
@@ -2031,14 +2031,15 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x0fEndEchoResponse\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06ending\x18\x02 \x01(\rR\x06ending\x12\x18\n" +
-	"\astaying\x18\x03 \x01(\rR\astaying2\xbe\t\n" +
+	"\astaying\x18\x03 \x01(\rR\astaying2\xff\t\n" +
 	"\bSubjects\x122\n" +
 	"\x04Send\x12\x16.tessel.v1.SendRequest\x1a\x12.tessel.v1.Receipt\x12?\n" +
 	"\n" +
 	"SendStream\x12\x14.tessel.v1.SendBatch\x1a\x17.tessel.v1.ReceiptBatch(\x010\x01\x12>\n" +
 	"\n" +
 	"GetOutcome\x12\x1c.tessel.v1.GetOutcomeRequest\x1a\x12.tessel.v1.Receipt\x12>\n" +
-	"\bDescribe\x12\x1a.tessel.v1.DescribeRequest\x1a\x16.tessel.v1.Description\x12D\n" +
+	"\bDescribe\x12\x1a.tessel.v1.DescribeRequest\x1a\x16.tessel.v1.Description\x12?\n" +
+	"\bGetState\x12\x1a.tessel.v1.GetStateRequest\x1a\x17.tessel.v1.SubjectState\x12D\n" +
 	"\vReadJournal\x12\x1d.tessel.v1.ReadJournalRequest\x1a\x16.tessel.v1.JournalPage\x12H\n" +
 	"\rFollowJournal\x12\x1d.tessel.v1.ReadJournalRequest\x1a\x16.tessel.v1.JournalPage0\x01\x12A\n" +
 	"\n" +
@@ -2106,16 +2107,18 @@ var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*Snapshot)(nil),                     // 33: tessel.v1.Snapshot
 	(*RejectedStep)(nil),                 // 34: tessel.v1.RejectedStep
 	(CommitmentState)(0),                 // 35: tessel.v1.CommitmentState
-	(*FollowFeedRequest)(nil),            // 36: tessel.v1.FollowFeedRequest
-	(*ListSubjectsRequest)(nil),          // 37: tessel.v1.ListSubjectsRequest
-	(*ListParkedRequest)(nil),            // 38: tessel.v1.ListParkedRequest
-	(*RetryParkedRequest)(nil),           // 39: tessel.v1.RetryParkedRequest
-	(*DiscardParkedRequest)(nil),         // 40: tessel.v1.DiscardParkedRequest
-	(*FeedPage)(nil),                     // 41: tessel.v1.FeedPage
-	(*SubjectPage)(nil),                  // 42: tessel.v1.SubjectPage
-	(*ParkedPage)(nil),                   // 43: tessel.v1.ParkedPage
-	(*RetryParkedResponse)(nil),          // 44: tessel.v1.RetryParkedResponse
-	(*DiscardParkedResponse)(nil),        // 45: tessel.v1.DiscardParkedResponse
+	(*GetStateRequest)(nil),              // 36: tessel.v1.GetStateRequest
+	(*FollowFeedRequest)(nil),            // 37: tessel.v1.FollowFeedRequest
+	(*ListSubjectsRequest)(nil),          // 38: tessel.v1.ListSubjectsRequest
+	(*ListParkedRequest)(nil),            // 39: tessel.v1.ListParkedRequest
+	(*RetryParkedRequest)(nil),           // 40: tessel.v1.RetryParkedRequest
+	(*DiscardParkedRequest)(nil),         // 41: tessel.v1.DiscardParkedRequest
+	(*SubjectState)(nil),                 // 42: tessel.v1.SubjectState
+	(*FeedPage)(nil),                     // 43: tessel.v1.FeedPage
+	(*SubjectPage)(nil),                  // 44: tessel.v1.SubjectPage
+	(*ParkedPage)(nil),                   // 45: tessel.v1.ParkedPage
+	(*RetryParkedResponse)(nil),          // 46: tessel.v1.RetryParkedResponse
+	(*DiscardParkedResponse)(nil),        // 47: tessel.v1.DiscardParkedResponse
 }
 var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	22, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
@@ -2147,38 +2150,40 @@ var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	1,  // 26: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
 	4,  // 27: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
 	5,  // 28: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
-	8,  // 29: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
-	8,  // 30: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	36, // 31: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
-	10, // 32: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
-	37, // 33: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
-	12, // 34: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
-	14, // 35: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
-	15, // 36: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
-	16, // 37: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	20, // 38: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
-	38, // 39: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
-	39, // 40: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
-	40, // 41: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
-	23, // 42: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	2,  // 43: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	23, // 44: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	6,  // 45: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	9,  // 46: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	9,  // 47: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	41, // 48: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
-	11, // 49: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	42, // 50: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	13, // 51: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	26, // 52: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	17, // 53: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	17, // 54: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	21, // 55: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
-	43, // 56: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
-	44, // 57: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
-	45, // 58: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
-	42, // [42:59] is the sub-list for method output_type
-	25, // [25:42] is the sub-list for method input_type
+	36, // 29: tessel.v1.Subjects.GetState:input_type -> tessel.v1.GetStateRequest
+	8,  // 30: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
+	8,  // 31: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
+	37, // 32: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
+	10, // 33: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
+	38, // 34: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
+	12, // 35: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
+	14, // 36: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
+	15, // 37: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
+	16, // 38: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
+	20, // 39: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
+	39, // 40: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
+	40, // 41: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
+	41, // 42: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
+	23, // 43: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	2,  // 44: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	23, // 45: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	6,  // 46: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	42, // 47: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
+	9,  // 48: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	9,  // 49: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	43, // 50: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	11, // 51: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	44, // 52: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	13, // 53: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	26, // 54: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	17, // 55: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	17, // 56: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	21, // 57: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
+	45, // 58: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
+	46, // 59: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
+	47, // 60: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
+	43, // [43:61] is the sub-list for method output_type
+	25, // [25:43] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -2197,6 +2202,7 @@ func file_tessel_v1_subjects_proto_init() {
 	file_tessel_v1_parked_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_since_proto_init()
+	file_tessel_v1_state_proto_init()
 	file_tessel_v1_tractor_proto_init()
 	file_tessel_v1_subjects_proto_msgTypes[8].OneofWrappers = []any{}
 	file_tessel_v1_subjects_proto_msgTypes[11].OneofWrappers = []any{}
