@@ -53,7 +53,13 @@ and a wait that is kept flushes the time.
 
 Seeded day 384 restarted a tractor offline, and then set its clock two days ahead. With no upper bound, `d.Now()` followed, and its lifts were owed for then.
 I first took that for a fault of the day's load, and timed its lifts by the true clock. That hid a real fault, since no handler has that clock. Now `d.Now()` goes no faster than the uptime until the site is heard.
-A clock that is already ahead at the start still misleads it: that looks like a long time with the power off.
+The time file also keeps how far the clock was seen to be ahead. Only a jump while no process runs still misleads it: that looks like a long time with the power off.
+
+### A wait that grew with the lane
+
+A test of a halt after a reboot failed 48 times in 320. The end of a target's wait was written by the plain reckoning of the site's time, and read after a start by the lower bound.
+So the wait grew by 1% of the time offline, which is 36 s after an hour. The test's lane was so short that only the rounding to whole seconds decided it.
+Using the lower bound for both would end waits early once the link is back. Instead the file keeps the allowance for drift, and waits add it again.
 
 ## Once in the journal
 

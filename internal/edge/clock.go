@@ -21,7 +21,7 @@ const (
 type siteClock struct {
 	env.Clock
 	last atomic.Pointer[timeReading]
-	// booted is when the uptime began, by the wall clock as this process started.
+	// booted is when the uptime began, by the wall clock as this process started, less any lead that it was known to have.
 	booted time.Time
 	// awaitedAt is the uptime of the next time that the host waits for.
 	awaitedAt atomic.Int64
@@ -33,6 +33,8 @@ type siteClock struct {
 type timeReading struct {
 	env.Bounds
 	at time.Duration
+	// allowance is what Earliest has lost to drift since the site's last word.
+	allowance time.Duration
 }
 
 func newSiteClock(own env.Clock) *siteClock {
@@ -57,7 +59,7 @@ func (c *siteClock) hear(word timeWord, asked time.Duration) {
 		if !known.Earliest.After(heard.Latest) && !known.Latest.Before(heard.Earliest) {
 			heard = env.Bounds{Earliest: known.Clamp(heard.Earliest), Latest: known.Clamp(heard.Latest)}
 		}
-		if c.last.CompareAndSwap(last, &timeReading{heard, now}) {
+		if c.last.CompareAndSwap(last, &timeReading{Bounds: heard, at: now}) {
 			if heard.Earliest.Sub(known.Earliest).Abs() > leap {
 				c.leapt.Ring()
 				c.flushDue.Ring()
@@ -72,8 +74,17 @@ func (c *siteClock) Bounds() env.Bounds { return c.reading().Bounds }
 
 func (c *siteClock) reading() timeReading {
 	last, now := c.last.Load(), c.Uptime()
-	return timeReading{last.asOf(now), now}
+	return timeReading{last.asOf(now), now, last.allowance + (now-last.at)/drift}
 }
+
+// reckoning is the site's time if the clocks have not drifted.
+func (c *siteClock) reckoning() time.Time {
+	now := c.reading()
+	return now.Earliest.Add(now.allowance)
+}
+
+// lead is how far the wall clock is known to be ahead.
+func (c *siteClock) lead() time.Duration { return max(0, c.Clock.Now().Round(0).Sub(c.Now())) }
 
 func (r *timeReading) asOf(uptime time.Duration) env.Bounds {
 	now, since := r.Bounds, uptime-r.at

@@ -39,3 +39,23 @@ func TestAClockThatJumpsAheadAfterARestartOfflineMovesNoTimer(t *testing.T) {
 		require.EqualValues(t, 1, y.callsHeardBy("yard/radio/x"))
 	}, withTLS, withRadios)
 }
+
+func TestAClockThatWasSeenToBeAheadMovesNoTimerAfterARestartOffline(t *testing.T) {
+	inYard(t, 2, func(t *testing.T, y *yard) {
+		tr := y.radioTractor(pki.Everywhere)
+		cfg := tr.config()
+		clock := &jumpingClock{Clock: cfg.Env.Clock}
+		cfg.Kinds, cfg.Env.Clock = y.radios(), clock
+		tr.run(cfg).awaitHolding()
+		clock.ahead.Store(int64(3 * time.Hour))
+		time.Sleep(5 * time.Second)
+		tr.goOffline()
+		tr.run(cfg)
+
+		go func() { _, _, _ = radioCallSoon.Send(y.ctx, tr, tr.subject, "yard/radio/x") }()
+		time.Sleep(100 * time.Millisecond)
+		tr.heal()
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 1, y.callsHeardBy("yard/radio/x"))
+	}, withTLS, withRadios)
+}

@@ -264,7 +264,7 @@ func (s localShard) SiteTime() time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.heardTime == nil {
-		return time.UnixMilli(max(s.inboxTime(), s.clock.Bounds().Earliest.UnixMilli()))
+		return time.UnixMilli(max(s.inboxTime(), s.clock.reckoning().UnixMilli()))
 	}
 	return s.heardTime.Add(s.Env.Clock.Uptime() - s.heardAt)
 }

@@ -82,6 +82,23 @@ func (b *asksToWait) Do(ctx context.Context, c *tesselv1.Commitment) (result kin
 	return b.Performer.Do(ctx, c)
 }
 
+func TestAWaitThatIsOverStaysOverThroughARestartLateInALongLane(t *testing.T) {
+	inYard(t, 5, func(t *testing.T, y *yard) {
+		tr := y.park("t1")
+		cfg := tr.config()
+		cfg.Kinds[0].Performers["brake"] = &asksToWait{Performer: y.crane}
+		tr.run(cfg).awaitHolding().call("through the inbox")
+		tr.goOffline()
+		time.Sleep(4 * time.Minute)
+		tr.record(tesselv1.Status_PROVISIONAL, "first", halt(within("first", 0, 0)))
+		time.Sleep(3500 * time.Millisecond)
+		require.Equal(t, 1, y.crane.started("first"))
+		tr.run(cfg).record(tesselv1.Status_PROVISIONAL, "second", halt(within("second", 0, 0)))
+		time.Sleep(100 * time.Millisecond)
+		require.Equal(t, 1, y.crane.started("second"))
+	})
+}
+
 func TestAfterAStartInALaneAHaltWaitsNoLongerThanItsTargetAsked(t *testing.T) {
 	inYard(t, 4, func(t *testing.T, y *yard) {
 		for name, wait := range map[string]time.Duration{"restarts": 0, "reboots": 3 * time.Second} {

@@ -27,6 +27,8 @@ const (
 type timeFile struct {
 	vfs.File
 	machine, flushes uint64
+	// lead is how far ahead the last process knew the wall clock to be.
+	lead time.Duration
 }
 
 // timeSlot is a time that the site's clock had reached at an uptime of one boot of the computer.
@@ -34,12 +36,13 @@ type timeSlot struct {
 	Flushes, Machine uint64
 	ReachedUnixMS    int64
 	Uptime           time.Duration
+	Allowance, Lead  time.Duration
 }
 
 // openTimeFile knows no latest time, since nothing says for how long the tractor was off, or that its disk is no old copy.
 func openTimeFile(machine env.Env, data *datadir.Folder) (*timeFile, timeReading, error) {
 	now, path := machine.Clock.Uptime(), data.Path(timeFileName)
-	kept := timeReading{env.Unbounded, now}
+	kept := timeReading{Bounds: env.Unbounded, at: now}
 	file, err := machine.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, kept, err
@@ -48,6 +51,7 @@ func openTimeFile(machine env.Env, data *datadir.Folder) (*timeFile, timeReading
 	for i := range int64(2) {
 		if slot, whole := f.read(i); whole && slot.Flushes >= f.flushes {
 			f.flushes, kept.Earliest, kept.at = slot.Flushes, time.UnixMilli(slot.ReachedUnixMS), now
+			kept.allowance, f.lead = slot.Allowance, slot.Lead
 			if slot.Machine == f.machine {
 				kept.at = min(now, slot.Uptime)
 			}
@@ -65,11 +69,11 @@ func (f *timeFile) read(index int64) (slot timeSlot, whole bool) {
 	return slot, err == nil && xxhash.Sum64(data[:end]) == binary.LittleEndian.Uint64(data[end:])
 }
 
-func (f *timeFile) write(known timeReading) error {
+func (f *timeFile) write(known timeReading, lead time.Duration) error {
 	if known.Earliest.IsZero() {
 		return nil
 	}
-	data, err := binary.Append(nil, binary.LittleEndian, timeSlot{f.flushes, f.machine, known.Earliest.UnixMilli(), known.at})
+	data, err := binary.Append(nil, binary.LittleEndian, timeSlot{f.flushes, f.machine, known.Earliest.UnixMilli(), known.at, known.allowance, lead})
 	if err == nil {
 		_, err = f.WriteAt(binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)), int64(f.flushes%2)*timeSlotBytes)
 	}
@@ -98,7 +102,7 @@ func (c *siteClock) keep(ctx context.Context, file *timeFile, failed func(error)
 			gap = c.flushGap(flushedAt)
 		}
 		now := c.reading()
-		err := file.write(now)
+		err := file.write(now, c.lead())
 		if err == nil && now.at >= flushedAt+gap {
 			flushedAt, err = now.at, file.flush()
 		}
@@ -127,6 +131,7 @@ func (t *Tractor) keepTime() {
 	file, kept, err := openTimeFile(t.cfg.Env, t.data)
 	t.ledger.clock.last.Store(&kept)
 	if warn(err); file != nil {
+		t.ledger.clock.booted = t.ledger.clock.booted.Add(-file.lead)
 		keeper := syncx.NewGroup()
 		t.parts.Add(file.Close)
 		t.parts.AddStop(keeper.Stop)
