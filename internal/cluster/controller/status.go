@@ -230,7 +230,8 @@ func groupTrouble(group *tesselv1.ShardStatus) string {
 		troubles = append(troubles, group.LostCopies[0]+" has lost its copy, so saved steps may be missing (see server abandon)")
 	case len(group.LostCopies) > 1:
 		troubles = append(troubles, strings.Join(group.LostCopies, ", ")+" have lost their copies, so saved steps may be missing (see server abandon)")
-	case group.AwaitsAbandon:
+	}
+	if group.AwaitsAbandon {
 		troubles = append(troubles, "the survivors of an abandonment have restarted, and their disks may be old (start any server with a later copy, or run server abandon again)")
 	}
 	if len(group.WaitingFor) > 0 {
