@@ -57,6 +57,13 @@ func (d *Decision) Cancel(commitment string) { d.out.Cancels = append(d.out.Canc
 // CancelTimer removes the timer of that name, if there is one.
 func (d *Decision) CancelTimer(timer string) { d.setTimer(&tesselv1.Timer{Name: timer}) }
 
+// Retire makes this step the subject's last. Its journal stays readable, and its messages are still delivered.
+// Later requests are refused as retired, later messages are parked, and the name is never used again.
+//
+// The whole decision fails as wrong_state if it leaves a commitment unsettled or a timer set, if the
+// subject has earlier work parked, or if it runs on a tractor.
+func (d *Decision) Retire() { d.out.Retire = true }
+
 func (d *Decision) setTimer(timer *tesselv1.Timer) {
 	if d.check(subject.CheckName("a timer's name", timer.Name)) {
 		d.out.Timers = slices.DeleteFunc(d.out.Timers, func(t *tesselv1.Timer) bool { return t.Name == timer.Name })

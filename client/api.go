@@ -51,11 +51,13 @@ func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, op
 		defer usual.Close()
 		ctx = usual
 	}
-	ruling, endsEcho := req.(*tesselv1.EndEchoRequest)
 	decides := method == tesselv1.Subjects_CancelCommitment_FullMethodName || method == tesselv1.Subjects_ResolveCommitment_FullMethodName ||
-		endsEcho && !ruling.GetDryRun() ||
+		method == tesselv1.Subjects_EndEcho_FullMethodName ||
 		method == tesselv1.Subjects_RetryParked_FullMethodName || method == tesselv1.Subjects_DiscardParked_FullMethodName ||
 		strings.HasPrefix(method, "/"+tesselv1.Admin_ServiceDesc.ServiceName) && method != tesselv1.Admin_GetSite_FullMethodName
+	if trial, ok := req.(interface{ GetDryRun() bool }); ok && trial.GetDryRun() {
+		decides = false
+	}
 	patience := readPatience
 	if decides {
 		patience = decisionPatience

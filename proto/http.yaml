@@ -27,5 +27,6 @@ http:
     - {selector: tessel.v1.Admin.AbandonServers, post: /v1/servers/abandon, body: "*"}
     - {selector: tessel.v1.Admin.MoveSubject, post: /v1/moves, body: "*"}
     - {selector: tessel.v1.Admin.TakeOverSubject, post: /v1/takeovers, body: "*"}
+    - {selector: tessel.v1.Admin.RetireSubject, post: /v1/retirements, body: "*"}
     - {selector: tessel.v1.Admin.BeginDecision, post: /v1/decisions, body: "*"}
     - {selector: tessel.v1.Admin.FinishUpgrade, post: /v1/upgrade/finish, body: "*"}

@@ -95,6 +95,10 @@ func (s *Site) Send(_ context.Context, request *tesselv1.SendRequest) (*tessel.R
 	receipts := make(chan *tessel.Receipt, 1)
 	var receipt *tessel.Receipt
 	for receipt == nil || mayResend(receipt) {
+		if s.Retired(request.Subject) {
+			receipt = s.askShard(request)
+			break
+		}
 		s.cluster.host.Handle(request, func(r *tessel.Receipt) { receipts <- r })
 		s.await("the request to be answered", func() bool { return len(receipts) > 0 })
 		receipt = <-receipts

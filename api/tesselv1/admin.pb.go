@@ -1827,6 +1827,137 @@ func (x *ArchiveStatus) GetUnconfirmed() bool {
 	return false
 }
 
+type RetireSubjectRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	By      string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	Reason  string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Only say whether it would be retired. It needs no by or reason.
+	DryRun bool `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// If set, it is refused unless its last entry is from before this.
+	IdleSince     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=idle_since,json=idleSince,proto3" json:"idle_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireSubjectRequest) Reset() {
+	*x = RetireSubjectRequest{}
+	mi := &file_tessel_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireSubjectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireSubjectRequest) ProtoMessage() {}
+
+func (x *RetireSubjectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireSubjectRequest.ProtoReflect.Descriptor instead.
+func (*RetireSubjectRequest) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RetireSubjectRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *RetireSubjectRequest) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *RetireSubjectRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *RetireSubjectRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *RetireSubjectRequest) GetIdleSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.IdleSince
+	}
+	return nil
+}
+
+type RetireSubjectResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// That of the entry which retired it, now or before. It is 0 if only a dry run would have.
+	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireSubjectResponse) Reset() {
+	*x = RetireSubjectResponse{}
+	mi := &file_tessel_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireSubjectResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireSubjectResponse) ProtoMessage() {}
+
+func (x *RetireSubjectResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireSubjectResponse.ProtoReflect.Descriptor instead.
+func (*RetireSubjectResponse) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RetireSubjectResponse) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *RetireSubjectResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 var File_tessel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_admin_proto_rawDesc = "" +
@@ -1992,7 +2123,17 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x11continuous_backup\x18\a \x01(\bR\x10continuousBackup\x127\n" +
 	"\tbacked_up\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\bbackedUp\x12%\n" +
 	"\x0ebackup_failure\x18\t \x01(\tR\rbackupFailure\x12!\n" +
-	"\vunconfirmed\x18\x9a\x03 \x01(\bR\vunconfirmed*\x7f\n" +
+	"\vunconfirmed\x18\x9a\x03 \x01(\bR\vunconfirmed\"\xb2\x01\n" +
+	"\x14RetireSubjectRequest\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x129\n" +
+	"\n" +
+	"idle_since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\tidleSince:\x04\xf8\xf3(\x05\"S\n" +
+	"\x15RetireSubjectResponse\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition:\x04\xf8\xf3(\x05*\x7f\n" +
 	"\vPendingWork\x12\x18\n" +
 	"\x14PENDING_WORK_REPEATS\x10\x00\x12\x17\n" +
 	"\x13PENDING_WORK_ECHOES\x10\x01\x12\x1b\n" +
@@ -2004,7 +2145,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x01\x12\f\n" +
 	"\bDRAINING\x10\x02\x12\v\n" +
 	"\aLEAVING\x10\x03\x12\v\n" +
-	"\aREMOVED\x10\x042\xb3\x05\n" +
+	"\aREMOVED\x10\x042\x87\x06\n" +
 	"\x05Admin\x12;\n" +
 	"\aGetSite\x12\x19.tessel.v1.GetSiteRequest\x1a\x15.tessel.v1.SiteStatus\x12>\n" +
 	"\vDrainServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12@\n" +
@@ -2013,7 +2154,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x0eAbandonServers\x12\x19.tessel.v1.AbandonRequest\x1a\x16.tessel.v1.Abandonment\x12<\n" +
 	"\x06Backup\x12\x18.tessel.v1.BackupRequest\x1a\x16.tessel.v1.BackupPiece0\x01\x12D\n" +
 	"\vMoveSubject\x12\x1d.tessel.v1.MoveSubjectRequest\x1a\x16.tessel.v1.Description\x12L\n" +
-	"\x0fTakeOverSubject\x12!.tessel.v1.TakeOverSubjectRequest\x1a\x16.tessel.v1.Description\x12J\n" +
+	"\x0fTakeOverSubject\x12!.tessel.v1.TakeOverSubjectRequest\x1a\x16.tessel.v1.Description\x12R\n" +
+	"\rRetireSubject\x12\x1f.tessel.v1.RetireSubjectRequest\x1a .tessel.v1.RetireSubjectResponse\x12J\n" +
 	"\rBeginDecision\x12\x1f.tessel.v1.BeginDecisionRequest\x1a\x18.tessel.v1.DecisionToken\x12G\n" +
 	"\rFinishUpgrade\x12\x1f.tessel.v1.FinishUpgradeRequest\x1a\x15.tessel.v1.SiteStatusB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
@@ -2030,7 +2172,7 @@ func file_tessel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tessel_v1_admin_proto_goTypes = []any{
 	(PendingWork)(0),               // 0: tessel.v1.PendingWork
 	(ServerState)(0),               // 1: tessel.v1.ServerState
@@ -2052,62 +2194,67 @@ var file_tessel_v1_admin_proto_goTypes = []any{
 	(*Breaker)(nil),                // 17: tessel.v1.Breaker
 	(*ShardStatus)(nil),            // 18: tessel.v1.ShardStatus
 	(*ArchiveStatus)(nil),          // 19: tessel.v1.ArchiveStatus
-	(*timestamppb.Timestamp)(nil),  // 20: google.protobuf.Timestamp
-	(*TractorStatus)(nil),          // 21: tessel.v1.TractorStatus
-	(*Stalled)(nil),                // 22: tessel.v1.Stalled
-	(*CodeInUse)(nil),              // 23: tessel.v1.CodeInUse
-	(*Upgrade)(nil),                // 24: tessel.v1.Upgrade
-	(HostClass)(0),                 // 25: tessel.v1.HostClass
-	(*FinishUpgradeRequest)(nil),   // 26: tessel.v1.FinishUpgradeRequest
-	(*Description)(nil),            // 27: tessel.v1.Description
+	(*RetireSubjectRequest)(nil),   // 20: tessel.v1.RetireSubjectRequest
+	(*RetireSubjectResponse)(nil),  // 21: tessel.v1.RetireSubjectResponse
+	(*timestamppb.Timestamp)(nil),  // 22: google.protobuf.Timestamp
+	(*TractorStatus)(nil),          // 23: tessel.v1.TractorStatus
+	(*Stalled)(nil),                // 24: tessel.v1.Stalled
+	(*CodeInUse)(nil),              // 25: tessel.v1.CodeInUse
+	(*Upgrade)(nil),                // 26: tessel.v1.Upgrade
+	(HostClass)(0),                 // 27: tessel.v1.HostClass
+	(*FinishUpgradeRequest)(nil),   // 28: tessel.v1.FinishUpgradeRequest
+	(*Description)(nil),            // 29: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
 	0,  // 1: tessel.v1.ShardLoss.pending_work:type_name -> tessel.v1.PendingWork
-	20, // 2: tessel.v1.BackupPiece.taken:type_name -> google.protobuf.Timestamp
+	22, // 2: tessel.v1.BackupPiece.taken:type_name -> google.protobuf.Timestamp
 	15, // 3: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
 	18, // 4: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
 	18, // 5: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
-	21, // 6: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
-	22, // 7: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
-	23, // 8: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
+	23, // 6: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
+	24, // 7: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
+	25, // 8: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
 	19, // 9: tessel.v1.SiteStatus.archive:type_name -> tessel.v1.ArchiveStatus
-	24, // 10: tessel.v1.SiteStatus.upgrade:type_name -> tessel.v1.Upgrade
-	25, // 11: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	26, // 10: tessel.v1.SiteStatus.upgrade:type_name -> tessel.v1.Upgrade
+	27, // 11: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
 	1,  // 12: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	20, // 13: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
-	20, // 14: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
+	22, // 13: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
+	22, // 14: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
 	17, // 15: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
 	16, // 16: tessel.v1.HostStatus.repair:type_name -> tessel.v1.Repair
-	22, // 17: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
-	20, // 18: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
+	24, // 17: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
+	22, // 18: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
 	2,  // 19: tessel.v1.Breaker.trouble:type_name -> tessel.v1.Breaker.Trouble
-	20, // 20: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
-	3,  // 21: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	4,  // 22: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	4,  // 23: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	4,  // 24: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	5,  // 25: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	8,  // 26: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
-	10, // 27: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	11, // 28: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	12, // 29: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
-	26, // 30: tessel.v1.Admin.FinishUpgrade:input_type -> tessel.v1.FinishUpgradeRequest
-	14, // 31: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	14, // 32: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	14, // 33: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	14, // 34: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	6,  // 35: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	9,  // 36: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	27, // 37: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	27, // 38: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	13, // 39: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
-	14, // 40: tessel.v1.Admin.FinishUpgrade:output_type -> tessel.v1.SiteStatus
-	31, // [31:41] is the sub-list for method output_type
-	21, // [21:31] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	22, // 20: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
+	22, // 21: tessel.v1.RetireSubjectRequest.idle_since:type_name -> google.protobuf.Timestamp
+	3,  // 22: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	4,  // 23: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	4,  // 24: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	4,  // 25: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	5,  // 26: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
+	8,  // 27: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	10, // 28: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	11, // 29: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	20, // 30: tessel.v1.Admin.RetireSubject:input_type -> tessel.v1.RetireSubjectRequest
+	12, // 31: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
+	28, // 32: tessel.v1.Admin.FinishUpgrade:input_type -> tessel.v1.FinishUpgradeRequest
+	14, // 33: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	14, // 34: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	14, // 35: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	14, // 36: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	6,  // 37: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	9,  // 38: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	29, // 39: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	29, // 40: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	21, // 41: tessel.v1.Admin.RetireSubject:output_type -> tessel.v1.RetireSubjectResponse
+	13, // 42: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
+	14, // 43: tessel.v1.Admin.FinishUpgrade:output_type -> tessel.v1.SiteStatus
+	33, // [33:44] is the sub-list for method output_type
+	22, // [22:33] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_admin_proto_init() }
@@ -2128,7 +2275,7 @@ func file_tessel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_admin_proto_rawDesc), len(file_tessel_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

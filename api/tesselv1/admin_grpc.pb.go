@@ -27,6 +27,7 @@ const (
 	Admin_Backup_FullMethodName          = "/tessel.v1.Admin/Backup"
 	Admin_MoveSubject_FullMethodName     = "/tessel.v1.Admin/MoveSubject"
 	Admin_TakeOverSubject_FullMethodName = "/tessel.v1.Admin/TakeOverSubject"
+	Admin_RetireSubject_FullMethodName   = "/tessel.v1.Admin/RetireSubject"
 	Admin_BeginDecision_FullMethodName   = "/tessel.v1.Admin/BeginDecision"
 	Admin_FinishUpgrade_FullMethodName   = "/tessel.v1.Admin/FinishUpgrade"
 )
@@ -55,6 +56,8 @@ type AdminClient interface {
 	MoveSubject(ctx context.Context, in *MoveSubjectRequest, opts ...grpc.CallOption) (*Description, error)
 	// TakeOverSubject ends a subject's epoch without its holder's help.
 	TakeOverSubject(ctx context.Context, in *TakeOverSubjectRequest, opts ...grpc.CallOption) (*Description, error)
+	// RetireSubject ends a subject for good. It is refused as wrong_state while the subject owes or awaits anything, and is safe to repeat.
+	RetireSubject(ctx context.Context, in *RetireSubjectRequest, opts ...grpc.CallOption) (*RetireSubjectResponse, error)
 	// BeginDecision gives the token for one attempt at a drain, undrain, removal, move or takeover.
 	// No attempt with an earlier token can take effect after it. The Go client calls it by itself.
 	BeginDecision(ctx context.Context, in *BeginDecisionRequest, opts ...grpc.CallOption) (*DecisionToken, error)
@@ -160,6 +163,16 @@ func (c *adminClient) TakeOverSubject(ctx context.Context, in *TakeOverSubjectRe
 	return out, nil
 }
 
+func (c *adminClient) RetireSubject(ctx context.Context, in *RetireSubjectRequest, opts ...grpc.CallOption) (*RetireSubjectResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RetireSubjectResponse)
+	err := c.cc.Invoke(ctx, Admin_RetireSubject_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) BeginDecision(ctx context.Context, in *BeginDecisionRequest, opts ...grpc.CallOption) (*DecisionToken, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DecisionToken)
@@ -204,6 +217,8 @@ type AdminServer interface {
 	MoveSubject(context.Context, *MoveSubjectRequest) (*Description, error)
 	// TakeOverSubject ends a subject's epoch without its holder's help.
 	TakeOverSubject(context.Context, *TakeOverSubjectRequest) (*Description, error)
+	// RetireSubject ends a subject for good. It is refused as wrong_state while the subject owes or awaits anything, and is safe to repeat.
+	RetireSubject(context.Context, *RetireSubjectRequest) (*RetireSubjectResponse, error)
 	// BeginDecision gives the token for one attempt at a drain, undrain, removal, move or takeover.
 	// No attempt with an earlier token can take effect after it. The Go client calls it by itself.
 	BeginDecision(context.Context, *BeginDecisionRequest) (*DecisionToken, error)
@@ -243,6 +258,9 @@ func (UnimplementedAdminServer) MoveSubject(context.Context, *MoveSubjectRequest
 }
 func (UnimplementedAdminServer) TakeOverSubject(context.Context, *TakeOverSubjectRequest) (*Description, error) {
 	return nil, status.Error(codes.Unimplemented, "method TakeOverSubject not implemented")
+}
+func (UnimplementedAdminServer) RetireSubject(context.Context, *RetireSubjectRequest) (*RetireSubjectResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetireSubject not implemented")
 }
 func (UnimplementedAdminServer) BeginDecision(context.Context, *BeginDecisionRequest) (*DecisionToken, error) {
 	return nil, status.Error(codes.Unimplemented, "method BeginDecision not implemented")
@@ -408,6 +426,24 @@ func _Admin_TakeOverSubject_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RetireSubject_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetireSubjectRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RetireSubject(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RetireSubject_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RetireSubject(ctx, req.(*RetireSubjectRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_BeginDecision_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BeginDecisionRequest)
 	if err := dec(in); err != nil {
@@ -478,6 +514,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TakeOverSubject",
 			Handler:    _Admin_TakeOverSubject_Handler,
+		},
+		{
+			MethodName: "RetireSubject",
+			Handler:    _Admin_RetireSubject_Handler,
 		},
 		{
 			MethodName: "BeginDecision",

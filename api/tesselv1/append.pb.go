@@ -31,8 +31,10 @@ type Append struct {
 	// position and has no event after it. Entries without events do not count.
 	ExpectedPosition *uint64 `protobuf:"varint,2,opt,name=expected_position,json=expectedPosition,proto3,oneof" json:"expected_position,omitempty"`
 	Commitments      []*Call `protobuf:"bytes,3,rep,name=commitments,proto3" json:"commitments,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Makes this the subject's last step. It is refused while a commitment is unsettled.
+	Retire        bool `protobuf:"varint,4,opt,name=retire,proto3" json:"retire,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Append) Reset() {
@@ -84,6 +86,13 @@ func (x *Append) GetCommitments() []*Call {
 		return x.Commitments
 	}
 	return nil
+}
+
+func (x *Append) GetRetire() bool {
+	if x != nil {
+		return x.Retire
+	}
+	return false
 }
 
 // Call is a commitment to send one HTTP request.
@@ -204,11 +213,12 @@ var File_tessel_v1_append_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_append_proto_rawDesc = "" +
 	"\n" +
-	"\x16tessel/v1/append.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xad\x01\n" +
+	"\x16tessel/v1/append.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xcb\x01\n" +
 	"\x06Append\x12(\n" +
 	"\x06events\x18\x01 \x03(\v2\x10.tessel.v1.EventR\x06events\x120\n" +
 	"\x11expected_position\x18\x02 \x01(\x04H\x00R\x10expectedPosition\x88\x01\x01\x121\n" +
-	"\vcommitments\x18\x03 \x03(\v2\x0f.tessel.v1.CallR\vcommitmentsB\x14\n" +
+	"\vcommitments\x18\x03 \x03(\v2\x0f.tessel.v1.CallR\vcommitments\x12\x1c\n" +
+	"\x06retire\x18\x04 \x01(\bB\x04\xf8\xf3(\x05R\x06retireB\x14\n" +
 	"\x12_expected_position\"\xfb\x02\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +

@@ -99,6 +99,8 @@ type Entry struct {
 	HandOver *HandOver `protobuf:"bytes,12,opt,name=hand_over,json=handOver,proto3" json:"hand_over,omitempty"`
 	// Set if the step handles a message or a timer.
 	Cause *Cause `protobuf:"bytes,13,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Set on a retired subject's last entry.
+	Retires *Retirement `protobuf:"bytes,14,opt,name=retires,proto3" json:"retires,omitempty"`
 	// If not 0 the step is an echo: a site that was restored from a backup may have
 	// taken it before, and then run on for up to this long. No action that it opens is started.
 	// So may steps that an abandonment gave up.
@@ -237,6 +239,13 @@ func (x *Entry) GetCause() *Cause {
 	return nil
 }
 
+func (x *Entry) GetRetires() *Retirement {
+	if x != nil {
+		return x.Retires
+	}
+	return nil
+}
+
 func (x *Entry) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
@@ -272,6 +281,59 @@ func (x *Entry) GetEndsEcho() *EchoEnding {
 	return nil
 }
 
+// Retirement ends a subject for good. It is empty if the subject itself decided that.
+type Retirement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retirement) Reset() {
+	*x = Retirement{}
+	mi := &file_tessel_v1_journal_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retirement) ProtoMessage() {}
+
+func (x *Retirement) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_journal_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
+func (*Retirement) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Retirement) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Retirement) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // EchoEnding is an operator's finding that no earlier site did the work that a subject has before it.
 type EchoEnding struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -289,7 +351,7 @@ type EchoEnding struct {
 
 func (x *EchoEnding) Reset() {
 	*x = EchoEnding{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[1]
+	mi := &file_tessel_v1_journal_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +363,7 @@ func (x *EchoEnding) String() string {
 func (*EchoEnding) ProtoMessage() {}
 
 func (x *EchoEnding) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[1]
+	mi := &file_tessel_v1_journal_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +376,7 @@ func (x *EchoEnding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EchoEnding.ProtoReflect.Descriptor instead.
 func (*EchoEnding) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{1}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EchoEnding) GetBy() string {
@@ -367,7 +429,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[2]
+	mi := &file_tessel_v1_journal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +441,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[2]
+	mi := &file_tessel_v1_journal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +454,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{2}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *JournalEntry) GetEntry() *Entry {
@@ -428,7 +490,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[3]
+	mi := &file_tessel_v1_journal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +502,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[3]
+	mi := &file_tessel_v1_journal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +515,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{3}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Event) GetType() string {
@@ -492,7 +554,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[4]
+	mi := &file_tessel_v1_journal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +566,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[4]
+	mi := &file_tessel_v1_journal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +579,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{4}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Begin) GetHost() *Host {
@@ -558,7 +620,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[5]
+	mi := &file_tessel_v1_journal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +632,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[5]
+	mi := &file_tessel_v1_journal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +645,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{5}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Host) GetName() string {
@@ -633,7 +695,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[6]
+	mi := &file_tessel_v1_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +707,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[6]
+	mi := &file_tessel_v1_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +720,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{6}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HandOver) GetTo() string {
@@ -691,7 +753,7 @@ type Handled struct {
 
 func (x *Handled) Reset() {
 	*x = Handled{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[7]
+	mi := &file_tessel_v1_journal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +765,7 @@ func (x *Handled) String() string {
 func (*Handled) ProtoMessage() {}
 
 func (x *Handled) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[7]
+	mi := &file_tessel_v1_journal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +778,7 @@ func (x *Handled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handled.ProtoReflect.Descriptor instead.
 func (*Handled) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{7}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Handled) GetId() *RequestID {
@@ -771,7 +833,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	mi := &file_tessel_v1_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +845,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	mi := &file_tessel_v1_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +858,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cause) GetCommand() string {
@@ -847,7 +909,7 @@ type Parking struct {
 
 func (x *Parking) Reset() {
 	*x = Parking{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[9]
+	mi := &file_tessel_v1_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +921,7 @@ func (x *Parking) String() string {
 func (*Parking) ProtoMessage() {}
 
 func (x *Parking) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[9]
+	mi := &file_tessel_v1_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +934,7 @@ func (x *Parking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parking.ProtoReflect.Descriptor instead.
 func (*Parking) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Parking) GetCause() *Cause {
@@ -908,7 +970,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[10]
+	mi := &file_tessel_v1_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +982,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[10]
+	mi := &file_tessel_v1_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +995,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Message) GetTo() string {
@@ -973,7 +1035,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[11]
+	mi := &file_tessel_v1_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1047,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[11]
+	mi := &file_tessel_v1_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1060,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{11}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Timer) GetName() string {
@@ -1047,7 +1109,7 @@ type TractorPresence struct {
 
 func (x *TractorPresence) Reset() {
 	*x = TractorPresence{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[12]
+	mi := &file_tessel_v1_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1121,7 @@ func (x *TractorPresence) String() string {
 func (*TractorPresence) ProtoMessage() {}
 
 func (x *TractorPresence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[12]
+	mi := &file_tessel_v1_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1134,7 @@ func (x *TractorPresence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TractorPresence.ProtoReflect.Descriptor instead.
 func (*TractorPresence) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{12}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TractorPresence) GetSubject() string {
@@ -1106,7 +1168,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[13]
+	mi := &file_tessel_v1_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1180,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[13]
+	mi := &file_tessel_v1_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1193,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{13}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Snapshot) GetPosition() uint64 {
@@ -1180,7 +1242,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xc7\x05\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xfe\x05\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1195,12 +1257,17 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	" \x03(\v2\x10.tessel.v1.TimerR\x06timers\x12\x14\n" +
 	"\x05takes\x18\v \x01(\x04R\x05takes\x120\n" +
 	"\thand_over\x18\f \x01(\v2\x13.tessel.v1.HandOverR\bhandOver\x12&\n" +
-	"\x05cause\x18\r \x01(\v2\x10.tessel.v1.CauseR\x05cause\x12\x17\n" +
+	"\x05cause\x18\r \x01(\v2\x10.tessel.v1.CauseR\x05cause\x125\n" +
+	"\aretires\x18\x0e \x01(\v2\x15.tessel.v1.RetirementB\x04\xf8\xf3(\x05R\aretires\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12*\n" +
 	"\x06parked\x182 \x01(\v2\x12.tessel.v1.ParkingR\x06parked\x12\x19\n" +
 	"\bnew_form\x18M \x01(\bR\anewForm\x123\n" +
-	"\tends_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingR\bendsEcho\"\x94\x01\n" +
+	"\tends_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingR\bendsEcho\":\n" +
+	"\n" +
+	"Retirement\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason:\x04\xf8\xf3(\x05\"\x94\x01\n" +
 	"\n" +
 	"EchoEnding\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
@@ -1286,55 +1353,57 @@ func file_tessel_v1_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tessel_v1_journal_proto_goTypes = []any{
 	(HostClass)(0),                // 0: tessel.v1.HostClass
 	(*Entry)(nil),                 // 1: tessel.v1.Entry
-	(*EchoEnding)(nil),            // 2: tessel.v1.EchoEnding
-	(*JournalEntry)(nil),          // 3: tessel.v1.JournalEntry
-	(*Event)(nil),                 // 4: tessel.v1.Event
-	(*Begin)(nil),                 // 5: tessel.v1.Begin
-	(*Host)(nil),                  // 6: tessel.v1.Host
-	(*HandOver)(nil),              // 7: tessel.v1.HandOver
-	(*Handled)(nil),               // 8: tessel.v1.Handled
-	(*Cause)(nil),                 // 9: tessel.v1.Cause
-	(*Parking)(nil),               // 10: tessel.v1.Parking
-	(*Message)(nil),               // 11: tessel.v1.Message
-	(*Timer)(nil),                 // 12: tessel.v1.Timer
-	(*TractorPresence)(nil),       // 13: tessel.v1.TractorPresence
-	(*Snapshot)(nil),              // 14: tessel.v1.Snapshot
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
-	(*CommitmentChange)(nil),      // 16: tessel.v1.CommitmentChange
-	(*RequestID)(nil),             // 17: tessel.v1.RequestID
-	(*Refusal)(nil),               // 18: tessel.v1.Refusal
+	(*Retirement)(nil),            // 2: tessel.v1.Retirement
+	(*EchoEnding)(nil),            // 3: tessel.v1.EchoEnding
+	(*JournalEntry)(nil),          // 4: tessel.v1.JournalEntry
+	(*Event)(nil),                 // 5: tessel.v1.Event
+	(*Begin)(nil),                 // 6: tessel.v1.Begin
+	(*Host)(nil),                  // 7: tessel.v1.Host
+	(*HandOver)(nil),              // 8: tessel.v1.HandOver
+	(*Handled)(nil),               // 9: tessel.v1.Handled
+	(*Cause)(nil),                 // 10: tessel.v1.Cause
+	(*Parking)(nil),               // 11: tessel.v1.Parking
+	(*Message)(nil),               // 12: tessel.v1.Message
+	(*Timer)(nil),                 // 13: tessel.v1.Timer
+	(*TractorPresence)(nil),       // 14: tessel.v1.TractorPresence
+	(*Snapshot)(nil),              // 15: tessel.v1.Snapshot
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*CommitmentChange)(nil),      // 17: tessel.v1.CommitmentChange
+	(*RequestID)(nil),             // 18: tessel.v1.RequestID
+	(*Refusal)(nil),               // 19: tessel.v1.Refusal
 }
 var file_tessel_v1_journal_proto_depIdxs = []int32{
-	15, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	5,  // 1: tessel.v1.Entry.begin:type_name -> tessel.v1.Begin
-	8,  // 2: tessel.v1.Entry.request:type_name -> tessel.v1.Handled
-	4,  // 3: tessel.v1.Entry.events:type_name -> tessel.v1.Event
-	16, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
-	11, // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
-	12, // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
-	7,  // 7: tessel.v1.Entry.hand_over:type_name -> tessel.v1.HandOver
-	9,  // 8: tessel.v1.Entry.cause:type_name -> tessel.v1.Cause
-	10, // 9: tessel.v1.Entry.parked:type_name -> tessel.v1.Parking
-	2,  // 10: tessel.v1.Entry.ends_echo:type_name -> tessel.v1.EchoEnding
-	1,  // 11: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
-	6,  // 12: tessel.v1.Begin.host:type_name -> tessel.v1.Host
-	0,  // 13: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
-	17, // 14: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
-	18, // 15: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
-	9,  // 16: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
-	17, // 17: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
-	18, // 18: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
-	15, // 19: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
-	13, // 20: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	6,  // 1: tessel.v1.Entry.begin:type_name -> tessel.v1.Begin
+	9,  // 2: tessel.v1.Entry.request:type_name -> tessel.v1.Handled
+	5,  // 3: tessel.v1.Entry.events:type_name -> tessel.v1.Event
+	17, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
+	12, // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
+	13, // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
+	8,  // 7: tessel.v1.Entry.hand_over:type_name -> tessel.v1.HandOver
+	10, // 8: tessel.v1.Entry.cause:type_name -> tessel.v1.Cause
+	2,  // 9: tessel.v1.Entry.retires:type_name -> tessel.v1.Retirement
+	11, // 10: tessel.v1.Entry.parked:type_name -> tessel.v1.Parking
+	3,  // 11: tessel.v1.Entry.ends_echo:type_name -> tessel.v1.EchoEnding
+	1,  // 12: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
+	7,  // 13: tessel.v1.Begin.host:type_name -> tessel.v1.Host
+	0,  // 14: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
+	18, // 15: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
+	19, // 16: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
+	10, // 17: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
+	18, // 18: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
+	19, // 19: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
+	16, // 20: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	14, // 21: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_journal_proto_init() }
@@ -1351,7 +1420,7 @@ func file_tessel_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_journal_proto_rawDesc), len(file_tessel_v1_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -192,6 +192,7 @@ type SubjectSummary struct {
 	OwesCount     uint32 `protobuf:"varint,5,opt,name=owes_count,json=owesCount,proto3" json:"owes_count,omitempty"`
 	InboxCount    uint32 `protobuf:"varint,6,opt,name=inbox_count,json=inboxCount,proto3" json:"inbox_count,omitempty"`
 	RejectedCount uint64 `protobuf:"varint,7,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`
+	Retired       bool   `protobuf:"varint,8,opt,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,11 +276,18 @@ func (x *SubjectSummary) GetRejectedCount() uint64 {
 	return 0
 }
 
+func (x *SubjectSummary) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
 var File_tessel_v1_listing_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_listing_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/listing.proto\x12\ttessel.v1\x1a\x17tessel/v1/journal.proto\"\xe8\x01\n" +
+	"\x17tessel/v1/listing.proto\x12\ttessel.v1\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xe8\x01\n" +
 	"\x13ListSubjectsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1f\n" +
@@ -293,7 +301,7 @@ const file_tessel_v1_listing_proto_rawDesc = "" +
 	"\rname_contains\x18\b \x01(\tR\fnameContains\"l\n" +
 	"\vSubjectPage\x125\n" +
 	"\bsubjects\x18\x01 \x03(\v2\x19.tessel.v1.SubjectSummaryR\bsubjects\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xec\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x90\x02\n" +
 	"\x0eSubjectSummary\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -303,7 +311,8 @@ const file_tessel_v1_listing_proto_rawDesc = "" +
 	"owes_count\x18\x05 \x01(\rR\towesCount\x12\x1f\n" +
 	"\vinbox_count\x18\x06 \x01(\rR\n" +
 	"inboxCount\x12%\n" +
-	"\x0erejected_count\x18\a \x01(\x04R\rrejectedCountB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\x0erejected_count\x18\a \x01(\x04R\rrejectedCount\x12\"\n" +
+	"\aretired\x18\b \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\aretiredB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_listing_proto_rawDescOnce sync.Once
@@ -340,6 +349,7 @@ func file_tessel_v1_listing_proto_init() {
 		return
 	}
 	file_tessel_v1_journal_proto_init()
+	file_tessel_v1_since_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -491,8 +491,10 @@ type Description struct {
 	// The count is of messages and claims, and is whole.
 	Undelivered      []*Undelivered `protobuf:"bytes,52,rep,name=undelivered,proto3" json:"undelivered,omitempty"`
 	UndeliveredCount uint32         `protobuf:"varint,53,opt,name=undelivered_count,json=undeliveredCount,proto3" json:"undelivered_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Its last entry has retired it.
+	Retired       bool `protobuf:"varint,54,opt,name=retired,proto3" json:"retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Description) Reset() {
@@ -677,6 +679,13 @@ func (x *Description) GetUndeliveredCount() uint32 {
 		return x.UndeliveredCount
 	}
 	return 0
+}
+
+func (x *Description) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
 }
 
 type ActionWait struct {
@@ -1894,7 +1903,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"M\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12 \n" +
-	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\xc5\x06\n" +
+	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\xe9\x06\n" +
 	"\vDescription\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -1921,7 +1930,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x06parked\x182 \x03(\v2\x11.tessel.v1.ParkedR\x06parked\x12!\n" +
 	"\fparked_count\x183 \x01(\rR\vparkedCount\x128\n" +
 	"\vundelivered\x184 \x03(\v2\x16.tessel.v1.UndeliveredR\vundelivered\x12+\n" +
-	"\x11undelivered_count\x185 \x01(\rR\x10undeliveredCount\"w\n" +
+	"\x11undelivered_count\x185 \x01(\rR\x10undeliveredCount\x12\"\n" +
+	"\aretired\x186 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\aretired\"w\n" +
 	"\n" +
 	"ActionWait\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12!\n" +

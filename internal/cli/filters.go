@@ -10,6 +10,14 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 )
 
+// subjectFilters adds the flags that choose subjects by their ids.
+func subjectFilters(cmd *cobra.Command, request *tesselv1.ListSubjectsRequest) {
+	siteFlag(cmd, &request.Site, "the site")
+	cmd.Flags().StringVar(&request.Kind, "kind", "", "only this kind")
+	cmd.Flags().StringVar(&request.NamePrefix, "prefix", "", "only names that start with this")
+	cmd.Flags().StringVar(&request.NameContains, "contains", "", "only names that contain this, in any case")
+}
+
 // commitmentFilters adds the flags that narrow a listing of commitments, and returns a function that reads them into request.
 func commitmentFilters(cmd *cobra.Command, request *tesselv1.ListCommitmentsRequest) func() error {
 	flags := cmd.Flags()

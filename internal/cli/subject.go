@@ -23,7 +23,7 @@ import (
 func subjectCommand() *cobra.Command {
 	return group("subject", "Send to a subject, and see who it is, what it did and what it owes",
 		listSubjectsCommand(), sendCommand(), describeCommand(), stateCommand(), journalCommand(), outcomeCommand(), rejectedCommand(), moveCommand(), takeoverCommand(),
-		endEchoCommand())
+		endEchoCommand(), retireCommand())
 }
 
 func listSubjectsCommand() *cobra.Command {
@@ -32,10 +32,7 @@ func listSubjectsCommand() *cobra.Command {
 		Example: "  tessel subject list --kind log --prefix tractor-",
 	}
 	var request tesselv1.ListSubjectsRequest
-	siteFlag(cmd, &request.Site, "the site")
-	cmd.Flags().StringVar(&request.Kind, "kind", "", "only this kind")
-	cmd.Flags().StringVar(&request.NamePrefix, "prefix", "", "only names that start with this")
-	cmd.Flags().StringVar(&request.NameContains, "contains", "", "only names that contain this, in any case")
+	subjectFilters(cmd, &request)
 	cmd.Flags().StringVar(&request.Host, "host", "", "only those that this server, worker or tractor holds")
 	cmd.Flags().BoolVar(&request.Rejected, "rejected", false, "only those that have rejected steps")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {

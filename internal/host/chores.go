@@ -114,6 +114,9 @@ func (a *incarnation) Self() *tesselv1.Host { return a.table.host.self }
 // Format implements decide.Host.
 func (a *incarnation) Format() uint32 { return a.table.host.Format() }
 
+// OnTractor implements decide.Host.
+func (a *incarnation) OnTractor() bool { return a.onBoard() }
+
 // NewID implements decide.Host. One counter serves every run, since the first
 // run has the same id in every shard.
 func (a *incarnation) NewID(run uint64) string {

@@ -31,7 +31,7 @@ type flight struct {
 	// These are what it needs of its entry. receipt is nil if that answers no request.
 	position, epoch, run uint64
 	bytes                int32
-	handsOver, vetoed    bool
+	endsEpoch, vetoed    bool
 	// answers says that it takes a message.
 	answers bool
 	receipt *tesselv1.Receipt
@@ -128,7 +128,7 @@ func (a *incarnation) takeOffFrom(place *corePlace, f *flight) {
 	place.setComputing(false)
 	a.submit(f, step)
 	place.setComputing(true)
-	if a.view.Spoiled() {
+	if a.view.Spoiled() || step.Entry.Retires != nil {
 		a.discard()
 	} else if step.Entry.HandOver == nil {
 		a.grow(step)
@@ -139,7 +139,7 @@ func (a *incarnation) submit(f *flight, step *decide.Step) {
 	entry := &step.Entry
 	f.changes, a.kit.drafted = entry.Commitments, nil
 	a.noteChanges(f)
-	f.position, f.epoch, f.run, f.bytes, f.handsOver = entry.Position, entry.Epoch, entry.Run, int32(len(step.Raw)), entry.HandOver != nil
+	f.position, f.epoch, f.run, f.bytes, f.endsEpoch = entry.Position, entry.Epoch, entry.Run, int32(len(step.Raw)), entry.HandOver != nil || entry.Retires != nil
 	// A refusal from the inbox may only clear the copy of a request that ran on a tractor, so repeats must ask for the first result.
 	if f.request != nil && (entry.Takes == 0 || entry.Request.Refusal == nil) {
 		f.receipt = entry.Receipt()
@@ -198,7 +198,7 @@ func (a *incarnation) accepted(f *flight, result *pb.Result) {
 		a.notePin(result.Pinned)
 	}
 	a.releasesSaved(f, result)
-	if f.handsOver {
+	if f.endsEpoch {
 		a.table.ending.pinned.Delete(a.id)
 		a.fence()
 	}

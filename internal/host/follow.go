@@ -145,11 +145,12 @@ func (f *follower) lap() time.Duration {
 	return f.charged - before
 }
 
-// followSome follows as many steps as are fetched together, or those up to a snapshot, and returns the commands that are left.
+// followSome follows as many steps as are fetched together, or those up to a snapshot or a retirement, and returns the commands that are left.
 func (f *follower) followSome(t *table, commands []followed) []followed {
 	ids := make([]hashmap.Print, 0, fetchedAtOnce)
 	var save *pb.SaveSnapshot
-	for ; len(commands) > 0 && len(ids) < fetchedAtOnce && save == nil; commands = commands[1:] {
+	var retire *pb.Retire
+	for ; len(commands) > 0 && len(ids) < fetchedAtOnce && save == nil && retire == nil; commands = commands[1:] {
 		if len(commands) > commandsAhead {
 			prefetch.Bytes(commands[commandsAhead].command)
 		}
@@ -159,7 +160,7 @@ func (f *follower) followSome(t *table, commands []followed) []followed {
 		if f.command.UnmarshalVTUnsafe(commands[0].command) != nil {
 			continue
 		}
-		if save = f.command.GetSnapshot(); f.command.GetStep() == step {
+		if save, retire = f.command.GetSnapshot(), f.command.GetRetire(); f.command.GetStep() == step {
 			ids = append(ids, hashmap.OfString(step.Subject))
 		}
 	}
@@ -170,11 +171,20 @@ func (f *follower) followSome(t *table, commands []followed) []followed {
 	if save != nil {
 		t.followSnapshot(save)
 	}
+	if retire != nil && !retire.DryRun {
+		t.forgetRetired(retire.Subject)
+	}
 	return commands
 }
 
 func (f *follower) followStep(t *table, id hashmap.Print, step *pb.Step, hash chain.Hash) {
-	if pb.DecodeRecorded(&f.entry, step.Entry) != nil || f.entry.Run == t.run.Load() {
+	switch {
+	case pb.DecodeRecorded(&f.entry, step.Entry) != nil:
+		return
+	case f.entry.Retires != nil:
+		t.forgetRetired(step.Subject)
+		return
+	case f.entry.Run == t.run.Load():
 		return
 	}
 	s, exists := t.standbys.claim(id)
@@ -258,7 +268,7 @@ func (f *follower) warm(t *table, s *standby) {
 		return
 	}
 	view := s.takeView()
-	if kind.CannotRead(s.kind.code, image.Forms) != "" {
+	if image.Authority.GetRetired() || kind.CannotRead(s.kind.code, image.Forms) != "" {
 		return
 	}
 	if image.After == 0 {
@@ -293,6 +303,15 @@ func (t *table) followSnapshot(save *pb.SaveSnapshot) {
 		s.tail = tailAfter(save.Snapshot)
 	}
 	t.standbys.release(s)
+}
+
+// forgetRetired drops a subject's standby, and keeps the next process from restoring one.
+func (t *table) forgetRetired(id string) {
+	if s := t.standbys.claimSoon(id); s != nil {
+		s.view = nil
+		t.standbys.release(s)
+	}
+	t.unstash(id)
 }
 
 // kindOf returns nil unless this host runs the subject's kind.

@@ -122,5 +122,5 @@ func (l *load) usable() bool {
 	if holder := authority.GetHolder(); holder != nil {
 		return holder.Id == l.run
 	}
-	return authority.GetPinnedTo() == "" || authority.PinnedTo == l.a.Self().Name
+	return !authority.GetRetired() && (authority.GetPinnedTo() == "" || authority.PinnedTo == l.a.Self().Name)
 }

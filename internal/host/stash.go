@@ -66,6 +66,16 @@ func (t *table) stashState(id string, view *decide.View, of *tail, snapshot *tes
 	}
 }
 
+// unstash hides a subject's earlier records behind one with no state.
+func (t *table) unstash(id string) {
+	s := &t.stash
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t.host.stashedAt.Load() != 0 && len(s.records) <= stashBytes/len(t.host.tables) {
+		s.records = warmfile.Append(s.records, id, nil)
+	}
+}
+
 // writeStashes has a goroutine of its own, so that a stalled disk holds nothing else up.
 func (h *Host) writeStashes(files *warmfile.Folder) {
 	var records []byte

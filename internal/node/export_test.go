@@ -4,3 +4,9 @@ package node
 func (p *Process) Applied(shard uint32) uint64 {
 	return p.life.Load().groups.Raft(shard).Status().Applied
 }
+
+// SubjectsInMemory counts those that the host runs, and its standbys.
+func (p *Process) SubjectsInMemory() int64 {
+	stats := p.life.Load().host.Stats()
+	return stats.Awake + stats.Standbys
+}

@@ -22,7 +22,7 @@ func Authority(tables Reader, subject string) (authority *pb.Authority, err erro
 }
 
 func (v *view) authority(row *pb.SubjectRow) *pb.Authority {
-	authority := &pb.Authority{Epoch: row.Epoch, PinnedTo: row.PinnedTo, LastPin: cmp.Or(row.PinnedTo, row.LastPin)}
+	authority := &pb.Authority{Epoch: row.Epoch, PinnedTo: row.PinnedTo, LastPin: cmp.Or(row.PinnedTo, row.LastPin), Retired: row.Retired}
 	if authority.LastPin != "" {
 		authority.PinEpoch = cmp.Or(row.PinEpoch, row.Epoch)
 	}
@@ -69,6 +69,8 @@ func (m *Machine) holds(h *head, run uint64) bool { return h.Run == run && m.liv
 // checkWriter returns nil if an entry's run may write it under its epoch.
 func (m *Machine) checkWriter(h *head, entry *tesselv1.Entry) *pb.Result {
 	switch {
+	case h.Retired:
+		return m.deny(h, entry.Run, "%s has retired", h.subject)
 	case entry.Begin != nil:
 		return m.checkBegin(h, entry)
 	case m.holds(h, entry.Run) && entry.Epoch == h.Epoch:

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -38,7 +40,8 @@ func (m *Machine) beginDecision(q *tesselv1.BeginDecisionRequest) *pb.Result {
 	if refused := checkSubject(q.Subject); refused != nil {
 		return refuse(refused)
 	}
-	if refused := m.head(q.Subject).checkExists(); refused != nil {
+	h := m.head(q.Subject)
+	if refused := cmp.Or(h.checkExists(), h.checkAlive()); refused != nil {
 		return refuse(refused)
 	}
 	row := m.decisionRow(q.Subject)

@@ -87,7 +87,7 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 	if refused := to.shutsOut(front); refused != nil {
 		return 0, refused
 	}
-	before, in := h.LastSequence, intake{m: m, h: h}
+	before, in := h.LastSequence, intake{m: m, h: h, parked: h.Retired}
 	for _, parcel := range front.Parcels {
 		if to.lacks(parcel) {
 			item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
@@ -101,7 +101,7 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 			if full = in.check(item); full != nil {
 				break
 			}
-			if mayRepeat {
+			if mayRepeat && !h.Retired {
 				in.holdForRuling(item)
 			} else {
 				in.take(item)

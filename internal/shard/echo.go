@@ -245,6 +245,9 @@ func (m *Machine) postEchoEnding(p *pb.Post) *pb.Result {
 	if refused := h.checkExists(); refused != nil {
 		return refuse(refused)
 	}
+	if h.Retired { // What it has parked never runs.
+		return result
+	}
 	ruling := &tesselv1.EchoEnding{By: asked.By, Reason: asked.Reason, UnixMs: m.wallUnixMS, EchoUntilUnixMs: m.rulingDate(h)}
 	result.EchoesEnding, result.EchoesStaying = m.countEchoes(h, ruling)
 	// An older tractor would take the ruling, and do nothing.

@@ -95,6 +95,8 @@ const (
 	setAsideSubjectsMove rule = 4
 	// Each host has its own trial of code that lingers.
 	lingeringIsTriedByHost rule = 4
+	// An entry may be its subject's last.
+	subjectsRetire rule = Retires
 	// A trial records when it set its subject aside.
 	settingAsideIsTimed rule = 4
 )

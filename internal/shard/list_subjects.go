@@ -109,6 +109,6 @@ func (v *view) summary(subject string) *tesselv1.SubjectSummary {
 	h := v.head(subject)
 	return &tesselv1.SubjectSummary{
 		Subject: subject, Epoch: h.Epoch, Holder: v.authority(h.SubjectRow).Holder.GetHost(), Position: h.position,
-		OwesCount: uint32(h.UnsettledItems), InboxCount: uint32(h.InboxItems), RejectedCount: h.RejectedSteps,
+		OwesCount: uint32(h.UnsettledItems), InboxCount: uint32(h.InboxItems), RejectedCount: h.RejectedSteps, Retired: h.Retired,
 	}
 }

@@ -39,6 +39,8 @@ type Applied struct {
 	// Stirred lists the subjects whose inboxes grew, or that were handed or taken
 	// over with work pending, perhaps with repeats.
 	Stirred []string
+	// Dismissed lists the subjects that operators retired while they had holders.
+	Dismissed []Dismissal
 	// RunEnded says that a run ended. Sweep finds the subjects that it left with work pending.
 	RunEnded bool
 	// Claims lists the new claims that found their queues empty.
@@ -295,6 +297,8 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 		return refuse(m.fence(c.Fence))
 	case *pb.Command_Takeover:
 		return refuse(m.takeover(c.Takeover))
+	case *pb.Command_Retire:
+		return m.retire(c.Retire)
 	case *pb.Command_FireTimer:
 		return refuse(m.schedule.fireTimer(c.FireTimer))
 	case *pb.Command_BeginDecision:

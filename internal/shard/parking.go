@@ -29,7 +29,7 @@ func checkParking(e *tesselv1.Entry) *tesselv1.Refusal {
 	if e.Takes == 0 || p.Cause == nil || p.Failure == nil {
 		return invalid("a step that parks needs an item, a cause and a failure")
 	}
-	if e.Request != nil || e.Cause != nil || len(e.Events)+len(e.Messages)+len(e.Timers) > 0 {
+	if e.Request != nil || e.Cause != nil || e.Retires != nil || len(e.Events)+len(e.Messages)+len(e.Timers) > 0 {
 		return invalid("a step that parks an item must not decide it")
 	}
 	return cmp.Or(checkCause(p.Cause), checkName("the request id", p.Request.GetName()), checkName("a refusal's code", p.Failure.Code), checkReason(p.Failure.Reason))

@@ -53,7 +53,10 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	default:
 		news, refused = commitment.JudgeWish(row.Commitment)
 	}
-	if news {
+	switch {
+	case news && h.Retired:
+		m.commitments.takeLateNote(row, p.Item)
+	case news:
 		// The item may still be waiting after the settlement.
 		if p.Item.Needs() != "" && isTransient(row) {
 			m.commitments.amend(row)
@@ -73,6 +76,8 @@ func (m *Machine) postMove(subject string, item *tesselv1.InboxItem) *tesselv1.R
 	}
 	h := m.head(subject)
 	switch earlier := m.waiting(h, aboutMove()).GetMove(); {
+	case h.Retired:
+		return Retired(subject)
 	case wish.Epoch < h.Epoch:
 		return refusal.New(refusal.Moving, "%s has moved since epoch %d", subject, wish.Epoch)
 	case wish.Epoch > h.Epoch || h.Epoch == 0:

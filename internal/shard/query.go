@@ -106,7 +106,7 @@ func (v *view) describe(h *head, _ *tesselv1.DescribeRequest) *pb.Answer {
 	d := &tesselv1.Description{
 		Subject: h.subject, Epoch: now.Epoch, Holder: now.Holder.GetHost(), Run: now.Holder.GetId(), PinnedTo: now.PinnedTo,
 		Position: h.position, Hash: h.hash[:], Recent: v.recent(h),
-		OwesCount: uint32(h.UnsettledItems), InboxCount: uint32(h.InboxItems), RejectedCount: h.RejectedSteps,
+		OwesCount: uint32(h.UnsettledItems), InboxCount: uint32(h.InboxItems), RejectedCount: h.RejectedSteps, Retired: h.Retired,
 	}
 	d.ActionWait = v.actionWait(h)
 	share := page{items: describedItems, bytes: limits.PageBytes / 4}
@@ -199,6 +199,9 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 	image := &pb.Image{
 		Authority: v.authority(h.SubjectRow), Position: h.position, Hash: slices.Clone(h.hash[:]), QuietMs: v.quiet(h),
 		Inbox: v.inbox(h, 0, pageOf(0)), Takeover: h.Ouster.GetReason(),
+	}
+	if h.Retired && q.Run != 0 { // A host has no use for its entries, which may be far away.
+		return &pb.Answer{Answer: &pb.Answer_Image{Image: image}}
 	}
 	previous := q.AfterHash
 	if v.continues(h, q) {

@@ -108,6 +108,8 @@ func (v *view) outcome(h *head, id *tesselv1.RequestID, known memory) *pb.Outcom
 		if holder := now.Holder.GetHost(); holder.IsTractor() {
 			outcome.TractorBoot = holder.Boot
 		}
+	case known.row.Position == 0 && h.Retired: // It was queued behind the last step.
+		outcome.Receipt = refusal.Receipt(Retired(h.subject))
 	case known.row.Position == 0:
 		outcome.Receipt = &tesselv1.Receipt{Status: tesselv1.Status_QUEUED}
 		outcome.Failure, outcome.Refusable = known.parked.GetFailure(), v.refusable(v.queuedItem(h, id, known.parked))
@@ -273,7 +275,7 @@ func (m *Machine) queueRequest(p *pb.Post) (*tesselv1.Receipt, *tesselv1.Refusal
 	if receipt := m.requests.mayHaveLost(request.Id, p.FirstSentUnixMs); receipt != nil {
 		return receipt, receipt.Refusal
 	}
-	if refused := m.checkInTime(p); refused != nil {
+	if refused := cmp.Or(h.checkAlive(), m.checkInTime(p)); refused != nil {
 		return nil, refused
 	}
 	request.QueuedMs = m.clock

@@ -197,6 +197,10 @@ func Excerpt(tables Reader, lack *pb.Excerpt) (*pb.Excerpt, error) {
 func Tail(tables Reader, subject string) (after, uncovered uint64, err error) {
 	err = guard(func() {
 		h := newView(tables).head(subject)
+		if h.Retired {
+			after = h.position
+			return
+		}
 		if len(h.Snapshots) > 0 {
 			after = slices.Max(h.Snapshots)
 		}

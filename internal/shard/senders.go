@@ -162,5 +162,9 @@ func (in *intake) take(item *tesselv1.InboxItem) {
 	if h.InboxItems == 0 {
 		h.InboxFloor = h.LastSequence
 	}
-	m.parking.writeParked(h, SenderOf(item), m.parking.parkedRow(h, item))
+	if row := m.parking.parkedRow(h, item); h.Retired {
+		m.parking.strand(h, row)
+	} else {
+		m.parking.writeParked(h, SenderOf(item), row)
+	}
 }

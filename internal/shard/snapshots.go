@@ -32,6 +32,8 @@ func (m *Machine) takeSnapshot(save *pb.SaveSnapshot) *tesselv1.Refusal {
 	}
 	h := m.head(save.Subject)
 	switch {
+	case h.Retired:
+		return Retired(h.subject)
 	case snapshot.GetPosition() == 0:
 		return invalid("a snapshot needs a position")
 	case snapshot.Checksum != chain.Checksum(snapshot.Data):

@@ -142,7 +142,7 @@ func (m *Machine) check(d *draft) *pb.Result {
 	if d.stale {
 		m.recovery.echoStale(d)
 	}
-	refused := cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), m.outboxes.checkOutboxRoom(d))
+	refused := cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), m.outboxes.checkOutboxRoom(d), m.checkRetirement(d))
 	if refused == nil && d.mayWait {
 		return d.holdBack()
 	}
@@ -151,7 +151,7 @@ func (m *Machine) check(d *draft) *pb.Result {
 
 // onlyRecords reports whether an entry leaves its subject's row as it is.
 func onlyRecords(e *tesselv1.Entry) bool {
-	return e.Begin == nil && e.HandOver == nil && e.Takes == 0 && e.Parked == nil && e.Cause.GetSetAt() == 0 && len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
+	return e.Begin == nil && e.HandOver == nil && e.Retires == nil && e.Takes == 0 && e.Parked == nil && e.Cause.GetSetAt() == 0 && len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
 }
 
 func (m *Machine) commit(d *draft, link Link) {
@@ -182,12 +182,23 @@ func (m *Machine) commit(d *draft, link Link) {
 	// After the commitments, since a reboot changes the rows that were drafted.
 	if entry.Begin != nil {
 		m.recovery.endStaleChain(d)
+	}
+	m.commitAuthority(h, entry)
+	m.save(h)
+}
+
+// commitAuthority sees to who may write after an entry.
+func (m *Machine) commitAuthority(h *head, entry *tesselv1.Entry) {
+	if entry.Retires != nil {
+		m.bury(h, entry)
+		return
+	}
+	if entry.Begin != nil {
 		m.begin(h, entry)
 	}
 	if entry.HandOver != nil {
 		m.vacate(h, entry.HandOver.To)
 	}
-	m.save(h)
 }
 
 func (m *Machine) checkForm(step *preparedStep) (refused *tesselv1.Refusal) {

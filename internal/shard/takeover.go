@@ -21,6 +21,8 @@ func (m *Machine) takeover(t *pb.Takeover) *tesselv1.Refusal {
 	}
 	h := m.head(t.Subject)
 	switch {
+	case h.Retired:
+		return Retired(t.Subject)
 	case t.Epoch > h.Epoch:
 		return wrongState("%s is under epoch %d, not %d", t.Subject, h.Epoch, t.Epoch)
 	case t.Token != 0:

@@ -48,6 +48,7 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 		}
 	}
 	switch {
+	case h.Retired: // Its host learns that from its step.
 	case t.Stage == pb.TrialStage_TRIAL_BEGUN && !same:
 		isNew := last == nil
 		if isNew && t.Suspect != 0 {
@@ -63,8 +64,7 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 		}
 	case t.Stage == pb.TrialStage_TRIAL_ENDED && last != nil, withdrawn && last.Count <= 1:
 		// Even if another host has begun one since: that counted this one as a death, and it was none.
-		m.remove(trialKey(t))
-		m.memo.trialsOf(t.Subject).Add(-1)
+		m.endTrial(t)
 	case withdrawn:
 		if last.Count--; own >= 0 {
 			last.Hosts = slices.Delete(last.Hosts, own, own+1)
@@ -79,6 +79,11 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 		m.write(trialKey(t), last)
 	}
 	return nil
+}
+
+func (m *Machine) endTrial(t *pb.Trial) {
+	m.remove(trialKey(t))
+	m.memo.trialsOf(t.Subject).Add(-1)
 }
 
 func latest[T any](earlier, added []T) []T {

@@ -14,6 +14,9 @@ func (m *Machine) unpark(u *pb.Unpark) *pb.Result {
 		return refuse(refused)
 	}
 	h := m.head(u.Subject)
+	if h.Retired {
+		return refuse(m.parking.discardStranded(h, u))
+	}
 	if u.IfRefusable {
 		if refused := m.parking.checkRefusable(h, u.Id); refused != nil {
 			return refuse(refused)

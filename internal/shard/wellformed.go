@@ -106,6 +106,11 @@ func (a *applying) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 	if e.HandOver != nil {
 		refused = cmp.Or(refused, checkPin(e.HandOver.To), checkReason(e.HandOver.Reason))
 	}
+	if e.Retires != nil && a.follows(subjectsRetire) {
+		refused = cmp.Or(refused, checkName("who retires it", e.Retires.By), checkReason(e.Retires.Reason))
+	} else if e.Retires != nil {
+		e.Retires = nil // As a replica of that format's release does not see it.
+	}
 	if e.Parked != nil {
 		refused = cmp.Or(refused, checkParking(e))
 	}

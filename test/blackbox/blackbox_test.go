@@ -38,6 +38,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		require.NoError(t, err, "%s", out)
 	}
 	built := programs{filepath.Join(bin, "tessel"), filepath.Join(bin, "office")}
+	t.Run("retiring", func(t *testing.T) {
+		sh := shape{"retiring", 3, true, false}
+		startMachine(t, built, folder(t, sh.name), sh).runErrands(rand.New(rand.NewPCG(*seed, 0)))
+	})
 	odd := *seed%2 == 1 // An archive would hide a loss of history, so each cluster has one with every second seed.
 	for _, sh := range []shape{{"two sites of three", 3, true, odd}, {"a site of five", 5, false, !odd}} {
 		t.Run(sh.name, func(t *testing.T) {

@@ -19,14 +19,20 @@ import (
 // unnamed starts the tag of a request that is sent without an id.
 const unnamed = "unnamed"
 
-// useLibrary sends bursts through the Go client, so that steps are decided on others that are not yet saved.
-func (s *system) useLibrary(ctx context.Context, rng *rand.Rand) {
+// library is a Go client of every server.
+func (s *system) library() *client.Client {
 	var addresses []string
 	for _, n := range s.servers {
 		addresses = append(addresses, n.api)
 	}
 	library, err := client.New(addresses, client.WithCredential(s.credential(operator)), client.WithGivenAddressesOnly())
 	must(err)
+	return library
+}
+
+// useLibrary sends bursts through the Go client, so that steps are decided on others that are not yet saved.
+func (s *system) useLibrary(ctx context.Context, rng *rand.Rand) {
+	library := s.library()
 	defer library.Close()
 	var all sync.WaitGroup
 	defer all.Wait()

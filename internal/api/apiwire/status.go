@@ -49,7 +49,7 @@ func Statuses(refused *tesselv1.Refusal) (codes.Code, int) {
 		return codes.AlreadyExists, http.StatusConflict
 	case refusal.WrongPosition, refusal.WrongState, refusal.WrongCursor, refusal.Fenced:
 		return codes.FailedPrecondition, http.StatusConflict
-	case refusal.Superseded, refusal.Expired, refusal.Discarded:
+	case refusal.Superseded, refusal.Expired, refusal.Discarded, refusal.Retired:
 		return codes.FailedPrecondition, http.StatusGone
 	case refusal.HandlerFailed, refusal.HandlerHung, refusal.Internal:
 		return codes.Internal, http.StatusInternalServerError

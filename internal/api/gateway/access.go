@@ -72,6 +72,7 @@ var access = map[string]pki.Role{
 	tesselv1.Admin_BeginDecision_FullMethodName:        pki.Operate,
 	tesselv1.Admin_MoveSubject_FullMethodName:          pki.Operate,
 	tesselv1.Admin_TakeOverSubject_FullMethodName:      pki.Operate,
+	tesselv1.Admin_RetireSubject_FullMethodName:        pki.Operate,
 }
 
 // proof is what a connection to a server with TLS has shown: an identity, or why it has none.

@@ -12,14 +12,7 @@ import (
 
 // EndEcho lets a subject's echoes start actions again after a restore.
 func (s *service) EndEcho(ctx context.Context, req *tesselv1.EndEchoRequest) (*tesselv1.EndEchoResponse, error) {
-	var unsigned *tesselv1.Refusal
-	if !req.DryRun {
-		if strings.TrimSpace(req.By) == "" || strings.TrimSpace(req.Reason) == "" {
-			return nil, refusal.New(refusal.Invalid, "a ruling needs by and reason, which the journal records")
-		}
-		unsigned = checkName("by", req.By)
-	}
-	at, err := s.shardOf(req.Subject, cmp.Or(unsigned, checkReason(req.Reason)))
+	at, err := s.shardOf(req.Subject, checkSigned("a ruling", req))
 	if err != nil {
 		return nil, err
 	}
@@ -34,4 +27,22 @@ func (s *service) EndEcho(ctx context.Context, req *tesselv1.EndEchoRequest) (*t
 		return nil, err
 	}
 	return &tesselv1.EndEchoResponse{Subject: req.Subject, Ending: result.GetEchoesEnding(), Staying: result.GetEchoesStaying()}, nil
+}
+
+// signedRequest is a decision that has a dry run.
+type signedRequest interface {
+	GetBy() string
+	GetReason() string
+	GetDryRun() bool
+}
+
+func checkSigned(what string, req signedRequest) *tesselv1.Refusal {
+	switch {
+	case req.GetDryRun():
+		return checkReason(req.GetReason())
+	case strings.TrimSpace(req.GetBy()) == "" || strings.TrimSpace(req.GetReason()) == "":
+		return refusal.New(refusal.Invalid, "%s needs by and reason, which the journal records", what)
+	default:
+		return cmp.Or(checkName("by", req.GetBy()), checkReason(req.GetReason()))
+	}
 }

@@ -128,7 +128,7 @@ func (s shard) command(ctx context.Context, c *pb.Command) (*pb.Result, error) {
 	switch {
 	case refusal.Is(err, refusal.Unavailable), refusal.Is(err, refusal.Overloaded), refusal.Is(err, refusal.Offline):
 		return nil, err
-	case err != nil && c.GetPost().GetDryRun():
+	case err != nil && (c.GetPost().GetDryRun() || c.GetRetire().GetDryRun()):
 		return nil, refusal.New(refusal.Unavailable, "shard %d did not answer", s.id)
 	case err != nil:
 		return nil, refusal.New(refusal.Unknown, "the decision may or may not be saved, and is safe to repeat: %v", err)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // ParkedLine shows a parked item in a list.
@@ -17,6 +18,9 @@ func parked(p *tesselv1.Parked) string {
 	line := inboxItem(p.Item)
 	if p.Id != 0 {
 		line = fmt.Sprintf("%d  %s", p.Id, line)
+	}
+	if refusal.Is(p.Failure, refusal.Retired) {
+		return line + "; its subject has retired, so it can only be discarded"
 	}
 	if p.Failure != nil {
 		line += fmt.Sprintf("; try %d failed: %s", p.Failures, Text(p.Failure.Error()))

@@ -49,7 +49,11 @@ func OnBoard(d *tesselv1.Description) string { return describe(d, Text(d.Subject
 func describe(d *tesselv1.Description, title string) string {
 	var s sheet
 	s.add("subject", title)
-	s.add("held by", fmt.Sprintf("%s, in epoch %d", host(d.Holder), d.Epoch))
+	if d.Retired {
+		s.add("retired", fmt.Sprintf("for good, in epoch %d", d.Epoch))
+	} else {
+		s.add("held by", fmt.Sprintf("%s, in epoch %d", host(d.Holder), d.Epoch))
+	}
 	s.add("pinned to", Text(d.PinnedTo))
 	s.add("tractor", tractor(d)...)
 	s.add("actions", actionWait(d.ActionWait))
@@ -104,7 +108,7 @@ func FeedEntry(e *tesselv1.FeedEntry) string {
 
 // Facts lists what an entry holds.
 func Facts(e *tesselv1.Entry) (facts []string) {
-	if e.Begin != nil {
+	if e.Begin != nil && e.Retires.GetBy() == "" { // No host writes an operator's retirement.
 		facts = append(facts, "epoch begins on "+host(e.Begin.Host))
 		if e.Begin.Takeover != "" {
 			facts = append(facts, Text(e.Begin.Takeover))
@@ -144,7 +148,18 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 	if e.HandOver != nil {
 		facts = append(facts, because(strings.TrimSuffix("handed over to "+Text(e.HandOver.To), " to "), e.HandOver.Reason))
 	}
+	if by := e.Retires.GetBy(); e.Retires != nil {
+		facts = append(facts, because(strings.TrimSuffix("retired by "+Text(by), " by "), e.Retires.Reason))
+	}
 	return facts
+}
+
+// Retired shows the answer to an operator's retirement, or its dry run.
+func Retired(r *tesselv1.RetireSubjectResponse) string {
+	if r.Position == 0 {
+		return Text(r.Subject) + "  can be retired"
+	}
+	return fmt.Sprintf("%s  retired at position %d", Text(r.Subject), r.Position)
 }
 
 func cause(c *tesselv1.Cause) string {

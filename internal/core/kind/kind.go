@@ -73,6 +73,8 @@ type Output struct {
 	Cancels  []string
 	Messages []*tesselv1.Message
 	Timers   []*tesselv1.Timer
+	// Retire makes the step the subject's last.
+	Retire bool
 	// Unreadable goes with a refusal: this code does not know the command or cannot decode it, as other code may.
 	Unreadable bool
 }

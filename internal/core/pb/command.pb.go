@@ -453,6 +453,7 @@ type Command struct {
 	//	*Command_Claims
 	//	*Command_ServerState
 	//	*Command_Upload
+	//	*Command_Retire
 	//	*Command_BeginDecision
 	//	*Command_Unpark
 	//	*Command_Trial
@@ -602,6 +603,15 @@ func (x *Command) GetUpload() *Upload {
 	return nil
 }
 
+func (x *Command) GetRetire() *Retire {
+	if x != nil {
+		if x, ok := x.Command.(*Command_Retire); ok {
+			return x.Retire
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetBeginDecision() *tesselv1.BeginDecisionRequest {
 	if x != nil {
 		if x, ok := x.Command.(*Command_BeginDecision); ok {
@@ -726,6 +736,10 @@ type Command_Upload struct {
 	Upload *Upload `protobuf:"bytes,12,opt,name=upload,proto3,oneof"`
 }
 
+type Command_Retire struct {
+	Retire *Retire `protobuf:"bytes,14,opt,name=retire,proto3,oneof"`
+}
+
 type Command_BeginDecision struct {
 	// For the control group if it names a server.
 	BeginDecision *tesselv1.BeginDecisionRequest `protobuf:"bytes,30,opt,name=begin_decision,json=beginDecision,proto3,oneof"`
@@ -783,6 +797,8 @@ func (*Command_Claims) isCommand_Command() {}
 func (*Command_ServerState) isCommand_Command() {}
 
 func (*Command_Upload) isCommand_Command() {}
+
+func (*Command_Retire) isCommand_Command() {}
 
 func (*Command_BeginDecision) isCommand_Command() {}
 
@@ -1307,6 +1323,84 @@ func (x *Unpark) GetIfRefusable() bool {
 	return false
 }
 
+// Retire is an operator's. The shard writes the subject's last entry itself, so it needs no host.
+type Retire struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Subject    string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Retirement *tesselv1.Retirement   `protobuf:"bytes,2,opt,name=retirement,proto3" json:"retirement,omitempty"`
+	Validity   *Validity              `protobuf:"bytes,3,opt,name=validity,proto3" json:"validity,omitempty"`
+	// If not 0, it is refused once the journal has passed this position.
+	IdleAt        uint64 `protobuf:"varint,4,opt,name=idle_at,json=idleAt,proto3" json:"idle_at,omitempty"`
+	DryRun        bool   `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retire) Reset() {
+	*x = Retire{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retire) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retire) ProtoMessage() {}
+
+func (x *Retire) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retire.ProtoReflect.Descriptor instead.
+func (*Retire) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Retire) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Retire) GetRetirement() *tesselv1.Retirement {
+	if x != nil {
+		return x.Retirement
+	}
+	return nil
+}
+
+func (x *Retire) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
+}
+
+func (x *Retire) GetIdleAt() uint64 {
+	if x != nil {
+		return x.IdleAt
+	}
+	return 0
+}
+
+func (x *Retire) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 // Validity is the stretch of a shard's clock in which a command may take effect.
 type Validity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1321,7 +1415,7 @@ type Validity struct {
 
 func (x *Validity) Reset() {
 	*x = Validity{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1427,7 @@ func (x *Validity) String() string {
 func (*Validity) ProtoMessage() {}
 
 func (x *Validity) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1440,7 @@ func (x *Validity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validity.ProtoReflect.Descriptor instead.
 func (*Validity) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Validity) GetFromMs() uint64 {
@@ -1392,7 +1486,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1498,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1511,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Confirm) GetRun() uint64 {
@@ -1488,7 +1582,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1594,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1607,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fence) GetRun() uint64 {
@@ -1569,7 +1663,7 @@ type FireTimer struct {
 
 func (x *FireTimer) Reset() {
 	*x = FireTimer{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1675,7 @@ func (x *FireTimer) String() string {
 func (*FireTimer) ProtoMessage() {}
 
 func (x *FireTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1688,7 @@ func (x *FireTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FireTimer.ProtoReflect.Descriptor instead.
 func (*FireTimer) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FireTimer) GetSubject() string {
@@ -1640,7 +1734,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1746,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1759,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Takeover) GetSubject() string {
@@ -1776,7 +1870,7 @@ type Parcels struct {
 
 func (x *Parcels) Reset() {
 	*x = Parcels{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1882,7 @@ func (x *Parcels) String() string {
 func (*Parcels) ProtoMessage() {}
 
 func (x *Parcels) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1895,7 @@ func (x *Parcels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcels.ProtoReflect.Descriptor instead.
 func (*Parcels) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Parcels) GetFrom() string {
@@ -1921,7 +2015,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2027,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2040,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Claims) GetKeys() []string {
@@ -1984,7 +2078,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2090,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2103,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KeyHolder) GetKey() string {
@@ -2052,7 +2146,7 @@ type HolderWord struct {
 
 func (x *HolderWord) Reset() {
 	*x = HolderWord{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2158,7 @@ func (x *HolderWord) String() string {
 func (*HolderWord) ProtoMessage() {}
 
 func (x *HolderWord) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2171,7 @@ func (x *HolderWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderWord.ProtoReflect.Descriptor instead.
 func (*HolderWord) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HolderWord) GetOf() *KeyHolder {
@@ -2107,7 +2201,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2213,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2226,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EraStart) GetFloor() uint64 {
@@ -2175,7 +2269,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[20]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2281,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[20]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2294,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{20}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Marks) GetLast() []*Parcel {
@@ -2270,7 +2364,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[21]
+	mi := &file_tessel_cluster_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2376,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[21]
+	mi := &file_tessel_cluster_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2389,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{21}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Parcel) GetPosition() uint64 {
@@ -2449,7 +2543,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[22]
+	mi := &file_tessel_cluster_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2555,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[22]
+	mi := &file_tessel_cluster_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2568,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{22}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Delivered) GetFrom() string {
@@ -2585,6 +2679,8 @@ type Result struct {
 	CancelWaits bool `protobuf:"varint,61,opt,name=cancel_waits,json=cancelWaits,proto3" json:"cancel_waits,omitempty"`
 	// From the control group: the version of the site map that shows the change.
 	MapVersion uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// For a Retire: as in tessel.v1.RetireSubjectResponse.
+	RetiredAt uint64 `protobuf:"varint,9,opt,name=retired_at,json=retiredAt,proto3" json:"retired_at,omitempty"`
 	// For an Upload that is denied: how many of its entries are saved all the same.
 	SavedEntries uint32 `protobuf:"varint,12,opt,name=saved_entries,json=savedEntries,proto3" json:"saved_entries,omitempty"`
 	// For an Upload that is denied: all its other entries are listed as rejected. Without this the tractor must keep them.
@@ -2619,7 +2715,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[23]
+	mi := &file_tessel_cluster_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2727,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[23]
+	mi := &file_tessel_cluster_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2740,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{23}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Result) GetVerdict() Verdict {
@@ -2727,6 +2823,13 @@ func (x *Result) GetCancelWaits() bool {
 func (x *Result) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *Result) GetRetiredAt() uint64 {
+	if x != nil {
+		return x.RetiredAt
 	}
 	return 0
 }
@@ -2853,7 +2956,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[24]
+	mi := &file_tessel_cluster_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2968,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[24]
+	mi := &file_tessel_cluster_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2981,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{24}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Sending) GetSite() string {
@@ -2968,7 +3071,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[25]
+	mi := &file_tessel_cluster_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3083,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[25]
+	mi := &file_tessel_cluster_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3096,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{25}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Search) GetNeedless() bool {
@@ -3043,7 +3146,7 @@ type FoundQueue struct {
 
 func (x *FoundQueue) Reset() {
 	*x = FoundQueue{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[26]
+	mi := &file_tessel_cluster_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3158,7 @@ func (x *FoundQueue) String() string {
 func (*FoundQueue) ProtoMessage() {}
 
 func (x *FoundQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[26]
+	mi := &file_tessel_cluster_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3171,7 @@ func (x *FoundQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundQueue.ProtoReflect.Descriptor instead.
 func (*FoundQueue) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{26}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FoundQueue) GetFrom() string {
@@ -3104,7 +3207,7 @@ type Unkept struct {
 
 func (x *Unkept) Reset() {
 	*x = Unkept{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[27]
+	mi := &file_tessel_cluster_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3116,7 +3219,7 @@ func (x *Unkept) String() string {
 func (*Unkept) ProtoMessage() {}
 
 func (x *Unkept) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[27]
+	mi := &file_tessel_cluster_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3129,7 +3232,7 @@ func (x *Unkept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unkept.ProtoReflect.Descriptor instead.
 func (*Unkept) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{27}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Unkept) GetFirstPosition() uint64 {
@@ -3186,7 +3289,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xf9\a\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xb1\b\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -3198,7 +3301,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\tdelivered\x18\b \x01(\v2\x19.tessel.cluster.DeliveredH\x00R\tdelivered\x126\n" +
 	"\x06claims\x18\r \x01(\v2\x16.tessel.cluster.ClaimsB\x04\xf8\xf3(\x05H\x00R\x06claims\x12C\n" +
 	"\fserver_state\x18\t \x01(\v2\x1e.tessel.cluster.SetServerStateH\x00R\vserverState\x120\n" +
-	"\x06upload\x18\f \x01(\v2\x16.tessel.cluster.UploadH\x00R\x06upload\x12H\n" +
+	"\x06upload\x18\f \x01(\v2\x16.tessel.cluster.UploadH\x00R\x06upload\x126\n" +
+	"\x06retire\x18\x0e \x01(\v2\x16.tessel.cluster.RetireB\x04\xf8\xf3(\x05H\x00R\x06retire\x12H\n" +
 	"\x0ebegin_decision\x18\x1e \x01(\v2\x1f.tessel.v1.BeginDecisionRequestH\x00R\rbeginDecision\x120\n" +
 	"\x06unpark\x182 \x01(\v2\x16.tessel.cluster.UnparkH\x00R\x06unpark\x12-\n" +
 	"\x05trial\x183 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trial\x12:\n" +
@@ -3247,7 +3351,15 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12,\n" +
 	"\adiscard\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\adiscard\x124\n" +
 	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12!\n" +
-	"\fif_refusable\x18\x05 \x01(\bR\vifRefusable\"R\n" +
+	"\fif_refusable\x18\x05 \x01(\bR\vifRefusable\"\xc7\x01\n" +
+	"\x06Retire\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x125\n" +
+	"\n" +
+	"retirement\x18\x02 \x01(\v2\x15.tessel.v1.RetirementR\n" +
+	"retirement\x124\n" +
+	"\bvalidity\x18\x03 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x17\n" +
+	"\aidle_at\x18\x04 \x01(\x04R\x06idleAt\x12\x17\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun:\x04\xf8\xf3(\x05\"R\n" +
 	"\bValidity\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x04R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x04R\auntilMs\x12\x12\n" +
@@ -3358,7 +3470,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\vto_forcings\x18\xae\x03 \x01(\x04H\x01R\n" +
 	"toForcings\x88\x01\x01B\r\n" +
 	"\vdestinationB\x0e\n" +
-	"\f_to_forcings\"\xbd\a\n" +
+	"\f_to_forcings\"\xe2\a\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -3373,6 +3485,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\fcancel_waits\x18= \x01(\bR\vcancelWaits\x12\x1f\n" +
 	"\vmap_version\x18\b \x01(\x04R\n" +
 	"mapVersion\x12#\n" +
+	"\n" +
+	"retired_at\x18\t \x01(\x04B\x04\xf8\xf3(\x05R\tretiredAt\x12#\n" +
 	"\rsaved_entries\x18\f \x01(\rR\fsavedEntries\x12\x16\n" +
 	"\x06listed\x18\r \x01(\bR\x06listed\x12$\n" +
 	"\rlisted_before\x18\xf0\x01 \x01(\bR\flistedBefore\x12\x1b\n" +
@@ -3437,7 +3551,7 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tessel_cluster_command_proto_goTypes = []any{
 	(Verdict)(0),                          // 0: tessel.cluster.Verdict
 	(*Batch)(nil),                         // 1: tessel.cluster.Batch
@@ -3450,102 +3564,107 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Post)(nil),                          // 8: tessel.cluster.Post
 	(*Whereabouts)(nil),                   // 9: tessel.cluster.Whereabouts
 	(*Unpark)(nil),                        // 10: tessel.cluster.Unpark
-	(*Validity)(nil),                      // 11: tessel.cluster.Validity
-	(*Confirm)(nil),                       // 12: tessel.cluster.Confirm
-	(*Fence)(nil),                         // 13: tessel.cluster.Fence
-	(*FireTimer)(nil),                     // 14: tessel.cluster.FireTimer
-	(*Takeover)(nil),                      // 15: tessel.cluster.Takeover
-	(*Parcels)(nil),                       // 16: tessel.cluster.Parcels
-	(*Claims)(nil),                        // 17: tessel.cluster.Claims
-	(*KeyHolder)(nil),                     // 18: tessel.cluster.KeyHolder
-	(*HolderWord)(nil),                    // 19: tessel.cluster.HolderWord
-	(*EraStart)(nil),                      // 20: tessel.cluster.EraStart
-	(*Marks)(nil),                         // 21: tessel.cluster.Marks
-	(*Parcel)(nil),                        // 22: tessel.cluster.Parcel
-	(*Delivered)(nil),                     // 23: tessel.cluster.Delivered
-	(*Result)(nil),                        // 24: tessel.cluster.Result
-	(*Sending)(nil),                       // 25: tessel.cluster.Sending
-	(*Search)(nil),                        // 26: tessel.cluster.Search
-	(*FoundQueue)(nil),                    // 27: tessel.cluster.FoundQueue
-	(*Unkept)(nil),                        // 28: tessel.cluster.Unkept
-	(*Slice)(nil),                         // 29: tessel.cluster.Slice
-	(*Segment)(nil),                       // 30: tessel.cluster.Segment
-	(*Excerpt)(nil),                       // 31: tessel.cluster.Excerpt
-	(*SetServerState)(nil),                // 32: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 33: tessel.v1.BeginDecisionRequest
-	(*Trial)(nil),                         // 34: tessel.cluster.Trial
-	(*tesselv1.Refusal)(nil),              // 35: tessel.v1.Refusal
-	(*tesselv1.Snapshot)(nil),             // 36: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 37: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 38: tessel.v1.InboxItem
-	(*tesselv1.Host)(nil),                 // 39: tessel.v1.Host
-	(*tesselv1.FiredTimer)(nil),           // 40: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 41: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 42: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 43: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 44: tessel.v1.DecisionToken
+	(*Retire)(nil),                        // 11: tessel.cluster.Retire
+	(*Validity)(nil),                      // 12: tessel.cluster.Validity
+	(*Confirm)(nil),                       // 13: tessel.cluster.Confirm
+	(*Fence)(nil),                         // 14: tessel.cluster.Fence
+	(*FireTimer)(nil),                     // 15: tessel.cluster.FireTimer
+	(*Takeover)(nil),                      // 16: tessel.cluster.Takeover
+	(*Parcels)(nil),                       // 17: tessel.cluster.Parcels
+	(*Claims)(nil),                        // 18: tessel.cluster.Claims
+	(*KeyHolder)(nil),                     // 19: tessel.cluster.KeyHolder
+	(*HolderWord)(nil),                    // 20: tessel.cluster.HolderWord
+	(*EraStart)(nil),                      // 21: tessel.cluster.EraStart
+	(*Marks)(nil),                         // 22: tessel.cluster.Marks
+	(*Parcel)(nil),                        // 23: tessel.cluster.Parcel
+	(*Delivered)(nil),                     // 24: tessel.cluster.Delivered
+	(*Result)(nil),                        // 25: tessel.cluster.Result
+	(*Sending)(nil),                       // 26: tessel.cluster.Sending
+	(*Search)(nil),                        // 27: tessel.cluster.Search
+	(*FoundQueue)(nil),                    // 28: tessel.cluster.FoundQueue
+	(*Unkept)(nil),                        // 29: tessel.cluster.Unkept
+	(*Slice)(nil),                         // 30: tessel.cluster.Slice
+	(*Segment)(nil),                       // 31: tessel.cluster.Segment
+	(*Excerpt)(nil),                       // 32: tessel.cluster.Excerpt
+	(*SetServerState)(nil),                // 33: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil), // 34: tessel.v1.BeginDecisionRequest
+	(*Trial)(nil),                         // 35: tessel.cluster.Trial
+	(*tesselv1.Refusal)(nil),              // 36: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),             // 37: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 38: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 39: tessel.v1.InboxItem
+	(*tesselv1.Retirement)(nil),           // 40: tessel.v1.Retirement
+	(*tesselv1.Host)(nil),                 // 41: tessel.v1.Host
+	(*tesselv1.FiredTimer)(nil),           // 42: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 43: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 44: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 45: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 46: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	29, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	30, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
-	30, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
-	31, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
+	31, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
+	32, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
 	2,  // 4: tessel.cluster.Restoration.earlier:type_name -> tessel.cluster.Restoration
 	3,  // 5: tessel.cluster.Restoration.awaited:type_name -> tessel.cluster.AwaitedRun
 	5,  // 6: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
 	7,  // 7: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
 	8,  // 8: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
-	12, // 9: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
-	13, // 10: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	15, // 11: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	16, // 12: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	23, // 13: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	17, // 14: tessel.cluster.Command.claims:type_name -> tessel.cluster.Claims
-	32, // 15: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	13, // 9: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
+	14, // 10: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
+	16, // 11: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	17, // 12: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	24, // 13: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	18, // 14: tessel.cluster.Command.claims:type_name -> tessel.cluster.Claims
+	33, // 15: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
 	6,  // 16: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	33, // 17: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
-	10, // 18: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	34, // 19: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
-	14, // 20: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	25, // 21: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
-	11, // 22: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	35, // 23: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
-	36, // 24: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	37, // 25: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	36, // 26: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	38, // 27: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	11, // 28: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	9,  // 29: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	35, // 30: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	11, // 31: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	39, // 32: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
-	40, // 33: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	9,  // 34: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	22, // 35: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	20, // 36: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	19, // 37: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	22, // 38: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
-	18, // 39: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	22, // 40: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	41, // 41: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	42, // 42: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 43: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	35, // 44: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	43, // 45: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	23, // 46: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	18, // 47: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	44, // 48: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	31, // 49: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	21, // 50: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	26, // 51: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	27, // 52: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	28, // 53: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	22, // 54: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	11, // 17: tessel.cluster.Command.retire:type_name -> tessel.cluster.Retire
+	34, // 18: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	10, // 19: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
+	35, // 20: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	15, // 21: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
+	26, // 22: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
+	12, // 23: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	36, // 24: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
+	37, // 25: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	38, // 26: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	37, // 27: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	39, // 28: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	12, // 29: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	9,  // 30: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	36, // 31: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	12, // 32: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	40, // 33: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
+	12, // 34: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
+	41, // 35: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
+	42, // 36: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	9,  // 37: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	23, // 38: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	21, // 39: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	20, // 40: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	23, // 41: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
+	19, // 42: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	23, // 43: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	43, // 44: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	44, // 45: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 46: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	36, // 47: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	45, // 48: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	24, // 49: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	19, // 50: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	46, // 51: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	32, // 52: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	22, // 53: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	27, // 54: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	28, // 55: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	29, // 56: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	23, // 57: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -3570,6 +3689,7 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Claims)(nil),
 		(*Command_ServerState)(nil),
 		(*Command_Upload)(nil),
+		(*Command_Retire)(nil),
 		(*Command_BeginDecision)(nil),
 		(*Command_Unpark)(nil),
 		(*Command_Trial)(nil),
@@ -3579,16 +3699,16 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_ArchiveMarked)(nil),
 		(*Command_FinishUpgrade)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[15].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[16].OneofWrappers = []any{
 		(*Parcels_To)(nil),
 		(*Parcels_Key)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[21].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[22].OneofWrappers = []any{
 		(*Parcel_Message)(nil),
 		(*Parcel_Claim)(nil),
 		(*Parcel_Unclaim)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[22].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[23].OneofWrappers = []any{
 		(*Delivered_To)(nil),
 		(*Delivered_Key)(nil),
 	}
@@ -3598,7 +3718,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

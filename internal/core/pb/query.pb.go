@@ -1359,6 +1359,8 @@ type Authority struct {
 	PinnedTo string `protobuf:"bytes,3,opt,name=pinned_to,json=pinnedTo,proto3" json:"pinned_to,omitempty"`
 	// The host that it was last pinned to, even if that pin has ended.
 	LastPin string `protobuf:"bytes,4,opt,name=last_pin,json=lastPin,proto3" json:"last_pin,omitempty"`
+	// Nobody ever will again.
+	Retired bool `protobuf:"varint,5,opt,name=retired,proto3" json:"retired,omitempty"`
 	// With that: no epoch after this one had begun when the pin was set, on this site or one that it was restored from.
 	PinEpoch uint64 `protobuf:"varint,330,opt,name=pin_epoch,json=pinEpoch,proto3" json:"pin_epoch,omitempty"`
 	// The holder is a tractor whose chain is from before an abandonment. It is to upload its steps, and then take the subject up again.
@@ -1423,6 +1425,13 @@ func (x *Authority) GetLastPin() string {
 		return x.LastPin
 	}
 	return ""
+}
+
+func (x *Authority) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
 }
 
 func (x *Authority) GetPinEpoch() uint64 {
@@ -2932,12 +2941,13 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x05forms\x18M \x03(\v2\x0f.tessel.v1.FormR\x05forms\x12\x14\n" +
 	"\x05after\x18d \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
-	"must_enrol\x18e \x01(\bR\tmustEnrol\"\xc5\x01\n" +
+	"must_enrol\x18e \x01(\bR\tmustEnrol\"\xe9\x01\n" +
 	"\tAuthority\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.tessel.cluster.RunR\x06holder\x12\x1b\n" +
 	"\tpinned_to\x18\x03 \x01(\tR\bpinnedTo\x12\x19\n" +
-	"\blast_pin\x18\x04 \x01(\tR\alastPin\x12\x1c\n" +
+	"\blast_pin\x18\x04 \x01(\tR\alastPin\x12\"\n" +
+	"\aretired\x18\x05 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\aretired\x12\x1c\n" +
 	"\tpin_epoch\x18\xca\x02 \x01(\x04R\bpinEpoch\x12\x1f\n" +
 	"\x05stale\x18\xcb\x02 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\x05stale\"Y\n" +
 	"\x03Run\x12\x0e\n" +

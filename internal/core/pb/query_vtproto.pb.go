@@ -784,6 +784,7 @@ func (m *Authority) CloneVT() *Authority {
 	r.Holder = m.Holder.CloneVT()
 	r.PinnedTo = m.PinnedTo
 	r.LastPin = m.LastPin
+	r.Retired = m.Retired
 	r.PinEpoch = m.PinEpoch
 	r.Stale = m.Stale
 	if len(m.unknownFields) > 0 {
@@ -3404,6 +3405,16 @@ func (m *Authority) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.Retired {
+		i--
+		if m.Retired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.LastPin) > 0 {
 		i -= len(m.LastPin)
 		copy(dAtA[i:], m.LastPin)
@@ -5818,6 +5829,9 @@ func (m *Authority) SizeVT() (n int) {
 	l = len(m.LastPin)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Retired {
+		n += 2
 	}
 	if m.PinEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PinEpoch))
@@ -10030,6 +10044,26 @@ func (m *Authority) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastPin = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retired = bool(v != 0)
 		case 330:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PinEpoch", wireType)
@@ -16978,6 +17012,26 @@ func (m *Authority) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LastPin = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retired = bool(v != 0)
 		case 330:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PinEpoch", wireType)

@@ -15,17 +15,18 @@ const (
 	entryRun      = 3
 	entryTime     = 4
 	entryEvents   = 7
+	entryRetires  = 14
 	entryNewForm  = 77
 	timeSeconds   = 1
 )
 
-// DecodeRecorded decodes only what a replay needs of an entry: its position, run, second, events and NewForm.
+// DecodeRecorded decodes only what a replay needs of an entry: its position, run, second, events, NewForm and whether it retires.
 // It reuses the entry's time and events, which then point into raw.
 func DecodeRecorded(entry *tesselv1.Entry, raw []byte) error {
 	if entry.Time == nil {
 		entry.Time = new(timestamppb.Timestamp)
 	}
-	entry.Position, entry.Run, entry.Time.Seconds, entry.Events, entry.NewForm = 0, 0, 0, entry.Events[:0], false
+	entry.Position, entry.Run, entry.Time.Seconds, entry.Events, entry.NewForm, entry.Retires = 0, 0, 0, entry.Events[:0], false, nil
 	for len(raw) > 0 {
 		number, value, bytes, rest, err := cutField(raw)
 		switch raw = rest; {
@@ -36,6 +37,8 @@ func DecodeRecorded(entry *tesselv1.Entry, raw []byte) error {
 			entry.Run = value
 		case number == entryNewForm:
 			entry.NewForm = value != 0
+		case number == entryRetires:
+			entry.Retires = new(tesselv1.Retirement)
 		case number == entryTime:
 			if first, seconds, _, _, _ := cutField(bytes); first == timeSeconds {
 				entry.Time.Seconds = int64(seconds)

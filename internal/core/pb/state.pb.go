@@ -66,6 +66,8 @@ type SubjectRow struct {
 	// It was left vacant for the host that it is pinned to. That counts as work pending, so a lost wake is repeated.
 	AwaitsHost    bool   `protobuf:"varint,240,opt,name=awaits_host,json=awaitsHost,proto3" json:"awaits_host,omitempty"`
 	RejectedSteps uint64 `protobuf:"varint,25,opt,name=rejected_steps,json=rejectedSteps,proto3" json:"rejected_steps,omitempty"`
+	// The row is a tombstone: the journal has its last entry.
+	Retired bool `protobuf:"varint,27,opt,name=retired,proto3" json:"retired,omitempty"`
 	// The messages, timers and requests that are parked.
 	ParkedItems int64 `protobuf:"varint,50,opt,name=parked_items,json=parkedItems,proto3" json:"parked_items,omitempty"`
 	ParkedBytes int64 `protobuf:"varint,51,opt,name=parked_bytes,json=parkedBytes,proto3" json:"parked_bytes,omitempty"`
@@ -300,6 +302,13 @@ func (x *SubjectRow) GetRejectedSteps() uint64 {
 		return x.RejectedSteps
 	}
 	return 0
+}
+
+func (x *SubjectRow) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
 }
 
 func (x *SubjectRow) GetParkedItems() int64 {
@@ -1211,7 +1220,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xc2\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xe2\n" +
 	"\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
@@ -1248,7 +1257,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\blast_pin\x18\x18 \x01(\tR\alastPin\x12 \n" +
 	"\vawaits_host\x18\xf0\x01 \x01(\bR\n" +
 	"awaitsHost\x12%\n" +
-	"\x0erejected_steps\x18\x19 \x01(\x04R\rrejectedSteps\x12!\n" +
+	"\x0erejected_steps\x18\x19 \x01(\x04R\rrejectedSteps\x12\x1e\n" +
+	"\aretired\x18\x1b \x01(\bB\x04\xf8\xf3(\x05R\aretired\x12!\n" +
 	"\fparked_items\x182 \x01(\x03R\vparkedItems\x12!\n" +
 	"\fparked_bytes\x183 \x01(\x03R\vparkedBytes\x12'\n" +
 	"\x0findexed_through\x184 \x01(\x04R\x0eindexedThrough\x12\x1c\n" +

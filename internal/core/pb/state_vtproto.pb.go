@@ -49,6 +49,7 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 	r.LastPin = m.LastPin
 	r.AwaitsHost = m.AwaitsHost
 	r.RejectedSteps = m.RejectedSteps
+	r.Retired = m.Retired
 	r.ParkedItems = m.ParkedItems
 	r.ParkedBytes = m.ParkedBytes
 	r.IndexedThrough = m.IndexedThrough
@@ -501,6 +502,18 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Retired {
+		i--
+		if m.Retired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Signpost != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Signpost))
@@ -1507,6 +1520,9 @@ func (m *SubjectRow) SizeVT() (n int) {
 	if m.Signpost != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Signpost))
 	}
+	if m.Retired {
+		n += 3
+	}
 	if m.ParkedItems != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParkedItems))
 	}
@@ -2411,6 +2427,26 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retired = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ParkedItems", wireType)
@@ -5074,6 +5110,26 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retired = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ParkedItems", wireType)

@@ -38,6 +38,8 @@ const (
 	Discarded Code = "discarded"
 	// MayRepeat means that a message is parked since its sender may have sent it before a restore or an abandonment.
 	MayRepeat Code = "may_repeat"
+	// Retired means that the subject has ended for good.
+	Retired Code = "retired"
 	// Unauthenticated means that the caller has no good credential, and Forbidden that its role is not enough.
 	Unauthenticated Code = "unauthenticated"
 )

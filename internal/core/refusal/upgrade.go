@@ -9,7 +9,14 @@ import (
 
 // AwaitsFinish refuses a feature of this version on a site that still keeps to the last.
 func AwaitsFinish(feature string) *tesselv1.Refusal {
-	return New(WrongState, "%s needs version %d, and waits until the site's upgrade is finished with `tessel upgrade finish`", feature, version.Current)
+	return New(WrongState, "%s needs version %d, and %s", feature, version.Current, awaitsFinish)
+}
+
+const awaitsFinish = "waits until the site's upgrade is finished with `tessel upgrade finish`"
+
+// IsAwaitingFinish reports whether AwaitsFinish made the refusal in err.
+func IsAwaitingFinish(err error) bool {
+	return Is(err, WrongState) && strings.HasSuffix(From(err).Reason, awaitsFinish)
 }
 
 // FinishBlocked refuses to finish an upgrade.

@@ -11,6 +11,7 @@ var Waiting = []string{
 
 	// Requests, messages and hosts.
 	"A subject's state can be read through the API.",
+	"A subject can be retired.",
 	"An outcome or overdue handler that hangs gets its one more try, even if a move had cut it short before.",
 
 	// Tractors.

@@ -51,7 +51,7 @@ func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 }
 
 func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Output) {
-	out.Events = request.Events
+	out.Events, out.Retire = request.Events, request.Retire
 	for _, call := range request.Commitments {
 		promise := &tesselv1.Promise{
 			Action: call.Target, Destination: call.Destination, Data: call.Data, Key: call.Key, Deadline: call.Deadline, Repeat: s.kind.repeats[call.Target],
@@ -74,7 +74,7 @@ func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Ou
 }
 
 func (l *logKind) check(request *tesselv1.Append) error {
-	if len(request.Events) == 0 && len(request.Commitments) == 0 {
+	if len(request.Events) == 0 && len(request.Commitments) == 0 && !request.Retire {
 		return errors.New("it has no events and no commitments")
 	}
 	for i, event := range request.Events {
@@ -87,7 +87,7 @@ func (l *logKind) check(request *tesselv1.Append) error {
 			return fmt.Errorf("commitments[%d]: %w", i, err)
 		}
 	}
-	known := tesselv1.Append{Events: request.Events, ExpectedPosition: request.ExpectedPosition, Commitments: request.Commitments}
+	known := tesselv1.Append{Events: request.Events, ExpectedPosition: request.ExpectedPosition, Commitments: request.Commitments, Retire: request.Retire}
 	return checkKnown(request.SizeVT(), known.SizeVT())
 }
 

@@ -37,7 +37,7 @@ func (d *Draft) admit(out *kind.Output) *tesselv1.Refusal {
 	if bytes > decisionBytes {
 		return refusal.New(refusal.TooLarge, "the step has about %d bytes; the limit is %d", bytes, decisionBytes)
 	}
-	if refused := cmp.Or(d.checkTimers(out.Timers), d.checkTerms(out.Opens), d.checkOpens(out.Opens)); refused != nil {
+	if refused := cmp.Or(d.checkTimers(out.Timers), d.checkTerms(out.Opens), d.checkOpens(out.Opens), d.checkRetirement(out)); refused != nil {
 		return refused
 	}
 	claims := slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Key != "" })
@@ -119,14 +119,25 @@ func (d *Draft) checkTimers(timers []*tesselv1.Timer) *tesselv1.Refusal {
 	if len(timers) == 0 {
 		return nil
 	}
-	last := make(map[string]*tesselv1.Timer, len(timers))
 	for _, timer := range timers {
 		if len(timer.Data) > limits.RequestBytes { // The shard checks it even if the step replaces it.
 			return refusal.New(refusal.TooLarge, "timer %q has %d bytes; the limit is %d", timer.Name, len(timer.Data), limits.RequestBytes)
 		}
+	}
+	if count, bytes := d.timersAfter(timers); count > limits.Timers || bytes > limits.TimerBytes {
+		return refusal.New(refusal.TooLarge, "the step leaves %d timers of %d bytes; the limits are %d and %d",
+			count, bytes, limits.Timers, limits.TimerBytes)
+	}
+	return nil
+}
+
+// timersAfter counts those that are set once some more are set or cancelled.
+func (d *Draft) timersAfter(timers []*tesselv1.Timer) (count, bytes int) {
+	last := make(map[string]*tesselv1.Timer, len(timers))
+	for _, timer := range timers {
 		last[timer.Name] = timer
 	}
-	count, bytes := len(d.view.timers), d.view.timerBytes
+	count, bytes = len(d.view.timers), d.view.timerBytes
 	for name, timer := range last {
 		if old := d.view.timers[name]; old != nil {
 			count, bytes = count-1, bytes-old.Timer.SizeVT()
@@ -135,11 +146,7 @@ func (d *Draft) checkTimers(timers []*tesselv1.Timer) *tesselv1.Refusal {
 			count, bytes = count+1, bytes+timer.SizeVT()
 		}
 	}
-	if count > limits.Timers || bytes > limits.TimerBytes {
-		return refusal.New(refusal.TooLarge, "the step leaves %d timers of %d bytes; the limits are %d and %d",
-			count, bytes, limits.Timers, limits.TimerBytes)
-	}
-	return nil
+	return count, bytes
 }
 
 func (d *Draft) checkOpens(opens []kind.Open) *tesselv1.Refusal {

@@ -25,6 +25,8 @@ type Host interface {
 	MayRelease(c *tesselv1.Commitment) bool
 	// Format is the newest that a step may have.
 	Format() uint32
+	// OnTractor reports whether the subject's steps are provisional.
+	OnTractor() bool
 	// Order sorts commitments that are due by their next tries.
 	Order(due []*tesselv1.Commitment)
 	// EarlierWait is the end of a wait that a promise's destination asked an earlier process for, and that no step has. It is nil if there is none.

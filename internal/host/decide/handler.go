@@ -182,6 +182,9 @@ func (d *Draft) add(out *kind.Output) {
 		d.take(commitment.Promise(open.ID, open.Promise))
 	}
 	d.cancels = append(d.cancels, out.Cancels...)
+	if out.Retire {
+		entry.Retires = new(tesselv1.Retirement)
+	}
 }
 
 // extend appends, without a copy in the usual case of one handler to a step.

@@ -127,8 +127,7 @@ func (d *Dispatcher) start(requests []*tesselv1.SendRequest, replyTo reply.Recei
 // Wake has a subject with work pending run somewhere, if this process leads its shard. It never blocks.
 func (d *Dispatcher) Wake(id string) {
 	if holder := d.cachedHolder(id); holder != nil {
-		at, _ := d.spotOf(holder)
-		d.signal(id, at, membership.WakeChannel, d.Host.Wake)
+		d.WakeAt(id, holder)
 		return
 	}
 	// If there is no room, the leader's sweep makes up for it.
@@ -136,6 +135,12 @@ func (d *Dispatcher) Wake(id string) {
 		at, _ := d.place(id, "")
 		d.signal(id, at, membership.WakeChannel, d.Host.Wake)
 	})
+}
+
+// WakeAt has a host look at a subject that it holds, or thinks that it does. It never blocks.
+func (d *Dispatcher) WakeAt(id string, holder *tesselv1.Host) {
+	at, _ := d.spotOf(holder)
+	d.signal(id, at, membership.WakeChannel, d.Host.Wake)
 }
 
 // Remind tells a holder that a subject has unsettled commitments. It never blocks.
@@ -246,6 +251,8 @@ func (d *Dispatcher) goTo(at spot, refused *tesselv1.Refusal, v visit) {
 	switch refused = cmp.Or(refused, refusal.Outlived(v.req, d.Clock.Uptime()-v.began)); {
 	case refused != nil:
 		v.done(refusal.Receipt(refused))
+	case at.retired:
+		d.askShard(v)
 	case at.tractor:
 		d.sendToTractor(v.req, at, v.done)
 	case at.host == d.Roster.Name():

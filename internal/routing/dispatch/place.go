@@ -12,6 +12,8 @@ type spot struct {
 	host string
 	// A tractor is not in the mesh, and may be known to be silent.
 	tractor, silent bool
+	// A retired subject has no host.
+	retired bool
 }
 
 func (d *Dispatcher) spotOf(holder *tesselv1.Host) (spot, *tesselv1.Refusal) {
@@ -50,6 +52,9 @@ func (d *Dispatcher) choosePlace(id, command string) (spot, *tesselv1.Refusal) {
 	}
 	if authority == nil {
 		return spot{}, refusal.New(refusal.Moving, "shard %d is changing its leader", shard)
+	}
+	if authority.Retired {
+		return spot{retired: true}, nil
 	}
 	if holder := authority.Holder.GetHost(); holder != nil {
 		return d.spotOf(holder)

@@ -42,6 +42,16 @@ func (d *desk) enqueue(ctx context.Context, j *journey) *tesselv1.Receipt {
 	return receipt
 }
 
+// askShard ends a request to a retired subject. Its shard queues nothing, and gives a retry its first result.
+func (d *Dispatcher) askShard(v visit) {
+	d.tasks.Go(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, queueTime)
+		defer cancel()
+		receipt, _ := d.post(ctx, v.req, v.began)
+		v.done(receipt)
+	})
+}
+
 // post puts a request in its subject's inbox, unless its id is known. It gives the sequence of one that it queued.
 func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrived time.Duration) (_ *tesselv1.Receipt, sequence uint64) {
 	shard := subject.Shard(req.Subject, len(d.desks))

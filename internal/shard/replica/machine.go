@@ -163,6 +163,9 @@ func (m machine) react(t *tenure, applied *store.Applied, fired bool) {
 	for _, subject := range applied.Stirred {
 		m.Wake(subject)
 	}
+	for _, retired := range applied.Dismissed {
+		m.Dismiss(retired.Subject, retired.Holder)
+	}
 	if len(applied.Claims) > 0 { // First, since Outgoing may have what came behind them.
 		t.courier.addClaims(applied.Claims)
 	}

@@ -52,6 +52,8 @@ type Config struct {
 	HeldBack func(kind, action, destination string) bool
 	// Remind tells a subject's holder that it has unsettled commitments. It must not block.
 	Remind func(subject string, holder *tesselv1.Host)
+	// Dismiss has a subject's last holder find out that it has retired. It must not block.
+	Dismiss func(subject string, holder *tesselv1.Host)
 	// Enrolment and RunEnded are those of this server's host. They must not block, and may be nil.
 	Enrolment func(shard uint32, live []*pb.Run) (*pb.Command, func(*pb.Result))
 	RunEnded  func(shard uint32, run uint64)

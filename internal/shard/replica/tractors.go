@@ -104,7 +104,7 @@ func (r *Replica) tend(link *pb.TractorLink, now *pb.Authority) {
 		r.offer(link, now)
 	case link.Holds && link.CannotRead != "" && link.BacklogBytes == 0:
 		r.bringAshore(link, now)
-	case link.Holds, link.BacklogBytes > 0, holder.IsTractor(), now.Epoch == 0, now.PinnedTo != "":
+	case link.Holds, link.BacklogBytes > 0, holder.IsTractor(), now.Epoch == 0, now.PinnedTo != "", now.Retired:
 	case now.LastPin == "" || now.LastPin == link.Name || link.LostEpoch > now.PinEpoch:
 		// No operator has put the subject on a server since the tractor last had it.
 		r.giveBack(link, now)

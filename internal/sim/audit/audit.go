@@ -26,6 +26,8 @@ const (
 type Auditor struct {
 	Cluster *reach.Cluster
 	Record  *record.Record
+	// AtRest, if set, runs once no message or timer is left, and before the commitments are listed.
+	AtRest Intervention
 	// Entries counts the entries that have been read.
 	Entries atomic.Int64
 	// Hosts is, after Run, who has run each subject.
@@ -34,6 +36,9 @@ type Auditor struct {
 	writers [parts]*record.Writer
 	copies  []journalCopy
 }
+
+// Intervention returns the subjects whose journals it may have added to.
+type Intervention func(context.Context, *reach.Cluster) (changed []uint32, err error)
 
 // journalCopy is how far a subject's journal has been copied.
 type journalCopy struct {
@@ -71,6 +76,9 @@ func (a *Auditor) Run(ctx context.Context) (err error) {
 	if err := a.awaitMail(ctx); err != nil {
 		return err
 	}
+	if err := a.intervene(ctx); err != nil {
+		return err
+	}
 	part, err := a.Record.Create("audit", record.Live)
 	if err != nil {
 		return err
@@ -86,6 +94,17 @@ func (a *Auditor) Run(ctx context.Context) (err error) {
 		part.Write(&record.Audited{At: a.Cluster.Now()})
 	}
 	return errors.Join(err, part.Close())
+}
+
+func (a *Auditor) intervene(ctx context.Context) error {
+	if a.AtRest == nil {
+		return nil
+	}
+	changed, err := a.AtRest(ctx, a.Cluster)
+	if err != nil {
+		return err
+	}
+	return a.copyJournals(ctx, changed)
 }
 
 func (a *Auditor) copyJournals(ctx context.Context, subjects []uint32) error {
@@ -136,11 +155,11 @@ func (c *journalCopy) note(entry *tesselv1.Entry) {
 
 func (a *Auditor) noteHost(subject uint32, entry *tesselv1.Entry) {
 	hosts := &a.Hosts[subject]
-	if begin := entry.GetBegin(); begin != nil {
+	if begin := entry.GetBegin(); begin != nil && entry.Retires == nil {
 		name := begin.Host.GetName()
 		*hosts = append(*hosts, Tenure{Host: name, From: record.TimeOf(entry.Time.AsTime()), Writer: name})
 	}
-	if entry.GetHandOver() != nil && len(*hosts) > 0 {
+	if (entry.GetHandOver() != nil || entry.GetRetires() != nil) && len(*hosts) > 0 {
 		*hosts = append(*hosts, Tenure{From: record.TimeOf(entry.Time.AsTime()), Writer: (*hosts)[len(*hosts)-1].Host})
 	}
 }

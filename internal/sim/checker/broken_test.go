@@ -79,6 +79,7 @@ var badRecords = map[checker.Promise]map[string]func(r *run){
 		"begun twice":             func(r *run) { r.begin(box).Epoch = 1 },
 		"no epoch":                func(r *run) { r.journals[box].entries[0].Epoch = 0 },
 		"after it had handed":     func(r *run) { r.append(box, &v1.Entry{HandOver: &v1.HandOver{}}); r.save(box, sec, ms) },
+		"its subject retired":     func(r *run) { r.append(box, &v1.Entry{Retires: &v1.Retirement{}}); r.save(box, sec, ms) },
 		"after it was taken over": func(r *run) { r.add(&record.Ousted{Subject: box, At: at(ms), Epoch: 1}); r.save(box, sec, ms) },
 		"merged into the journal": func(r *run) { q := r.provisionalOnly(); r.begin(tractor); r.write(q) },
 	},
@@ -100,7 +101,8 @@ var badRecords = map[checker.Promise]map[string]func(r *run){
 		},
 	},
 	checker.Commitments: {
-		"vanished": func(r *run) { r.commit() },
+		"retired while it owed": func(r *run) { r.list(r.commit(), open); r.append(box, &v1.Entry{Retires: &v1.Retirement{}}) },
+		"vanished":              func(r *run) { r.commit() },
 		"of a rejected step vanished": func(r *run) {
 			q := r.provisionalOnly()
 			q.Commit = true

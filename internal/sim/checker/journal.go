@@ -21,7 +21,7 @@ type journal struct {
 	// The newest entry.
 	position, epoch, run uint64
 	hash                 [sha256.Size]byte
-	handedOver           bool
+	handedOver, retired  bool
 	// host began its epoch.
 	host string
 
@@ -113,6 +113,7 @@ func (s *subject) auditPage(a *auditor, page *record.Journal) error {
 		s.foldTimers(e)
 		s.checkSyncs(link.Hash)
 		s.foldCommitments(e)
+		s.checkRetirement(e)
 		s.checkSeen(e, link.Hash)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/sim/audit"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
@@ -16,6 +17,8 @@ import (
 // Job is a scenario to run. Run takes it through every phase; its methods are
 // the phases that also work alone, on a cluster that someone else started.
 type Job struct {
+	// AtRest is as in audit.Auditor.
+	AtRest audit.Intervention
 	// Name is the title of its reports.
 	Name string
 	// Text is the scenario file, and Plan what it says.

@@ -124,7 +124,7 @@ func (j *Job) Settle(ctx context.Context, cluster *reach.Cluster, deadline recor
 
 // Audit copies every journal and commitment into the record, and returns who has run each subject.
 func (j *Job) Audit(ctx context.Context, cluster *reach.Cluster) ([][]audit.Tenure, error) {
-	auditor := &audit.Auditor{Cluster: cluster, Record: j.Record}
+	auditor := &audit.Auditor{Cluster: cluster, Record: j.Record, AtRest: j.AtRest}
 	line := func() string { return fmt.Sprintf("audited %d journal entries", auditor.Entries.Load()) }
 	stop := j.report(line)
 	err := auditor.Run(ctx)

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/nemesis"
 	"github.com/tessel-freight/tessel/internal/sim/runner"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
+	"github.com/tessel-freight/tessel/test/errand"
 )
 
 const (
@@ -78,6 +79,9 @@ func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 	if !slices.Contains(f.plan.Groups[workers].Servers, number) {
 		cfg.DataDir = dataDir
 		f.giveArchive(&cfg)
+	}
+	if f.day.retires() {
+		cfg.Kinds = slices.Clip(append(cfg.Kinds, errand.Kind().Hosted()))
 	}
 	if f.day.has(Abandonment) {
 		cfg.Kinds = slices.Clip(append(cfg.Kinds, f.lifts.hosted))

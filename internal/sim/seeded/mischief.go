@@ -67,6 +67,8 @@ type meddler struct {
 	objectLost atomic.Bool
 	// decisions has every call by which an operator changed a server's state or a subject's pin.
 	decisions ledger
+	// errands is what went wrong with those.
+	errands error
 
 	mu sync.Mutex
 	// stale has the requests that must never run.
@@ -83,6 +85,9 @@ func (m *meddler) meddle(ctx context.Context, cluster *reach.Cluster) {
 	defer busy.Wait()
 	for i, s := range m.sites {
 		busy.Go(func() { s.watchRepairs(ctx, cluster.Sites[i]) })
+	}
+	if m.day.retires() {
+		busy.Go(func() { m.errands = m.runErrands(ctx) })
 	}
 	for _, mischief := range m.day.Mischief {
 		if cluster.SleepUntil(ctx, start.Add(mischief.At)) {

@@ -35,9 +35,9 @@ const parkedLines = ({ cause = {}, failure }) => [
 
 export const timerCondition = ({ when }) => when && [', once the tractor of ', subjectLink(when.subject), when.silent ? ' is silent' : ' is heard'];
 
-export function entryLines({ begin, epoch, cause, parked, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver }) {
+export function entryLines({ begin, epoch, cause, parked, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver, retires }) {
   const lines = [
-    begin && line('began', `epoch ${epoch} on `, host(begin.host), begin.takeover && [', ', said(begin.takeover)]),
+    begin && !retires?.by && line('began', `epoch ${epoch} on `, host(begin.host), begin.takeover && [', ', said(begin.takeover)]),
     cause && causeLine(cause),
     parked && parkedLines(parked),
     request && line('request', said(request.command), ' ', request.refusal ? refusal(request.refusal) : payload(request) && [soft('→ '), payload(request)]),
@@ -47,6 +47,7 @@ export function entryLines({ begin, epoch, cause, parked, request, events = [], 
     messages.map(message => line('message', 'to ', subjectLink(message.to), ': ', named(message.command, message))),
     timers.map(timer => line('timer', said(timer.name), timer.due ? [' set for ', moment(timer.due), timerCondition(timer)] : ' cancelled')),
     handOver && line('handed over', handOver.to && ['to ', said(handOver.to), ': '], said(handOver.reason)),
+    retires && line('retired', retires.by ? ['by ', said(retires.by), ': ', said(retires.reason)] : 'by its own decision'),
   ].flat().filter(Boolean);
   return lines.length ? lines : soft('took an item from its inbox');
 }

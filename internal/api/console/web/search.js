@@ -10,7 +10,7 @@ const wholeID = /^[\w.-]+\/[\w.-]+\/./;
 const subjectTable = subjects =>
   table(['Subject', 'Held by', 'Entries', 'Owes', 'Inbox'], subjects.map(s => row(s.subject,
     [subjectLink(s.subject), ' ', s.rejected_count && badge(`${number(s.rejected_count)} rejected`, 'warn')],
-    s.holder ? host(s.holder) : soft('no host'), number(s.position), number(s.owes_count), number(s.inbox_count))));
+    s.holder ? host(s.holder) : s.retired ? badge('retired') : soft('no host'), number(s.position), number(s.owes_count), number(s.inbox_count))));
 
 /** A name may have slashes, so what was typed counts as kind/name or site/kind/name only if no name has it. */
 async function search(wanted, token) {

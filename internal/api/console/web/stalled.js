@@ -17,6 +17,7 @@ function content({ item = {}, command, set_aside: setAside }) {
 const failure = p => p.failure && [said(p.failure.code), ': ', said(p.failure.reason)];
 
 function standing(p) {
+  if (p.failure?.code === 'retired') return [badge('its subject has retired', 'bad'), el('div.soft', 'since ', relative(p.since))];
   const next = p.inbox_sequence ? 'is being tried' : p.retry_in_ms && `next try in ${duration(p.retry_in_ms)}`;
   return [
     p.set_aside ? badge('set aside', 'bad') : p.failure ? badge(`failed ${counted(p.failures, 'time')}`, 'bad') : badge('waits', 'warn'),
@@ -52,7 +53,7 @@ export function parkedTable(parked, { withSubject = true } = {}) {
   const skipped = withSubject ? 0 : 1;
   const cells = p => [
     subjectLink(p.subject), [p.id && soft(`${p.id} `), content(p)], standing(p),
-    [p.failure?.code !== 'may_repeat' && button('Retry now', retry(p.subject)), ' ', p.id && discardButton(p)],
+    [!['may_repeat', 'retired'].includes(p.failure?.code) && button('Retry now', retry(p.subject)), ' ', p.id && discardButton(p)],
   ];
   return table(['Subject', 'Item', 'State', ''].slice(skipped),
     parked.map(p => row(`parked ${p.subject} ${p.id ?? p.item?.handler_retry?.commitment}`, ...cells(p).slice(skipped))));

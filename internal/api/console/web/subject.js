@@ -12,7 +12,8 @@ import { backlog, host, link, moment, named, number, payload, relative, word } f
 const hex = base64 => [...atob(base64 ?? '')].map(c => c.charCodeAt(0).toString(16).padStart(2, '0')).join('');
 
 const identity = d => facts({
-  'Held by': d.holder ? host(d.holder) : soft('No host. Its next request wakes it.'),
+  'Held by': d.holder ? host(d.holder) : !d.retired && soft('No host. Its next request wakes it.'),
+  State: d.retired && [badge('retired'), soft('It refuses requests, and parks messages.')],
   'Pinned to': d.pinned_to && said(d.pinned_to),
   'Its site': d.offline && [badge('offline', 'warn'), soft('This tractor does not reach it. What only the site knows may be out of date.')],
   Epoch: number(d.epoch),
@@ -79,7 +80,7 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
   const who = new Card('Who it is', '');
   const state = new Card('Its state', 'What its events add up to.');
   const owes = new Card('What it owes', '', link('commitments', { subject: id, site }, 'All its commitments'));
-  const parked = new Card('Parked work', 'Its code could not decide these. They are kept, and tried again.');
+  const parked = new Card('Parked work', 'Its code could not decide these. They are kept, and tried again unless it has retired.');
   const undelivered = new Card('Undelivered messages', 'Saved, and not yet taken by their receivers.');
   const waiting = new Card('What waits for it', 'Its inbox and its timers.');
   const rejected = new Card('Rejected work', 'Recorded on its tractor, and never to be in the journal.');

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/edge"
 	"github.com/tessel-freight/tessel/server"
 	"github.com/tessel-freight/tessel/test/blackbox/office"
+	"github.com/tessel-freight/tessel/test/errand"
 	"github.com/tessel-freight/tessel/worker"
 )
 
@@ -34,7 +35,7 @@ func run(ctx context.Context, args []string) error {
 	if len(args) == 3 && args[1] == "-c" && os.Getenv("CRANE") != "" {
 		switch args[0] {
 		case "serve":
-			return host(ctx, args[2], office.Desk, server.LoadConfig, server.Run)
+			return host(ctx, args[2], office.Desk, server.LoadConfig, server.Run, errand.Kind())
 		case "work":
 			return host(ctx, args[2], office.Clerk, worker.LoadConfig, worker.Run)
 		case "edge":
@@ -44,7 +45,7 @@ func run(ctx context.Context, args []string) error {
 	return errors.New("usage: CRANE=HOST:PORT office serve|work|edge -c FILE")
 }
 
-func host[C any](ctx context.Context, path, kind string, load func(string) (C, error), run func(context.Context, C, ...tessel.Hostable) error) error {
+func host[C any](ctx context.Context, path, kind string, load func(string) (C, error), run func(context.Context, C, ...tessel.Hostable) error, more ...tessel.Hostable) error {
 	cfg, err := load(path)
 	if err != nil {
 		return err
@@ -53,5 +54,5 @@ func host[C any](ctx context.Context, path, kind string, load func(string) (C, e
 	if err != nil {
 		return err
 	}
-	return run(ctx, cfg, hostable)
+	return run(ctx, cfg, append(more, hostable)...)
 }

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// RetireSubject ends a subject for good.
+func (a admin) RetireSubject(ctx context.Context, req *tesselv1.RetireSubjectRequest) (*tesselv1.RetireSubjectResponse, error) {
+	_, notOperable := a.siteOf(req.Subject)
+	at, err := a.shardOf(req.Subject, notOperable, checkSigned("a retirement", req), checkIdleSince(req))
+	if err != nil {
+		return nil, err
+	}
+	seen, err := at.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: req.Subject, FromHead: true}}, WantsValidity: true})
+	if err != nil {
+		return nil, err
+	}
+	retire := &pb.Retire{Subject: req.Subject, Retirement: &tesselv1.Retirement{By: req.By, Reason: req.Reason}, Validity: seen.Validity, DryRun: req.DryRun}
+	if req.IdleSince != nil {
+		retire.IdleAt = seen.GetJournal().GetHead()
+		if err := checkIdle(ctx, at, req, retire.IdleAt); err != nil {
+			return nil, err
+		}
+	}
+	result, err := at.command(ctx, &pb.Command{Command: &pb.Command_Retire{Retire: retire}})
+	if err != nil {
+		return nil, err
+	}
+	return &tesselv1.RetireSubjectResponse{Subject: req.Subject, Position: result.GetRetiredAt()}, nil
+}
+
+func checkIdleSince(req *tesselv1.RetireSubjectRequest) *tesselv1.Refusal {
+	if req.IdleSince != nil && !req.IdleSince.IsValid() {
+		return refusal.New(refusal.Invalid, "idle_since is no valid time")
+	}
+	return nil
+}
+
+// checkIdle passes a subject that has retired already, so that a repeat gets the first answer.
+func checkIdle(ctx context.Context, at shard, req *tesselv1.RetireSubjectRequest, head uint64) error {
+	read := &tesselv1.ReadJournalRequest{Subject: req.Subject, After: max(head, 1) - 1, Limit: 1, AnyHistory: true}
+	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: read}})
+	if err != nil {
+		return err
+	}
+	entries := answer.GetJournal().GetEntries()
+	if head == 0 || len(entries) == 0 {
+		return refusal.New(refusal.NotFound, "there is no subject %s", req.Subject)
+	}
+	if last := entries[0].Entry; last.Retires == nil && !last.Time.AsTime().Before(req.IdleSince.AsTime()) {
+		return refusal.New(refusal.WrongState, "%s is not idle: it took a step at %s", req.Subject, last.Time.AsTime().Format(time.RFC3339))
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+const retirementsAtOnce = 64
+
+func retireCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "retire SUBJECT... | --kind KIND", Short: "End finished subjects for good, and keep their journals",
+		Long: "Say which of these subjects can be retired. With --yes, retire them.\n\n" +
+			"A retired subject refuses requests and parks messages, and its name is never used again. One that owes or awaits anything is kept.",
+		Example: "  tessel subject retire --kind job --idle 720h\n" + `  tessel subject retire --kind job --idle 720h --reason "done for a month" --yes`,
+	}
+	var listing tesselv1.ListSubjectsRequest
+	subjectFilters(cmd, &listing)
+	idle := cmd.Flags().String("idle", "", "only those whose last entry is from before this RFC 3339 time, or over this span ago, such as 720h")
+	by, reason := byFlag(cmd), cmd.Flags().String("reason", "", "with --yes: why")
+	yes := cmd.Flags().Bool("yes", false, "retire them, which is final; without this, nothing is changed")
+	var request tesselv1.RetireSubjectRequest
+	cmd.Args = func(_ *cobra.Command, args []string) (err error) {
+		switch {
+		case len(args) > 0 && listing.SizeVT() > 0, len(args) == 0 && listing.Kind == "":
+			return errors.New("give either subjects, or --kind with any of --site, --prefix and --contains")
+		case *yes && strings.TrimSpace(*reason) == "":
+			return errors.New("--yes needs a --reason, which the journals record")
+		}
+		request.By, request.Reason, request.DryRun = *by, *reason, !*yes
+		request.IdleSince, err = parseMoment("--idle", *idle, ago)
+		return err
+	}
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, named []string) error {
+		subjects := r.Subjects(ctx, &listing)
+		if len(named) > 0 {
+			subjects = summariesOf(named)
+		}
+		round := retirements{remote: r, cmd: cmd, request: &request}
+		err := round.run(ctx, subjects)
+		if round.summarize(); err == nil && round.kept > 0 && len(named) > 0 {
+			return round.refusal // Those that a filter finds are expected to be mixed.
+		}
+		return err
+	})
+}
+
+func summariesOf(ids []string) iter.Seq2[*tesselv1.SubjectSummary, error] {
+	return func(yield func(*tesselv1.SubjectSummary, error) bool) {
+		for _, id := range ids {
+			if !yield(&tesselv1.SubjectSummary{Subject: id}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// retirements makes one request of many subjects.
+type retirements struct {
+	*remote
+	cmd     *cobra.Command
+	request *tesselv1.RetireSubjectRequest
+
+	mu            sync.Mutex
+	retired, kept int
+	refusal       error
+}
+
+func (r *retirements) run(ctx context.Context, subjects iter.Seq2[*tesselv1.SubjectSummary, error]) error {
+	calls, failed := errgroup.WithContext(ctx)
+	calls.SetLimit(retirementsAtOnce)
+	for listed, err := range subjects {
+		if err != nil || failed.Err() != nil {
+			return errors.Join(calls.Wait(), err, ctx.Err())
+		}
+		if !listed.Retired {
+			// A failure lets the calls under way end, so that each subject that they retire is printed.
+			calls.Go(func() error { return r.ask(ctx, listed.Subject) })
+		}
+	}
+	return calls.Wait()
+}
+
+func (r *retirements) ask(ctx context.Context, subject string) error {
+	request := r.request.CloneVT()
+	request.Subject = subject
+	answer, err := paging.Call(ctx, r.Timeout, r.client.Admin().RetireSubject, request)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if refusal.Is(err, refusal.WrongState) && !refusal.IsAwaitingFinish(err) {
+		r.kept, r.refusal = r.kept+1, err
+		r.cmd.PrintErrln("kept:", render.Text(refusal.From(err).Reason))
+		return nil
+	} else if err != nil {
+		return err
+	}
+	r.retired++
+	return emit(r.remote, answer, render.Retired)
+}
+
+func (r *retirements) summarize() {
+	summary := fmt.Sprintf("Retired: %d. Kept: %d.", r.retired, r.kept)
+	if r.request.DryRun {
+		summary = fmt.Sprintf("To retire: %d. To keep: %d. Nothing was changed. To retire them, add --reason and --yes.", r.retired, r.kept)
+	}
+	if !r.json {
+		r.cmd.PrintErrln(summary)
+	}
+}

@@ -1,0 +1,23 @@
+package decide
+
+import (
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+// checkRetirement also holds for the handlers that follow one which retires, in the same step. Only the shard knows of parked work.
+func (d *Draft) checkRetirement(out *kind.Output) *tesselv1.Refusal {
+	switch {
+	case !out.Retire && d.step.Entry.Retires == nil:
+		return nil
+	case d.host.Format() < shard.Retires:
+		return refusal.AwaitsFinish("retiring a subject")
+	}
+	timers, _ := d.timersAfter(out.Timers)
+	if obstacle := shard.Obstacle(d.host.OnTractor(), int64(d.view.owed.count+len(out.Opens)), int64(timers)); obstacle != "" {
+		return shard.CannotRetire(d.view.subject, obstacle)
+	}
+	return nil
+}

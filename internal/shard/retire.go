@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// A subject retires by its last entry, which is its holder's or, for an operator, the shard's own.
+// This file says when it may. tombstone.go has what is left, and what becomes of all that comes later.
+
+// Retires is the first format in which a subject can.
+const Retires = 5
+
+// CannotRetire refuses a retirement. The obstacle goes on from "while".
+func CannotRetire(subject, obstacle string) *tesselv1.Refusal {
+	return wrongState("%s cannot retire while %s", subject, obstacle)
+}
+
+// Obstacle names what a host too can see to stand in the way of a retirement, or returns "".
+func Obstacle(onTractor bool, unsettled, timers int64) string {
+	switch {
+	case onTractor:
+		return "it is on a tractor"
+	case unsettled > 0:
+		return fmt.Sprintf("it has unsettled commitments: %d", unsettled)
+	case timers > 0:
+		return fmt.Sprintf("it has timers set: %d", timers)
+	default:
+		return ""
+	}
+}
+
+// checkRetirement takes a step that is drafted in full. What is still in the inbox came after the step's own input, and so is no obstacle.
+func (m *Machine) checkRetirement(d *draft) *tesselv1.Refusal {
+	if d.entry.Retires == nil {
+		return nil
+	}
+	h := d.head
+	obstacle := Obstacle(d.byTractor, h.UnsettledItems+d.commitments.growth(weighCommitment).items, h.TimerItems+d.timers.growth(weighTimer).items)
+	switch {
+	case obstacle != "":
+	case m.leavesHandlerFailing(d):
+		obstacle = "the handler of a commitment has failed, and is to run again"
+	case m.leavesParked(d):
+		obstacle = "it has parked work"
+	default:
+		return nil
+	}
+	return CannotRetire(h.subject, obstacle)
+}
+
+func (m *Machine) leavesHandlerFailing(d *draft) bool {
+	fails := func(row *commitment.Record) bool { return row.Commitment.HandlerFailures > 0 }
+	failing := slices.ContainsFunc(d.commitments.list, func(e *edit[commitment.Record]) bool { return fails(e.after) })
+	if d.head.Opened > 0 {
+		for r := range m.owedRetries(rowKey{}.text(d.head.subject)) {
+			failing = failing || fails(d.current(m.commitments.named(r.subject, r.name)))
+		}
+	}
+	return failing
+}
+
+// leavesParked counts only what came before a parked item that the step takes. Two that both retire would otherwise wait for each other.
+func (m *Machine) leavesParked(d *draft) bool {
+	taken := d.taken.GetParkedId()
+	return m.findParked(d.head, func() rowKey { return parkedTable.of(d.head.subject) }, func(row *tesselv1.Parked) bool {
+		return row.Item.GetTimer() == nil && (taken == 0 || row.Id < taken) // The step leaves no timer set.
+	}) != nil
+}
+
+// retire is an operator's command.
+func (m *Machine) retire(r *pb.Retire) *pb.Result {
+	if !m.follows(subjectsRetire) {
+		return refuse(errUnknownCommand)
+	}
+	if refused := checkSubject(r.Subject); refused != nil {
+		return refuse(refused)
+	}
+	h := m.head(r.Subject)
+	if h.Retired {
+		return &pb.Result{RetiredAt: h.position}
+	}
+	entry := m.lastEntry(h, cmp.Or(r.Retirement, new(tesselv1.Retirement)))
+	refused := cmp.Or(m.checkInTime(r), h.checkExists(), m.checkAtRest(h, r.IdleAt), m.checkRetirement(&draft{head: h, entry: entry}))
+	if refused != nil || r.DryRun {
+		return refuse(refused)
+	}
+	holder, previous := m.authority(h.SubjectRow).Holder.GetHost(), h.hash
+	h.Run, h.PinnedTo = 0, ""
+	if denied := m.step(&pb.Step{Subject: h.subject, PreviousHash: previous[:], Entry: pb.Encode(entry)}, false); denied != nil {
+		return denied
+	}
+	if holder != nil {
+		m.applied.Dismissed = append(m.applied.Dismissed, Dismissal{h.subject, holder})
+	}
+	return &pb.Result{RetiredAt: h.position}
+}
+
+// Dismissal names the holder of a subject that an operator has retired, which may still have it in memory.
+type Dismissal struct {
+	Subject string
+	Holder  *tesselv1.Host
+}
+
+// checkAtRest is stricter than checkRetirement, since an operator's command has no place in the order of the subject's inputs.
+func (m *Machine) checkAtRest(h *head, idleAt uint64) *tesselv1.Refusal {
+	switch tractor := m.oustedTractor(h); {
+	case tractor != "":
+		return CannotRetire(h.subject, "the tractor "+tractor+" is the last to have held it; move it to a server, or take it over")
+	case h.AwaitsHost:
+		return CannotRetire(h.subject, "it is moving to "+h.PinnedTo)
+	case h.InboxItems > 0:
+		return CannotRetire(h.subject, "its inbox is not empty")
+	case idleAt != 0 && h.position != idleAt:
+		return wrongState("%s has taken a step meanwhile", h.subject)
+	default:
+		return nil
+	}
+}
+
+// lastEntry begins an epoch of its own, so that each epoch still has one writer.
+func (m *Machine) lastEntry(h *head, retirement *tesselv1.Retirement) *tesselv1.Entry {
+	return &tesselv1.Entry{
+		Position: h.position + 1, Epoch: m.epochFloor(h) + 1, Run: chain.Digest(h.subject, "", h.hash[:]) | 1,
+		Time:  timestamppb.New(time.UnixMilli(m.reachedUnixMS)),
+		Begin: &tesselv1.Begin{Host: shardAsHost}, Retires: retirement,
+	}
+}

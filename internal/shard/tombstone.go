@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"cmp"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// A retired subject has no holder and no inbox, so its shard sees to all that comes for it. It refuses
+// requests, parks messages with no try to come, and notes evidence against a settlement in the commitment's row.
+
+// Retired is how a retired subject refuses.
+func Retired(subject string) *tesselv1.Refusal {
+	return refusal.New(refusal.Retired, "%s has retired", subject)
+}
+
+// checkAlive refuses what only a holder could carry out.
+func (h *head) checkAlive() *tesselv1.Refusal {
+	if h.Retired {
+		return Retired(h.subject)
+	}
+	return nil
+}
+
+// bury follows a last entry. The tombstone keeps what readers, late messages and the subject's own outbox need.
+func (m *Machine) bury(h *head, last *tesselv1.Entry) {
+	m.closeInbox(h)
+	if h.position <= limits.PageItems { // A reader of a longer journal's state needs them.
+		for _, position := range h.Snapshots {
+			m.remove(snapshotKey(h.subject, position))
+		}
+		h.Snapshots, h.ExactSnapshot = nil, nil
+	}
+	for _, t := range m.trials(h.subject) {
+		m.endTrial(t)
+	}
+	for _, key := range []rowKey{formsTable.key().last(h.subject), decisionKey(h.subject)} {
+		if _, found := m.get(key); found {
+			m.remove(key)
+		}
+	}
+	m.recovery.stopAwaiting(h.subject, 0)
+	h.Retired, h.Epoch, h.Run, h.Ouster, h.Barriers = true, last.Epoch, 0, nil, nil
+	h.PinnedTo, h.LastPin, h.PinEpoch, h.AwaitsHost = "", "", 0, false
+}
+
+// closeInbox treats what waits as if it had come later. Any other item is about a timer, a move or a commitment that is over.
+func (m *Machine) closeInbox(h *head) {
+	for _, item := range m.inbox(h, 0, page{items: unbounded, bytes: unbounded}).Items {
+		m.inboxes.dequeue(h, item)
+		switch {
+		case item.GetMessage() != nil, item.GetRequest() != nil:
+			item.Discard = nil // No entry can record that now.
+			m.parking.strand(h, m.parking.parkedRow(h, item))
+		case item.Needs() != "":
+			m.commitments.takeLateNote(m.commitments.named(h.subject, item.Needs()), item)
+		}
+	}
+	if h.ParkedItems == 0 {
+		return
+	}
+	for _, row := range rowsUnder[tesselv1.Parked](m.view, parkedTable.of(h.subject)) {
+		m.parking.strand(h, row)
+	}
+}
+
+// strand stores a retired subject's parked item.
+func (pk *parkingStore) strand(h *head, row *tesselv1.Parked) {
+	row.Item.Discard, row.InboxSequence = nil, 0
+	row.Failure, row.Since = Retired(h.subject), cmp.Or(row.Since, timestamppb.New(time.UnixMilli(pk.reachedUnixMS)))
+	sender := SenderOf(row.Item)
+	pk.retries.clear(retry{parkedAlarm, h.subject, string(sender)})
+	pk.writeParked(h, sender, row)
+}
+
+// discardStranded takes no step, since the journal has ended.
+func (pk *parkingStore) discardStranded(h *head, u *pb.Unpark) *tesselv1.Refusal {
+	if u.Discard == nil || u.IfRefusable {
+		return Retired(h.subject)
+	}
+	row := pk.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool { return row.Id == u.Id })
+	if row == nil {
+		return noSuchItem(h, u.Id)
+	}
+	pk.removeParked(h, SenderOf(row.Item), row)
+	pk.save(h)
+	return nil
+}
+
+// takeLateNote does what a holder would with an item about a settled commitment.
+func (s *commitmentStore) takeLateNote(row *commitment.Record, item *tesselv1.InboxItem) {
+	var change *commitment.Change
+	if report := item.GetReport(); report != nil {
+		change = commitment.OnReport(row.Commitment, report, shardAsHolder{})
+	}
+	if change != nil {
+		commitment.Apply(row, nil, row.Commitment.Subject, change, new(tesselv1.Entry))
+		s.amend(row)
+	}
+}
+
+var shardAsHost = &tesselv1.Host{Name: "shard"}
+
+type shardAsHolder struct{}
+
+func (shardAsHolder) Self() *tesselv1.Host                       { return shardAsHost }
+func (shardAsHolder) MayHaveClosedKey(*tesselv1.Commitment) bool { return false }
