@@ -8,13 +8,15 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
-	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // A retired subject has no holder and no inbox, so its shard sees to all that comes for it. It refuses
 // requests, parks messages with no try to come, and notes evidence against a settlement in the commitment's row.
+
+// shortJournal is how many entries a reader of a state may be left to replay. A longer journal keeps its snapshots.
+const shortJournal = 1000
 
 // Retired is how a retired subject refuses.
 func Retired(subject string) *tesselv1.Refusal {
@@ -32,7 +34,7 @@ func (h *head) checkAlive() *tesselv1.Refusal {
 // bury follows a last entry. The tombstone keeps what readers, late messages and the subject's own outbox need.
 func (m *Machine) bury(h *head, last *tesselv1.Entry) {
 	m.closeInbox(h)
-	if h.position <= limits.PageItems { // A reader of a longer journal's state needs them.
+	if h.position <= shortJournal {
 		for _, position := range h.Snapshots {
 			m.remove(snapshotKey(h.subject, position))
 		}
