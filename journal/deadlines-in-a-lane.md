@@ -22,7 +22,7 @@ The first version took each answer in place of the last. But the last answer bef
 Answers are now intersected while they overlap.
 
 A restarted tractor knew no time at all. A record in the spool would have to be uploaded, so a small file keeps the lower bound, written on the same schedule.
-Any old copy of it is still true. With the same boot id the uptime carries it on. Nothing gives an upper bound after a start.
+Any old copy of it is still true. With the same boot id the uptime carries it on. Nothing gives an upper bound after a reboot.
 
 `d.Now()` is now clamped to the bounds. Otherwise a clock that is two days behind makes every "in ten seconds" due at once.
 
@@ -52,8 +52,17 @@ and a wait that is kept flushes the time.
 ### A jump after a restart
 
 Seeded day 384 restarted a tractor offline, and then set its clock two days ahead. With no upper bound, `d.Now()` followed, and its lifts were owed for then.
-I first took that for a fault of the day's load, and timed its lifts by the true clock. That hid a real fault, since no handler has that clock. Now `d.Now()` goes no faster than the uptime until the site is heard.
-The time file also keeps how far the clock was seen to be ahead. Only a jump while no process runs still misleads it: that looks like a long time with the power off.
+I first took that for a fault of the day's load, and timed its lifts by the true clock. That hid a real fault, since no handler has that clock.
+
+| Rule until the site is heard | A wrong jump after a restart | The same after a reboot | A clock that boots behind, and is then set right |
+| --- | --- | --- | --- |
+| Follow the wall clock | Misled | Misled | Right |
+| Go no faster than the uptime | Right | Right, unless it came before the process | **A timer of 15 s fired after 0.9 s, and a sound lift expired** |
+| **Keep the upper bound for as long as the boot** | Right | Misled | Right |
+
+The second rule was in for a while, and was worse: it gave wrong times with a right clock, on any computer that gets its time from satellites. No rule gets all three.
+A clock that stood still while the power was off for two days, and is then set right, gives the same readings as a sound one that jumps by two days after a short stop.
+So the seeded days now time lifts by the true clock between a tractor's start and its first link, and by `d.Now()` from then on. Tests in `internal/edge` have the first and last columns.
 
 ### A wait that grew with the lane
 

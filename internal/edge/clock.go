@@ -21,8 +21,9 @@ const (
 type siteClock struct {
 	env.Clock
 	last atomic.Pointer[timeReading]
-	// booted is when the uptime began, by the wall clock as this process started, less any lead that it was known to have.
-	booted time.Time
+	// earlier is what the last process of this boot knew. Its upper bound only keeps Now in check: a machine that was
+	// rolled back has the same boot id, so no action may start by it.
+	earlier timeReading
 	// awaitedAt is the uptime of the next time that the host waits for.
 	awaitedAt atomic.Int64
 	// leapt says that what was planned or kept by the earlier bounds is off.
@@ -38,7 +39,7 @@ type timeReading struct {
 }
 
 func newSiteClock(own env.Clock) *siteClock {
-	c := &siteClock{Clock: own, booted: own.Now().Round(0).Add(-own.Uptime()), leapt: syncx.NewBell(), flushDue: syncx.NewBell()}
+	c := &siteClock{Clock: own, earlier: timeReading{Bounds: env.Unbounded}, leapt: syncx.NewBell(), flushDue: syncx.NewBell()}
 	c.last.Store(&timeReading{Bounds: env.Unbounded})
 	return c
 }
@@ -83,9 +84,6 @@ func (c *siteClock) reckoning() time.Time {
 	return now.Earliest.Add(now.allowance)
 }
 
-// lead is how far the wall clock is known to be ahead.
-func (c *siteClock) lead() time.Duration { return max(0, c.Clock.Now().Round(0).Sub(c.Now())) }
-
 func (r *timeReading) asOf(uptime time.Duration) env.Bounds {
 	now, since := r.Bounds, uptime-r.at
 	if !now.Earliest.IsZero() {
@@ -98,15 +96,16 @@ func (r *timeReading) asOf(uptime time.Duration) env.Bounds {
 }
 
 // Now is the tractor's own time, as far as that can be the site's.
-func (c *siteClock) Now() time.Time {
-	own, bounds := c.Clock.Now(), c.Bounds()
-	if bounds.Latest.Equal(env.Unbounded.Latest) {
-		// Until the site is heard, only the uptime can show that the wall clock has jumped ahead.
-		if steady := c.booted.Add(c.Uptime()); own.After(steady) {
-			own = steady
-		}
+// After a boot with no link it is all there is, and a jump ahead may be its correction.
+func (c *siteClock) Now() time.Time { return c.likely().Clamp(c.Clock.Now()) }
+
+// likely is the reading, with the last process's upper bound until the site is heard.
+func (c *siteClock) likely() timeReading {
+	now := c.reading()
+	if now.Latest.Equal(env.Unbounded.Latest) {
+		now.Latest = c.earlier.asOf(now.at).Latest
 	}
-	return bounds.Clamp(own)
+	return now
 }
 
 // AwaitsTime implements host.Provisional.

@@ -1,12 +1,14 @@
 package edge_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
@@ -58,4 +60,30 @@ func TestAClockThatWasSeenToBeAheadMovesNoTimerAfterARestartOffline(t *testing.T
 		time.Sleep(time.Minute)
 		require.EqualValues(t, 1, y.callsHeardBy("yard/radio/x"))
 	}, withTLS, withRadios)
+}
+
+func TestAClockThatIsSetRightAfterABootOfflineIsFollowed(t *testing.T) {
+	inYard(t, 3, func(t *testing.T, y *yard) {
+		const off = 20 * time.Second
+		// A computer with no clock of its own starts long ago, or at the time when it stopped.
+		for name, behind := range map[string]time.Duration{"reset": 8760 * time.Hour, "stopped": off} {
+			tr := y.tractor(name)
+			tr.goOffline()
+			tr.kill()
+			time.Sleep(off)
+			cfg := tr.config()
+			clock := &jumpingClock{Clock: cfg.Env.Clock}
+			clock.ahead.Store(int64(-behind))
+			cfg.Env.Clock, cfg.Env.Machine = clock, "another boot"
+			tr.run(cfg)
+
+			clock.ahead.Store(0)
+			now := time.Now()
+			tr.record(tesselv1.Status_PROVISIONAL, "corrected")
+			tr.heal()
+			journal := tr.awaitHolding().journal()
+			step := journal[slices.IndexFunc(journal, func(e *tesselv1.Entry) bool { return len(e.Events) > 0 })]
+			require.WithinDuration(t, now, step.Time.AsTime(), time.Second, name)
+		}
+	})
 }

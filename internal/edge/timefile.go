@@ -27,8 +27,6 @@ const (
 type timeFile struct {
 	vfs.File
 	machine, flushes uint64
-	// lead is how far ahead the last process knew the wall clock to be.
-	lead time.Duration
 }
 
 // timeSlot is a time that the site's clock had reached at an uptime of one boot of the computer.
@@ -36,10 +34,12 @@ type timeSlot struct {
 	Flushes, Machine uint64
 	ReachedUnixMS    int64
 	Uptime           time.Duration
-	Allowance, Lead  time.Duration
+	Allowance        time.Duration
+	// UnreachedUnixMS is 0 if no upper bound was known.
+	UnreachedUnixMS int64
 }
 
-// openTimeFile knows no latest time, since nothing says for how long the tractor was off, or that its disk is no old copy.
+// openTimeFile knows no latest time after a boot, since nothing says for how long the tractor was off.
 func openTimeFile(machine env.Env, data *datadir.Folder) (*timeFile, timeReading, error) {
 	now, path := machine.Clock.Uptime(), data.Path(timeFileName)
 	kept := timeReading{Bounds: env.Unbounded, at: now}
@@ -51,9 +51,11 @@ func openTimeFile(machine env.Env, data *datadir.Folder) (*timeFile, timeReading
 	for i := range int64(2) {
 		if slot, whole := f.read(i); whole && slot.Flushes >= f.flushes {
 			f.flushes, kept.Earliest, kept.at = slot.Flushes, time.UnixMilli(slot.ReachedUnixMS), now
-			kept.allowance, f.lead = slot.Allowance, slot.Lead
-			if slot.Machine == f.machine {
-				kept.at = min(now, slot.Uptime)
+			kept.allowance, kept.Latest = slot.Allowance, env.Unbounded.Latest
+			if slot.Machine == f.machine && slot.Uptime <= now {
+				if kept.at = slot.Uptime; slot.UnreachedUnixMS != 0 {
+					kept.Latest = time.UnixMilli(slot.UnreachedUnixMS)
+				}
 			}
 		}
 	}
@@ -69,11 +71,15 @@ func (f *timeFile) read(index int64) (slot timeSlot, whole bool) {
 	return slot, err == nil && xxhash.Sum64(data[:end]) == binary.LittleEndian.Uint64(data[end:])
 }
 
-func (f *timeFile) write(known timeReading, lead time.Duration) error {
+func (f *timeFile) write(known timeReading) error {
 	if known.Earliest.IsZero() {
 		return nil
 	}
-	data, err := binary.Append(nil, binary.LittleEndian, timeSlot{f.flushes, f.machine, known.Earliest.UnixMilli(), known.at, known.allowance, lead})
+	slot := timeSlot{Flushes: f.flushes, Machine: f.machine, ReachedUnixMS: known.Earliest.UnixMilli(), Uptime: known.at, Allowance: known.allowance}
+	if !known.Latest.Equal(env.Unbounded.Latest) {
+		slot.UnreachedUnixMS = known.Latest.UnixMilli() + 1
+	}
+	data, err := binary.Append(nil, binary.LittleEndian, slot)
 	if err == nil {
 		_, err = f.WriteAt(binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)), int64(f.flushes%2)*timeSlotBytes)
 	}
@@ -101,8 +107,8 @@ func (c *siteClock) keep(ctx context.Context, file *timeFile, failed func(error)
 		case <-ticker.C:
 			gap = c.flushGap(flushedAt)
 		}
-		now := c.reading()
-		err := file.write(now, c.lead())
+		now := c.likely()
+		err := file.write(now)
 		if err == nil && now.at >= flushedAt+gap {
 			flushedAt, err = now.at, file.flush()
 		}
@@ -129,9 +135,10 @@ func (t *Tractor) keepTime() {
 		}
 	}
 	file, kept, err := openTimeFile(t.cfg.Env, t.data)
+	t.ledger.clock.earlier = kept
+	kept.Latest = env.Unbounded.Latest
 	t.ledger.clock.last.Store(&kept)
 	if warn(err); file != nil {
-		t.ledger.clock.booted = t.ledger.clock.booted.Add(-file.lead)
 		keeper := syncx.NewGroup()
 		t.parts.Add(file.Close)
 		t.parts.AddStop(keeper.Stop)

@@ -5,6 +5,7 @@ package behaviour
 
 import (
 	"context"
+	"time"
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/sim/outside"
@@ -16,6 +17,11 @@ const stepCommand = "step"
 
 // Hosted returns the kind, with the state sizes of a plan. Its commitments are carried out on system.
 func Hosted(plan *scenario.Plan, system *outside.Client) (tessel.Hosted, error) {
+	return hosted(plan, system, (*tessel.Decision).Now)
+}
+
+// hosted times lifts by now.
+func hosted(plan *scenario.Plan, system *outside.Client, now func(*tessel.Decision) time.Time) (tessel.Hosted, error) {
 	kind := tessel.Define[state](scenario.Kind)
 	noted := tessel.Event(kind, "noted", func(s *state, payload blob) {
 		id, _ := record.Tag(payload)
@@ -38,7 +44,7 @@ func Hosted(plan *scenario.Plan, system *outside.Client) (tessel.Hosted, error) 
 			owed = work.Owe(d, order())
 		}
 		if c.owes&withTerms != 0 {
-			sequel.owe(d, c.order, owed)
+			sequel.owe(d, now(d), c.order, owed)
 		}
 		if c.mail != nil {
 			post.send(d, c.order.Step, c.mail)

@@ -20,12 +20,12 @@ func defineSequel(kind *tessel.Kind[state]) sequel {
 }
 
 // owe gives each lift a latest start, so that none waits for good behind a doubt. Half have little time.
-func (s sequel) owe(d *tessel.Decision, order record.Order, work string) {
+func (s sequel) owe(d *tessel.Decision, now time.Time, order record.Order, work string) {
 	random := rand.New(rand.NewPCG(uint64(order.Step.Subject), uint64(order.Step.Seq)))
 	upTo := func(most ...time.Duration) time.Duration {
 		return time.Duration(random.Int64N(int64(most[random.IntN(len(most))])))
 	}
-	earliest := d.Now().Add(upTo(time.Millisecond, 3*time.Second))
+	earliest := now.Add(upTo(time.Millisecond, 3*time.Second))
 	s.lift.Owe(d, order.Marshal(), tessel.After(work), tessel.NotBefore(earliest), tessel.NotAfter(earliest.Add(upTo(300*time.Millisecond, 10*time.Second))))
 	if d.OnBoard() {
 		s.halt.Owe(d, order.Marshal())

@@ -1,6 +1,10 @@
 package behaviour
 
 import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/edge"
 	"github.com/tessel-freight/tessel/internal/sim/outside"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
@@ -25,7 +29,8 @@ func TractorConfig(plan *scenario.Plan, number uint32, apis []string) edge.Confi
 // StartTractor adds the kind to cfg, and starts a tractor.
 func StartTractor(cfg edge.Config, plan *scenario.Plan, outsideAddress string) (*Tractor, error) {
 	system := outside.NewClient(cfg.Env.Net, outsideAddress)
-	kind, err := Hosted(plan, system)
+	var link firstLink
+	kind, err := hosted(plan, system, link.now)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +39,24 @@ func StartTractor(cfg edge.Config, plan *scenario.Plan, outsideAddress string) (
 	if err != nil {
 		return nil, err
 	}
+	link.tractor.Store(t)
 	return &Tractor{t, system}, nil
+}
+
+// firstLink knows whether a tractor has been online since it started.
+type firstLink struct {
+	tractor atomic.Pointer[edge.Tractor]
+	made    atomic.Bool
+}
+
+// now is the handler's time once there has been a link. Until then nothing on board can tell a wrong clock from a long stop,
+// so it is the true time: a lift that is owed for two days on would rightly outlast the run.
+func (l *firstLink) now(d *tessel.Decision) time.Time {
+	if t := l.tractor.Load(); !l.made.Load() && (t == nil || !t.Status().Online) {
+		return time.Now()
+	}
+	l.made.Store(true)
+	return d.Now()
 }
 
 // Close stops the tractor as a crash would.
