@@ -28,6 +28,11 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations: {summary: "Some shards of {{ $labels.site }} have fewer than three copies"}
+      - alert: TesselRoomNeeded
+        expr: min by (site, room, harm) (tessel_shards_needing_room) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Some shards of {{ $labels.site }} would not survive the room {{ $labels.room }}"}
       - alert: TesselHistoryMissing
         expr: max by (site) (tessel_history_missing_bytes) > 0 and max by (site) (delta(tessel_history_missing_bytes[10m])) >= 0
         for: 20m

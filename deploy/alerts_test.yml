@@ -17,6 +17,18 @@ tests:
         exp_alerts:
           - exp_labels: {site: east, severity: page}
             exp_annotations: {summary: Some shards of east have fewer than three copies}
+  - name: shards need a room, and a server that is cut off thinks that they need another
+    interval: 1m
+    input_series:
+      - {series: 'tessel_shards_needing_room{site="east", instance="s1", room="quay", harm="lose"}', values: 2+0x20}
+      - {series: 'tessel_shards_needing_room{site="east", instance="s1", room="gate", harm="stop"}', values: 0+0x20}
+      - {series: 'tessel_shards_needing_room{site="east", instance="s5", room="gate", harm="stop"}', values: 6+0x20}
+    alert_rule_test:
+      - eval_time: 16m
+        alertname: TesselRoomNeeded
+        exp_alerts:
+          - exp_labels: {site: east, room: quay, harm: lose, severity: ticket}
+            exp_annotations: {summary: Some shards of east would not survive the room quay}
   - name: calls and checks keep failing, and a run of refusals is soon over
     interval: 1m
     input_series:

@@ -56,7 +56,7 @@ func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 		return err
 	}
 	own := node.Config{
-		DataDir: cfg.DataDir, Rack: cfg.Rack, Others: map[string]node.OtherSite{}, HistoryWait: cfg.HistoryWait, SegmentBytes: int64(cfg.SegmentKiB) << 10,
+		DataDir: cfg.DataDir, Rack: cfg.Rack, Room: cfg.Room, Far: cfg.FarRoom, Others: map[string]node.OtherSite{}, HistoryWait: cfg.HistoryWait, SegmentBytes: int64(cfg.SegmentKiB) << 10,
 		PeerListen: cfg.PeerListen, PeerAdvertise: cfg.PeerAdvertise, APIListen: cfg.APIListen, APIAdvertise: cfg.APIAdvertise, APIHosts: cfg.APIHosts,
 		FoundsOnWord: cfg.SpansMachines(),
 	}

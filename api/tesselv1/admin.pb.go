@@ -316,7 +316,9 @@ type AbandonRequest struct {
 	Servers []string `protobuf:"bytes,2,rep,name=servers,proto3" json:"servers,omitempty"`
 	Yes     bool     `protobuf:"varint,3,opt,name=yes,proto3" json:"yes,omitempty"`
 	// The operator knows that the survivors have every saved step. Pending work then goes on as new work.
-	NothingLost   bool `protobuf:"varint,4,opt,name=nothing_lost,json=nothingLost,proto3" json:"nothing_lost,omitempty"`
+	NothingLost bool `protobuf:"varint,4,opt,name=nothing_lost,json=nothingLost,proto3" json:"nothing_lost,omitempty"`
+	// The operator knows that the silent rooms of these servers are down, and not just cut off. Two such rooms could be saving on their own.
+	RoomsDown     bool `protobuf:"varint,5,opt,name=rooms_down,json=roomsDown,proto3" json:"rooms_down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +377,13 @@ func (x *AbandonRequest) GetYes() bool {
 func (x *AbandonRequest) GetNothingLost() bool {
 	if x != nil {
 		return x.NothingLost
+	}
+	return false
+}
+
+func (x *AbandonRequest) GetRoomsDown() bool {
+	if x != nil {
+		return x.RoomsDown
 	}
 	return false
 }
@@ -1035,7 +1044,11 @@ type SiteStatus struct {
 	// In the answer to a drain, undrain, removal or finish: the first version that has this decision.
 	DecidedIn uint64 `protobuf:"varint,172,opt,name=decided_in,json=decidedIn,proto3" json:"decided_in,omitempty"`
 	// Absent if the server that answers has no site map, or runs version 4.
-	Upgrade       *Upgrade `protobuf:"bytes,500,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	Upgrade *Upgrade `protobuf:"bytes,500,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	// Empty unless the site keeps its replicas in different server rooms.
+	Rooms []*RoomStatus `protobuf:"bytes,510,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	// As in SetRoomRuleRequest.
+	RoomsRelaxed  bool `protobuf:"varint,511,opt,name=rooms_relaxed,json=roomsRelaxed,proto3" json:"rooms_relaxed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,16 +1181,32 @@ func (x *SiteStatus) GetUpgrade() *Upgrade {
 	return nil
 }
 
+func (x *SiteStatus) GetRooms() []*RoomStatus {
+	if x != nil {
+		return x.Rooms
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetRoomsRelaxed() bool {
+	if x != nil {
+		return x.RoomsRelaxed
+	}
+	return false
+}
+
 type HostStatus struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Class      HostClass              `protobuf:"varint,2,opt,name=class,proto3,enum=tessel.v1.HostClass" json:"class,omitempty"`
-	State      ServerState            `protobuf:"varint,3,opt,name=state,proto3,enum=tessel.v1.ServerState" json:"state,omitempty"`
-	Heard      bool                   `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
-	Rack       string                 `protobuf:"bytes,5,opt,name=rack,proto3" json:"rack,omitempty"`
-	ApiAddress string                 `protobuf:"bytes,6,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
-	Replicas   uint32                 `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	Leads      uint32                 `protobuf:"varint,8,opt,name=leads,proto3" json:"leads,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Class HostClass              `protobuf:"varint,2,opt,name=class,proto3,enum=tessel.v1.HostClass" json:"class,omitempty"`
+	State ServerState            `protobuf:"varint,3,opt,name=state,proto3,enum=tessel.v1.ServerState" json:"state,omitempty"`
+	Heard bool                   `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
+	Rack  string                 `protobuf:"bytes,5,opt,name=rack,proto3" json:"rack,omitempty"`
+	// Its server room, once the site goes by rooms.
+	Room       string `protobuf:"bytes,24,opt,name=room,proto3" json:"room,omitempty"`
+	ApiAddress string `protobuf:"bytes,6,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
+	Replicas   uint32 `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Leads      uint32 `protobuf:"varint,8,opt,name=leads,proto3" json:"leads,omitempty"`
 	// A draining host runs no subject.
 	Drained bool `protobuf:"varint,9,opt,name=drained,proto3" json:"drained,omitempty"`
 	// It also leads no shard and has no action under way, so it may be stopped.
@@ -1269,6 +1298,13 @@ func (x *HostStatus) GetHeard() bool {
 func (x *HostStatus) GetRack() string {
 	if x != nil {
 		return x.Rack
+	}
+	return ""
+}
+
+func (x *HostStatus) GetRoom() string {
+	if x != nil {
+		return x.Room
 	}
 	return ""
 }
@@ -1613,6 +1649,9 @@ type ShardStatus struct {
 	// The one or two survivors of an abandonment have restarted before the shard had three replicas again.
 	// Their disks may be old, so it waits for a server that has a later copy, or for AbandonServers.
 	AwaitsAbandon bool `protobuf:"varint,20,opt,name=awaits_abandon,json=awaitsAbandon,proto3" json:"awaits_abandon,omitempty"`
+	// The replicas that vote now, and the witnesses. Empty while it has no leader.
+	Voters        []string `protobuf:"bytes,21,rep,name=voters,proto3" json:"voters,omitempty"`
+	Witnesses     []string `protobuf:"bytes,22,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1701,6 +1740,20 @@ func (x *ShardStatus) GetAwaitsAbandon() bool {
 		return x.AwaitsAbandon
 	}
 	return false
+}
+
+func (x *ShardStatus) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
 }
 
 // ArchiveStatus says how a site's archive and its continuous backup stand.
@@ -1962,7 +2015,7 @@ var File_tessel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x15tessel/v1/since.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\x1a\x17tessel/v1/upgrade.proto\"E\n" +
+	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\x1a\x17tessel/v1/upgrade.proto\"E\n" +
 	"\x0eGetSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1970,12 +2023,14 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\rServerRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\"y\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"\x9e\x01\n" +
 	"\x0eAbandonRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x10\n" +
 	"\x03yes\x18\x03 \x01(\bR\x03yes\x12'\n" +
-	"\fnothing_lost\x18\x04 \x01(\bB\x04\xf8\xf3(\x05R\vnothingLost\";\n" +
+	"\fnothing_lost\x18\x04 \x01(\bB\x04\xf8\xf3(\x05R\vnothingLost\x12#\n" +
+	"\n" +
+	"rooms_down\x18\x05 \x01(\bB\x04\xf8\xf3(\x05R\troomsDown\";\n" +
 	"\vAbandonment\x12,\n" +
 	"\x06shards\x18\x01 \x03(\v2\x14.tessel.v1.ShardLossR\x06shards\"\x94\x02\n" +
 	"\tShardLoss\x12\x14\n" +
@@ -2023,7 +2078,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\x04R\bprevious\"J\n" +
 	"\rDecisionToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12#\n" +
-	"\rprevious_used\x18\x02 \x01(\bR\fpreviousUsed\"\xc2\x04\n" +
+	"\rprevious_used\x18\x02 \x01(\bR\fpreviousUsed\"\xaa\x05\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1a\n" +
@@ -2043,14 +2098,17 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"mapVersion\x12\x1e\n" +
 	"\n" +
 	"decided_in\x18\xac\x01 \x01(\x04R\tdecidedIn\x123\n" +
-	"\aupgrade\x18\xf4\x03 \x01(\v2\x12.tessel.v1.UpgradeB\x04\xf8\xf3(\x05R\aupgrade\"\xfd\x05\n" +
+	"\aupgrade\x18\xf4\x03 \x01(\v2\x12.tessel.v1.UpgradeB\x04\xf8\xf3(\x05R\aupgrade\x126\n" +
+	"\x05rooms\x18\xfe\x03 \x03(\v2\x15.tessel.v1.RoomStatusB\b\xf8\xf3(\x05\x80\xf4(\x01R\x05rooms\x12.\n" +
+	"\rrooms_relaxed\x18\xff\x03 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\froomsRelaxed\"\x9b\x06\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12,\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.tessel.v1.ServerStateR\x05state\x12\x14\n" +
 	"\x05heard\x18\x04 \x01(\bR\x05heard\x12\x12\n" +
-	"\x04rack\x18\x05 \x01(\tR\x04rack\x12\x1f\n" +
+	"\x04rack\x18\x05 \x01(\tR\x04rack\x12\x1c\n" +
+	"\x04room\x18\x18 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x04room\x12\x1f\n" +
 	"\vapi_address\x18\x06 \x01(\tR\n" +
 	"apiAddress\x12\x1a\n" +
 	"\breplicas\x18\a \x01(\rR\breplicas\x12\x14\n" +
@@ -2099,7 +2157,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"CALLS_FAIL\x10\x01\x12\x0f\n" +
 	"\vCHECKS_FAIL\x10\x02\x12\v\n" +
 	"\aCANCELS\x10\x03\x12\b\n" +
-	"\x04SLOW\x10\x04\x1a\x04\xf8\xf3(\x05\"\xf6\x01\n" +
+	"\x04SLOW\x10\x04\x1a\x04\xf8\xf3(\x05\"\xc0\x02\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1a\n" +
@@ -2111,7 +2169,9 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\vlost_copies\x18\n" +
 	" \x03(\tR\n" +
 	"lostCopies\x12+\n" +
-	"\x0eawaits_abandon\x18\x14 \x01(\bB\x04\xf8\xf3(\x05R\rawaitsAbandon\"\x9a\x03\n" +
+	"\x0eawaits_abandon\x18\x14 \x01(\bB\x04\xf8\xf3(\x05R\rawaitsAbandon\x12 \n" +
+	"\x06voters\x18\x15 \x03(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x06voters\x12&\n" +
+	"\twitnesses\x18\x16 \x03(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\twitnesses\"\x9a\x03\n" +
 	"\rArchiveStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x11archived_segments\x18\x02 \x01(\x04R\x10archivedSegments\x12)\n" +
@@ -2145,7 +2205,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x01\x12\f\n" +
 	"\bDRAINING\x10\x02\x12\v\n" +
 	"\aLEAVING\x10\x03\x12\v\n" +
-	"\aREMOVED\x10\x042\x87\x06\n" +
+	"\aREMOVED\x10\x042\xcc\x06\n" +
 	"\x05Admin\x12;\n" +
 	"\aGetSite\x12\x19.tessel.v1.GetSiteRequest\x1a\x15.tessel.v1.SiteStatus\x12>\n" +
 	"\vDrainServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12@\n" +
@@ -2157,7 +2217,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x0fTakeOverSubject\x12!.tessel.v1.TakeOverSubjectRequest\x1a\x16.tessel.v1.Description\x12R\n" +
 	"\rRetireSubject\x12\x1f.tessel.v1.RetireSubjectRequest\x1a .tessel.v1.RetireSubjectResponse\x12J\n" +
 	"\rBeginDecision\x12\x1f.tessel.v1.BeginDecisionRequest\x1a\x18.tessel.v1.DecisionToken\x12G\n" +
-	"\rFinishUpgrade\x12\x1f.tessel.v1.FinishUpgradeRequest\x1a\x15.tessel.v1.SiteStatusB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\rFinishUpgrade\x12\x1f.tessel.v1.FinishUpgradeRequest\x1a\x15.tessel.v1.SiteStatus\x12C\n" +
+	"\vSetRoomRule\x12\x1d.tessel.v1.SetRoomRuleRequest\x1a\x15.tessel.v1.SiteStatusB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_admin_proto_rawDescOnce sync.Once
@@ -2201,9 +2262,11 @@ var file_tessel_v1_admin_proto_goTypes = []any{
 	(*Stalled)(nil),                // 24: tessel.v1.Stalled
 	(*CodeInUse)(nil),              // 25: tessel.v1.CodeInUse
 	(*Upgrade)(nil),                // 26: tessel.v1.Upgrade
-	(HostClass)(0),                 // 27: tessel.v1.HostClass
-	(*FinishUpgradeRequest)(nil),   // 28: tessel.v1.FinishUpgradeRequest
-	(*Description)(nil),            // 29: tessel.v1.Description
+	(*RoomStatus)(nil),             // 27: tessel.v1.RoomStatus
+	(HostClass)(0),                 // 28: tessel.v1.HostClass
+	(*FinishUpgradeRequest)(nil),   // 29: tessel.v1.FinishUpgradeRequest
+	(*SetRoomRuleRequest)(nil),     // 30: tessel.v1.SetRoomRuleRequest
+	(*Description)(nil),            // 31: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
@@ -2217,44 +2280,47 @@ var file_tessel_v1_admin_proto_depIdxs = []int32{
 	25, // 8: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
 	19, // 9: tessel.v1.SiteStatus.archive:type_name -> tessel.v1.ArchiveStatus
 	26, // 10: tessel.v1.SiteStatus.upgrade:type_name -> tessel.v1.Upgrade
-	27, // 11: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
-	1,  // 12: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	22, // 13: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
-	22, // 14: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
-	17, // 15: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
-	16, // 16: tessel.v1.HostStatus.repair:type_name -> tessel.v1.Repair
-	24, // 17: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
-	22, // 18: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
-	2,  // 19: tessel.v1.Breaker.trouble:type_name -> tessel.v1.Breaker.Trouble
-	22, // 20: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
-	22, // 21: tessel.v1.RetireSubjectRequest.idle_since:type_name -> google.protobuf.Timestamp
-	3,  // 22: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	4,  // 23: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	4,  // 24: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	4,  // 25: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	5,  // 26: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	8,  // 27: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
-	10, // 28: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	11, // 29: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	20, // 30: tessel.v1.Admin.RetireSubject:input_type -> tessel.v1.RetireSubjectRequest
-	12, // 31: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
-	28, // 32: tessel.v1.Admin.FinishUpgrade:input_type -> tessel.v1.FinishUpgradeRequest
-	14, // 33: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	14, // 34: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	14, // 35: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	14, // 36: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	6,  // 37: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	9,  // 38: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	29, // 39: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	29, // 40: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	21, // 41: tessel.v1.Admin.RetireSubject:output_type -> tessel.v1.RetireSubjectResponse
-	13, // 42: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
-	14, // 43: tessel.v1.Admin.FinishUpgrade:output_type -> tessel.v1.SiteStatus
-	33, // [33:44] is the sub-list for method output_type
-	22, // [22:33] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	27, // 11: tessel.v1.SiteStatus.rooms:type_name -> tessel.v1.RoomStatus
+	28, // 12: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	1,  // 13: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
+	22, // 14: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
+	22, // 15: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
+	17, // 16: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
+	16, // 17: tessel.v1.HostStatus.repair:type_name -> tessel.v1.Repair
+	24, // 18: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
+	22, // 19: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
+	2,  // 20: tessel.v1.Breaker.trouble:type_name -> tessel.v1.Breaker.Trouble
+	22, // 21: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
+	22, // 22: tessel.v1.RetireSubjectRequest.idle_since:type_name -> google.protobuf.Timestamp
+	3,  // 23: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	4,  // 24: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	4,  // 25: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	4,  // 26: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	5,  // 27: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
+	8,  // 28: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	10, // 29: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	11, // 30: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	20, // 31: tessel.v1.Admin.RetireSubject:input_type -> tessel.v1.RetireSubjectRequest
+	12, // 32: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
+	29, // 33: tessel.v1.Admin.FinishUpgrade:input_type -> tessel.v1.FinishUpgradeRequest
+	30, // 34: tessel.v1.Admin.SetRoomRule:input_type -> tessel.v1.SetRoomRuleRequest
+	14, // 35: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	14, // 36: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	14, // 37: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	14, // 38: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	6,  // 39: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	9,  // 40: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	31, // 41: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	31, // 42: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	21, // 43: tessel.v1.Admin.RetireSubject:output_type -> tessel.v1.RetireSubjectResponse
+	13, // 44: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
+	14, // 45: tessel.v1.Admin.FinishUpgrade:output_type -> tessel.v1.SiteStatus
+	14, // 46: tessel.v1.Admin.SetRoomRule:output_type -> tessel.v1.SiteStatus
+	35, // [35:47] is the sub-list for method output_type
+	23, // [23:35] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_admin_proto_init() }
@@ -2265,6 +2331,7 @@ func file_tessel_v1_admin_proto_init() {
 	file_tessel_v1_code_proto_init()
 	file_tessel_v1_journal_proto_init()
 	file_tessel_v1_parked_proto_init()
+	file_tessel_v1_rooms_proto_init()
 	file_tessel_v1_since_proto_init()
 	file_tessel_v1_subjects_proto_init()
 	file_tessel_v1_tractor_proto_init()

@@ -30,6 +30,7 @@ const (
 	Admin_RetireSubject_FullMethodName   = "/tessel.v1.Admin/RetireSubject"
 	Admin_BeginDecision_FullMethodName   = "/tessel.v1.Admin/BeginDecision"
 	Admin_FinishUpgrade_FullMethodName   = "/tessel.v1.Admin/FinishUpgrade"
+	Admin_SetRoomRule_FullMethodName     = "/tessel.v1.Admin/SetRoomRule"
 )
 
 // AdminClient is the client API for Admin service.
@@ -64,6 +65,8 @@ type AdminClient interface {
 	// FinishUpgrade has a site take up the format of its servers' version, after which none can go back.
 	// It returns once that is decided; SiteStatus.upgrade shows what blocks it, and the progress.
 	FinishUpgrade(ctx context.Context, in *FinishUpgradeRequest, opts ...grpc.CallOption) (*SiteStatus, error)
+	// SetRoomRule relaxes or enforces the rule that each replica of a shard has a server room of its own.
+	SetRoomRule(ctx context.Context, in *SetRoomRuleRequest, opts ...grpc.CallOption) (*SiteStatus, error)
 }
 
 type adminClient struct {
@@ -193,6 +196,16 @@ func (c *adminClient) FinishUpgrade(ctx context.Context, in *FinishUpgradeReques
 	return out, nil
 }
 
+func (c *adminClient) SetRoomRule(ctx context.Context, in *SetRoomRuleRequest, opts ...grpc.CallOption) (*SiteStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SiteStatus)
+	err := c.cc.Invoke(ctx, Admin_SetRoomRule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -225,6 +238,8 @@ type AdminServer interface {
 	// FinishUpgrade has a site take up the format of its servers' version, after which none can go back.
 	// It returns once that is decided; SiteStatus.upgrade shows what blocks it, and the progress.
 	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*SiteStatus, error)
+	// SetRoomRule relaxes or enforces the rule that each replica of a shard has a server room of its own.
+	SetRoomRule(context.Context, *SetRoomRuleRequest) (*SiteStatus, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -267,6 +282,9 @@ func (UnimplementedAdminServer) BeginDecision(context.Context, *BeginDecisionReq
 }
 func (UnimplementedAdminServer) FinishUpgrade(context.Context, *FinishUpgradeRequest) (*SiteStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishUpgrade not implemented")
+}
+func (UnimplementedAdminServer) SetRoomRule(context.Context, *SetRoomRuleRequest) (*SiteStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetRoomRule not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -480,6 +498,24 @@ func _Admin_FinishUpgrade_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SetRoomRule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetRoomRuleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetRoomRule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetRoomRule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetRoomRule(ctx, req.(*SetRoomRuleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -526,6 +562,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinishUpgrade",
 			Handler:    _Admin_FinishUpgrade_Handler,
+		},
+		{
+			MethodName: "SetRoomRule",
+			Handler:    _Admin_SetRoomRule_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

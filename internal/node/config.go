@@ -47,6 +47,9 @@ type Config struct {
 	Others map[string]OtherSite
 	// Rack keeps a shard's replicas apart from each other, if it is set.
 	Rack string
+	// Room is stricter: no two replicas share one. A Far server keeps replicas, and does nothing else while a near one can.
+	Room string
+	Far  bool
 	// Shards is fixed for the life of the site. Zero means that of the site if it exists, and otherwise DefaultShards.
 	Shards int
 	// foundShards is nil if Shards was set. Otherwise it holds the site's number, once that is known to differ.

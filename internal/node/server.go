@@ -32,7 +32,7 @@ func (n *lifetime) startServer() error {
 		return err
 	}
 	err = n.assemble(peers, data, &pb.Presence{
-		Class: tesselv1.HostClass_SERVER, Rack: cfg.Rack, StoppedBoots: data.StoppedBoots,
+		Class: tesselv1.HostClass_SERVER, Rack: cfg.Rack, Room: cfg.Room, Far: cfg.Far, StoppedBoots: data.StoppedBoots,
 		ApiAddress:  cmp.Or(cfg.APIAdvertise, api.Addr().String()),
 		PeerAddress: cmp.Or(cfg.PeerAdvertise, cfg.foundingAddress(), peers.Addr().String()),
 	})

@@ -22,11 +22,5 @@ func (a admin) FinishUpgrade(ctx context.Context, req *tesselv1.FinishUpgradeReq
 	case !before.Finishing && len(before.Blockers) > 0:
 		return nil, refusal.FinishBlocked(before.Blockers...)
 	}
-	result, err := controlGroup(at).command(ctx, &pb.Command{Command: &pb.Command_FinishUpgrade{FinishUpgrade: true}})
-	if err != nil {
-		return nil, err
-	}
-	after := status(ctx, at, result.MapVersion)
-	after.DecidedIn = result.MapVersion
-	return after, nil
+	return decide(ctx, at, &pb.Command{Command: &pb.Command_FinishUpgrade{FinishUpgrade: true}})
 }

@@ -3,6 +3,7 @@ package render
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -31,6 +32,7 @@ func Site(status *tesselv1.SiteStatus) string {
 		}
 	}
 	s.add("set aside", aside...)
+	s.add("rooms", list(status.Rooms, 0, room)...)
 	s.archive(status.Archive)
 	s.add("tractors", fleet(status.Tractors))
 	hostTable(&s, status.Hosts)
@@ -39,13 +41,24 @@ func Site(status *tesselv1.SiteStatus) string {
 
 func hostTable(s *sheet, hosts []*tesselv1.HostStatus) {
 	table := tabwriter.NewWriter(s, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "  HOST\tSTATE\tRACK\tREPLICAS\tLEADS\tAPI")
+	place := "RACK"
+	if slices.ContainsFunc(hosts, func(h *tesselv1.HostStatus) bool { return h.Room != "" }) {
+		place = "ROOM/RACK"
+	}
+	fmt.Fprintf(table, "  HOST\tSTATE\t%s\tREPLICAS\tLEADS\tAPI\n", place)
 	for _, h := range hosts {
 		if h.State != tesselv1.ServerState_REMOVED || h.Heard {
-			fmt.Fprintf(table, "  %s\t%s\t%s\t%d\t%d\t%s\n", Text(h.Name), standing(h), Text(cmp.Or(h.Rack, "-")), h.Replicas, h.Leads, Text(cmp.Or(h.ApiAddress, "-")))
+			fmt.Fprintf(table, "  %s\t%s\t%s\t%d\t%d\t%s\n", Text(h.Name), standing(h), Text(placeOf(h)), h.Replicas, h.Leads, Text(cmp.Or(h.ApiAddress, "-")))
 		}
 	}
 	_ = table.Flush() // A strings.Builder does not fail.
+}
+
+func placeOf(h *tesselv1.HostStatus) string {
+	if h.Room != "" && h.Rack != "" {
+		return h.Room + "/" + h.Rack
+	}
+	return cmp.Or(h.Room, h.Rack, "-")
 }
 
 // Progress shows how a server's drain or removal stands.

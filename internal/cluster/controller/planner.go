@@ -30,7 +30,7 @@ type command struct {
 // Submit takes an encoded command, or reports false. done gets nil if the outcome is unknown.
 func (r *Replica) Submit(encoded []byte, done func(*pb.Result)) bool {
 	c := new(pb.Command)
-	if c.UnmarshalVT(encoded) != nil || c.GetServerState() == nil && c.GetBeginDecision() == nil && !c.GetFinishUpgrade() {
+	if c.UnmarshalVT(encoded) != nil || c.GetServerState() == nil && c.GetBeginDecision() == nil && !c.GetFinishUpgrade() && c.GetRoomRule() == nil {
 		return false
 	}
 	select {
@@ -147,6 +147,10 @@ func (r *Replica) answer(ctx context.Context, sightings *sightings, tokens token
 		c.done(r.finishUpgrade(ctx, current))
 		return true
 	}
+	if rule := c.GetRoomRule(); rule != nil {
+		c.done(r.setRoomRule(ctx, current, rule))
+		return true
+	}
 	survey := sightings.survey(current, r.Roster.View(), now)
 	result := tokens.setState(ctx, current, survey, c.GetServerState(), now)
 	if result.GetRefusal().GetCode() == string(refusal.WrongState) && slices.Contains(survey.Leaders, nil) && now-c.came < leaderPatience {
@@ -182,7 +186,7 @@ func (s *sightings) survey(m *pb.SiteMap, view *membership.View, now time.Durati
 		}
 		(*s)[name] = seen
 		survey.Servers[name] = placement.Sighting{
-			Heard: heard, For: now - seen.since, Address: member.GetPeerAddress(), Rack: member.GetRack(),
+			Heard: heard, For: now - seen.since, Address: member.GetPeerAddress(), Rack: member.GetRack(), Room: member.GetRoom(), Far: member.GetFar(),
 			// A slow server's copy is better than none, so it still takes replicas.
 			Unwell:  member.GetDraining() && member.GetStatus().GetSlowness() == "" || member.GetStatus().GetTrouble() != "",
 			Drained: member.GetStatus().GetSafeToStop(), History: seen.history,

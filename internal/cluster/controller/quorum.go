@@ -41,8 +41,11 @@ func (g members) saveWith(able func(id uint64) bool) bool {
 // One witness is enough, but a new server that has never been one holds nothing, and then its answer does not count.
 func unprotected(m *pb.SiteMap, view *membership.View, group uint32) bool {
 	var heard, well int
-	for _, server := range m.Servers {
-		if member, ok := view.Heard[server.Name]; ok && server.State != tesselv1.ServerState_REMOVED {
+	want := m.Groups[group].Want
+	witnessed := placement.Witnessed(m, want)
+	for i, server := range m.Servers {
+		counts := witnessed && (placement.Near(m, uint64(i+1)) || slices.Contains(want, uint64(i+1)))
+		if member, ok := view.Heard[server.Name]; ok && counts && server.State != tesselv1.ServerState_REMOVED {
 			if heard++; server.State == tesselv1.ServerState_ACTIVE && !member.Draining {
 				well++
 			}

@@ -79,6 +79,8 @@ func Status(m *pb.SiteMap, view *membership.View, missing []string, tractors []*
 	}
 	status.Warnings = slices.Concat(slownessWarnings(status.Hosts), stalledWarnings(status.Stalled), holdBackNeeded(m, view, status.Hosts), tooFewShards(status))
 	if m != nil {
+		status.Rooms, status.RoomsRelaxed = roomStatuses(m, view), m.RoomsRelaxed
+		status.Warnings = append(status.Warnings, roomWarnings(m, view, status.Rooms)...)
 		status.Upgrade = upgradeStatus(m, view, missing)
 		status.Warnings = append(status.Warnings, upgradeWarnings(status.Upgrade, view)...)
 	}
@@ -121,13 +123,15 @@ func clockProblems(host string, presence *pb.Presence) []string {
 
 // stalledRemovals finds those that were allowed before other servers were drained.
 func stalledRemovals(m *pb.SiteMap) (problems []string) {
-	named := map[tesselv1.ServerState][]string{}
-	for _, server := range m.GetServers() {
-		named[server.State] = append(named[server.State], server.Name)
+	ids := map[tesselv1.ServerState][]uint64{}
+	for i, server := range m.GetServers() {
+		ids[server.State] = append(ids[server.State], uint64(i+1))
 	}
-	if len(named[tesselv1.ServerState_ACTIVE]) < placement.Copies {
-		for _, name := range named[tesselv1.ServerState_LEAVING] {
-			problems = append(problems, fmt.Sprintf("%s cannot leave until %d servers are active", name, placement.Copies))
+	for _, id := range ids[tesselv1.ServerState_LEAVING] {
+		if server, active := m.Server(id), ids[tesselv1.ServerState_ACTIVE]; len(active) < placement.Copies {
+			problems = append(problems, fmt.Sprintf("%s cannot leave until %d servers are active", server.Name, placement.Copies))
+		} else if placement.Confined(m, id, active) {
+			problems = append(problems, fmt.Sprintf("%s cannot leave until the room %s has another active server (see rooms relax)", server.Name, server.Room))
 		}
 	}
 	return problems
@@ -146,7 +150,7 @@ func hostStatuses(m *pb.SiteMap, view *membership.View) []*tesselv1.HostStatus {
 	}
 	for i, server := range m.GetServers() {
 		host := cmp.Or(hosts[server.Name], &tesselv1.HostStatus{Name: server.Name, Class: tesselv1.HostClass_SERVER})
-		host.State, host.Rack, host.PeerAddress = server.State, server.Rack, server.Address
+		host.State, host.Room, host.Rack, host.PeerAddress = server.State, server.Room, server.Rack, server.Address
 		if since, known := view.SilentSince[server.Name]; known {
 			host.SilentSince = timestamppb.New(since)
 		}
@@ -199,6 +203,7 @@ func groupStatus(m *pb.SiteMap, view *membership.View, group uint32) *tesselv1.S
 	status := &tesselv1.ShardStatus{
 		Shard: group, Leader: view.Leaders[group].Link.Name, Replicas: m.Names(m.Groups[group].Want),
 		Copies: view.Report(group).GetCopies(), Moving: m.Groups[group].Moving(),
+		Voters: m.Names(view.Report(group).GetVoters()), Witnesses: m.Names(view.Report(group).GetWitnesses()),
 	}
 	// One lost copy stops only a group that was forced to go on with no other. Replicas that have yet to hear from its leader stop none.
 	if names := distinctNames(m, lost); status.Leader == "" && (len(names) > 1 || lostAfterForcing) {

@@ -102,14 +102,17 @@ func (v *View) Takes(host, kind string) bool {
 }
 
 // Choose picks a host for a subject, other than except, or returns "". It ranks
-// the hosts by a hash, so that all who choose agree. A draining or suspect host is the last resort.
+// the hosts by a hash, so that all who choose agree. A draining or suspect host is the last resort, and a far one the last but one.
 func (v *View) Choose(id, kind, except string) (host string) {
 	var best uint64
 	for name, member := range v.Heard {
 		if name == except || member.Guest || !member.Runs(kind) {
 			continue
 		}
-		rank := xxhash.Sum64String(name+"\x00"+id) >> 1
+		rank := xxhash.Sum64String(name+"\x00"+id) >> 2
+		if !member.Far {
+			rank |= 1 << 62
+		}
 		if !member.Draining && !v.Suspect(name) {
 			rank |= 1 << 63
 		}
@@ -137,6 +140,7 @@ func newView(site, self string, shards int, heard map[string]Member) *View {
 	view.mixedKinds = sync.OnceValue(view.findMixedKinds)
 	view.suspicions, view.Forcings = map[string]int{}, make([]uint64, shards+1)
 	view.Format = version.Previous
+	fromAfar := map[string]bool{}
 	for _, member := range heard {
 		if member.Class == tesselv1.HostClass_SERVER {
 			view.Format = max(view.Format, member.ActiveFormat)
@@ -147,7 +151,11 @@ func newView(site, self string, shards int, heard map[string]Member) *View {
 			}
 		}
 		for _, name := range member.Suspects {
-			view.suspicions[name]++
+			// Far servers share one link, and a stall of that makes them all suspect everyone.
+			if !member.Far || !fromAfar[name] {
+				view.suspicions[name]++
+			}
+			fromAfar[name] = fromAfar[name] || member.Far
 		}
 		for shard, term := range member.Leads {
 			if int(shard) <= shards && view.outranksLeader(member, shard, term) {

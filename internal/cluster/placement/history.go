@@ -41,7 +41,7 @@ func (p planner) callOff() bool {
 	affords := p.affords()
 	for i, group := range p.Groups {
 		for _, former := range group.Formers {
-			if former.StandIn != 0 && p.survey.Leaders[i] != nil && p.returned(former.Server) && affords(group) {
+			if former.StandIn != 0 && p.survey.Leaders[i] != nil && p.returned(former.Server) && affords(group) && mayMove(p.SiteMap, group, former.StandIn, former.Server) {
 				p.replace(group, former.StandIn, former.Server)
 				return true
 			}

@@ -50,7 +50,7 @@ func (p planner) burdens(weights []float64) []float64 {
 func (p planner) confirmSuccessors() {
 	for i, group := range p.Groups {
 		planned, successor := p.sighting(group.Leader), p.ID(p.survey.LedBy[i])
-		if !planned.Heard && planned.For >= succeedAfter && slices.Contains(group.Want, successor) && p.welcomes(successor) {
+		if !planned.Heard && planned.For >= succeedAfter && slices.Contains(group.Want, successor) && p.mayLead(successor) {
 			group.Leader = successor
 		}
 	}
@@ -62,12 +62,12 @@ func (p planner) replaceLeaders() {
 	for _, group := range p.Groups {
 		burdens, best := p.burdens(weights), uint64(0)
 		for _, id := range group.Want {
-			if p.welcomes(id) && (best == 0 || burdens[id] < burdens[best]) {
+			if p.mayLead(id) && (best == 0 || burdens[id] < burdens[best]) {
 				best = id
 			}
 		}
 		switch kept := slices.Contains(group.Want, group.Leader); {
-		case best != 0 && (!kept || p.Server(group.Leader).State != tesselv1.ServerState_ACTIVE):
+		case best != 0 && (!kept || p.Server(group.Leader).State != tesselv1.ServerState_ACTIVE || p.Server(group.Leader).Far):
 			group.Leader = best
 		case !kept:
 			group.Leader = group.Want[0]
@@ -95,7 +95,7 @@ type chainSearch struct {
 func (s *chainSearch) extend(group int, gain float64) {
 	from, weight := s.Groups[group].Leader, s.weights[group]
 	for _, to := range s.Groups[group].Want {
-		if to == from || !s.welcomes(to) {
+		if to == from || !s.mayLead(to) {
 			continue
 		}
 		burdenFrom, burdenTo := s.burdens[from], s.burdens[to]

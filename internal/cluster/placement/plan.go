@@ -40,6 +40,8 @@ type Sighting struct {
 	// For is how long it has been heard, or silent.
 	For           time.Duration
 	Address, Rack string
+	Room          string
+	Far           bool
 	// Unwell says that it should be given nothing more.
 	Unwell  bool
 	Drained bool
@@ -94,6 +96,7 @@ func Plan(current *pb.SiteMap, survey Survey) *pb.SiteMap {
 		p := planner{m, survey}
 		p.followForcings()
 		p.admit()
+		p.noteRooms()
 		p.finishMoves()
 		p.finishHistory()
 		p.retire()
@@ -134,8 +137,10 @@ func (p planner) lost(id uint64) bool {
 // welcomes reports whether a server may be given more to do.
 func (p planner) welcomes(id uint64) bool {
 	seen := p.sighting(id)
-	return p.Server(id).State == tesselv1.ServerState_ACTIVE && seen.Heard && seen.For >= steadyAfter && !seen.Unwell
+	return p.Server(id).State == tesselv1.ServerState_ACTIVE && seen.Heard && seen.For >= steadyAfter && !seen.Unwell && housed(p.SiteMap, id)
 }
+
+func (p planner) mayLead(id uint64) bool { return p.welcomes(id) && !p.Server(id).Far }
 
 func (p planner) maxBalancing() int { return min(max(minBalancing, len(p.Groups)/3), 4*minBalancing) }
 func (p planner) maxMoving() int    { return 2 * p.maxBalancing() }
@@ -152,8 +157,8 @@ func (p planner) moving() (count int) {
 // affords reports whether a group may be given a move. To redirect one adds none,
 // and the moves to a server that has died may be all that the budget has room for.
 func (p planner) affords() func(*pb.Placement) bool {
-	room := p.moving() < p.maxMoving()
-	return func(group *pb.Placement) bool { return room || group.Moving() }
+	within := p.moving() < p.maxMoving()
+	return func(group *pb.Placement) bool { return within || group.Moving() }
 }
 
 func (p planner) finishMoves() {

@@ -11,8 +11,8 @@ import (
 type move struct {
 	group    *pb.Placement
 	from, to uint64
-	// racks is the change in the number of the group's replicas that share a rack.
-	racks int
+	// These are the changes in the pairs of the group's replicas that share a room, are both far, and share a rack.
+	rooms, far, racks int
 	// spread is negative if the move evens out the servers.
 	spread int
 	// novelty is lower for a set of three that more groups have already.
@@ -20,7 +20,8 @@ type move struct {
 }
 
 func (m move) compare(other move) int {
-	return cmp.Or(cmp.Compare(m.racks, other.racks), cmp.Compare(m.spread, other.spread), cmp.Compare(m.novelty, other.novelty))
+	return cmp.Or(cmp.Compare(m.rooms, other.rooms), cmp.Compare(m.far, other.far), cmp.Compare(m.racks, other.racks),
+		cmp.Compare(m.spread, other.spread), cmp.Compare(m.novelty, other.novelty))
 }
 
 // repair moves one replica off a lost server. It may redirect a move under way,
@@ -30,7 +31,7 @@ func (p planner) repair() bool {
 	return p.take(func(m move) bool { return p.lost(m.from) && affords(m.group) })
 }
 
-// balanceReplicas makes one move that spreads a group over more racks, or
+// balanceReplicas makes one move that spreads a group over more rooms or racks, or
 // evens out the servers. It leaves alone a group with a replica away.
 func (p planner) balanceReplicas() bool {
 	settled := map[*pb.Placement]bool{}
@@ -39,7 +40,7 @@ func (p planner) balanceReplicas() bool {
 	}
 	return p.take(func(m move) bool {
 		whole := settled[m.group] && !slices.ContainsFunc(m.group.Want, func(id uint64) bool { return !p.sighting(id).Heard })
-		return whole && (m.racks < 0 || m.racks == 0 && m.spread < 0)
+		return whole && cmp.Or(m.rooms, m.far, m.racks, m.spread) < 0
 	})
 }
 
@@ -56,6 +57,7 @@ func (p planner) take(allowed func(move) bool) bool {
 		}
 	}
 	var best move
+	hasRooms := p.HasRooms()
 	for i, group := range p.Groups {
 		if p.survey.Leaders[i] == nil {
 			continue
@@ -66,12 +68,18 @@ func (p planner) take(allowed func(move) bool) bool {
 					continue
 				}
 				set := setOf(group.Want, from, to)
+				added := func(alike likeness) int {
+					return clashes(p.SiteMap, set[:], alike) - clashes(p.SiteMap, group.Want, alike)
+				}
 				m := move{
 					group: group, from: from, to: to,
-					racks:  p.rackClashes(set) - p.rackClashes(setOf(group.Want, 0, 0)),
+					racks:  added(sameRack),
 					spread: spread(i, from, to), novelty: -sets[set],
 				}
-				if allowed(m) && (best.group == nil || m.compare(best) < 0) {
+				if hasRooms {
+					m.rooms, m.far = added(sameRoom), added(bothFar)
+				}
+				if (!hasRooms || mayMove(p.SiteMap, group, from, to)) && allowed(m) && (best.group == nil || m.compare(best) < 0) {
 					best = m
 				}
 			}
@@ -93,20 +101,27 @@ func setOf(ids []uint64, from, to uint64) [Copies]uint64 {
 	return set
 }
 
-// rackClashes counts the pairs of servers that share a rack.
-func (p planner) rackClashes(set [Copies]uint64) (pairs int) {
-	for i, id := range set {
-		for _, other := range set[:i] {
-			if sameRack(p.SiteMap, id, other) {
-				pairs++
-			}
-		}
+// likeness says whether two servers may fail together.
+type likeness func(m *pb.SiteMap, id, other uint64) bool
+
+// clashes counts the pairs of servers that are alike.
+func clashes(m *pb.SiteMap, ids []uint64, alike likeness) (pairs int) {
+	for i, id := range ids {
+		pairs += int(mates(m, id, ids[:i], alike))
 	}
 	return pairs
 }
 
-// sameRack is false for an unlabelled server.
+// mates counts the others that are like a server.
+func mates(m *pb.SiteMap, id uint64, others []uint64, alike likeness) (count uint64) {
+	for _, other := range others {
+		count += one(alike(m, id, other))
+	}
+	return count
+}
+
+// sameRack is false for an unlabelled server. Each room has its own racks.
 func sameRack(m *pb.SiteMap, id, other uint64) bool {
-	rack := m.Server(id).GetRack()
-	return rack != "" && rack == m.Server(other).GetRack()
+	a, b := m.Server(id), m.Server(other)
+	return a.GetRack() != "" && a.Rack == b.GetRack() && a.Room == b.Room
 }

@@ -80,10 +80,10 @@ func SetState(current *pb.SiteMap, survey Survey, command *pb.SetServerState) (*
 // blockers says why a server cannot be spared.
 func (p planner) blockers(id uint64, to tesselv1.ServerState) (blocks []string) {
 	name := p.Server(id).Name
-	var others []string
+	var others []uint64
 	for i, server := range p.Servers {
 		if uint64(i+1) != id && server.State == tesselv1.ServerState_ACTIVE && p.survey.Servers[server.Name].Heard {
-			others = append(others, server.Name)
+			others = append(others, uint64(i+1))
 		}
 	}
 	if to == tesselv1.ServerState_DRAINING && len(others) == 0 {
@@ -93,7 +93,9 @@ func (p planner) blockers(id uint64, to tesselv1.ServerState) (blocks []string) 
 		return nil
 	}
 	if len(others) < Copies {
-		blocks = append(blocks, fmt.Sprintf("%d copies need %[1]d other active servers, and there are %d %v", Copies, len(others), others))
+		blocks = append(blocks, fmt.Sprintf("%d copies need %[1]d other active servers, and there are %d %v", Copies, len(others), p.Names(others)))
+	} else if Confined(p.SiteMap, id, others) {
+		blocks = append(blocks, fmt.Sprintf("the replicas of %s would have to share a room with others; add a server to the room %s, or allow that with tessel rooms relax", name, p.Server(id).Room))
 	}
 	var leaderless []uint32
 	for i, group := range p.Groups {

@@ -13,7 +13,7 @@ const WitnessCount = 2
 
 // Witnesses returns, in order, the witnesses that a group should have. The
 // group's leader asks, and the group's own log records the answer, so they are
-// not in the map. A site of fewer than five servers has none.
+// not in the map. A site of fewer than five servers has none, nor has one whose rooms cannot seat them.
 //
 // A witness that is not well stays until another can take its place. Servers
 // lose power one by one, and the last must not be left without witnesses.
@@ -26,16 +26,19 @@ const WitnessCount = 2
 // One that is well moves to a rack with fewer of the group's servers, since the
 // loss of a rack that holds a replica and both witnesses stops the group. Once no
 // replica is moving, it also moves to where the site's witnesses are spread evenly.
+//
+// Rooms come before racks. A room gets a third of the group's servers only in place of one that is silent,
+// since the group would not survive that room with the silent one either. No far server is a witness.
 func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uint64) bool, met func(witness, id uint64) bool) []uint64 {
-	staying := stayingServers(m)
+	staying := slices.DeleteFunc(stayingServers(m), func(id uint64) bool { return !Near(m, id) })
 	// A server that is leaving may be dead, and until it is removed a restart without witnesses waits for it.
 	var servers []uint64
 	for i, server := range m.Servers {
-		if server.State != tesselv1.ServerState_REMOVED {
+		if server.State != tesselv1.ServerState_REMOVED && Near(m, uint64(i+1)) {
 			servers = append(servers, uint64(i+1))
 		}
 	}
-	if len(servers) < Copies+WitnessCount || len(voters) < Copies {
+	if !Witnessed(m, wanted) || len(voters) < Copies {
 		return nil
 	}
 	var even []uint64
@@ -45,18 +48,22 @@ func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uin
 	stranger := func(id uint64) bool {
 		return !well(id) && slices.ContainsFunc(staying, func(other uint64) bool { return well(other) && !met(other, id) })
 	}
-	unfit := func(id uint64) uint64 { return one(!well(id)) }
+	unfit := func(id, roomMates uint64) uint64 {
+		serves := well(id) || m.HasRooms() && slices.ContainsFunc(voters, func(voter uint64) bool { return met(id, voter) })
+		return 2*one(!serves || roomMates >= roomHolds) + one(!well(id))
+	}
 	if slices.ContainsFunc(current, stranger) {
-		unfit = func(id uint64) uint64 { return 2*one(stranger(id)) + one(!slices.Contains(current, id)) }
+		unfit = func(id, _ uint64) uint64 { return 2*one(stranger(id)) + one(!slices.Contains(current, id)) }
 	}
 	choose := func(from []uint64) []uint64 {
 		candidates := slices.DeleteFunc(slices.Clone(from), func(id uint64) bool { return !well(id) && !slices.Contains(current, id) })
-		return chooseWitnesses(m, voters, candidates, func(id, rackMates uint64) preference {
-			return preference{unfit(id), rackMates, one(!slices.Contains(even, id)), one(!slices.Contains(current, id))}
+		return chooseWitnesses(m, voters, candidates, func(id, roomMates, rackMates uint64) preference {
+			return preference{unfit(id, roomMates), roomMates, rackMates, one(!slices.Contains(even, id)), one(!slices.Contains(current, id))}
 		})
 	}
 	chosen := choose(staying)
-	if chosen == nil {
+	crowded := func(id uint64) bool { return mates(m, id, slices.Concat(voters, chosen), sameRoom) > roomHolds }
+	if chosen == nil || slices.ContainsFunc(chosen, crowded) {
 		chosen = choose(servers)
 	}
 	// A server that would note nothing is no successor. One that is leaving serves on, and one that is away may come back.
@@ -93,7 +100,7 @@ func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uin
 }
 
 // preference orders candidates, the lowest first.
-type preference [4]uint64
+type preference [5]uint64
 
 func stayingServers(m *pb.SiteMap) (ids []uint64) {
 	for i, server := range m.Servers {
@@ -122,7 +129,7 @@ func spreadWitnesses(m *pb.SiteMap, servers []uint64) map[[Copies]uint64][]uint6
 		if witnesses[set] != nil {
 			continue
 		}
-		witnesses[set] = chooseWitnesses(m, set[:], servers, func(id, rackMates uint64) preference { return preference{rackMates, work[id]} })
+		witnesses[set] = chooseWitnesses(m, set[:], servers, func(id, roomMates, rackMates uint64) preference { return preference{roomMates, rackMates, work[id]} })
 		for _, id := range witnesses[set] {
 			work[id] += groups[set]
 		}
@@ -131,7 +138,7 @@ func spreadWitnesses(m *pb.SiteMap, servers []uint64) map[[Copies]uint64][]uint6
 }
 
 // chooseWitnesses takes the candidates that are preferred, and among equals those that come next after the voters.
-func chooseWitnesses(m *pb.SiteMap, voters, candidates []uint64, prefer func(id, rackMates uint64) preference) (chosen []uint64) {
+func chooseWitnesses(m *pb.SiteMap, voters, candidates []uint64, prefer func(id, roomMates, rackMates uint64) preference) (chosen []uint64) {
 	count, last := uint64(len(m.Servers)), slices.Max(voters)
 	for range WitnessCount {
 		taken := slices.Concat(voters, chosen)
@@ -142,11 +149,7 @@ func chooseWitnesses(m *pb.SiteMap, voters, candidates []uint64, prefer func(id,
 			if _, candidate := slices.BinarySearch(candidates, id); !candidate || slices.Contains(taken, id) {
 				continue
 			}
-			var rackMates uint64
-			for _, other := range taken {
-				rackMates += one(sameRack(m, id, other))
-			}
-			if order := prefer(id, rackMates); best == 0 || slices.Compare(order[:], bestOrder[:]) < 0 {
+			if order := prefer(id, mates(m, id, taken, sameRoom), mates(m, id, taken, sameRack)); best == 0 || slices.Compare(order[:], bestOrder[:]) < 0 {
 				best, bestOrder = id, order
 			}
 		}

@@ -84,7 +84,7 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 					k.reportIsDue.Ring()
 				})
 			} else if since, well := wellSince[m.Server(place.Leader).Name]; well && now-lastTransfer >= transferEvery &&
-				s.couldLead(multiraft.NodeID(place.Leader)) && !s.lacksHistory(multiraft.NodeID(place.Leader)) && now-since >= returnAfter+turnOf(uint32(i), m, view) {
+				!s.far(multiraft.NodeID(place.Leader)) && s.couldLead(multiraft.NodeID(place.Leader)) && !s.lacksHistory(multiraft.NodeID(place.Leader)) && now-since >= returnAfter+turnOf(uint32(i), m, view) {
 				group.Transfer(multiraft.NodeID(place.Leader))
 				lastTransfer = now
 			}
@@ -176,14 +176,18 @@ func (s steering) couldLead(id multiraft.NodeID) bool {
 func (s steering) urgentHeir(leads map[string]int, stuck bool) multiraft.NodeID {
 	self, _ := s.member(s.status.Leader)
 	gone := self.GetDraining() || self.GetLimping() && stuck
-	if !gone && (s.wanted(s.status.Leader) || len(s.status.Voters) <= len(s.place.Want)) {
+	mustGo := gone || !s.wanted(s.status.Leader) && len(s.status.Voters) > len(s.place.Want)
+	if !mustGo && !s.makesWay() {
 		return 0
 	}
 	planned := multiraft.NodeID(s.place.Leader)
-	if member, _ := s.member(planned); s.couldLead(planned) && proven(member) && !s.lacksHistory(planned) {
+	if member, _ := s.member(planned); s.couldLead(planned) && !s.far(planned) && proven(member) && !s.lacksHistory(planned) {
 		return planned
 	}
 	heirs := slices.DeleteFunc(convert[multiraft.NodeID](s.place.Want), func(id multiraft.NodeID) bool { return !s.couldLead(id) })
+	if near := slices.DeleteFunc(slices.Clone(heirs), s.far); len(near) > 0 || !mustGo {
+		heirs = near
+	}
 	if len(heirs) == 0 {
 		return 0
 	}
@@ -208,7 +212,7 @@ func (s steering) nextChange(group *multiraft.Group) func(context.Context) error
 			return nil
 		}
 	}
-	if witnesses := s.witnesses(); !slices.Equal(witnesses, s.status.Witnesses) {
+	if witnesses := s.witnesses(); !slices.Equal(witnesses, s.status.Witnesses) && !s.removesFirst() {
 		return func(ctx context.Context) error { return group.SetWitnesses(ctx, witnesses) }
 	}
 	if len(s.status.Voters) > len(s.place.Want) {
@@ -258,7 +262,7 @@ func convert[To, From ~uint64](ids []From) (converted []To) {
 // spareVoter returns a follower that is not wanted, for choice one that is behind.
 func (s steering) spareVoter() (spare multiraft.NodeID) {
 	for _, id := range s.status.Voters {
-		if id != s.status.Leader && !s.wanted(id) && (spare == 0 || !s.caughtUp(id)) {
+		if id != s.status.Leader && !s.wanted(id) && s.keepsRoomsApart(id) && (spare == 0 || !s.caughtUp(id)) {
 			spare = id
 		}
 	}

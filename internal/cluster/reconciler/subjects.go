@@ -119,7 +119,7 @@ func (k *Keeper) follow(ctx context.Context, leadersBefore []membership.Leader) 
 	for shard, leader := range leadersBefore[:len(leadersBefore)-1] {
 		steady := func(view *membership.View) bool {
 			return leader.Term != 0 && view.Leaders[shard] == leader && leader.Link.Name != k.Roster.Name() &&
-				!view.Heard[leader.Link.Name].GetDraining() && !view.Heard[k.Roster.Name()].GetDraining()
+				!view.Heard[leader.Link.Name].GetDraining() && !view.Heard[leader.Link.Name].GetFar() && !view.Heard[k.Roster.Name()].GetDraining()
 		}
 		if !steady(k.Roster.View()) || !k.Host.HasSubjects(uint32(shard)) {
 			continue

@@ -70,6 +70,9 @@ func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*t
 	// Until an upgrade is finished, all pending work goes on anyway.
 	m, servers, nothingLost := r.Maps.Map(), req.Servers, req.NothingLost && r.Roster.Format() >= 5
 	without, err := r.lostIDs(m, servers)
+	if err == nil && req.Yes && !req.RoomsDown {
+		err = checkRooms(m, r.Roster.View(), without)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -14,9 +14,11 @@ const (
 	shedShare = 3
 )
 
-func servers(view *membership.View) (names []string) {
+// servers lists one and those that are close to it, since distance is no slowness: all near ones, or those of its far room.
+func servers(self string, view *membership.View) (names []string) {
+	own := view.Heard[self]
 	for name, member := range view.Heard {
-		if member.Class == tesselv1.HostClass_SERVER {
+		if member.Class == tesselv1.HostClass_SERVER && member.Far == own.GetFar() && (!member.Far || member.Room == own.Room) {
 			names = append(names, name)
 		}
 	}
@@ -26,7 +28,7 @@ func servers(view *membership.View) (names []string) {
 
 // neighboursOf returns the servers next to one in a ring of those that are heard.
 func neighboursOf(self string, view *membership.View) []string {
-	ring := servers(view)
+	ring := servers(self, view)
 	at := slices.Index(ring, self)
 	others := slices.Concat(ring[at+1:], ring[:at])
 	if len(others) > 2*reach {
@@ -38,7 +40,7 @@ func neighboursOf(self string, view *membership.View) []string {
 // canSpare reports whether the site can do without a server's work. Of two that gave theirs up at once, the lower name goes first.
 // One that is only on probation, and has caught up, makes way for one that is slow now.
 func canSpare(self string, view *membership.View) bool {
-	all, ahead := servers(view), 0
+	all, ahead := servers(self, view), 0
 	sheds := func(name string) bool { return view.Heard[name].GetStatus().GetSlowness() != "" }
 	for _, name := range all {
 		yields := sheds(self) && sheds(name) && name > self

@@ -99,6 +99,11 @@ func (k *Keeper) found(ctx context.Context) {
 			Name: name, Address: member.PeerAddress, Rack: member.Rack, State: tesselv1.ServerState_ACTIVE, FoundingDisk: member.UnusedDisk,
 		})
 	}
+	if format >= 5 && !slices.ContainsFunc(k.cfg.Founders, func(name string) bool { return view.Heard[name].Room == "" }) {
+		for _, founder := range founders {
+			founder.Room, founder.Far = view.Heard[founder.Name].Room, view.Heard[founder.Name].Far
+		}
+	}
 	k.cfg.Log.Info("founding the site", "servers", k.cfg.Founders)
 	m := placement.Found(rand.Uint64()|1, founders, k.cfg.Shards+1)
 	m.Begin(k.cfg.Clock.Now().UnixMilli())

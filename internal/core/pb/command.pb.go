@@ -462,6 +462,7 @@ type Command struct {
 	//	*Command_Sending
 	//	*Command_ArchiveMarked
 	//	*Command_FinishUpgrade
+	//	*Command_RoomRule
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -684,6 +685,15 @@ func (x *Command) GetFinishUpgrade() bool {
 	return false
 }
 
+func (x *Command) GetRoomRule() *tesselv1.SetRoomRuleRequest {
+	if x != nil {
+		if x, ok := x.Command.(*Command_RoomRule); ok {
+			return x.RoomRule
+		}
+	}
+	return nil
+}
+
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -776,6 +786,11 @@ type Command_FinishUpgrade struct {
 	FinishUpgrade bool `protobuf:"varint,250,opt,name=finish_upgrade,json=finishUpgrade,proto3,oneof"`
 }
 
+type Command_RoomRule struct {
+	// For the control group.
+	RoomRule *tesselv1.SetRoomRuleRequest `protobuf:"bytes,249,opt,name=room_rule,json=roomRule,proto3,oneof"`
+}
+
 func (*Command_Step) isCommand_Command() {}
 
 func (*Command_Snapshot) isCommand_Command() {}
@@ -815,6 +830,8 @@ func (*Command_Sending) isCommand_Command() {}
 func (*Command_ArchiveMarked) isCommand_Command() {}
 
 func (*Command_FinishUpgrade) isCommand_Command() {}
+
+func (*Command_RoomRule) isCommand_Command() {}
 
 // Step appends to a journal.
 type Step struct {
@@ -3253,7 +3270,7 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xa2\x05\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\xa2\x05\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -3289,7 +3306,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xb1\b\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xf6\b\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -3311,7 +3328,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\barchived\x18\xaa\x01 \x01(\x04H\x00R\barchived\x124\n" +
 	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asending\x12(\n" +
 	"\x0earchive_marked\x18\xf0\x01 \x01(\x06H\x00R\rarchiveMarked\x12.\n" +
-	"\x0efinish_upgrade\x18\xfa\x01 \x01(\bB\x04\xf8\xf3(\x05H\x00R\rfinishUpgradeB\t\n" +
+	"\x0efinish_upgrade\x18\xfa\x01 \x01(\bB\x04\xf8\xf3(\x05H\x00R\rfinishUpgrade\x12C\n" +
+	"\troom_rule\x18\xf9\x01 \x01(\v2\x1d.tessel.v1.SetRoomRuleRequestB\x04\xf8\xf3(\x05H\x00R\broomRuleB\t\n" +
 	"\acommand\"\xf9\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
@@ -3589,17 +3607,18 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*SetServerState)(nil),                // 33: tessel.cluster.SetServerState
 	(*tesselv1.BeginDecisionRequest)(nil), // 34: tessel.v1.BeginDecisionRequest
 	(*Trial)(nil),                         // 35: tessel.cluster.Trial
-	(*tesselv1.Refusal)(nil),              // 36: tessel.v1.Refusal
-	(*tesselv1.Snapshot)(nil),             // 37: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 38: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 39: tessel.v1.InboxItem
-	(*tesselv1.Retirement)(nil),           // 40: tessel.v1.Retirement
-	(*tesselv1.Host)(nil),                 // 41: tessel.v1.Host
-	(*tesselv1.FiredTimer)(nil),           // 42: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 43: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 44: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 45: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 46: tessel.v1.DecisionToken
+	(*tesselv1.SetRoomRuleRequest)(nil),   // 36: tessel.v1.SetRoomRuleRequest
+	(*tesselv1.Refusal)(nil),              // 37: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),             // 38: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 39: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 40: tessel.v1.InboxItem
+	(*tesselv1.Retirement)(nil),           // 41: tessel.v1.Retirement
+	(*tesselv1.Host)(nil),                 // 42: tessel.v1.Host
+	(*tesselv1.FiredTimer)(nil),           // 43: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 44: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 45: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 46: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 47: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
 	30, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
@@ -3625,46 +3644,47 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	35, // 20: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
 	15, // 21: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
 	26, // 22: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
-	12, // 23: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	36, // 24: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
-	37, // 25: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	38, // 26: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	37, // 27: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	39, // 28: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	12, // 29: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	9,  // 30: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	36, // 31: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	12, // 32: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	40, // 33: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
-	12, // 34: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
-	41, // 35: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
-	42, // 36: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	9,  // 37: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	23, // 38: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	21, // 39: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	20, // 40: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	23, // 41: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
-	19, // 42: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	23, // 43: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	43, // 44: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	44, // 45: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 46: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	36, // 47: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	45, // 48: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	24, // 49: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	19, // 50: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	46, // 51: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	32, // 52: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	22, // 53: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	27, // 54: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	28, // 55: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	29, // 56: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	23, // 57: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	36, // 23: tessel.cluster.Command.room_rule:type_name -> tessel.v1.SetRoomRuleRequest
+	12, // 24: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	37, // 25: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
+	38, // 26: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	39, // 27: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	38, // 28: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	40, // 29: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	12, // 30: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	9,  // 31: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	37, // 32: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	12, // 33: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	41, // 34: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
+	12, // 35: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
+	42, // 36: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
+	43, // 37: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	9,  // 38: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	23, // 39: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	21, // 40: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	20, // 41: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	23, // 42: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
+	19, // 43: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	23, // 44: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	44, // 45: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	45, // 46: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 47: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	37, // 48: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	46, // 49: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	24, // 50: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	19, // 51: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	47, // 52: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	32, // 53: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	22, // 54: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	27, // 55: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	28, // 56: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	29, // 57: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	23, // 58: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -3698,6 +3718,7 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Sending)(nil),
 		(*Command_ArchiveMarked)(nil),
 		(*Command_FinishUpgrade)(nil),
+		(*Command_RoomRule)(nil),
 	}
 	file_tessel_cluster_command_proto_msgTypes[16].OneofWrappers = []any{
 		(*Parcels_To)(nil),

@@ -333,6 +333,23 @@ func (m *Command_FinishUpgrade) CloneVT() isCommand_Command {
 	return r
 }
 
+func (m *Command_RoomRule) CloneVT() isCommand_Command {
+	if m == nil {
+		return (*Command_RoomRule)(nil)
+	}
+	r := new(Command_RoomRule)
+	if rhs := m.RoomRule; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *tesselv1.SetRoomRuleRequest
+		}); ok {
+			r.RoomRule = vtpb.CloneVT()
+		} else {
+			r.RoomRule = proto.Clone(rhs).(*tesselv1.SetRoomRuleRequest)
+		}
+	}
+	return r
+}
+
 func (m *Step) CloneVT() *Step {
 	if m == nil {
 		return (*Step)(nil)
@@ -1975,6 +1992,45 @@ func (m *Command_ArchiveMarked) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	dAtA[i] = 0xf
 	i--
 	dAtA[i] = 0x81
+	return len(dAtA) - i, nil
+}
+func (m *Command_RoomRule) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RoomRule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RoomRule != nil {
+		if vtmsg, ok := interface{}(m.RoomRule).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.RoomRule)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xca
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xca
+	}
 	return len(dAtA) - i, nil
 }
 func (m *Command_FinishUpgrade) MarshalToVT(dAtA []byte) (int, error) {
@@ -4858,6 +4914,26 @@ func (m *Command_ArchiveMarked) SizeVT() (n int) {
 	n += 10
 	return n
 }
+func (m *Command_RoomRule) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RoomRule != nil {
+		if size, ok := interface{}(m.RoomRule).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.RoomRule)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Command_FinishUpgrade) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7423,6 +7499,63 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Command = &Command_ArchiveMarked{ArchiveMarked: v}
+		case 249:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoomRule", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*Command_RoomRule); ok {
+				if unmarshal, ok := interface{}(oneof.RoomRule).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RoomRule); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &tesselv1.SetRoomRuleRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Command = &Command_RoomRule{RoomRule: v}
+			}
+			iNdEx = postIndex
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FinishUpgrade", wireType)
@@ -14932,6 +15065,63 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Command = &Command_ArchiveMarked{ArchiveMarked: v}
+		case 249:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoomRule", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*Command_RoomRule); ok {
+				if unmarshal, ok := interface{}(oneof.RoomRule).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.RoomRule); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &tesselv1.SetRoomRuleRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Command = &Command_RoomRule{RoomRule: v}
+			}
+			iNdEx = postIndex
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FinishUpgrade", wireType)

@@ -48,6 +48,9 @@ type Presence struct {
 	DiedIn      []uint32 `protobuf:"fixed32,181,rep,packed,name=died_in,json=diedIn,proto3" json:"died_in,omitempty"`
 	PeerAddress string   `protobuf:"bytes,8,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	Rack        string   `protobuf:"bytes,9,opt,name=rack,proto3" json:"rack,omitempty"`
+	// As in its settings, which the site map may not have taken up.
+	Room string `protobuf:"bytes,510,opt,name=room,proto3" json:"room,omitempty"`
+	Far  bool   `protobuf:"varint,511,opt,name=far,proto3" json:"far,omitempty"`
 	// Of the newest site map that it has. Both are 0 until it has one.
 	SiteId     uint64 `protobuf:"fixed64,10,opt,name=site_id,json=siteId,proto3" json:"site_id,omitempty"`
 	MapVersion uint64 `protobuf:"varint,11,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
@@ -233,6 +236,20 @@ func (x *Presence) GetRack() string {
 		return x.Rack
 	}
 	return ""
+}
+
+func (x *Presence) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *Presence) GetFar() bool {
+	if x != nil {
+		return x.Far
+	}
+	return false
 }
 
 func (x *Presence) GetSiteId() uint64 {
@@ -1470,7 +1487,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xe1\x11\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\x9d\x12\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1485,7 +1502,9 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\rdied_on_trial\x18\xb4\x01 \x03(\x06R\vdiedOnTrial\x12\"\n" +
 	"\adied_in\x18\xb5\x01 \x03(\aB\b\xf8\xf3(\x05\x80\xf4(\x01R\x06diedIn\x12!\n" +
 	"\fpeer_address\x18\b \x01(\tR\vpeerAddress\x12\x12\n" +
-	"\x04rack\x18\t \x01(\tR\x04rack\x12\x17\n" +
+	"\x04rack\x18\t \x01(\tR\x04rack\x12\x1d\n" +
+	"\x04room\x18\xfe\x03 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x04room\x12\x1b\n" +
+	"\x03far\x18\xff\x03 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\x03far\x12\x17\n" +
 	"\asite_id\x18\n" +
 	" \x01(\x06R\x06siteId\x12\x1f\n" +
 	"\vmap_version\x18\v \x01(\x04R\n" +

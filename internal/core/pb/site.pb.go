@@ -42,7 +42,10 @@ type SiteMap struct {
 	// The format that shards' leaders write. Finishing an upgrade raises this first, and then there is no way back. 0 means 4.
 	LogFormat uint32 `protobuf:"varint,6,opt,name=log_format,json=logFormat,proto3" json:"log_format,omitempty"`
 	// The format that every shard has applied, and so that anyone may use. 0 means 4.
-	ActiveFormat  uint32 `protobuf:"varint,7,opt,name=active_format,json=activeFormat,proto3" json:"active_format,omitempty"`
+	ActiveFormat uint32 `protobuf:"varint,7,opt,name=active_format,json=activeFormat,proto3" json:"active_format,omitempty"`
+	// An operator lets replicas share a room. The version of the map that last decided on that, or 0.
+	RoomsRelaxed  bool   `protobuf:"varint,8,opt,name=rooms_relaxed,json=roomsRelaxed,proto3" json:"rooms_relaxed,omitempty"`
+	RoomsDecided  uint64 `protobuf:"varint,9,opt,name=rooms_decided,json=roomsDecided,proto3" json:"rooms_decided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +150,20 @@ func (x *SiteMap) GetActiveFormat() uint32 {
 	return 0
 }
 
+func (x *SiteMap) GetRoomsRelaxed() bool {
+	if x != nil {
+		return x.RoomsRelaxed
+	}
+	return false
+}
+
+func (x *SiteMap) GetRoomsDecided() uint64 {
+	if x != nil {
+		return x.RoomsDecided
+	}
+	return 0
+}
+
 // Lineage tells a map from one of another history of the same site. Its times are those of the servers
 // that planned the maps, but each map's is after that of the one before.
 type Lineage struct {
@@ -247,7 +264,10 @@ type Server struct {
 	FoundingDisk uint64  `protobuf:"fixed64,10,opt,name=founding_disk,json=foundingDisk,proto3" json:"founding_disk,omitempty"`
 	Tokens       *Tokens `protobuf:"bytes,5,opt,name=tokens,proto3" json:"tokens,omitempty"`
 	// The last lifetime of it that awaited a map. This map was planned after that began.
-	Boot          uint64 `protobuf:"fixed64,11,opt,name=boot,proto3" json:"boot,omitempty"`
+	Boot uint64 `protobuf:"fixed64,11,opt,name=boot,proto3" json:"boot,omitempty"`
+	// No server has a room until all have named theirs.
+	Room          string `protobuf:"bytes,12,opt,name=room,proto3" json:"room,omitempty"`
+	Far           bool   `protobuf:"varint,13,opt,name=far,proto3" json:"far,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +349,20 @@ func (x *Server) GetBoot() uint64 {
 		return x.Boot
 	}
 	return 0
+}
+
+func (x *Server) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *Server) GetFar() bool {
+	if x != nil {
+		return x.Far
+	}
+	return false
 }
 
 // Tokens orders the operators' decisions about one server or subject. A decision
@@ -817,7 +851,7 @@ var File_tessel_cluster_site_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\x1a\x15tessel/v1/since.proto\"\xf6\x02\n" +
+	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\x1a\x15tessel/v1/since.proto\"\xcc\x03\n" +
 	"\aSiteMap\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\x06R\x06siteId\x12\x18\n" +
@@ -829,14 +863,16 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\x12#\n" +
 	"\n" +
 	"log_format\x18\x06 \x01(\rB\x04\xf8\xf3(\x05R\tlogFormat\x12)\n" +
-	"\ractive_format\x18\a \x01(\rB\x04\xf8\xf3(\x05R\factiveFormat\"\xe2\x01\n" +
+	"\ractive_format\x18\a \x01(\rB\x04\xf8\xf3(\x05R\factiveFormat\x12)\n" +
+	"\rrooms_relaxed\x18\b \x01(\bB\x04\xf8\xf3(\x05R\froomsRelaxed\x12)\n" +
+	"\rrooms_decided\x18\t \x01(\x04B\x04\xf8\xf3(\x05R\froomsDecided\"\xe2\x01\n" +
 	"\aLineage\x12&\n" +
 	"\x0ffounded_unix_ms\x18\x01 \x01(\x03R\rfoundedUnixMs\x12&\n" +
 	"\x0fplanned_unix_ms\x18\x02 \x01(\x03R\rplannedUnixMs\x12$\n" +
 	"\x0ejoined_unix_ms\x18\x03 \x03(\x03R\fjoinedUnixMs\x12\x1a\n" +
 	"\bforcings\x18\x04 \x01(\x04R\bforcings\x12\x1a\n" +
 	"\bplanners\x18\x05 \x03(\aR\bplanners\x12)\n" +
-	"\x10earlier_planners\x18\x06 \x01(\x04R\x0fearlierPlanners\"\xe1\x01\n" +
+	"\x10earlier_planners\x18\x06 \x01(\x04R\x0fearlierPlanners\"\x93\x02\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -845,7 +881,9 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\rfounding_disk\x18\n" +
 	" \x01(\x06R\ffoundingDisk\x12.\n" +
 	"\x06tokens\x18\x05 \x01(\v2\x16.tessel.cluster.TokensR\x06tokens\x12\x12\n" +
-	"\x04boot\x18\v \x01(\x06R\x04boot\"4\n" +
+	"\x04boot\x18\v \x01(\x06R\x04boot\x12\x18\n" +
+	"\x04room\x18\f \x01(\tB\x04\xf8\xf3(\x05R\x04room\x12\x16\n" +
+	"\x03far\x18\r \x01(\bB\x04\xf8\xf3(\x05R\x03far\"4\n" +
 	"\x06Tokens\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x06R\x04used\"\xce\x01\n" +

@@ -24,6 +24,11 @@ func (m *SiteMap) Names(ids []uint64) []string {
 	return names
 }
 
+// HasRooms reports whether the site keeps its replicas in different server rooms.
+func (m *SiteMap) HasRooms() bool {
+	return slices.ContainsFunc(m.GetServers(), func(s *Server) bool { return s.Room != "" })
+}
+
 // Keeps reports whether a server must have a replica of the group.
 func (p *Placement) Keeps(id uint64) bool {
 	return slices.Contains(p.Want, id) || slices.Contains(p.Leaving, id)

@@ -340,6 +340,8 @@ type Down struct {
 	Time *TimeWord `protobuf:"bytes,13,opt,name=time,proto3" json:"time,omitempty"`
 	// In answer to a heartbeat that names no tractor: the server's name.
 	Server string `protobuf:"bytes,100,opt,name=server,proto3" json:"server,omitempty"`
+	// With server: its room.
+	Room string `protobuf:"bytes,102,opt,name=room,proto3" json:"room,omitempty"`
 	// Servers that the site has just begun to suspect. A tractor that uses one should take its other link.
 	Suspects      []string         `protobuf:"bytes,101,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	Question      *RequestQuestion `protobuf:"bytes,200,opt,name=question,proto3" json:"question,omitempty"`
@@ -457,6 +459,13 @@ func (x *Down) GetTime() *TimeWord {
 func (x *Down) GetServer() string {
 	if x != nil {
 		return x.Server
+	}
+	return ""
+}
+
+func (x *Down) GetRoom() string {
+	if x != nil {
+		return x.Room
 	}
 	return ""
 }
@@ -1735,7 +1744,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x04send\x18\x03 \x01(\v2\x16.tessel.v1.SendRequestH\x00R\x04send\x12\x19\n" +
 	"\bheard_ms\x18\n" +
 	" \x01(\x04R\aheardMsB\x06\n" +
-	"\x04call\"\xf9\x03\n" +
+	"\x04call\"\x97\x04\n" +
 	"\x04Down\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.tessel.cluster.ResultR\x06result\x12.\n" +
@@ -1748,7 +1757,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\aversion\x18\x0f \x01(\rR\aversion\x12\x1b\n" +
 	"\tuptime_ms\x18\f \x01(\x04R\buptimeMs\x126\n" +
 	"\x04time\x18\r \x01(\v2\x18.tessel.cluster.TimeWordB\b\xf8\xf3(\x05\x80\xf4(\x01R\x04time\x12\x16\n" +
-	"\x06server\x18d \x01(\tR\x06server\x12\x1a\n" +
+	"\x06server\x18d \x01(\tR\x06server\x12\x1c\n" +
+	"\x04room\x18f \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x04room\x12\x1a\n" +
 	"\bsuspects\x18e \x03(\tR\bsuspects\x12<\n" +
 	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\"\x7f\n" +
 	"\bTimeWord\x12\x19\n" +

@@ -19,6 +19,7 @@ var Waiting = []string{
 	"An action can start after another, at a time, before a latest start, or offline.",
 
 	// Raft and replicas.
+	"The setting `room` keeps a shard's replicas in different server rooms. Until then it places nothing.",
 	"On a site of over eight servers, one that leads more shards keeps fewer replicas, so that it does not set the peak.",
 
 	// Recovery and membership.

@@ -94,7 +94,7 @@ func (l *link) heartbeat(up *pb.Up) error {
 		}
 		down.Leader = l.otherLeader()
 	} else {
-		down.Server = l.Roster.Name()
+		down.Server, down.Room = l.Roster.Name(), l.Roster.View().Heard[l.Roster.Name()].GetRoom()
 	}
 	l.budget.want(&l.account, up.WantsCredit)
 	if up.Tag == 0 || down.Leader != "" {

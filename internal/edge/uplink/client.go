@@ -83,13 +83,16 @@ type Client struct {
 	// leader is where the server in use says that the tractor would be better off. No link is given up for it before the tick seekAt.
 	leader string
 	seekAt int
+	// rooms has those that servers have named, by address. The spare link is not given up for another room before the tick spreadAt.
+	rooms    map[string]string
+	spreadAt int
 	// silent says that no link is wanted.
 	silent bool
 }
 
 // Start begins to dial.
 func Start(cfg Config) *Client {
-	c := &Client{cfg: cfg, tasks: syncx.NewGroup(), nextServer: rand.IntN(len(cfg.Servers)), patience: minPatience}
+	c := &Client{cfg: cfg, tasks: syncx.NewGroup(), nextServer: rand.IntN(len(cfg.Servers)), patience: minPatience, rooms: map[string]string{}}
 	for range min(2, len(cfg.Servers)) {
 		c.tasks.Go(c.keepLinked)
 	}
@@ -213,6 +216,7 @@ func (c *Client) watch(ctx context.Context) {
 			l.tick()
 		}
 		c.choose()
+		c.spread()
 		c.countGap()
 		c.forgetStalls()
 		c.mu.Unlock()

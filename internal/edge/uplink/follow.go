@@ -22,7 +22,7 @@ func (c *Client) follow() {
 	case to.lively && to.ctx.Err() == nil && len(s.calls) == 0:
 		from := s.link
 		c.attachments++
-		s.link, s.attachment, s.credit = to, c.attachments, 0
+		s.link, s.attachment, s.credit, c.spreadAt = to, c.attachments, 0, 0
 		from.heartbeat()
 		to.heartbeat()
 	}

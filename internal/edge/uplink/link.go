@@ -1,7 +1,6 @@
 package uplink
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -158,7 +157,10 @@ func (l *link) receive(down *pb.Down) {
 	}
 	l.lively, l.everLively, l.owed, l.owedBytes, l.quiet = true, true, false, 0, 0
 	l.uptimeMS = max(l.uptimeMS, down.UptimeMs)
-	l.server = cmp.Or(down.Server, l.server)
+	if down.Server != "" {
+		l.server = down.Server
+		c.noteRoom(l.address, down.Room)
+	}
 	if s := c.session; s != nil && s.link != l && s.link.lively && slices.Contains(down.Suspects, s.link.server) {
 		s.link.lively = false
 		s.link.send(new(pb.Up)) // Its answer ends a false alarm.

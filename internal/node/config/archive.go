@@ -3,7 +3,6 @@ package config
 import (
 	"errors"
 	"fmt"
-	"strconv"
 
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 )
@@ -15,10 +14,7 @@ func (s *Server) archiveSettings() []Setting {
 	return []Setting{
 		text("archive", "where sealed history and backups go: file:///FOLDER or s3://BUCKET/PREFIX", &s.Archive),
 		number("local_history_mib", "how much sealed history stays on this server once it is archived (default: all)", &s.LocalHistoryMiB),
-		{Key: "continuous_backup", Help: "keep a backup in the archive that is seconds old", Switch: true, set: func(v string) (err error) {
-			s.ContinuousBackup, err = strconv.ParseBool(v)
-			return err
-		}},
+		toggle("continuous_backup", "keep a backup in the archive that is seconds old", &s.ContinuousBackup),
 	}
 }
 

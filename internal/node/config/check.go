@@ -41,6 +41,11 @@ func (s Server) Complete() (Server, error) {
 	if s.DataDir == "" {
 		mistakes = append(mistakes, errors.New("data_dir is not set"))
 	}
+	if s.Room != "" {
+		mistakes = append(mistakes, checkLabel("room", s.Room))
+	} else if s.FarRoom {
+		mistakes = append(mistakes, errors.New("far_room is set, and room is not"))
+	}
 	advertised := s.PeerListen
 	if self := s.self(); self != nil {
 		s.PeerListen, advertised = cmp.Or(s.PeerListen, self.Address), self.Address

@@ -69,6 +69,10 @@ type Server struct {
 	InsecureNetwork bool `yaml:"insecure_network"`
 	// Rack, if set, keeps a shard's replicas in different racks where that can be done.
 	Rack string `yaml:"rack,omitempty"`
+	// Room names this server's room. Once every server has one, no two replicas of a shard share a room.
+	Room string `yaml:"room,omitempty"`
+	// FarRoom says that the room is distant, so that it gets replicas but no leaders, subjects or witnesses.
+	FarRoom bool `yaml:"far_room,omitempty"`
 	// HistoryWait is how long a server may be silent before its history is rebuilt elsewhere. 0 means 15 minutes.
 	HistoryWait time.Duration `yaml:"history_wait,omitempty"`
 	// SegmentKiB is how much of a shard's entries is sealed at a time. 0 means 8 to 32 MiB.

@@ -53,6 +53,8 @@ func (s *Server) settings() []Setting {
 		text("peer_listen", "where to listen for servers and workers", &s.PeerListen),
 		text("peer_advertise", "the peer address that other servers are told", &s.PeerAdvertise),
 		text("rack", "this server's rack", &s.Rack),
+		text("room", "this server's room; no two replicas of a shard share one", &s.Room),
+		toggle("far_room", "the room is distant, so it gets replicas but no leaders, subjects or witnesses", &s.FarRoom),
 		text("api_listen", "where to listen for clients (default "+DefaultAPI+")", &s.APIListen),
 		text("api_advertise", "the API address that clients are told", &s.APIAdvertise),
 		apiHosts(&s.APIHosts),
@@ -65,7 +67,11 @@ func logLevel(field *slog.Level) Setting {
 }
 
 func insecureNetwork(field *bool) Setting {
-	return Setting{Key: "insecure_network", Help: "allow listening beyond loopback, unencrypted and unauthenticated", Switch: true,
+	return toggle("insecure_network", "allow listening beyond loopback, unencrypted and unauthenticated", field)
+}
+
+func toggle(key, help string, field *bool) Setting {
+	return Setting{Key: key, Help: help, Switch: true,
 		set: func(v string) (err error) {
 			*field, err = strconv.ParseBool(v)
 			return err

@@ -82,6 +82,7 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	s.hosts(out, status)
 	s.breakers(out, status)
 	history(out, status)
+	rooms(out, status)
 	stalled(out, status.Stalled)
 	archive(out, status, time.Now().Add(-s.Skew()))
 	out.gauge("subjects_unreadable", "Subjects of the site that were wanted lately, and whose events no server or worker can read.", s.Unreadable())

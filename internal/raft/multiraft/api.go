@@ -148,6 +148,8 @@ type Config struct {
 	Servers func() []NodeID
 	// Removed, if set, says that a server has left the site for good, though a group may still have it as a witness. It must be cheap.
 	Removed func(NodeID) bool
+	// Far, if set, says that a server should lead only if no other can. It must be cheap.
+	Far func(NodeID) bool
 	// Hung, if set, says that another server is heard, but can answer nothing since its disk hangs. It must be cheap.
 	Hung func(NodeID) bool
 	// HidesFork, if set, says that a server which is not among Servers could not yet tell that the group went on without it. It must be cheap.

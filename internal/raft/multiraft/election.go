@@ -45,14 +45,19 @@ func (g *Group) mayCampaign() bool {
 }
 
 // preference orders the voters. After the preferred leader the order differs
-// from group to group, so that a dead server's groups spread out.
+// from group to group, so that a dead server's groups spread out. Far voters come last.
 func (g *Group) preference() []NodeID {
 	voters := g.members.voters
 	if len(voters) < 2 {
 		return voters
 	}
 	turn := 1 + int(g.log.id)%(len(voters)-1)
-	return slices.Concat(voters[:1], voters[turn:], voters[1:turn])
+	order := slices.Concat(voters[:1], voters[turn:], voters[1:turn])
+	if far := g.engine.config.Far; far != nil && slices.ContainsFunc(order, far) {
+		near := slices.DeleteFunc(slices.Clone(order), far)
+		return append(near, except(order, near...)...)
+	}
+	return order
 }
 
 // rank counts the voters that should campaign before this one.

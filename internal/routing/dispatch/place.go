@@ -84,7 +84,7 @@ func (d *Dispatcher) choosePlace(id, command string) (spot, *tesselv1.Refusal) {
 	}
 	view = view.Handlers(id, parsed.Kind, command)
 	// Running on the leader saves each step a hop.
-	if view.Takes(d.Roster.Name(), parsed.Kind) {
+	if view.Takes(d.Roster.Name(), parsed.Kind) && !view.Heard[d.Roster.Name()].Far {
 		return spot{host: d.Roster.Name()}, nil
 	}
 	host := view.Choose(id, parsed.Kind, "")

@@ -47,13 +47,25 @@ func (w *Wiring) SetCuts(links []Link) error {
 	return nil
 }
 
-// SetDistances delays what goes between the servers of different sites.
+// SetDistances delays what goes between the servers of different sites, and all that goes to or from a far room.
 func SetDistances(plan *scenario.Plan, cuts *fault.Cuts) {
 	for from := range uint32(plan.Servers) {
+		name, room, site := plan.ServerName(from), plan.Rooms[from], plan.Sites[plan.SiteOfServer(from)]
 		for to := range uint32(plan.Servers) {
 			if plan.SiteRTT > 0 && plan.SiteOfServer(from) != plan.SiteOfServer(to) {
-				cuts.SetDelay(plan.ServerName(from), plan.ServerName(to), plan.SiteRTT/2)
+				cuts.SetDelay(name, plan.ServerName(to), plan.SiteRTT/2)
+			} else if other := plan.Rooms[to]; other != room {
+				cuts.SetDelay(name, plan.ServerName(to), max(room.RTT, other.RTT)/2)
 			}
+		}
+		if room.RTT == 0 {
+			continue
+		}
+		// Only servers know of distances, so their answers bear the whole round trip.
+		cuts.SetDelay(name, CallersOf(site.Name), room.RTT)
+		cuts.SetDelay(name, Outside, room.RTT)
+		for _, tractor := range site.Tractors {
+			cuts.SetDelay(name, plan.TractorName(tractor), room.RTT)
 		}
 	}
 }

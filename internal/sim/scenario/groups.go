@@ -102,7 +102,7 @@ func (p *Plan) parseGroup(entry pair, earlier []*group) *group {
 	if _, taken := p.Groups[g.name]; taken || g.name == bystanders {
 		fail(entry.key, "the name %q is built in", g.name)
 	}
-	g.fields = fieldsOf(entry.value, "the group "+g.name, "servers", "tractors", "subjects", "in", "history", "state")
+	g.fields = fieldsOf(entry.value, "the group "+g.name, "servers", "tractors", "subjects", "in", "history", "state", "room", "far")
 	g.class = g.exactlyOne("servers", "tractors", "subjects")
 	if count := g.at[g.class]; text(count) != "all" {
 		g.count = whole(0, maxMembers)(count)

@@ -78,6 +78,7 @@ func parsePlan(root *yaml.Node) *Plan {
 	p := &Plan{Seed: seed(f.required("seed")), Duration: positiveTime(f.required("duration"))}
 	p.parseFleet(f.required("fleet"))
 	groups := p.parseGroups(f.at["groups"])
+	p.assignRooms(groups)
 	for _, n := range list(f.required("load"), "load") {
 		p.parseStream(n)
 	}

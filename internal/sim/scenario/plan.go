@@ -38,7 +38,9 @@ type Plan struct {
 	Duration time.Duration
 	Fleet
 	// Groups holds the file's groups, the sites and the other built-in names.
-	Groups  map[string]Members
+	Groups map[string]Members
+	// Rooms is by server.
+	Rooms   map[uint32]Room
 	Streams []*Stream
 	// Readers has one element for each reader, whose number is its index.
 	Readers []Reader

@@ -47,6 +47,7 @@ func Draw(seed uint64, allowed []Extra) *Day {
 	a.yard = newYard(a)
 	a.fleet()
 	a.yard.writeGroups()
+	a.writeRooms()
 	a.load()
 	a.yard.writeReaders()
 	a.faults()

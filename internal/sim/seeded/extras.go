@@ -41,13 +41,15 @@ const (
 	LostFounders Extra = "lost-founders"
 	// Abandonment ends the day with one or two that lose saved steps, while timers, messages, requests and commitments are pending.
 	Abandonment Extra = "abandonment"
+	// Rooms spreads the first site over three server rooms, and strikes whole ones. A day with Upgrade, or that ends with a loss, has none.
+	Rooms Extra = "rooms"
 )
 
 // Extras lists them all.
-var Extras = []Extra{Mail, Terms, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment}
+var Extras = []Extra{Mail, Terms, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, Rooms}
 
 // rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
-var rarity = map[Extra]int{Mail: 1, Terms: 2, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4}
+var rarity = map[Extra]int{Mail: 1, Terms: 2, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, Rooms: 2}
 
 // forLuck is the first part of a seed's dice that machines use for extras.
 const forLuck = 1 << 24
@@ -65,6 +67,9 @@ func (a *author) drawExtras(allowed []Extra) {
 		if _, drawn := a.day.diceOf(extra); drawn {
 			a.day.Extras = append(a.day.Extras, extra)
 		}
+	}
+	if slices.ContainsFunc([]Extra{Upgrade, LostDisks, LostFounders, Abandonment}, a.day.has) {
+		a.day.Extras = slices.DeleteFunc(a.day.Extras, func(extra Extra) bool { return extra == Rooms })
 	}
 }
 
@@ -104,6 +109,7 @@ func (a *author) extraLoad() {
 
 func (a *author) extraFaults() {
 	a.drawArchive()
+	a.roomFaults()
 	a.times(Terms, 2, func() {
 		if len(a.yard.groups) > 0 {
 			a.line("  - {at: %v, for: %v, cut: %s}", a.upTo(a.duration/2), time.Second+a.upTo(5*time.Second), pick(a.dice, a.yard.groups...))

@@ -50,6 +50,9 @@ func (e *ending) look(ctx context.Context, cluster *reach.Cluster, number int) (
 	if e.status, err = healthOf(ctx, at); err != nil {
 		return err
 	}
+	if err := survivesEachRoom(e.status); err != nil {
+		return err
+	}
 	syncx.Sleep(ctx, rebalancing)
 	e.subjects = nil
 	for _, subject := range cluster.Plan.Sites[number].AllSubjects() {

@@ -69,6 +69,8 @@ type meddler struct {
 	decisions ledger
 	// errands is what went wrong with those.
 	errands error
+	// misplaced is how the rule for rooms was broken, once the day is over.
+	misplaced error
 
 	mu sync.Mutex
 	// stale has the requests that must never run.
@@ -88,6 +90,9 @@ func (m *meddler) meddle(ctx context.Context, cluster *reach.Cluster) {
 	}
 	if m.day.retires() {
 		busy.Go(func() { m.errands = m.runErrands(ctx) })
+	}
+	if m.day.has(Rooms) {
+		busy.Go(func() { m.misplaced = watchRooms(ctx, cluster.Sites[0]) })
 	}
 	for _, mischief := range m.day.Mischief {
 		if cluster.SleepUntil(ctx, start.Add(mischief.At)) {

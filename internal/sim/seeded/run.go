@@ -55,7 +55,7 @@ func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err e
 	if err != nil {
 		return "", err
 	}
-	return report.Verdict(result), errors.Join(failureIn(result), demandReceipts(job, m.machines), unrecovered)
+	return report.Verdict(result), errors.Join(failureIn(result), demandReceipts(job, m.machines), unrecovered, m.misplaced)
 }
 
 func failureIn(result *checker.Result) error {

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -89,7 +90,8 @@ func TestOneSeed(t *testing.T) {
 func TestADeadServersWrongClockHelpsNoOtherToFireATimer(t *testing.T) {
 	longtest.Only(t)
 	synctest.Test(t, func(t *testing.T) {
-		_, err := seeded.Run(t.Context(), seeded.Draw(20120152, seeded.Extras), slog.New(slog.DiscardHandler))
+		extras := slices.DeleteFunc(slices.Clone(seeded.Extras), func(extra seeded.Extra) bool { return extra == seeded.Rooms })
+		_, err := seeded.Run(t.Context(), seeded.Draw(20120152, extras), slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
 	})
 }

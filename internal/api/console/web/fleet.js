@@ -33,9 +33,21 @@ function hostState(h) {
 }
 
 const hostTable = (hosts, site) =>
-  table(['Name', 'State', 'Address', 'Rack', 'Replicas', 'Leads', 'Fenced writes'], hosts.map(h => row(h.name,
+  table(['Name', 'State', 'Address', hosts.some(h => h.room) ? 'Room / rack' : 'Rack', 'Replicas', 'Leads', 'Fenced writes'], hosts.map(h => row(h.name,
     [link('subjects', { site, host: h.name }, said(h.name), ' ', soft(word(h.class)))], hostState(h),
-    h.api_address ? said(h.api_address) : h.peer_address && soft('peer port ', said(h.peer_address)), said(h.rack), number(h.replicas), number(h.leads), number(h.fenced_writes))));
+    h.api_address ? said(h.api_address) : h.peer_address && soft('peer port ', said(h.peer_address)), said([h.room, h.rack].filter(Boolean).join(' / ')), number(h.replicas), number(h.leads), number(h.fenced_writes))));
+
+function withoutRoom({ would_lose: lose, would_stop: stop, would_stop_control: control }) {
+  const harm = (words, tone, shards) => shards && el('div', badge(words, tone), `in ${counted(shards.length, 'shard')}: ${shards.join(', ')}`);
+  if (lose || stop) return [harm('saved steps could be lost', 'bad', lose), harm('saving would stop', 'warn', stop)];
+  return control ? badge('the control group would stop', 'warn') : badge('every shard goes on', 'good');
+}
+
+const roomTable = ({ rooms, rooms_relaxed: relaxed }) => rooms && [
+  table(['Room', 'Servers heard', 'Without it'], rooms.map(r => row(`room ${r.name}`,
+    [said(r.name), ' ', r.far && soft('far')], `${number(r.heard ?? 0)} of ${number(r.servers.length)}`, withoutRoom(r)))),
+  relaxed && el('p.more', badge('relaxed', 'warn'), 'Replicas may share a room, until ', el('code', 'tessel rooms enforce'), '.'),
+];
 
 const saves = group => group.leader && group.copies > copies / 2;
 
@@ -99,7 +111,7 @@ export function fleetPage({ site, signal }) {
     lost = undefined;
     showSite(status);
     status.other_sites?.filter(name => name !== status.site && !watched.has(name)).forEach(watchSite);
-    hosts.show(hostTable(status.hosts ?? [], site));
+    hosts.show(hostTable(status.hosts ?? [], site), roomTable(status));
     shards.show(saving(status), shardTable(status));
     fleet = (status.tractors ?? []).toSorted(byNeed);
     if (redrawFleet) redrawFleet();

@@ -19,6 +19,7 @@ type Server struct {
 func Config(plan *scenario.Plan, number uint32, peers []string) node.Config {
 	site := plan.Sites[plan.SiteOfServer(number)]
 	cfg := node.Config{Cluster: scenario.Kind, Site: site.Name, Name: plan.ServerName(number), PeerListen: peers[number]}
+	cfg.Room, cfg.Far = plan.Rooms[number].Name, plan.Rooms[number].RTT > 0
 	for _, server := range site.Servers {
 		cfg.Servers = append(cfg.Servers, node.Member{Name: plan.ServerName(server), Address: peers[server]})
 	}

@@ -1,0 +1,38 @@
+package reconciler
+
+import (
+	"slices"
+
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
+	"github.com/tessel-freight/tessel/internal/raft/multiraft"
+)
+
+// A replica that moves within its room makes two of four voters there. Every quorum still spans two rooms, but the
+// group could not go on without that one. So whatever can be is done before the promotion, and the removal comes straight after.
+
+func (s steering) far(id multiraft.NodeID) bool { return s.m.Server(uint64(id)).GetFar() }
+
+// makesWay reports whether the leader should go to a near server: it is far, or its successor is about to be promoted.
+func (s steering) makesWay() bool {
+	return s.far(s.status.Leader) || s.m.HasRooms() && !s.wanted(s.status.Leader) && slices.ContainsFunc(s.status.Learners, s.caughtUp)
+}
+
+// removesFirst reports whether a fourth voter goes before the witnesses are seen to. With a server away, the removal may need a new witness.
+func (s steering) removesFirst() bool {
+	away := func(id multiraft.NodeID) bool {
+		_, heard := s.member(id)
+		return !heard
+	}
+	return s.m.HasRooms() && len(s.status.Voters) > len(s.place.Want) && s.spareVoter() != 0 &&
+		!slices.ContainsFunc(slices.Concat(s.status.Voters, s.status.Witnesses), away)
+}
+
+// keepsRoomsApart reports whether no other unwanted voter's removal would leave the rest in more rooms.
+func (s steering) keepsRoomsApart(removed multiraft.NodeID) bool {
+	clashesWithout := func(gone multiraft.NodeID) int {
+		return placement.RoomClashes(s.m, slices.DeleteFunc(convert[uint64](s.status.Voters), func(id uint64) bool { return id == uint64(gone) }))
+	}
+	return !slices.ContainsFunc(s.status.Voters, func(other multiraft.NodeID) bool {
+		return !s.wanted(other) && clashesWithout(other) < clashesWithout(removed)
+	})
+}
