@@ -1,4 +1,4 @@
-# Prometheus rules. docs/monitoring.md says what to do for each alert.
+# Prometheus rules. docs/reference/monitoring.md says what to do for each alert.
 # Give each Tessel server's scrape target, and no other, a label "site". alerts_test.yml tests these rules.
 groups:
   - name: tessel

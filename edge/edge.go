@@ -1,5 +1,5 @@
 // Package edge runs a tractor: a host for one subject, which goes on working
-// when it loses the network. docs/tractors.md says what it promises.
+// when it loses the network. docs/reference/tractors.md says what it promises.
 //
 //	cfg, err := edge.LoadConfig("tractor.yaml")
 //	if err != nil {
@@ -26,7 +26,7 @@ import (
 )
 
 type (
-	// Config holds a tractor's settings, which docs/tractors.md describes.
+	// Config holds a tractor's settings, which docs/reference/tractors.md describes.
 	Config = config.Tractor
 	// Target is an outside system that the built-in kind may call.
 	Target = config.Target

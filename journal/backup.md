@@ -57,7 +57,7 @@ Survivors of the earlier site brought out two faults, each of which now has a te
 ## Figures
 
 Three servers and `tessel bench` ran on one machine (AMD EPYC), on 11 cores that other work kept overloaded. So the waits are far above those of
-[a quiet machine](../docs/performance.md), and only each pair can be compared. The site was filled for 25 s at 50,000 steps a second.
+[a quiet machine](../docs/reference/performance.md), and only each pair can be compared. The site was filled for 25 s at 50,000 steps a second.
 Then 12 s runs at 20,000 a second alternated, without and with a backup at 32 MiB/s. Run 1 was shortly before c31b04b, and run 2 at ada3538.
 
 | | Run 1 | Run 2 |

@@ -47,4 +47,4 @@ if it takes a pointer into a slice after the snapshot and then appends, or appen
 - `provisional_after` without its hash only skips entries. A reader that sends the hash still hears of a withdrawal.
 - The changed tests of these packages, the gateway, the node, the simulator and the checker. None was weaker.
 - The seeded judge of stale requests goes by the entry's time. That is right: a step that was decided in time may be saved late, as may any entry
-  at the end of a log, and docs/api.md now says so. But it took a failed look-up for a pass, and no longer does.
+  at the end of a log, and docs/reference/api.md now says so. But it took a failed look-up for a pass, and no longer does.

@@ -14,7 +14,7 @@ The code was read for what happens at those sizes. Each suspicion was then tried
 | 120 steps of 1.9 MB at once on a worker, over 100 MB/s | 6 answered in 12 s, for 1,145 MiB sent | All in 2.3 s, for 217 MiB |
 | 220 requests of 1 MB at once from four clients to that worker | None answered in 10 s, for 1,831 MiB sent | All in 2.3 s, for 319 MiB |
 | 16 loads of 16 MiB, 5 ms apart, between two routers | 7 answered in 10 s | All |
-| One request of 1 MB to a worker, over 100 KB/s | | It ran once, and its caller heard `unknown`. The [limits](../docs/limits.md#a-site) now say so. |
+| One request of 1 MB to a worker, over 100 KB/s | | It ran once, and its caller heard `unknown`. The [limits](../docs/reference/limits.md#a-site) now say so. |
 
 After the fixes, one run used three servers and two workers as real processes, with `cache_mib` at 16. Four subjects, one with 9 MiB of state, each opened 8,000 commitments
 with deadlines, half of them with keys, and set 960 timers. Each outcome sent a message. Meanwhile a worker was killed four times and frozen four times, and the subjects were asked to move eight times.

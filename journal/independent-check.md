@@ -4,7 +4,7 @@
 
 The simulator, its checker and the unit tests were written beside the system, so they can share its mistakes. `test/blackbox` was written
 from the README, the docs and the public protos alone. The implementation was read only to explain a failure.
-[Promises](../docs/promises.md) lists its rules.
+[Promises](../docs/reference/promises.md) lists its rules.
 
 ## Runs
 
@@ -139,7 +139,7 @@ Each applied 54 rules. No process panicked or ended by itself. Neither took a ba
 
 ## After slips and a day's ids
 
-The store had gained [slips](../docs/storage-format.md#slips), and a tractor [a day's ids](tractor-ids.md). The check changed in three ways:
+The store had gained [slips](../docs/internals/storage-format.md#slips), and a tractor [a day's ids](tractor-ids.md). The check changed in three ways:
 
 - After the restore it sends each tractor its oldest and newest requests again. The existing rules passed a build from before the fix (572fe10), which gave
   its lost results as `PROVISIONAL`. A new rule objects to 30 answers of that build. There are now 60 rules.

@@ -10,7 +10,7 @@ leaves the store about 2 µs a step.
 
 - **Keys** (last in 3e91ba9): one Pebble key for each entry.
 - **Tapes** (measured at 26226e5, kept): writes stay in memory until a shard's checkpoint, which appends its entries to a file by subject
-  and hands Pebble one finished table of rows and heads. `docs/storage-format.md` has the details.
+  and hands Pebble one finished table of rows and heads. `docs/internals/storage-format.md` has the details.
 
 ## Numbers
 

@@ -111,7 +111,7 @@ and its last repeat and the check that ended its doubt each came after the longe
 
 ### What the first two tables leave out
 
-They have the five promises of the requirements, and were compared with the 90 rows of [the manual's](../docs/promises.md).
+They have the five promises of the requirements, and were compared with the 90 rows of [the manual's](../docs/reference/promises.md).
 
 - **Nothing here judges the requirements' scale:** 800 tractors that reconnect, a drain of 20,000 subjects, a restore within 2 s, or 50,000 events a second. Those rest on the scenarios.
 - About 30 rows rest on Go tests alone. They concern damaged, full and copied disks, adding and removing servers, deploys and rollbacks, limits and open files, revocation, hung and slow handlers, and a tractor's outages and reboots.

@@ -66,7 +66,7 @@ Pebble panics if the flush of its folder fails while it changes manifests. That 
 | --- | --- |
 | It repeats a call by itself only if no server took it. No retry policy is set. | The client's own retries carry a request id. |
 | A broken call may have run, whatever its code. | `tour.failed` counts any status without a `Refusal` as unanswered. |
-| A client takes 4 MiB in a message unless told otherwise. | The Go client takes 64 MiB. [The page of limits](../docs/limits.md#a-request) tells others to. |
+| A client takes 4 MiB in a message unless told otherwise. | The Go client takes 64 MiB. [The page of limits](../docs/reference/limits.md#a-request) tells others to. |
 | A server closes a connection that pings more than it allows, by default every 5 minutes. | The gateway allows one a second, with no stream. The Go client sends none, and has heartbeats of its own. |
 
 ## net/http

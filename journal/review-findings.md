@@ -65,7 +65,7 @@ These had been written down as limits. Each got a test that failed, and then a f
 | A subject never heard of a settlement. | Its handler failed once, as old code does on a new payload. | The shard has it run again. Holding the settlement back would hide what the outside system did, and halting the subject would stop its other work. |
 | Two disks that forgot lost steps; a cloned server gave stale reads. | See [witnesses](witnesses.md#a-fourth-copy) and [twins](twins.md). | |
 
-An id that the site had handled over 15 minutes before could still run again on board. That was left at first, and a tractor [now keeps a day's ids](../docs/tractors.md#request-ids).
+An id that the site had handled over 15 minutes before could still run again on board. That was left at first, and a tractor [now keeps a day's ids](../docs/reference/tractors.md#request-ids).
 
 Nothing was found in the store's flushes, checkpoints and copies, in a tractor's releases and leases, in lazy followers, or in routing and placement. That was by reading alone.
 

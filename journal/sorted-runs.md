@@ -8,7 +8,7 @@ The aim was at most 1.3 times a new site's cost after 100 million ids.
 
 ## What was built
 
-Those rows go into sorted runs, which are merged eight at a time and have their filters in memory. [The storage format](../docs/storage-format.md#sorted-runs) has the details.
+Those rows go into sorted runs, which are merged eight at a time and have their filters in memory. [The storage format](../docs/internals/storage-format.md#sorted-runs) has the details.
 The runs are values in Pebble, each in a range of keys of its own. So checkpoints stay atomic, and copies, backups and the comparison of replicas needed no change. No row or verdict changed either.
 
 Rows that Pebble holds in the ordinary way count as the oldest run. That one rule covers an earlier release's data, with no migration, and runs whose filters no longer fit in memory.

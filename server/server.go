@@ -21,7 +21,7 @@ import (
 )
 
 type (
-	// Config holds a server's settings, which docs/configuration.md describes.
+	// Config holds a server's settings, which docs/reference/configuration.md describes.
 	Config = config.Server
 	// Process is the part of Config that names the server and its site.
 	Process = config.Process

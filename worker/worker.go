@@ -19,7 +19,7 @@ import (
 )
 
 type (
-	// Config holds a worker's settings, which docs/configuration.md describes.
+	// Config holds a worker's settings, which docs/reference/configuration.md describes.
 	Config = config.Worker
 	// Member is one of a site's servers.
 	Member = config.Member

@@ -1,7 +1,7 @@
 // Failover puts a checked load with commitments on a site, and reports the time away of each fault that it meets.
 //
 // With --local it starts the site and makes the faults. With --server it only watches: a server that
-// stops answering for a second is a fault, whatever was done to it. See docs/performance.md.
+// stops answering for a second is a fault, whatever was done to it. See docs/reference/performance.md.
 package main
 
 import (

@@ -12,7 +12,7 @@ import (
 
 func main() {
 	if len(os.Args) != 3 || os.Args[1] != process.ChildCommand {
-		log.Fatal("this program is started by tessel-sim; see docs/simulator.md")
+		log.Fatal("this program is started by tessel-sim; see docs/internals/simulator.md")
 	}
 	log.Fatal(process.Serve(context.Background(), os.Args[2], nil))
 }

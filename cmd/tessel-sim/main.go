@@ -1,5 +1,5 @@
 // Command tessel-sim runs a scenario of load and faults on a cluster of real
-// processes, and checks that every promise held. See docs/simulator.md.
+// processes, and checks that every promise held. See docs/internals/simulator.md.
 package main
 
 import (

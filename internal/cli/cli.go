@@ -23,7 +23,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
-// Exit codes. docs/cli.md promises them to scripts.
+// Exit codes. docs/reference/cli.md promises them to scripts.
 const (
 	exitOK = iota
 	exitFailed

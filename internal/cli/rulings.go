@@ -85,7 +85,7 @@ func resolveManyCommand() *cobra.Command {
 	})
 }
 
-// progress is how far a ruling has come. docs/cli.md promises these words to scripts.
+// progress is how far a ruling has come. docs/reference/cli.md promises these words to scripts.
 type progress string
 
 const (

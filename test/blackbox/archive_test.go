@@ -16,7 +16,7 @@ import (
 	pb "github.com/tessel-freight/tessel/api/tesselv1"
 )
 
-// backups is where an archive has a site's backups, as docs/storage-format.md says.
+// backups is where an archive has a site's backups, as docs/internals/storage-format.md says.
 const backups = "/backups/" + cluster
 
 // staleBackup is the age past which the status must report a continuous backup.

@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// layers is the list of packages in docs/architecture.md. A name that ends in "/..." stands for all below it.
+// layers is the list of packages in docs/internals/architecture.md. A name that ends in "/..." stands for all below it.
 type layers []string
 
 func readLayers(t *testing.T) (list layers) {
-	_, section, _ := strings.Cut(read(t, "docs/architecture.md"), "\n## Packages\n")
+	_, section, _ := strings.Cut(read(t, "docs/internals/architecture.md"), "\n## Packages\n")
 	for _, row := range rows(section) {
 		prefix := "" // A row says "internal/" only once.
 		for _, name := range matches("`(.*?)`", row[0]) {
@@ -76,13 +76,13 @@ func TestImportsPointDownTheList(t *testing.T) {
 	for pkg, imports := range ownImports(t) {
 		rank := list.rank(pkg)
 		used[rank] = true
-		assert.NotEqual(t, -1, rank, "docs/architecture.md does not list %s", pkg)
+		assert.NotEqual(t, -1, rank, "docs/internals/architecture.md does not list %s", pkg)
 		for _, imported := range imports {
-			assert.True(t, list.rank(imported) >= rank, "%s imports %s, which docs/architecture.md does not list after it", pkg, imported)
+			assert.True(t, list.rank(imported) >= rank, "%s imports %s, which docs/internals/architecture.md does not list after it", pkg, imported)
 		}
 	}
 	for rank, name := range list {
-		assert.True(t, used[rank], "docs/architecture.md lists %s, which does not exist", name)
+		assert.True(t, used[rank], "docs/internals/architecture.md lists %s, which does not exist", name)
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 
 // limitsPage gives the rows of the page's final codes, retryable codes and limits.
 func limitsPage(t *testing.T) (final, retryable, limits [][]string) {
-	sections := strings.SplitN(read(t, "docs/limits.md"), "\n## ", 4)
+	sections := strings.SplitN(read(t, "docs/reference/limits.md"), "\n## ", 4)
 	return rows(sections[1]), rows(sections[2]), rows(sections[3])
 }
 

@@ -89,7 +89,7 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 func TestTheReadmeListsEveryPage(t *testing.T) {
 	listed := matches(`\]\((docs/[^)#]+)\)`, read(t, "README.md"))
 	for _, page := range files(t, ".md") {
-		if filepath.Dir(page) == "docs" {
+		if strings.HasPrefix(page, "docs/") {
 			assert.Contains(t, listed, page)
 		}
 	}
@@ -103,7 +103,7 @@ func TestEveryTestThatTheDocsNameExists(t *testing.T) {
 		}
 	}
 	for _, page := range files(t, ".md") {
-		if filepath.Dir(page) != "docs" {
+		if !strings.HasPrefix(page, "docs/") {
 			continue
 		}
 		for _, name := range matches("`((?:\\w+\\.)?Test[A-Z]\\w*)`", read(t, page)) {
@@ -113,7 +113,7 @@ func TestEveryTestThatTheDocsNameExists(t *testing.T) {
 }
 
 func TestTheFunctionsOnAStepsPathExist(t *testing.T) {
-	stops := matches("`([\\w/]+\\.go` `\\w+)`", read(t, "docs/architecture.md"))
+	stops := matches("`([\\w/]+\\.go` `\\w+)`", read(t, "docs/internals/architecture.md"))
 	require.NotEmpty(t, stops)
 	for _, stop := range stops {
 		file, function, _ := strings.Cut(stop, "` `")

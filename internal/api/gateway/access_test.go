@@ -161,7 +161,7 @@ func methods() (names []string) {
 func TestEveryCallHasARole(t *testing.T) {
 	for _, method := range methods() {
 		role := gateway.Access[method]
-		require.NotEmpty(t, role, "%s is refused to everyone. Give it a role in the table in internal/api/gateway/access.go, and in docs/security.md.", method)
+		require.NotEmpty(t, role, "%s is refused to everyone. Give it a role in the table in internal/api/gateway/access.go, and in docs/reference/security.md.", method)
 		reads := regexp.MustCompile(`/(Get|List|Read|Follow|Describe|ServerReflectionInfo|SendStream)\w*$`).MatchString(method)
 		require.True(t, reads || role != pki.Read && role != "anyone", "%s is not named like a read, so it needs the role send or operate", method)
 	}

@@ -97,7 +97,7 @@ func (k *Keeper) hearOfStranger(from string, frame []byte) {
 }
 
 func (k *Keeper) halted(reason string) error {
-	return fmt.Errorf("the site has two histories: %s; nothing was deleted, and docs/disks.md says how to choose one (this server does not start while %s exists)",
+	return fmt.Errorf("the site has two histories: %s; nothing was deleted, and docs/reference/disks.md says how to choose one (this server does not start while %s exists)",
 		reason, k.cfg.Folder.Path(haltFile))
 }
 

@@ -1,4 +1,4 @@
-// Package limits holds the sizes that several layers must agree on. docs/limits.md lists each.
+// Package limits holds the sizes that several layers must agree on. docs/reference/limits.md lists each.
 package limits
 
 import "time"

@@ -1,4 +1,4 @@
-// Package scenario reads a scenario file (docs/scenarios.md) and resolves it,
+// Package scenario reads a scenario file (docs/internals/scenarios.md) and resolves it,
 // from its seed alone, into a Plan. Every process that parses the same text
 // gets the same plan, so the processes of a run need share only the file.
 //

@@ -13,7 +13,7 @@ import (
 )
 
 // A file is blocks of entries, pages that index them by subject, and a footer that
-// indexes the pages. docs/storage-format.md has the layout.
+// indexes the pages. docs/internals/storage-format.md has the layout.
 const (
 	format = 1
 
