@@ -17,6 +17,7 @@ type ActionType[S, A any] struct {
 	overdue                func(*Decision, S, Owed[A])
 	onBoard, startsOffline bool
 	repeat                 tesselv1.Repeat
+	within                 time.Duration
 }
 
 // actionHandlers is an ActionType without its payload's type.
@@ -25,6 +26,7 @@ type actionHandlers[S any] interface {
 	handleSettled(*Decision, *S) error
 	handleOverdue(*Decision, *S) error
 	repeats() tesselv1.Repeat
+	reportWithin() time.Duration
 }
 
 // Owed is a commitment to carry out an action.
@@ -51,7 +53,7 @@ type Outcome[A any] struct {
 	Basis  Basis
 	By     string
 	Reason string
-	// Answer is what the performer returned.
+	// Answer is what the performer returned, or a long action's report gave.
 	Answer []byte
 }
 
@@ -93,6 +95,21 @@ func (a *ActionType[S, A]) declare(repeat tesselv1.Repeat) *ActionType[S, A] {
 }
 
 func (a *ActionType[S, A]) repeats() tesselv1.Repeat { return a.repeat }
+
+// ReportsWithin declares a long action. Its performer may return [Accepted], and the outside system then reports with the
+// call's Token. If that says nothing for a whole span, of 100 ms to 30 days, the commitment is in doubt.
+func (a *ActionType[S, A]) ReportsWithin(span time.Duration) *ActionType[S, A] {
+	if err := kind.CheckReportWithin(span); err != nil {
+		a.kind.must(fmt.Errorf("%s: ReportsWithin: %w", a.schema, err))
+	}
+	if a.within != 0 || a.kind.inUse.Load() {
+		a.kind.must(fmt.Errorf("%s is declared ReportsWithin once, before the kind is first used", a.schema))
+	}
+	a.within = span
+	return a
+}
+
+func (a *ActionType[S, A]) reportWithin() time.Duration { return a.within }
 
 // Name is the name under which the action is stored.
 func (a *ActionType[S, A]) Name() string { return a.schema.name() }

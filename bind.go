@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -87,9 +88,9 @@ func (k *Kind[S]) Hosted() Hosted {
 func (k *Kind[S]) Unbound() Hosted {
 	k.inUse.Store(true)
 	performers := map[string]kind.Performer{}
-	repeats := map[string]tesselv1.Repeat{}
+	repeats, within := map[string]tesselv1.Repeat{}, map[string]time.Duration{}
 	for name, action := range k.actions {
-		performers[name], repeats[name] = nil, action.repeats()
+		performers[name], repeats[name], within[name] = nil, action.repeats(), action.reportWithin()
 	}
-	return Hosted{Kind: untypedKind[S]{k}, Code: k.code(), Performers: performers, Repeats: repeats}
+	return Hosted{Kind: untypedKind[S]{k}, Code: k.code(), Performers: performers, Repeats: repeats, ReportWithin: within}
 }

@@ -39,6 +39,8 @@ const (
 const (
 	// ByReport means that the performer's Do said so.
 	ByReport = tesselv1.Basis_REPORT
+	// ByOutsideReport means that the outside system reported on a long action. If that failed, part of the work may be done.
+	ByOutsideReport = tesselv1.Basis_OUTSIDE_REPORT
 	// ByLookup means that the performer's Check said so.
 	ByLookup = tesselv1.Basis_LOOKUP
 	// ByRuling means that an operator said so.

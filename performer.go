@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
@@ -14,7 +15,7 @@ import (
 // return when ctx ends. An answer is saved with the settlement.
 type Performer[A any] struct {
 	// Do starts the action. A nil error fulfils the commitment, [Failed]
-	// cancels it, and [NotSent] or [TryLater] has it tried again. Any other error
+	// cancels it, [NotSent] or [TryLater] has it tried again, and [Accepted] awaits a report. Any other error
 	// leaves it in doubt. Do is then called for it again only after proof that
 	// it never ran, or if the action is declared Deduplicated or Harmless.
 	Do func(ctx context.Context, call Call[A]) (answer []byte, err error)
@@ -22,7 +23,7 @@ type Performer[A any] struct {
 	// fulfils it. [Failed] says that it never ran, and is right only if the outside
 	// system will refuse the key from now on, since a frozen host may yet send. The
 	// commitment then goes on under a fresh key, or is cancelled if it has a [Key].
-	// Any other error decides nothing. Check may be nil.
+	// [Accepted] says that the work is under way. Any other error decides nothing. Check may be nil.
 	Check func(ctx context.Context, call Call[A]) (answer []byte, err error)
 	// A host begins with 16 calls at once to each [Destination], or MinCalls if that is more, and makes
 	// more only while they take no longer. MaxCalls caps them, and its checks likewise. Either may be 0.
@@ -39,7 +40,13 @@ type Call[A any] struct {
 	// Epoch is that of the incarnation which the action was released to. An
 	// outside system can refuse a call below the subject's highest epoch so far.
 	Epoch uint64
+	// Token is what the outside system reports with. It is empty unless the action was declared [ActionType.ReportsWithin] when it started.
+	Token string
 }
+
+// Accepted is returned for an action that is declared [ActionType.ReportsWithin], once the outside system has taken the work on, and has the call's Token.
+// The commitment stays open, through any failover, until the report comes. Wrap it to say more.
+var Accepted error = &classified{ending: kind.Accepted, cause: errors.New("the outside system has accepted the work")} //nolint:revive,staticcheck,errname // Like fs.SkipDir, it is no failure.
 
 // Failed marks an error as proof that the action had no effect, and never will.
 func Failed(err error) error { return &classified{ending: kind.Failed, cause: err} }
@@ -97,7 +104,7 @@ type boundPerformer[A any] struct {
 
 func (b boundPerformer[A]) call(c *Commitment) (Call[A], error) {
 	owed, err := b.decode(c)
-	return Call[A]{Owed: owed, Subject: c.Subject, IdempotencyKey: c.IdempotencyKey, Epoch: c.Release.GetEpoch()}, err
+	return Call[A]{Owed: owed, Subject: c.Subject, IdempotencyKey: c.IdempotencyKey, Epoch: c.Release.GetEpoch(), Token: commitment.TokenOf(c)}, err
 }
 
 func (b boundPerformer[A]) Do(ctx context.Context, c *Commitment) kind.Result {
@@ -105,7 +112,11 @@ func (b boundPerformer[A]) Do(ctx context.Context, c *Commitment) kind.Result {
 	if err != nil {
 		return kind.Result{Ending: kind.NotSent, Reason: refusal.Clip(err.Error()), Unreadable: true}
 	}
-	return classify(b.performer.Do(ctx, call))
+	result := classify(b.performer.Do(ctx, call))
+	if result.Ending == kind.Accepted && call.Token == "" {
+		return kind.Result{Reason: "its performer returned Accepted, but the action is not declared ReportsWithin"}
+	}
+	return result
 }
 
 func (b boundPerformer[A]) CanCheck() bool { return b.performer.Check != nil }

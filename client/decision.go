@@ -63,8 +63,8 @@ func leavesDoubt(refused *tesselv1.Refusal, answered bool) bool {
 func (c *Client) rulesOutAll(ctx context.Context, req any, refused *tesselv1.Refusal) bool {
 	code := refusal.Code(refused.Code)
 	switch req := req.(type) {
-	case *tesselv1.CancelCommitmentRequest:
-		if code == refusal.NotFound || code == refusal.WrongState { // It is fulfilled, for good.
+	case *tesselv1.CancelCommitmentRequest, *tesselv1.ReportCommitmentRequest:
+		if code == refusal.NotFound || code == refusal.WrongState { // It has ended otherwise, or the token is of no use, for good.
 			return true
 		}
 	case *tesselv1.ResolveCommitmentRequest:

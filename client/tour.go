@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
@@ -41,6 +42,10 @@ func (c *Client) newTour(req any) *tour {
 	t := &tour{client: c}
 	if about, ok := req.(interface{ GetSubject() string }); ok {
 		t.to = destinationOf(about.GetSubject())
+	}
+	if report, ok := req.(*tesselv1.ReportCommitmentRequest); ok {
+		subject, _, _, _ := commitment.ParseToken(report.Token) // The server says what is wrong with it.
+		t.to = destinationOf(subject)
 	}
 	if about, ok := req.(interface{ GetSite() string }); ok {
 		t.to.site = cmp.Or(t.to.site, about.GetSite())

@@ -16,6 +16,7 @@ http:
     - {selector: tessel.v1.Subjects.GetCommitment, get: "/v1/commitments/{id}/of/{subject=**}"}
     - {selector: tessel.v1.Subjects.CancelCommitment, post: /v1/commitments/cancel, body: "*"}
     - {selector: tessel.v1.Subjects.ResolveCommitment, post: /v1/commitments/resolve, body: "*"}
+    - {selector: tessel.v1.Subjects.ReportCommitment, post: /v1/commitments/report, body: "*"}
     - {selector: tessel.v1.Subjects.ListParked, get: /v1/parked}
     - {selector: tessel.v1.Subjects.EndEcho, post: /v1/end-echo, body: "*"}
     - {selector: tessel.v1.Subjects.RetryParked, post: /v1/parked/retry, body: "*"}

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -53,8 +53,7 @@ func (s *Site) Hear(subject string) {
 	}
 	s.fleet.change(subject, func(t *tractor) { *t = tractor{takenOver: t.takenOver} })
 	for _, report := range was.reports {
-		post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}}
-		s.must(s.cluster.command(&pb.Command{Command: &pb.Command_Post{Post: post}}))
+		s.postReport(subject, report)
 	}
 	s.outside.hear(subject)
 	s.resume(subject)
@@ -65,7 +64,7 @@ func (s *Site) Hear(subject string) {
 func (s *Site) SetLease(span time.Duration) { s.lease = span }
 
 // TakeOver has a server decide for a subject from now on, so its on-board actions wait. Until then each subject counts as on board.
-// Its actions under way are in doubt until its tractor reports on them, and the steps that a silent tractor has not synced are rejected.
+// Its calls under way are in doubt until its tractor reports on them, and the steps that a silent tractor has not synced are rejected.
 func (s *Site) TakeOver(subject string) {
 	s.t.Helper()
 	was := s.fleet.of(subject)
@@ -93,10 +92,10 @@ func (s *Site) bringAshore(subject, why string) {
 	s.fleet.change(subject, func(t *tractor) {
 		t.lapsed = true
 		for _, c := range image.Commitments {
-			if c.Release != nil && c.State == tessel.Open {
+			if commitment.Released.Has(c) {
 				t.hadReleases = t.silent
-				t.reports = append(t.reports, reportsIn(lost, c)...)
 			}
+			t.reports = append(t.reports, reportsIn(lost, c)...)
 		}
 	})
 	takeover := &pb.Takeover{Subject: subject, Epoch: image.Authority.GetEpoch(), Reason: why, Stopped: true}
@@ -108,17 +107,17 @@ func (s *Site) bringAshore(subject, why string) {
 	}
 }
 
-// reportsIn finds what rejected entries say of a release.
-func reportsIn(lost []*tesselv1.Entry, c *tesselv1.Commitment) []*tesselv1.Report {
+// reportsIn finds what rejected entries say of a call that was made.
+func reportsIn(lost []*tesselv1.Entry, c *tesselv1.Commitment) (reports []*tesselv1.Report) {
 	for _, entry := range lost {
 		for _, change := range entry.Commitments {
-			if report := (&tesselv1.Report{Commitment: c.Id, Release: c.Release}); change.Id == c.Id && change.GetSettle().GetBasis() == tesselv1.Basis_REPORT {
-				report.Outcome = &tesselv1.Report_Settled{Settled: change.GetSettle()}
-				return []*tesselv1.Report{report}
+			report, _ := commitment.Step{Entry: entry}.Salvage(&commitment.Record{Commitment: c}, change)
+			if change.Id == c.Id && report != nil && !report.GetUnstarted() {
+				reports = append(reports, report)
 			}
 		}
 	}
-	return nil
+	return reports
 }
 
 func (s *Site) image(subject string) *pb.Image {

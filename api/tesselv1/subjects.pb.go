@@ -2041,7 +2041,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x0fEndEchoResponse\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06ending\x18\x02 \x01(\rR\x06ending\x12\x18\n" +
-	"\astaying\x18\x03 \x01(\rR\astaying2\xff\t\n" +
+	"\astaying\x18\x03 \x01(\rR\astaying2\xdc\n" +
+	"\n" +
 	"\bSubjects\x122\n" +
 	"\x04Send\x12\x16.tessel.v1.SendRequest\x1a\x12.tessel.v1.Receipt\x12?\n" +
 	"\n" +
@@ -2059,7 +2060,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x0fListCommitments\x12!.tessel.v1.ListCommitmentsRequest\x1a\x19.tessel.v1.CommitmentPage\x12G\n" +
 	"\rGetCommitment\x12\x1f.tessel.v1.GetCommitmentRequest\x1a\x15.tessel.v1.Commitment\x12J\n" +
 	"\x10CancelCommitment\x12\".tessel.v1.CancelCommitmentRequest\x1a\x12.tessel.v1.Decided\x12L\n" +
-	"\x11ResolveCommitment\x12#.tessel.v1.ResolveCommitmentRequest\x1a\x12.tessel.v1.Decided\x12@\n" +
+	"\x11ResolveCommitment\x12#.tessel.v1.ResolveCommitmentRequest\x1a\x12.tessel.v1.Decided\x12[\n" +
+	"\x10ReportCommitment\x12\".tessel.v1.ReportCommitmentRequest\x1a#.tessel.v1.ReportCommitmentResponse\x12@\n" +
 	"\aEndEcho\x12\x19.tessel.v1.EndEchoRequest\x1a\x1a.tessel.v1.EndEchoResponse\x12A\n" +
 	"\n" +
 	"ListParked\x12\x1c.tessel.v1.ListParkedRequest\x1a\x15.tessel.v1.ParkedPage\x12L\n" +
@@ -2170,30 +2172,32 @@ var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	14, // 36: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
 	15, // 37: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
 	16, // 38: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	20, // 39: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
-	39, // 40: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
-	40, // 41: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
-	41, // 42: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
-	23, // 43: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	2,  // 44: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	23, // 45: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	6,  // 46: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	42, // 47: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
-	9,  // 48: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	9,  // 49: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	43, // 50: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
-	11, // 51: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	44, // 52: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	13, // 53: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	26, // 54: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	17, // 55: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	17, // 56: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	21, // 57: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
-	45, // 58: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
-	46, // 59: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
-	47, // 60: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
-	43, // [43:61] is the sub-list for method output_type
-	25, // [25:43] is the sub-list for method input_type
+	18, // 39: tessel.v1.Subjects.ReportCommitment:input_type -> tessel.v1.ReportCommitmentRequest
+	20, // 40: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
+	39, // 41: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
+	40, // 42: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
+	41, // 43: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
+	23, // 44: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	2,  // 45: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	23, // 46: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	6,  // 47: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	42, // 48: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
+	9,  // 49: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	9,  // 50: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	43, // 51: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	11, // 52: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	44, // 53: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	13, // 54: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	26, // 55: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	17, // 56: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	17, // 57: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	19, // 58: tessel.v1.Subjects.ReportCommitment:output_type -> tessel.v1.ReportCommitmentResponse
+	21, // 59: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
+	45, // 60: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
+	46, // 61: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
+	47, // 62: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
+	44, // [44:63] is the sub-list for method output_type
+	25, // [25:44] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name

@@ -33,6 +33,7 @@ const (
 	Subjects_GetCommitment_FullMethodName     = "/tessel.v1.Subjects/GetCommitment"
 	Subjects_CancelCommitment_FullMethodName  = "/tessel.v1.Subjects/CancelCommitment"
 	Subjects_ResolveCommitment_FullMethodName = "/tessel.v1.Subjects/ResolveCommitment"
+	Subjects_ReportCommitment_FullMethodName  = "/tessel.v1.Subjects/ReportCommitment"
 	Subjects_EndEcho_FullMethodName           = "/tessel.v1.Subjects/EndEcho"
 	Subjects_ListParked_FullMethodName        = "/tessel.v1.Subjects/ListParked"
 	Subjects_RetryParked_FullMethodName       = "/tessel.v1.Subjects/RetryParked"
@@ -73,6 +74,9 @@ type SubjectsClient interface {
 	// ResolveCommitment settles a commitment in doubt by an operator's ruling. If another
 	// ruling came first, it is refused as wrong_state, with who made that one and why.
 	ResolveCommitment(ctx context.Context, in *ResolveCommitmentRequest, opts ...grpc.CallOption) (*Decided, error)
+	// ReportCommitment says how a long action has ended, or that it goes on, with the token of its call. It is safe to repeat.
+	// A report that matches no saved release, or contradicts a settlement, is refused as wrong_state and shown on the commitment.
+	ReportCommitment(ctx context.Context, in *ReportCommitmentRequest, opts ...grpc.CallOption) (*ReportCommitmentResponse, error)
 	// EndEcho rules that no earlier site did the work that a subject has before it, so that its spent echoes start actions again. If one did, that work is repeated.
 	EndEcho(ctx context.Context, in *EndEchoRequest, opts ...grpc.CallOption) (*EndEchoResponse, error)
 	// ListParked lists the accepted work that subjects' code could not decide, and the subjects that are set aside.
@@ -252,6 +256,16 @@ func (c *subjectsClient) ResolveCommitment(ctx context.Context, in *ResolveCommi
 	return out, nil
 }
 
+func (c *subjectsClient) ReportCommitment(ctx context.Context, in *ReportCommitmentRequest, opts ...grpc.CallOption) (*ReportCommitmentResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportCommitmentResponse)
+	err := c.cc.Invoke(ctx, Subjects_ReportCommitment_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *subjectsClient) EndEcho(ctx context.Context, in *EndEchoRequest, opts ...grpc.CallOption) (*EndEchoResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(EndEchoResponse)
@@ -326,6 +340,9 @@ type SubjectsServer interface {
 	// ResolveCommitment settles a commitment in doubt by an operator's ruling. If another
 	// ruling came first, it is refused as wrong_state, with who made that one and why.
 	ResolveCommitment(context.Context, *ResolveCommitmentRequest) (*Decided, error)
+	// ReportCommitment says how a long action has ended, or that it goes on, with the token of its call. It is safe to repeat.
+	// A report that matches no saved release, or contradicts a settlement, is refused as wrong_state and shown on the commitment.
+	ReportCommitment(context.Context, *ReportCommitmentRequest) (*ReportCommitmentResponse, error)
 	// EndEcho rules that no earlier site did the work that a subject has before it, so that its spent echoes start actions again. If one did, that work is repeated.
 	EndEcho(context.Context, *EndEchoRequest) (*EndEchoResponse, error)
 	// ListParked lists the accepted work that subjects' code could not decide, and the subjects that are set aside.
@@ -385,6 +402,9 @@ func (UnimplementedSubjectsServer) CancelCommitment(context.Context, *CancelComm
 }
 func (UnimplementedSubjectsServer) ResolveCommitment(context.Context, *ResolveCommitmentRequest) (*Decided, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveCommitment not implemented")
+}
+func (UnimplementedSubjectsServer) ReportCommitment(context.Context, *ReportCommitmentRequest) (*ReportCommitmentResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportCommitment not implemented")
 }
 func (UnimplementedSubjectsServer) EndEcho(context.Context, *EndEchoRequest) (*EndEchoResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method EndEcho not implemented")
@@ -646,6 +666,24 @@ func _Subjects_ResolveCommitment_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Subjects_ReportCommitment_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportCommitmentRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SubjectsServer).ReportCommitment(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Subjects_ReportCommitment_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SubjectsServer).ReportCommitment(ctx, req.(*ReportCommitmentRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Subjects_EndEcho_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(EndEchoRequest)
 	if err := dec(in); err != nil {
@@ -768,6 +806,10 @@ var Subjects_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ResolveCommitment",
 			Handler:    _Subjects_ResolveCommitment_Handler,
+		},
+		{
+			MethodName: "ReportCommitment",
+			Handler:    _Subjects_ReportCommitment_Handler,
 		},
 		{
 			MethodName: "EndEcho",

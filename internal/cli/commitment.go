@@ -13,8 +13,8 @@ import (
 )
 
 func commitmentCommand() *cobra.Command {
-	return group("commitment", "List, cancel and resolve what subjects owe",
-		listCommitmentsCommand(), describeCommitmentCommand(), cancelCommand(), resolveCommand(), resolveManyCommand())
+	return group("commitment", "List, cancel, resolve and report on what subjects owe",
+		listCommitmentsCommand(), describeCommitmentCommand(), cancelCommand(), resolveCommand(), resolveManyCommand(), reportCommand())
 }
 
 func listCommitmentsCommand() *cobra.Command {
@@ -89,6 +89,27 @@ func resolveCommand() *cobra.Command {
 			request.Abandonments = abandonments
 		}
 		return emitAnswer(ctx, r, r.API.ResolveCommitment, request, render.Decided)
+	})
+}
+
+func reportCommand() *cobra.Command {
+	parseOutcome := func(name string) tesselv1.ReportCommitmentRequest_Outcome {
+		return tesselv1.ReportCommitmentRequest_Outcome(tesselv1.ReportCommitmentRequest_Outcome_value[strings.ToUpper(name)])
+	}
+	cmd := &cobra.Command{
+		Use: "report TOKEN done|failed|working", Short: "Say how a long action has ended, or that it goes on",
+		Args: cobra.MatchAll(cobra.ExactArgs(2), func(_ *cobra.Command, args []string) error {
+			if parseOutcome(args[1]) == 0 {
+				return fmt.Errorf("the outcome must be done, failed or working, not %q", args[1])
+			}
+			return nil
+		}),
+	}
+	by, reason := byFlag(cmd), cmd.Flags().String("reason", "", "why it failed, or how far it is")
+	answer := cmd.Flags().String("answer", "", "text to save with the settlement")
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		request := &tesselv1.ReportCommitmentRequest{Token: args[0], Outcome: parseOutcome(args[1]), By: *by, Reason: *reason, Data: []byte(*answer)}
+		return emitAnswer(ctx, r, r.API.ReportCommitment, request, render.Reported)
 	})
 }
 

@@ -42,7 +42,7 @@ func credentialCommand() *cobra.Command {
 
 func issueCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "issue read|send|operate|tractor|worker|server NAME", Short: "Write a new credential file", Args: cobra.ExactArgs(2),
+		Use: "issue read|send|operate|report|tractor|worker|server NAME", Short: "Write a new credential file", Args: cobra.ExactArgs(2),
 		Example: "  tessel credential issue operate kim\n  tessel credential issue tractor t17 --subject yard/tractor/t17 --send-to 'yard/job/*'",
 	}
 	var id pki.Identity

@@ -39,9 +39,12 @@ const (
 // yard is a site of three servers, with a crane and any number of tractors.
 type yard struct {
 	*nodetest.Site
-	ctx    context.Context
-	client *client.Client
-	crane  *crane
+	ctx     context.Context
+	client  *client.Client
+	crane   *crane
+	vehicle *vehicle
+	// reportWithin is that of the vehicle's drives.
+	reportWithin time.Duration
 	// restoredAt is in Unix milliseconds, and 0 unless the site was restored.
 	restoredAt uint64
 	// abandonedAt is zero unless the site has abandoned servers.
@@ -52,6 +55,7 @@ func inYard(t *testing.T, seed uint64, test func(*testing.T, *yard), prepare ...
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		y := &yard{Site: nodetest.NewSite(t, nodetest.NewNetwork(seed), "yard", 3), ctx: t.Context(), crane: newCrane()}
+		y.vehicle, y.reportWithin = &vehicle{tokens: map[string][]string{}}, reportWithin
 		y.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = y.kinds(), 1 }
 		for _, step := range prepare {
 			step(y)
@@ -63,8 +67,10 @@ func inYard(t *testing.T, seed uint64, test func(*testing.T, *yard), prepare ...
 }
 
 func (y *yard) kinds() []kind.Hosted {
-	hosted := builtin.Log(map[string]builtin.Target{"crane": {URL: "http://crane.invalid"}, "brake": {Counts: true, StartsOffline: true}}).Hosted()
-	hosted.Performers = map[string]kind.Performer{"crane": y.crane, "brake": y.crane}
+	hosted := builtin.Log(map[string]builtin.Target{
+		"crane": {URL: "http://crane.invalid"}, "brake": {Counts: true, StartsOffline: true}, "drive": {Counts: true, ReportWithin: y.reportWithin},
+	}).Hosted()
+	hosted.Performers = map[string]kind.Performer{"crane": y.crane, "brake": y.crane, "drive": y.vehicle}
 	return []kind.Hosted{hosted}
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
@@ -73,5 +75,17 @@ func (t *Tractor) keepSilentWhileStranded(ctx context.Context) {
 		if t.uplink.SetSilent(stranded); stranded {
 			t.cfg.Log.Error("this tractor has uploaded all that it could record, and leaves its site until its disk has room")
 		}
+	}
+}
+
+// refuseIfFull returns nil if there is room for new work.
+func (l *ledger) refuseIfFull() *tesselv1.Refusal {
+	switch {
+	case l.diskFull:
+		return refusal.New(refusal.SpoolFull, "this tractor's disk is full, and it records no more until there is room")
+	case l.spoolFull():
+		return refusal.New(refusal.SpoolFull, "this tractor has %d bytes that are not yet synced, which is all that its settings or its disk allow, and records no more until they are", l.backlog())
+	default:
+		return nil
 	}
 }

@@ -215,10 +215,8 @@ func (t *Tractor) route(r *trip) {
 		defer r.refuse(errUnsyncedID)
 	case known == nil && req.RequestId != "" && forgotten != nil:
 		defer r.first(forgotten)
-	case l.diskFull:
-		defer r.refuse(refusal.New(refusal.SpoolFull, "this tractor's disk is full, and it records no more until there is room"))
-	case l.spoolFull():
-		defer r.refuse(refusal.New(refusal.SpoolFull, "this tractor has %d bytes that are not yet synced, which is all that its settings or its disk allow, and records no more until they are", l.backlog()))
+	case l.diskFull || l.spoolFull():
+		defer r.refuse(l.refuseIfFull())
 	case req.RequestId != "" && l.seen.Full(t.cfg.Env.Clock.Uptime()):
 		defer r.refuse(refusal.New(refusal.Overloaded, "this tractor remembers as many request ids as it can"))
 	default:

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -13,18 +14,20 @@ import (
 
 type hostedKind struct {
 	kind.Kind
-	code      *tesselv1.KindCode
-	actions   map[string]*action
-	slowness  slowness
-	size      usualSize
-	standing  standing
-	allowance allowance
+	code           *tesselv1.KindCode
+	actions        map[string]*action
+	hasLongActions bool
+	slowness       slowness
+	size           usualSize
+	standing       standing
+	allowance      allowance
 }
 
 type action struct {
 	kind.Performer
 	repeat        tesselv1.Repeat
 	canCheck      bool
+	reportWithin  time.Duration
 	calls, checks *executor.Pool
 }
 
@@ -32,7 +35,9 @@ func newHostedKind(hosted kind.Hosted, e *executor.Executor) *hostedKind {
 	k := &hostedKind{Kind: hosted.Kind, code: hosted.Code, actions: map[string]*action{}}
 	for name, performer := range hosted.Performers {
 		calls, checks := e.Add(k.Name(), name, hosted.Limits[name], hosted.CallsAtOnce)
-		k.actions[name] = &action{Performer: performer, repeat: hosted.Repeats[name], canCheck: kind.CanCheck(performer), calls: calls, checks: checks}
+		within := hosted.ReportWithin[name]
+		k.actions[name] = &action{Performer: performer, repeat: hosted.Repeats[name], canCheck: kind.CanCheck(performer), reportWithin: within, calls: calls, checks: checks}
+		k.hasLongActions = k.hasLongActions || within > 0
 	}
 	return k
 }

@@ -21,10 +21,11 @@ const (
 	recheck = time.Second
 )
 
-// alarm is a timer as it was set, or else a commitment's deadline. It is the cause of the step that handles it.
+// alarm is a timer as it was set, or else a commitment's deadline or the time for its report. It is the cause of the step that handles it.
 type alarm struct {
 	subject, name string
 	setAt         uint64
+	report        bool
 }
 
 func (a *incarnation) onBoard() bool {
@@ -58,7 +59,9 @@ func (a *incarnation) stepDue() bool {
 		return false
 	}
 	f := a.draftTimely(next)
-	if next.setAt == 0 {
+	if next.report {
+		a.draft.MissReport(a.view.Commitment(next.name))
+	} else if next.setAt == 0 {
 		a.draft.MissDeadline(a.view.Commitment(next.name))
 	} else if !a.draft.Fire(a.view.Timer(next.name)) {
 		a.endDeciding()
@@ -88,11 +91,15 @@ func (a *incarnation) nextAlarm() (next alarm, due time.Time, found bool) {
 	}
 	for set := range a.view.Timers() {
 		if set.Timer.When == nil {
-			consider(alarm{a.id, set.Timer.Name, set.SetAt}, set.Timer.Due.AsTime())
+			consider(alarm{subject: a.id, name: set.Timer.Name, setAt: set.SetAt}, set.Timer.Due.AsTime())
 		}
 	}
 	for _, c := range a.view.Owed(func(c *tesselv1.Commitment) bool { return c.Promise.Deadline != nil && !c.Overdue }) {
 		consider(alarm{subject: a.id, name: c.Id}, c.Promise.Deadline.AsTime())
+	}
+	// The report on any other action may be waiting at the site.
+	for _, c := range a.view.Owed(func(c *tesselv1.Commitment) bool { return c.Promise.OnBoard && commitment.Accepted.Has(c) }) {
+		consider(alarm{subject: a.id, name: c.Id, report: true}, c.Acceptance.ReportBy.AsTime())
 	}
 	return next, due, found
 }

@@ -164,6 +164,8 @@ func (h *Host) report(c *tesselv1.Commitment, result kind.Result) *report {
 		report.Outcome = &report.settled
 	} else if result.Ending == kind.NotSent {
 		report.Outcome = &tesselv1.Report_Unstarted{Unstarted: true}
+	} else if accepts(c, result) {
+		report.Outcome = &tesselv1.Report_Accepted{Accepted: &tesselv1.Acceptance{By: h.self.Name, Reason: refusal.Clip(result.Reason)}}
 	} else {
 		report.Outcome = &tesselv1.Report_Unknown{Unknown: refusal.Clip(cmp.Or(result.Reason, "the action's outcome is unknown"))}
 	}

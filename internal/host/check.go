@@ -23,6 +23,8 @@ const checksUnsaved = 2
 type finding struct {
 	commitment, key string
 	evidence        *tesselv1.Settlement
+	// report stands in for evidence. It says that a check found the work under way, or else it was given on board, and needs no doubt or key.
+	report *tesselv1.Report
 }
 
 // startChecks asks the outside system about each commitment in doubt whose time has come, unless that is to be repeated.
@@ -200,7 +202,9 @@ func (a *incarnation) checked(call *executor.Call, c *tesselv1.Commitment, resul
 		return
 	}
 	if evidence := a.table.host.settlement(*result, tesselv1.Basis_LOOKUP); evidence != nil {
-		a.findings = append(a.findings, &finding{c.Id, c.IdempotencyKey, evidence})
+		a.findings = append(a.findings, &finding{c.Id, c.IdempotencyKey, evidence, nil})
+	} else if accepts(c, *result) {
+		a.findings = append(a.findings, &finding{c.Id, c.IdempotencyKey, nil, &a.table.host.report(c, *result).Report})
 	} else if worthSaving(r.fruitless, checksUnsaved) {
 		a.noteSetback(c.Id, setback{failure: a.table.host.failureOf(kind.Result{Reason: "its check: " + executor.Reason(*result)})})
 	}
@@ -236,12 +240,21 @@ func (a *incarnation) stepFinding() bool {
 		return false
 	}
 	a.findings = a.findings[1:]
-	if !commitment.InDoubt.Has(c) && !c.GetState().Settled() || c.IdempotencyKey != found.key {
+	onBoard := found.report.GetOutside() != nil
+	if !onBoard && (!commitment.InDoubt.Has(c) && !c.GetState().Settled() || c.IdempotencyKey != found.key) {
 		return true
 	}
 	f := a.draftStep(found)
 	f.finding = found
-	if a.draft.Evidence(c, found.evidence); !a.draft.Empty() {
+	switch {
+	case onBoard:
+		a.draft.Report(c, found.report)
+	case found.report != nil:
+		a.draft.AtWork(c, found.report.GetAccepted())
+	default:
+		a.draft.Evidence(c, found.evidence)
+	}
+	if !a.draft.Empty() {
 		a.takeOff(f)
 	}
 	return true

@@ -187,7 +187,7 @@ func (a *incarnation) stepInbox() bool {
 
 func (a *incarnation) noteParked(item *tesselv1.InboxItem, position uint64) {
 	if fired := item.GetTimer(); fired != nil && a.onBoard() {
-		a.leaveToInbox(alarm{a.id, fired.Name, fired.SetAt})
+		a.leaveToInbox(alarm{subject: a.id, name: fired.Name, setAt: fired.SetAt})
 	}
 	if a.parked == nil {
 		a.parked = map[shard.Sender]bool{}

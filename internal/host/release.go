@@ -25,7 +25,7 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	} else if action == nil {
 		a.noteUnperformed(c, "this host has no target or performer for it")
 	}
-	if action == nil || mayHaveRun && !a.repeats(c, action) || a.rests(c, doCall) || a.delayed(c.Id) {
+	if action == nil || mayHaveRun && !a.repeats(c, action) || a.rests(c, doCall) || a.delayed(c.Id) || a.awaitsFinish(c, action) {
 		return false
 	}
 	if a.checking[c.Id] && (mayHaveRun || c.Promise.Key != "") {
@@ -87,6 +87,11 @@ func (a *incarnation) noteChanges(f *flight) {
 				a.setRetry(change.Id, retry{at: a.uptime()}) // Its wait for a probe counts from now.
 			}
 			a.choresDue = true
+		case *tesselv1.CommitmentChange_Accept:
+			a.forgetTries(change.Id)
+			if change.Token != nil {
+				a.withdrawFrom(change.Id) // Word of an earlier call can overtake a repeat.
+			}
 		case *tesselv1.CommitmentChange_Settle:
 			a.forgetTries(change.Id)
 			byLastCall := !f.outcomes.empty() && f.outcomes.first.commitment.Id == change.Id

@@ -22,6 +22,9 @@ const (
 	Operate Role = "operate"
 )
 
+// Report is the role of an outside system, which may only report on long actions. Operate includes it.
+const Report Role = "report"
+
 // The roles of the cluster's own processes.
 const (
 	Server  Role = "server"
@@ -33,7 +36,7 @@ const (
 func (r Role) Includes(needed Role) bool {
 	callers := []Role{Read, Send, Operate}
 	rank := slices.Index(callers, needed)
-	return r == needed || rank >= 0 && slices.Index(callers, r) > rank
+	return r == needed || r == Operate && needed == Report || rank >= 0 && slices.Index(callers, r) > rank
 }
 
 // Identity is who a credential says that its holder is.
@@ -74,7 +77,7 @@ func (id Identity) Check() error {
 		return errors.New("only a tractor's credential names what it may send to")
 	}
 	switch id.Role {
-	case Read, Send, Operate:
+	case Read, Send, Operate, Report:
 		if id.Name == "" || len(id.Name) > maxNameBytes {
 			return fmt.Errorf("a caller's name has 1 to %d bytes", maxNameBytes)
 		}
@@ -85,7 +88,7 @@ func (id Identity) Check() error {
 		_, err := subject.Parse(id.Subject)
 		return errors.Join(subject.CheckLabel("name", id.Name), err, id.SendTo.check())
 	}
-	return fmt.Errorf("role %q is not read, send, operate, server, worker or tractor", id.Role)
+	return fmt.Errorf("role %q is not read, send, operate, report, server, worker or tractor", id.Role)
 }
 
 // maxNameBytes is what X.509 allows a common name.

@@ -10,13 +10,14 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
-// An alarm is a timer, a deadline, an earliest or latest start, or a failed handler's next try that has not fired.
+// An alarm is a timer, a deadline, an earliest or latest start, a long action's report, or a failed handler's next try that has not fired.
 const (
 	timerAlarm    = 't'
 	deadlineAlarm = 'd'
 	retryAlarm    = 'r'
 	startAlarm    = 's'
 	expiryAlarm   = 'x'
+	silenceAlarm  = 'q'
 )
 
 // alarmsPerBatch keeps a backlog of alarms from holding up the log.
@@ -132,6 +133,9 @@ func (sc *timerStore) fire(key rowKey, setAt uint64) {
 		item = sc.firedTimer(h, name, setAt)
 	case retryAlarm:
 		item = handlerRetry(name, uint32(setAt))
+	case silenceAlarm:
+		sc.noteSilence(h, name)
+		return
 	}
 	sc.inboxes.enqueue(h, item)
 	sc.save(h)

@@ -54,8 +54,13 @@ func (k rowKey) release(row *commitment.Record) rowKey {
 	if !isUnsettled(row) || row.Commitment.Release == nil {
 		return nil
 	}
-	c := row.Commitment
-	return k.tag(byte(releaseTable)).number(c.Release.Run).text(c.Subject).last(c.Id)
+	c, run := row.Commitment, row.Commitment.Release.Run
+	if c.Acceptance != nil {
+		if run = outsideRun; commitment.InDoubt.Has(c) {
+			return nil
+		}
+	}
+	return k.tag(byte(releaseTable)).number(run).text(c.Subject).last(c.Id)
 }
 
 func deadlineKey(row *commitment.Record) rowKey {

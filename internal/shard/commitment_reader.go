@@ -113,9 +113,9 @@ func (r commitmentReader) count(now *timestamppb.Timestamp) Owed {
 		})
 		return rows
 	}
-	inDoubt := count(doubtTable.key(), doubtTable.key().end())
+	inDoubt, accepted := count(doubtTable.key(), doubtTable.key().end()), releaseTable.key().number(outsideRun)
 	return Owed{
 		Open: count(unsettledTable.key(), unsettledTable.key().end()) - inDoubt, InDoubt: inDoubt,
-		Overdue: count(deadlineTable.key(), deadlinesAt(now)),
+		Overdue: count(deadlineTable.key(), deadlinesAt(now)), Accepted: count(accepted, accepted.end()),
 	}
 }

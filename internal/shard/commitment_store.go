@@ -91,6 +91,9 @@ func (s *commitmentStore) store(h *head, before, after *commitment.Record) {
 	if commitment.Timed(c.Promise) && s.follows(startsHaveTerms) {
 		s.alarms.moveTerms(before, after)
 	}
+	if c.Acceptance != nil || before.GetCommitment().GetAcceptance() != nil {
+		s.alarms.moveSilence(before, after)
+	}
 	if before == nil {
 		h.Opened = after.Ordinal
 	}

@@ -61,7 +61,7 @@ func (m *Machine) oustDocked(h *head, runs []*pb.Run, t *pb.Takeover) {
 }
 
 func (v *view) awaitsReport(h *head, row *commitment.Record) bool {
-	return commitment.Shown(row).State == tesselv1.CommitmentState_OPEN && !v.reported(h, row.Commitment)
+	return commitment.Shown(row).State == tesselv1.CommitmentState_OPEN && row.Commitment.Acceptance == nil && !v.reported(h, row.Commitment)
 }
 
 func aboutCall(id string, release *tesselv1.Release) topic {

@@ -39,6 +39,8 @@ const (
 	fulfilledCommitmentsFold rule = commitment.HasOrigins
 	// A promise may have terms for its start, and a step may fire a timer without taking an item.
 	startsHaveTerms rule = commitment.KnowsTerms
+	// The outside system may accept an action's work, and report on it.
+	actionsMayBeLong rule = commitment.KnowsLongActions
 )
 
 // Requests, inboxes and parked work.

@@ -40,12 +40,19 @@ func about(item *tesselv1.InboxItem) topic {
 		return aboutMove()
 	case *tesselv1.InboxItem_RunEnded:
 		return aboutRunEnded(item.RunEnded.Run)
+	case *tesselv1.InboxItem_Silence:
+		return aboutSilence(item.Silence)
 	case *tesselv1.InboxItem_Report:
 		outcome := byte('?')
-		if item.Report.GetUnstarted() {
+		switch report := item.Report; {
+		case report.GetOutside() != nil:
+			return aboutOutside(report.Commitment, report.GetOutside())
+		case report.GetUnstarted():
 			outcome = 'u'
-		} else if item.Report.GetSettled() != nil {
+		case report.GetSettled() != nil:
 			outcome = 's'
+		case report.GetAccepted() != nil:
+			outcome = acceptedTopic
 		}
 		return aboutReport(outcome, item.Report.Commitment, item.Report.Release)
 	default:

@@ -63,7 +63,7 @@ func (v *view) holderWord(h *head, holder *pb.KeyHolder) *pb.Answer {
 	}
 	word, q := &pb.HolderWord{Of: holder}, queue{h.subject, toKey, holder.Key}
 	if row := v.commitments.find(h.subject, holder.Commitment); isUnsettled(row) {
-		if c := commitment.Shown(row); holder.Own && c.CancelRequested && c.State == tesselv1.CommitmentState_OPEN && c.EchoMs == 0 {
+		if c := commitment.Shown(row); holder.Own && c.CancelRequested && (commitment.Open &^ commitment.Accepted).Has(c) && c.EchoMs == 0 {
 			return Refused(refusal.New(refusal.Unavailable, "the key's holder, commitment %s of %s, is being cancelled", c.Id, h.subject))
 		}
 	} else if ends, found := v.get(q.key(queueTable)); found {

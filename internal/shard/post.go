@@ -27,7 +27,7 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	if p.Item.GetEndEcho() != nil && m.follows(echoesAreDated) {
 		return m.postEchoEnding(p)
 	}
-	id, refused := checkNote(p.Item)
+	id, refused := m.checkNote(p.Item)
 	if refused = cmp.Or(checkSubject(p.Subject), refused, checkCommitmentID(id), checkSize("the item", p.Item.SizeVT(), limits.EntryBytes)); refused != nil {
 		return refuse(refused)
 	}
@@ -43,6 +43,10 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	var news bool
 	switch item := p.Item.Item.(type) {
 	case *tesselv1.InboxItem_Report:
+		if outside := item.Report.GetOutside(); outside != nil {
+			news = m.judgeOutside(h, row, outside)
+			break
+		}
 		if m.endCall(h, item.Report); m.follows(commitmentsAreStrict) {
 			item.Report = commitment.Weigh(row.Commitment, item.Report)
 		}
@@ -105,10 +109,10 @@ func noCommitment(subject, id string) *tesselv1.Refusal {
 }
 
 // checkNote checks the form of a report, ruling or wish, and says which commitment it is on.
-func checkNote(item *tesselv1.InboxItem) (string, *tesselv1.Refusal) {
+func (a *applying) checkNote(item *tesselv1.InboxItem) (string, *tesselv1.Refusal) {
 	switch item := item.GetItem().(type) {
 	case *tesselv1.InboxItem_Report:
-		return item.Report.Commitment, checkReport(item.Report)
+		return item.Report.Commitment, a.checkReport(item.Report)
 	case *tesselv1.InboxItem_Ruling:
 		if item.Ruling.Settlement.GetBy() == "" {
 			return "", invalid("a ruling must say who made it")
@@ -121,7 +125,7 @@ func checkNote(item *tesselv1.InboxItem) (string, *tesselv1.Refusal) {
 	}
 }
 
-func checkReport(report *tesselv1.Report) *tesselv1.Refusal {
+func (a *applying) checkReport(report *tesselv1.Report) *tesselv1.Refusal {
 	switch outcome := report.Outcome.(type) {
 	case *tesselv1.Report_Settled:
 		if basis := outcome.Settled.Basis; basis != tesselv1.Basis_REPORT && basis != tesselv1.Basis_UNSTARTED {
@@ -130,6 +134,14 @@ func checkReport(report *tesselv1.Report) *tesselv1.Refusal {
 		return checkSettlement(outcome.Settled)
 	case *tesselv1.Report_Unknown:
 		return checkReason(outcome.Unknown)
+	case *tesselv1.Report_Accepted:
+		if a.follows(actionsMayBeLong) {
+			return cmp.Or(checkName("who accepted it", outcome.Accepted.By), checkReason(outcome.Accepted.Reason), checkTime(outcome.Accepted.ReportBy))
+		}
+	case *tesselv1.Report_Outside:
+		if a.follows(actionsMayBeLong) {
+			return checkOutside(outcome.Outside, limits.ReasonBytes, limits.RequestBytes)
+		}
 	}
 	if !report.GetUnstarted() {
 		return invalid("the report has no outcome")

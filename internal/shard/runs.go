@@ -136,6 +136,9 @@ func (rs *runStore) orphanReleases(h *head, id uint64, run *pb.RunRow, reason st
 		if row.Orphaned != "" || rs.waiting(h, aboutUnstarted(row.Commitment)) != nil || run.Yielded && rs.reported(h, row.Commitment) {
 			continue
 		}
+		if c := row.Commitment; c.ReportWithinMs > 0 && rs.waiting(h, aboutReport(acceptedTopic, c.Id, c.Release)) != nil {
+			continue
+		}
 		found = true
 		rs.commitments.orphan(row, reason)
 	}

@@ -154,6 +154,9 @@ func (a *applying) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refu
 	if change.Unmet != 0 && !a.follows(startsHaveTerms) {
 		change.Unmet = 0
 	}
+	if !a.follows(actionsMayBeLong) {
+		change.Token, change.ReportWithinMs = nil, 0
+	}
 	if refused := checkText("a failure", change.Failure, limits.FailureBytes); refused != nil {
 		return refused
 	}
@@ -167,6 +170,14 @@ func (a *applying) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refu
 	case *tesselv1.CommitmentChange_PriorFulfilled:
 		if c.PriorFulfilled && a.follows(startsHaveTerms) {
 			return nil
+		}
+	case *tesselv1.CommitmentChange_Accept:
+		if a.follows(actionsMayBeLong) {
+			return checkAcceptance(c.Accept)
+		}
+	case *tesselv1.CommitmentChange_StrayReport:
+		if a.follows(actionsMayBeLong) {
+			return checkOutside(c.StrayReport, limits.FailureBytes, 0)
 		}
 	case *tesselv1.CommitmentChange_Doubt:
 		return checkReason(c.Doubt)

@@ -51,5 +51,5 @@ func (rs *runStore) endYielded(id uint64, reason string) {
 
 // reported says whether the subject's inbox has a report on a commitment's release.
 func (v *view) reported(h *head, c *tesselv1.Commitment) bool {
-	return slices.ContainsFunc([]byte("us?"), func(outcome byte) bool { return v.waiting(h, aboutReport(outcome, c.Id, c.Release)) != nil })
+	return slices.ContainsFunc([]byte{'u', 's', '?', acceptedTopic}, func(outcome byte) bool { return v.waiting(h, aboutReport(outcome, c.Id, c.Release)) != nil })
 }

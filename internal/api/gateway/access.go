@@ -20,6 +20,9 @@ import (
 // anyone marks a route that needs no credential. Its path must hold no pattern.
 const anyone pki.Role = "anyone"
 
+// anyCaller marks what a caller of any role needs, to make the calls that it may.
+const anyCaller pki.Role = "any caller"
+
 // access gives the role that each call needs. What is not listed is refused, with or without TLS.
 // A generated HTTP route counts as its gRPC method, and a hand-written one as "METHOD pattern".
 var access = map[string]pki.Role{
@@ -54,7 +57,9 @@ var access = map[string]pki.Role{
 	reflection.ServerReflection_ServerReflectionInfo_FullMethodName:    pki.Read,
 	oldreflection.ServerReflection_ServerReflectionInfo_FullMethodName: pki.Read,
 	// Clients open the stream for its routes and heartbeats. Each request on it needs what Send does.
-	tesselv1.Subjects_SendStream_FullMethodName: pki.Read,
+	tesselv1.Subjects_SendStream_FullMethodName: anyCaller,
+
+	tesselv1.Subjects_ReportCommitment_FullMethodName: pki.Report,
 
 	tesselv1.Subjects_Send_FullMethodName:             pki.Send,
 	tesselv1.Subjects_CancelCommitment_FullMethodName: pki.Send,
@@ -108,6 +113,10 @@ func (p *proof) allowRole(needed pki.Role, what string) *tesselv1.Refusal {
 		return nil
 	case p.doubt != nil:
 		return refusal.New(refusal.Unauthenticated, "%v", p.doubt)
+	case needed == anyCaller && p.id.Role == pki.Report:
+		return nil
+	case needed == anyCaller:
+		return p.allowRole(pki.Read, what)
 	case !p.id.Role.Includes(needed):
 		return refusal.New(refusal.Forbidden, "%s needs the role %s, and this is the credential of %v", what, needed, p.id)
 	}
@@ -121,7 +130,7 @@ func (p *proof) allowHTTP(r *http.Request) *tesselv1.Refusal {
 	if isProbe(r) {
 		return nil
 	}
-	return p.allowRole(pki.Read, "the API")
+	return p.allowRole(anyCaller, "the API")
 }
 
 // introduce tells a call's handler who the caller is.

@@ -50,6 +50,7 @@ type guarded struct {
 
 type calmMonitor struct{}
 
+func (calmMonitor) CountStrayReport()            {}
 func (calmMonitor) End(time.Time, []reply.Reply) {}
 
 // idleOperator makes the operator's calls get as far as the backend.
@@ -115,7 +116,7 @@ func (g *guarded) callers() map[string]caller {
 		"expired": {config: g.stockTLS(expired)},
 		"foreign": {config: g.stockTLS(pkitest.New(g).Issue(pki.Identity{Role: pki.Operate, Name: "kim"}))},
 	}
-	for _, role := range []pki.Role{pki.Read, pki.Send, pki.Operate, pki.Tractor, pki.Worker, pki.Server} {
+	for _, role := range []pki.Role{pki.Read, pki.Send, pki.Operate, pki.Report, pki.Tractor, pki.Worker, pki.Server} {
 		callers[string(role)] = caller{role, g.stockTLS(g.credential(role))}
 	}
 	return callers
@@ -126,6 +127,7 @@ func (c caller) want(needed pki.Role) refusal.Code {
 	allowed := map[pki.Role][]pki.Role{
 		pki.Read: {pki.Read, pki.Send, pki.Operate}, pki.Send: {pki.Send, pki.Operate},
 		pki.Operate: {pki.Operate}, pki.Tractor: {pki.Tractor},
+		pki.Report: {pki.Report, pki.Operate}, "any caller": {pki.Read, pki.Send, pki.Operate, pki.Report},
 	}
 	switch {
 	case needed == "anyone" || slices.Contains(allowed[needed], c.role):

@@ -131,7 +131,7 @@ func Start(config Config) (*Gateway, error) {
 		freezes:     newFreezes(config.Env.Clock),
 		settlements: settle.NewWaits(g.awaiting),
 		home:        &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
-		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(config.Env.Cores), keys: config.Keys, onBoard: config.OnBoard,
+		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(config.Env.Cores), keys: config.Keys, onBoard: config.OnBoard, log: log,
 	}
 	routes, err := newRoutes(subjects)
 	if err != nil {

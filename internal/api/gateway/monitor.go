@@ -18,6 +18,7 @@ import (
 type Monitor struct {
 	Requests interface {
 		End(began time.Time, replies []reply.Reply)
+		CountStrayReport()
 	}
 	Metrics http.Handler
 	// Profile gives one of the process's profiles. Only the processor's takes a span.
@@ -38,6 +39,12 @@ func (m *Monitor) begin() time.Time {
 func (m *Monitor) end(began time.Time, replies []reply.Reply) {
 	if m != nil {
 		m.Requests.End(began, replies)
+	}
+}
+
+func (m *Monitor) countStray() {
+	if m != nil {
+		m.Requests.CountStrayReport()
 	}
 }
 

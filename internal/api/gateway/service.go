@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -34,6 +35,7 @@ type service struct {
 	backup  TakeBackup
 	keys    *pki.Keys
 	onBoard string
+	log     *slog.Logger
 	running *sync.WaitGroup
 	// finishing ends when the gateway takes no more calls, and closing when it drops those that it has.
 	finishing, closing context.Context

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 )
 
 // CommitmentLine shows a commitment on one line of a list.
@@ -46,6 +47,9 @@ func flags(c *tesselv1.Commitment) (flags []string) {
 	if !c.AwaitingKey && c.Wait != nil {
 		flags = append(flags, "waits: "+word(c.Wait.Cause))
 	}
+	if c.Acceptance != nil && !c.State.Settled() {
+		flags = append(flags, "accepted")
+	}
 	if c.LastFailure != "" {
 		flags = append(flags, "last try: "+Text(c.LastFailure))
 	}
@@ -60,6 +64,9 @@ func flags(c *tesselv1.Commitment) (flags []string) {
 	}
 	if c.Contradiction != nil {
 		flags = append(flags, "contradicted")
+	}
+	if c.StrayReport != nil {
+		flags = append(flags, "stray report")
 	}
 	if c.HandlerFailure != "" {
 		flags = append(flags, "its handler failed")
@@ -95,6 +102,10 @@ func Commitment(c *tesselv1.Commitment) string {
 	if c.Release != nil {
 		s.add("released", fmt.Sprintf("at position %d, in epoch %d, to run %016x", c.Release.Position, c.Release.Epoch, c.Release.Run))
 	}
+	s.add("accepted", acceptance(c.Acceptance))
+	if !c.State.Settled() {
+		s.add("token", commitment.TokenOf(c))
+	}
 	s.add("waiting", Text(c.Wait.GetReason()))
 	if c.Repeats > 0 {
 		s.add("repeats", fmt.Sprint(c.Repeats))
@@ -110,6 +121,7 @@ func Commitment(c *tesselv1.Commitment) string {
 	s.add("settled", settlement(c.Settlement))
 	s.add("answer", Data(c.Settlement.GetData()))
 	s.add("evidence", settlement(c.Contradiction))
+	s.add("stray report", outsideReport(c.StrayReport))
 	s.add("handler", Text(c.HandlerFailure))
 	return s.text()
 }
@@ -123,6 +135,36 @@ func Decided(d *tesselv1.Decided) string {
 		return Commitment(d.Commitment) + "\nIt is not cancelled: its action may have started."
 	}
 	return Commitment(d.Commitment)
+}
+
+// Reported shows the answer to a report on a long action.
+func Reported(r *tesselv1.ReportCommitmentResponse) string {
+	text := "The report is recorded, and the commitment is " + State(r.State) + "."
+	if r.Pending {
+		text = "The report is kept, and waits for the subject's host to apply it."
+	}
+	if r.Provisional {
+		text += "\nIt is only on this tractor so far."
+	}
+	if r.CancelRequested && !r.State.Settled() {
+		text += "\nThe work is no longer wanted."
+	}
+	return text
+}
+
+func acceptance(a *tesselv1.Acceptance) string {
+	if a == nil {
+		return ""
+	}
+	return because(fmt.Sprintf("by word of %s, with a report due %s", Text(a.By), moment(a.ReportBy)), a.Reason)
+}
+
+func outsideReport(r *tesselv1.OutsideReport) string {
+	if r == nil {
+		return ""
+	}
+	release := r.Token.GetRelease()
+	return because(fmt.Sprintf("%s (by %s, on a release at position %d in epoch %d)", State(r.State), Text(r.By), release.GetPosition(), release.GetEpoch()), r.Reason)
 }
 
 func settlement(s *tesselv1.Settlement) string {
@@ -151,6 +193,10 @@ func change(c *tesselv1.CommitmentChange) string {
 		return "released to this host"
 	case *tesselv1.CommitmentChange_HandBack:
 		return because("handed back unstarted", c.Failure)
+	case *tesselv1.CommitmentChange_Accept:
+		return "accepted " + acceptance(what.Accept)
+	case *tesselv1.CommitmentChange_StrayReport:
+		return "had a stray report: " + outsideReport(what.StrayReport)
 	case *tesselv1.CommitmentChange_Setback:
 		return because("was tried in vain", c.Failure)
 	case *tesselv1.CommitmentChange_FreshKey:

@@ -200,6 +200,8 @@ func inboxItem(item *tesselv1.InboxItem) string {
 		return "run the handler of commitment " + Text(what.HandlerRetry.GetCommitment()) + " again"
 	case *tesselv1.InboxItem_Report:
 		return "report on commitment " + Text(what.Report.GetCommitment())
+	case *tesselv1.InboxItem_Silence:
+		return "the report on commitment " + Text(what.Silence.GetCommitment()) + " is late"
 	case *tesselv1.InboxItem_Ruling:
 		return "ruling on commitment " + Text(what.Ruling.GetCommitment()) + ": " + settlement(what.Ruling.GetSettlement())
 	case *tesselv1.InboxItem_Cancel:

@@ -16,7 +16,7 @@ func MayHaveRun(c *tesselv1.Commitment) bool { return InDoubt.Has(c) || c.EchoMs
 // MayRepeat reports whether a commitment may be released although its action may have run.
 func MayRepeat(c *tesselv1.Commitment) bool {
 	repeat := c.Promise.GetRepeat()
-	return !c.CancelRequested && (repeat == tesselv1.Repeat_HARMLESS || repeat == tesselv1.Repeat_DEDUPLICATED && c.EchoMs == 0)
+	return !c.CancelRequested && c.Acceptance == nil && (repeat == tesselv1.Repeat_HARMLESS || repeat == tesselv1.Repeat_DEDUPLICATED && c.EchoMs == 0)
 }
 
 // Under reports whether a commitment is open under a release.
@@ -52,6 +52,8 @@ func refusalSettles(c *tesselv1.Commitment) bool {
 func Weigh(c *tesselv1.Commitment, report *tesselv1.Report) *tesselv1.Report {
 	var unknown string
 	switch settled := report.GetSettled(); {
+	case provesUnstarted(report) && c.Acceptance != nil:
+		unknown = wasAccepted
 	case provesUnstarted(report) && c.Repeats > 0:
 		unknown = "its last repeat was not carried out, but an earlier call may have been"
 	case settled.GetBasis() == tesselv1.Basis_REPORT && settled.State == tesselv1.CommitmentState_CANCELLED && !refusalSettles(c):
@@ -79,6 +81,6 @@ func provesUnstarted(report *tesselv1.Report) bool {
 // it is cancelled without ever having started, or because its one call was refused.
 func (s Step) FreesKey(c *tesselv1.Commitment, change *Change) bool {
 	basis := change.GetSettle().GetBasis()
-	refused := basis == tesselv1.Basis_REPORT && cancels(c.Settlement) && c.Repeats == 0 && c.EchoMs == 0
+	refused := basis == tesselv1.Basis_REPORT && cancels(c.Settlement) && c.Repeats == 0 && c.EchoMs == 0 && c.Acceptance == nil
 	return basis == tesselv1.Basis_UNSTARTED || refused && !s.FirstRules
 }

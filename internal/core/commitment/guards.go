@@ -34,6 +34,8 @@ const (
 	notClosable        = "only a commitment in doubt with a chosen key is cancelled by its closing"
 	noRulingAgainst    = "it has no ruling that this disagrees with"
 	calledBefore       = "an earlier call may have been carried out"
+	notVouched         = "the run that has the release did not say so"
+	wasAccepted        = "the outside system has accepted its work"
 )
 
 func unless(allowed bool, reason string) string {
@@ -68,6 +70,8 @@ func (s Step) guardHandBack(r *Record, _ *Change) string {
 		return notReleased
 	case c.Repeats > 0:
 		return calledBefore
+	case c.Acceptance != nil:
+		return wasAccepted
 	case InDoubt.Has(c) && c.EchoMs == 0 && !s.FirstRules:
 		return unless(s.reportOn(c).GetUnstarted(), "it is in doubt, and the run that has the release has not said that it never started")
 	case InDoubt.Has(c) || s.orphaned(r):
@@ -79,6 +83,9 @@ func (s Step) guardHandBack(r *Record, _ *Change) string {
 
 func (s Step) guardDoubt(r *Record, _ *Change) string {
 	c := r.Commitment
+	if Accepted.Has(c) {
+		return s.guardSilence(c)
+	}
 	if c.EchoMs > 0 {
 		return ""
 	}
@@ -106,7 +113,7 @@ func (s Step) guardFreshKey(r *Record, change *Change) string {
 	}
 	report := s.reportOn(c)
 	noEffect := report.GetUnstarted() || cancels(report.GetSettled())
-	return unless(fresh.Basis == tesselv1.Basis_REPORT && noEffect && c.Repeats == 0, "nothing proves that its action never ran")
+	return unless(fresh.Basis == tesselv1.Basis_REPORT && noEffect && c.Repeats == 0 && c.Acceptance == nil, "nothing proves that its action never ran")
 }
 
 func (s Step) guardWithdrawal(r *Record, change *Change) string {
@@ -124,7 +131,10 @@ func (s Step) guardReport(r *Record, change *Change) string {
 	if cancels(settled) && c.Repeats > 0 && (settled.Basis == tesselv1.Basis_UNSTARTED || !refusalSettles(c)) {
 		return calledBefore
 	}
-	return unless(s.vouches(c, settled), "the run that has the release did not say so")
+	if settled.Basis == tesselv1.Basis_UNSTARTED && c.Acceptance != nil {
+		return wasAccepted
+	}
+	return unless(s.vouches(c, settled), notVouched)
 }
 
 func (Step) guardClosing(r *Record, change *Change) string {
@@ -143,6 +153,9 @@ func (Step) guardOverdue(r *Record, _ *Change) string {
 
 func (s Step) guardContradiction(r *Record, change *Change) string {
 	c, evidence := r.Commitment, change.GetContradict()
+	if change.Token != nil && evidence.State != c.State {
+		return s.guardToken(r, change)
+	}
 	if !ruled(c) || evidence.State == c.State {
 		return noRulingAgainst
 	}

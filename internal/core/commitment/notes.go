@@ -16,12 +16,15 @@ func JudgeReport(c *tesselv1.Commitment, report *tesselv1.Report) (bool, *tessel
 	if !Concerns(report, c) || c.EchoMs > 0 && provesUnstarted(report) {
 		return false, wrongState("commitment %s is not under the release that the report names", c.Id)
 	}
+	if report.GetAccepted() != nil {
+		return takesAcceptance(c), nil
+	}
 	ending := report.GetSettled().GetState()
 	if report.GetUnstarted() {
 		ending = tesselv1.CommitmentState_CANCELLED
 	}
 	if !ending.Settled() {
-		return Open.Has(c), nil
+		return (Open &^ Accepted).Has(c), nil
 	}
 	return Unsettled.Has(c) || contradicts(c, ending), nil
 }

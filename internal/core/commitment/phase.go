@@ -2,6 +2,7 @@
 // A host proposes changes with it, and a shard or a tractor's mirror checks them with it. All three apply them with it.
 //
 //	Absent ─▶ Claiming ─▶ Waiting ◀─▶ Released ◀─▶ InDoubt ─▶ Settled
+//	                                     └─▶ Accepted ◀─┘
 //
 // That is the outline. The table in transitions.go has every way from one phase to another, and spec/ has the models.
 package commitment
@@ -25,12 +26,14 @@ const (
 	InDoubt
 	// Settled is fulfilled or cancelled, for good.
 	Settled
+	// Accepted is with the outside system, which will report on it. It keeps its release, but no run has that. It comes last since trails have these values.
+	Accepted
 )
 
 // Sets of phases.
 const (
 	Unreleased = Claiming | Waiting
-	Open       = Unreleased | Released
+	Open       = Unreleased | Released | Accepted
 	Unsettled  = Open | InDoubt
 )
 
@@ -43,6 +46,8 @@ func PhaseOf(c *tesselv1.Commitment) Phase {
 		return Settled
 	case c.State == tesselv1.CommitmentState_IN_DOUBT:
 		return InDoubt
+	case c.Acceptance != nil:
+		return Accepted
 	case c.Release != nil:
 		return Released
 	case c.AwaitingKey:

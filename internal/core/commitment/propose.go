@@ -161,8 +161,11 @@ func OnVerdict(c *tesselv1.Commitment, verdict *tesselv1.KeyVerdict, h Holder) *
 	}
 }
 
-// OnReport records what a run did with its release. c may be settled.
+// OnReport records what a run did with its release, or what the outside system says of it. c may be settled.
 func OnReport(c *tesselv1.Commitment, report *tesselv1.Report, h Holder) *Change {
+	if outside := report.GetOutside(); outside != nil {
+		return OnOutsideReport(c, outside)
+	}
 	if !Concerns(report, c) {
 		return nil
 	}
@@ -173,6 +176,10 @@ func OnReport(c *tesselv1.Commitment, report *tesselv1.Report, h Holder) *Change
 			return freshKey(c, tesselv1.Basis_REPORT, outcome.Settled.Reason)
 		}
 		return OnEvidence(c, outcome.Settled)
+	case *tesselv1.Report_Accepted:
+		if takesAcceptance(c) {
+			return accepting(c.Id, outcome.Accepted.By, outcome.Accepted.Reason)
+		}
 	case *tesselv1.Report_Unknown:
 		if Released.Has(c) {
 			return Doubt(c.Id, outcome.Unknown)
@@ -194,7 +201,7 @@ func OnReport(c *tesselv1.Commitment, report *tesselv1.Report, h Holder) *Change
 
 // needsFreshKey reports whether a commitment whose one call had no effect can go on, but not under its key.
 func needsFreshKey(c *tesselv1.Commitment, h Holder) bool {
-	return InDoubt.Has(c) && c.Promise.Key == "" && c.EchoMs == 0 && c.Repeats == 0 && !c.CancelRequested && h.MayHaveClosedKey(c)
+	return InDoubt.Has(c) && c.Promise.Key == "" && c.EchoMs == 0 && c.Repeats == 0 && c.Acceptance == nil && !c.CancelRequested && h.MayHaveClosedKey(c)
 }
 
 // OnEvidence settles a commitment, or has it go on if its key is closed and the runtime can

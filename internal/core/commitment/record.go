@@ -30,7 +30,7 @@ func Copy(c *tesselv1.Commitment) *tesselv1.Commitment {
 func CopyRecord(to, r *Record) {
 	to.Ordinal, to.Orphaned, to.RetryUnixMs = r.Ordinal, r.Orphaned, r.RetryUnixMs
 	to.PassedRelease, to.OpenedUnixNs, to.FoldBefore = r.PassedRelease, r.OpenedUnixNs, r.FoldBefore
-	to.OpeningIndex = r.OpeningIndex
+	to.OpeningIndex, to.HeardUnixMs = r.OpeningIndex, r.HeardUnixMs
 	copyTo(to.Commitment, r.Commitment)
 }
 
@@ -62,5 +62,8 @@ func copyTo(to, c *tesselv1.Commitment) {
 		LastFailure:     c.LastFailure,
 		PriorFulfilled:  c.PriorFulfilled,
 		Unmet:           c.Unmet,
+		ReportWithinMs:  c.ReportWithinMs,
+		Acceptance:      c.Acceptance,
+		StrayReport:     c.StrayReport,
 	}
 }

@@ -22,6 +22,9 @@ func OfRejectedStep(c *tesselv1.Commitment) bool {
 // Salvage returns the report that a change in a rejected step amounts to, or nil. If the change is a release that goes
 // on from the saved one, it says that this is passed: a later hand-back is of the new one, and proves nothing about it.
 func (s Step) Salvage(r *Record, change *Change) (report *tesselv1.Report, passed bool) {
+	if change.Token != nil {
+		return outsideReportIn(change), false
+	}
 	entry, release := s.Entry, r.Commitment.Release
 	if r.Commitment.EchoMs > 0 {
 		// The backup may lack the release.
@@ -38,6 +41,8 @@ func (s Step) Salvage(r *Record, change *Change) (report *tesselv1.Report, passe
 		report.Outcome, report.NotBefore = &tesselv1.Report_Unstarted{Unstarted: true}, change.NotBefore
 	case settled.GetBasis() == tesselv1.Basis_REPORT:
 		report.Outcome = &tesselv1.Report_Settled{Settled: settled}
+	case change.GetAccept() != nil:
+		report.Outcome = &tesselv1.Report_Accepted{Accepted: &tesselv1.Acceptance{By: change.GetAccept().By, Reason: change.GetAccept().Reason}}
 	default:
 		return nil, false
 	}

@@ -107,9 +107,11 @@ func (s Step) guardGivingUp(r *Record, change *Change) string {
 
 // releasesAhead reports whether a step would release a commitment before its turn, which only a tractor needs to.
 func (s Step) releasesAhead(c *tesselv1.Commitment) bool {
-	if !s.KnowsTerms || !AwaitsPrior(c) {
-		return false
-	}
+	return s.KnowsTerms && AwaitsPrior(c) && s.ashore()
+}
+
+// ashore reports whether the step's writer is a server or a worker.
+func (s Step) ashore() bool {
 	writer := s.Live[s.Entry.Run].GetHost()
 	if s.Entry.Begin != nil {
 		writer = s.Entry.Begin.Host

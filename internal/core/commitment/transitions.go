@@ -35,11 +35,13 @@ const (
 	passPrior
 	release
 	handBack
+	accept
 	doubt
 	takeFreshKey
 	withdraw
 	giveUp
 	settleByReport
+	settleFromOutside
 	settleByLookup
 	closeKey
 	settleByRuling
@@ -47,6 +49,7 @@ const (
 	missDeadline
 	setBack
 	contradict
+	showStray
 	retryHandler
 )
 
@@ -59,23 +62,26 @@ var transitions = [...]transition{
 	grantKey:  {from: Claiming | InDoubt, otherwise: notGranted, guard: Step.guardGrant, effect: stopClaiming},
 	passPrior: {from: Unsettled, guard: Step.guardPrior, effect: notePrior},
 
-	release:  {from: Unreleased | InDoubt, to: Released, otherwise: releasedAlready, guard: Step.guardRelease, effect: countRepeat},
+	release:  {from: Unreleased | InDoubt, to: Released, otherwise: releasedAlready, guard: Step.guardRelease, effect: noteRelease},
 	handBack: {from: Released | InDoubt, to: Waiting, otherwise: notReleased, guard: Step.guardHandBack, effect: noteHandBack},
+	accept:   {from: Released | Accepted | InDoubt, to: Accepted, otherwise: notReleased, guard: Step.guardAcceptance, effect: noteAcceptance},
 
 	doubt:        {from: Open, to: InDoubt, otherwise: notOpenAndReleased, guard: Step.guardDoubt, effect: noteDoubt},
 	takeFreshKey: {from: InDoubt, to: Waiting, otherwise: "it is not in doubt", guard: Step.guardFreshKey, effect: changeKey},
 
-	withdraw:       {from: Unsettled, to: Settled, guard: Step.guardWithdrawal},
-	giveUp:         {from: Unsettled, to: Settled, guard: Step.guardGivingUp},
-	settleByReport: {from: Unsettled, to: Settled, guard: Step.guardReport},
-	settleByLookup: {from: InDoubt, to: Settled, otherwise: "only a commitment in doubt is settled by a lookup"},
-	closeKey:       {from: InDoubt, to: Settled, otherwise: notClosable, guard: Step.guardClosing},
-	settleByRuling: {from: Unsettled, to: Settled, guard: Step.guardRuling},
+	withdraw:          {from: Unsettled, to: Settled, guard: Step.guardWithdrawal},
+	giveUp:            {from: Unsettled, to: Settled, guard: Step.guardGivingUp},
+	settleByReport:    {from: Unsettled, to: Settled, guard: Step.guardReport},
+	settleFromOutside: {from: Unsettled, to: Settled, guard: Step.guardOutsideEnding},
+	settleByLookup:    {from: InDoubt, to: Settled, otherwise: "only a commitment in doubt is settled by a lookup"},
+	closeKey:          {from: InDoubt, to: Settled, otherwise: notClosable, guard: Step.guardClosing},
+	settleByRuling:    {from: Unsettled, to: Settled, guard: Step.guardRuling},
 
 	requestCancel: {from: Unsettled, effect: markUnwanted},
 	missDeadline:  {from: Unsettled, guard: Step.guardOverdue, effect: markOverdue},
 	setBack:       {from: Unsettled},
 	contradict:    {from: Settled, otherwise: noRulingAgainst, guard: Step.guardContradiction, effect: markContradicted},
+	showStray:     {from: Unsettled | Settled, effect: noteStray},
 	retryHandler:  {from: Unsettled | Settled, guard: Step.guardRetry},
 }
 
@@ -91,6 +97,8 @@ func moveOf(change *Change) move {
 		return release
 	case *tesselv1.CommitmentChange_HandBack:
 		return handBack
+	case *tesselv1.CommitmentChange_Accept:
+		return accept
 	case *tesselv1.CommitmentChange_Doubt:
 		return doubt
 	case *tesselv1.CommitmentChange_FreshKey:
@@ -105,6 +113,8 @@ func moveOf(change *Change) move {
 		return setBack
 	case *tesselv1.CommitmentChange_Contradict:
 		return contradict
+	case *tesselv1.CommitmentChange_StrayReport:
+		return showStray
 	case *tesselv1.CommitmentChange_HandlerRetried:
 		return retryHandler
 	default:
@@ -124,6 +134,8 @@ func settlingBy(basis tesselv1.Basis) move {
 		return closeKey
 	case tesselv1.Basis_RULING:
 		return settleByRuling
+	case tesselv1.Basis_OUTSIDE_REPORT:
+		return settleFromOutside
 	default: // No run vouches for a basis that is unknown.
 		return settleByReport
 	}
@@ -168,7 +180,7 @@ func Fold(c *tesselv1.Commitment, owner string, change *Change, entry *tesselv1.
 // Apply is Fold for a record, in place. It leaves alone what the commitment points to, and uses room, unless that is nil, for a new release.
 func Apply(r *Record, room *tesselv1.Release, owner string, change *Change, entry *tesselv1.Entry) {
 	fold(r.Commitment, room, owner, change, entry)
-	if change.GetRelease() || r.Commitment.Release == nil {
+	if change.GetRelease() || r.Commitment.Release == nil || r.Commitment.Acceptance != nil {
 		r.Orphaned = ""
 	}
 }
@@ -185,13 +197,15 @@ func fold(c *tesselv1.Commitment, room *tesselv1.Release, owner string, change *
 	}
 	switch t.to {
 	case Waiting:
-		c.State, c.Release = tesselv1.CommitmentState_OPEN, nil
+		c.State, c.Release, c.ReportWithinMs, c.Acceptance = tesselv1.CommitmentState_OPEN, nil, 0, nil
 	case Released:
 		if room == nil {
 			room = new(tesselv1.Release)
 		}
 		room.Run, room.Epoch, room.Position = entry.Run, entry.Epoch, entry.Position
 		c.State, c.Release = tesselv1.CommitmentState_OPEN, room
+	case Accepted:
+		c.State = tesselv1.CommitmentState_OPEN
 	case InDoubt:
 		c.State = tesselv1.CommitmentState_IN_DOUBT
 	case Settled:
@@ -236,8 +250,8 @@ func settle(c *tesselv1.Commitment, s *tesselv1.Settlement) {
 	c.State, c.Settlement, c.AwaitingKey = s.GetState(), s, false
 }
 
-func countRepeat(c *tesselv1.Commitment, _ *Change) {
-	if MayHaveRun(c) {
+func noteRelease(c *tesselv1.Commitment, change *Change) {
+	if c.ReportWithinMs = change.ReportWithinMs; MayHaveRun(c) {
 		c.Repeats++
 	}
 }

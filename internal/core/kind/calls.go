@@ -1,8 +1,11 @@
 package kind
 
 import (
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/limits"
 )
 
 // ShareCalls divides a number of calls at once evenly among all the kinds' actions,
@@ -33,4 +36,12 @@ type Limits struct {
 // Valid reports whether the bounds on calls can both hold.
 func (l Limits) Valid() bool {
 	return l.MinCalls >= 0 && l.MaxCalls >= 0 && (l.MaxCalls == 0 || l.MinCalls <= l.MaxCalls)
+}
+
+// CheckReportWithin checks a value for Hosted.ReportWithin.
+func CheckReportWithin(within time.Duration) error {
+	if within < limits.MinReportWithin || within > limits.MaxReportWithin {
+		return fmt.Errorf("%v is not from %v to %v", within, limits.MinReportWithin, limits.MaxReportWithin)
+	}
+	return nil
 }

@@ -120,6 +120,8 @@ const (
 	// NotSent means that nothing left the host, or that the outside system did nothing and asks for a later try. So
 	// the action may be tried again.
 	NotSent
+	// Accepted means that the outside system is at work, and will report. Unless the action is long, it is Unknown.
+	Accepted
 )
 
 // Hosted is a kind with the means to carry out its actions.
@@ -135,4 +137,6 @@ type Hosted struct {
 	Limits map[string]Limits
 	// Repeats has the actions that may be sent again after an unknown outcome.
 	Repeats map[string]tesselv1.Repeat
+	// ReportWithin says how long each action's accepted work may go without a report. It is zero unless the action is long.
+	ReportWithin map[string]time.Duration
 }

@@ -106,3 +106,9 @@ const (
 	// QueueTime is the longest that a request may ask to wait in an inbox.
 	QueueTime = 24 * time.Hour
 )
+
+// These bound how long the accepted work of a long action may go without a report.
+const (
+	MinReportWithin = 100 * time.Millisecond
+	MaxReportWithin = 30 * 24 * time.Hour
+)

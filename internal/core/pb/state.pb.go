@@ -824,7 +824,9 @@ type CommitmentRow struct {
 	// After the shard has this many segments, it may do so only within a few entries of its opening.
 	FoldBefore uint64 `protobuf:"varint,5,opt,name=fold_before,json=foldBefore,proto3" json:"fold_before,omitempty"`
 	// Which of its entry's changes opened it, so that a listing can pass it without reading that entry.
-	OpeningIndex  uint32 `protobuf:"varint,6,opt,name=opening_index,json=openingIndex,proto3" json:"opening_index,omitempty"`
+	OpeningIndex uint32 `protobuf:"varint,6,opt,name=opening_index,json=openingIndex,proto3" json:"opening_index,omitempty"`
+	// When the outside system last said that it is at work. Its holder may not have heard.
+	HeardUnixMs   int64 `protobuf:"varint,60,opt,name=heard_unix_ms,json=heardUnixMs,proto3" json:"heard_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +913,13 @@ func (x *CommitmentRow) GetFoldBefore() uint64 {
 func (x *CommitmentRow) GetOpeningIndex() uint32 {
 	if x != nil {
 		return x.OpeningIndex
+	}
+	return 0
+}
+
+func (x *CommitmentRow) GetHeardUnixMs() int64 {
+	if x != nil {
+		return x.HeardUnixMs
 	}
 	return 0
 }
@@ -1308,7 +1317,7 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	" \x01(\x04R\x0fextendedUntilMs\x12\x18\n" +
 	"\ayielded\x18n \x01(\bR\ayielded\x12\x1d\n" +
 	"\n" +
-	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xc1\x02\n" +
+	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xeb\x02\n" +
 	"\rCommitmentRow\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
@@ -1320,7 +1329,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\x0eopened_unix_ns\x18\xf0\x01 \x01(\x03R\fopenedUnixNs\x12%\n" +
 	"\vfold_before\x18\x05 \x01(\x04B\x04\xf8\xf3(\x05R\n" +
 	"foldBefore\x12)\n" +
-	"\ropening_index\x18\x06 \x01(\rB\x04\xf8\xf3(\x05R\fopeningIndex\"\x94\x01\n" +
+	"\ropening_index\x18\x06 \x01(\rB\x04\xf8\xf3(\x05R\fopeningIndex\x12(\n" +
+	"\rheard_unix_ms\x18< \x01(\x03B\x04\xf8\xf3(\x05R\vheardUnixMs\"\x94\x01\n" +
 	"\n" +
 	"RequestRow\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +

@@ -236,6 +236,7 @@ func (m *CommitmentRow) CloneVT() *CommitmentRow {
 	r.OpenedUnixNs = m.OpenedUnixNs
 	r.FoldBefore = m.FoldBefore
 	r.OpeningIndex = m.OpeningIndex
+	r.HeardUnixMs = m.HeardUnixMs
 	if rhs := m.Commitment; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Commitment }); ok {
 			r.Commitment = vtpb.CloneVT()
@@ -1095,6 +1096,13 @@ func (m *CommitmentRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.HeardUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardUnixMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.OpeningIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpeningIndex))
 		i--
@@ -1751,6 +1759,9 @@ func (m *CommitmentRow) SizeVT() (n int) {
 	}
 	if m.OpeningIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpeningIndex))
+	}
+	if m.HeardUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardUnixMs))
 	}
 	if m.PassedRelease != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedRelease))
@@ -3824,6 +3835,25 @@ func (m *CommitmentRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OpeningIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardUnixMs", wireType)
+			}
+			m.HeardUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6515,6 +6545,25 @@ func (m *CommitmentRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OpeningIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardUnixMs", wireType)
+			}
+			m.HeardUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

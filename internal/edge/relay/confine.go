@@ -28,6 +28,8 @@ func confine(call *pb.Call, id pki.Identity) *tesselv1.Refusal {
 		about, command.GetFence().Tractor = id.Subject, id.Name
 	case command.GetPost().GetItem().GetCancel() != nil:
 		about, command.GetPost().Item.GetCancel().By = command.GetPost().Subject, id.Name
+	case command.GetPost().GetItem().GetReport().GetOutside() != nil:
+		about, command.GetPost().Item.GetReport().GetOutside().By = command.GetPost().Subject, id.Name
 	default:
 		return forbid(id, "give that command")
 	}

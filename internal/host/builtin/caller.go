@@ -25,6 +25,8 @@ type Target struct {
 	CheckURL string
 	// Timeout bounds a call or a check, connecting included. 0 means 30 seconds.
 	Timeout time.Duration
+	// ReportWithin is as in kind.Limits. With it, a 202 accepts the work and does not fulfil it.
+	ReportWithin time.Duration
 	// MinCalls and MaxCalls are as in kind.Limits.
 	MinCalls, MaxCalls int
 	// QuoteKey sends Idempotency-Key as the IETF's draft has it, for a target that insists. It is off because
@@ -63,7 +65,9 @@ func (c *caller) Do(ctx context.Context, commitment *tesselv1.Commitment) kind.R
 		return kind.Result{Reason: refusal.Clip(err.Error())}
 	}
 	result := kind.Result{Ending: ending(answer.status), Reason: answer.String(), Data: answer.body}
-	if slices.Contains(c.target.TryLater, answer.status) {
+	if answer.status == http.StatusAccepted && c.target.ReportWithin > 0 {
+		result.Ending = kind.Accepted
+	} else if slices.Contains(c.target.TryLater, answer.status) {
 		result.Ending = kind.NotSent
 	} else if slices.Contains(c.target.CancelOn, answer.status) {
 		result.Ending = kind.Failed
@@ -111,6 +115,8 @@ func (c *caller) Check(ctx context.Context, commitment *tesselv1.Commitment) kin
 		switch verdict.Outcome {
 		case "done":
 			return kind.Result{Ending: kind.Done, Reason: "the target says that it was done", Data: answer.body}
+		case "working":
+			return kind.Result{Ending: kind.Accepted, Reason: "the target says that it is at work"}
 		case "closed":
 			return kind.Result{Ending: kind.Failed, Reason: "the target says that it never ran, and has closed the key", Data: answer.body}
 		}

@@ -22,7 +22,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/proptest"
 )
 
-func commitment(body string) *tesselv1.Commitment {
+func owedWith(body string) *tesselv1.Commitment {
 	return &tesselv1.Commitment{
 		Subject: "a/log/T 17é", Id: "1f-2", IdempotencyKey: "a/k/job+88 100%",
 		Promise: &tesselv1.Promise{Data: []byte(body)}, Release: &tesselv1.Release{Epoch: 7},
@@ -59,7 +59,7 @@ func TestCallCarriesTheBodyAndHeaders(t *testing.T) {
 		_, _ = w.Write(body)
 	})
 	address := strings.Replace(server.URL, "//", "//user:secret@", 1) + "/offer?x=1"
-	result := newCaller(Target{URL: address}).Do(t.Context(), commitment(`{"box":"K"}`))
+	result := newCaller(Target{URL: address}).Do(t.Context(), owedWith(`{"box":"K"}`))
 	require.Equal(t, kind.Result{Ending: kind.Done, Reason: "HTTP 200", Data: []byte(`{"box":"K"}`)}, result)
 
 	r := <-requests
@@ -76,14 +76,14 @@ func TestACallNamesItsDestination(t *testing.T) {
 	server, _ := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(w, r.Header.Get("Tessel-Destination"))
 	})
-	c := commitment("")
+	c := owedWith("")
 	c.Promise.Destination = "crane 14\r\n"
 	require.Equal(t, "crane%2014%0D%0A", string(newCaller(Target{URL: server.URL}).Do(t.Context(), c).Data))
 }
 
 func TestAQueryIsEscapedWhereARequestLineCannotCarryIt(t *testing.T) {
 	server, _ := serve(t, func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.RequestURI) })
-	result := newCaller(Target{URL: server.URL + `/a b?crane=Quai é&as="<x>"&kept=%20+[1]:/?,`}).Do(t.Context(), commitment(""))
+	result := newCaller(Target{URL: server.URL + `/a b?crane=Quai é&as="<x>"&kept=%20+[1]:/?,`}).Do(t.Context(), owedWith(""))
 	require.Equal(t, kind.Done, result.Ending, result.Reason)
 	require.Equal(t, "/a%20b?crane=Quai%20%C3%A9&as=%22%3Cx%3E%22&kept=%20+[1]:/?,", string(result.Data))
 }
@@ -92,7 +92,7 @@ func TestATargetMayAskForItsKeyInQuotes(t *testing.T) {
 	server, _ := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(w, r.Header.Get("Idempotency-Key"))
 	})
-	result := newCaller(Target{URL: server.URL, QuoteKey: true}).Do(t.Context(), commitment(""))
+	result := newCaller(Target{URL: server.URL, QuoteKey: true}).Do(t.Context(), owedWith(""))
 	require.Equal(t, `"a/k/job%2B88%20100%25"`, string(result.Data))
 }
 
@@ -121,7 +121,7 @@ func TestStatusDecidesTheEndingAndNoRedirectIsFollowed(t *testing.T) {
 				w.Header().Set("Location", "/again")
 				w.WriteHeader(status)
 			})
-			require.Equal(t, want, newCaller(Target{URL: server.URL}).Do(t.Context(), commitment("x")).Ending, status)
+			require.Equal(t, want, newCaller(Target{URL: server.URL}).Do(t.Context(), owedWith("x")).Ending, status)
 			require.EqualValues(t, 1, calls.Load(), status)
 		}
 	}
@@ -130,7 +130,7 @@ func TestStatusDecidesTheEndingAndNoRedirectIsFollowed(t *testing.T) {
 func TestATargetSaysWhichRefusalsAreFinal(t *testing.T) {
 	for status, want := range map[int]kind.Ending{400: kind.Failed, 403: kind.Failed, 404: kind.NotSent} {
 		server, _ := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
-		require.Equal(t, want, newCaller(Target{URL: server.URL, CancelOn: []int{400, 403}}).Do(t.Context(), commitment("x")).Ending, status)
+		require.Equal(t, want, newCaller(Target{URL: server.URL, CancelOn: []int{400, 403}}).Do(t.Context(), owedWith("x")).Ending, status)
 	}
 }
 
@@ -143,8 +143,8 @@ func TestADoubtNamesTheStatusThatWasRead(t *testing.T) {
 	stopped, stop := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer stop()
 	for _, result := range []kind.Result{
-		newCaller(Target{URL: server.URL}).Do(stopped, commitment("")),
-		newCaller(Target{URL: server.URL, Timeout: 500 * time.Millisecond}).Do(t.Context(), commitment("")),
+		newCaller(Target{URL: server.URL}).Do(stopped, owedWith("")),
+		newCaller(Target{URL: server.URL, Timeout: 500 * time.Millisecond}).Do(t.Context(), owedWith("")),
 	} {
 		require.Equal(t, kind.Result{Reason: "the reply broke off after HTTP 200: context deadline exceeded"}, result)
 	}
@@ -160,8 +160,8 @@ func TestNoResendWhenAConnectionBreaksAfterAGoodCall(t *testing.T) {
 			}
 		})
 		c := newCaller(Target{URL: server.URL, ReuseConnections: true})
-		require.Equal(t, kind.Done, c.Do(t.Context(), commitment(body)).Ending)
-		require.Equal(t, kind.Unknown, c.Do(t.Context(), commitment(body)).Ending)
+		require.Equal(t, kind.Done, c.Do(t.Context(), owedWith(body)).Ending)
+		require.Equal(t, kind.Unknown, c.Do(t.Context(), owedWith(body)).Ending)
 		require.EqualValues(t, 2, calls.Load())
 	}
 }
@@ -174,14 +174,14 @@ func TestBrokenRepliesAreUnknown(t *testing.T) {
 		"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: other\r\n\r\n",
 	} {
 		server, calls := serve(t, answerRaw(text))
-		require.Equal(t, kind.Unknown, newCaller(Target{URL: server.URL}).Do(t.Context(), commitment("x")).Ending)
+		require.Equal(t, kind.Unknown, newCaller(Target{URL: server.URL}).Do(t.Context(), owedWith("x")).Ending)
 		require.EqualValues(t, 1, calls.Load())
 	}
 }
 
 func TestTimeoutIsUnknown(t *testing.T) {
 	server, _ := serve(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
-	result := newCaller(Target{URL: server.URL, Timeout: time.Second}).Do(t.Context(), commitment(""))
+	result := newCaller(Target{URL: server.URL, Timeout: time.Second}).Do(t.Context(), owedWith(""))
 	require.Equal(t, kind.Unknown, result.Ending)
 	require.Contains(t, result.Reason, "deadline exceeded")
 }
@@ -192,7 +192,7 @@ func TestEndlessBodyIsDropped(t *testing.T) {
 			_, err = w.Write(make([]byte, 4096))
 		}
 	})
-	result := newCaller(Target{URL: server.URL}).Do(t.Context(), commitment("x"))
+	result := newCaller(Target{URL: server.URL}).Do(t.Context(), owedWith("x"))
 	require.Equal(t, kind.Done, result.Ending)
 	require.Empty(t, result.Data)
 	require.Contains(t, result.Reason, "not kept")
@@ -207,7 +207,7 @@ func TestFailureToConnectIsNotSent(t *testing.T) {
 	closed.Close()
 
 	for _, address := range []string{closed.URL, untrusted.URL, "", "secret", "http://secret:%zz"} {
-		result := newCaller(Target{URL: address}).Do(t.Context(), commitment("x"))
+		result := newCaller(Target{URL: address}).Do(t.Context(), owedWith("x"))
 		require.Equal(t, kind.NotSent, result.Ending, address)
 		require.NotContains(t, result.Reason, "secret")
 	}
@@ -223,14 +223,14 @@ func TestTLSNeverNegotiatesHTTP2(t *testing.T) {
 	defer server.Close()
 	c := newCaller(Target{URL: server.URL})
 	trust(c, server)
-	require.Equal(t, "HTTP/1.1", string(c.Do(t.Context(), commitment("x")).Data))
+	require.Equal(t, "HTTP/1.1", string(c.Do(t.Context(), owedWith("x")).Data))
 }
 
 func TestACallDialsItsTargetWhateverProxyTheEnvironmentNames(t *testing.T) {
 	t.Setenv("HTTP_PROXY", "http://proxy.invalid:3128")
 	c := newCaller(Target{URL: "http://crane.invalid/offer"})
 	c.calls.dial = func(_ context.Context, address string) (net.Conn, error) { return nil, errors.New(address) }
-	require.Equal(t, kind.Result{Ending: kind.NotSent, Reason: "crane.invalid:80"}, c.Do(t.Context(), commitment("x")))
+	require.Equal(t, kind.Result{Ending: kind.NotSent, Reason: "crane.invalid:80"}, c.Do(t.Context(), owedWith("x")))
 }
 
 func TestCheckDecidesOnlyOnAClearOutcome(t *testing.T) {
@@ -253,11 +253,11 @@ func TestCheckDecidesOnlyOnAClearOutcome(t *testing.T) {
 			}
 		})
 		caller := newCaller(Target{URL: server.URL, CheckURL: server.URL + "/check"})
-		require.Equal(t, c.want, caller.Check(t.Context(), commitment("x")).Ending, c)
+		require.Equal(t, c.want, caller.Check(t.Context(), owedWith("x")).Ending, c)
 		server.Close()
-		require.Equal(t, kind.Unknown, caller.Check(t.Context(), commitment("x")).Ending)
+		require.Equal(t, kind.Unknown, caller.Check(t.Context(), owedWith("x")).Ending)
 	}
-	require.Equal(t, kind.Unknown, newCaller(Target{}).Check(t.Context(), commitment("x")).Ending)
+	require.Equal(t, kind.Unknown, newCaller(Target{}).Check(t.Context(), owedWith("x")).Ending)
 }
 
 func TestATargetSaysWhenToTryAgain(t *testing.T) {
@@ -282,7 +282,7 @@ func TestATargetSaysWhenToTryAgain(t *testing.T) {
 			w.Header().Set("Retry-After", c.header)
 			w.WriteHeader(c.status)
 		})
-		result := newCaller(Target{URL: server.URL, TryLater: c.tryLater}).Do(t.Context(), commitment("x"))
+		result := newCaller(Target{URL: server.URL, TryLater: c.tryLater}).Do(t.Context(), owedWith("x"))
 		require.Equal(t, c.ending, result.Ending, c)
 		require.Equal(t, c.wait, result.RetryAfter, c)
 	}
@@ -303,14 +303,14 @@ func TestNoByteLeavesIfTheLeaseLapsesWhileConnecting(t *testing.T) {
 		}
 		return nil
 	})
-	require.Equal(t, kind.Result{Ending: kind.NotSent, Reason: "lapsed"}, c.Do(ctx, commitment("x")))
+	require.Equal(t, kind.Result{Ending: kind.NotSent, Reason: "lapsed"}, c.Do(ctx, owedWith("x")))
 	server.Close()
 	require.Zero(t, calls.Load())
 }
 
 func TestLongTrailersPutNoCallInDoubt(t *testing.T) {
 	server, _ := serve(t, answerRaw("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n0\r\nSignature: "+strings.Repeat("x", 3<<10)+"\r\n\r\n"))
-	result := newCaller(Target{URL: server.URL}).Do(t.Context(), commitment("x"))
+	result := newCaller(Target{URL: server.URL}).Do(t.Context(), owedWith("x"))
 	require.Equal(t, kind.Done, result.Ending, result.Reason)
 	require.Equal(t, "ok", string(result.Data))
 }

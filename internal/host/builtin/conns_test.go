@@ -54,7 +54,7 @@ func trust(c *caller, server *httptest.Server) {
 }
 
 func (e *echoing) call(t *testing.T, body string) {
-	result := e.caller.Do(t.Context(), commitment(body))
+	result := e.caller.Do(t.Context(), owedWith(body))
 	require.Equal(t, kind.Done, result.Ending, result.Reason)
 	require.Equal(t, body, string(result.Data))
 }
@@ -91,7 +91,7 @@ func TestNoByteLeavesOnAReusedConnectionWithoutALease(t *testing.T) {
 	e := startEchoing(t, false, true)
 	e.call(t, "x")
 	ctx := kind.WithLease(t.Context(), func(context.Context) error { return errors.New("lapsed") })
-	require.Equal(t, kind.NotSent, e.caller.Do(ctx, commitment("y")).Ending)
+	require.Equal(t, kind.NotSent, e.caller.Do(ctx, owedWith("y")).Ending)
 	e.Close()
 	require.EqualValues(t, 1, e.calls.Load())
 }
@@ -107,7 +107,7 @@ func TestAReplyThatWasNotAskedForIsNeverTakenForTheNextCalls(t *testing.T) {
 	})
 	c := newCaller(Target{URL: server.URL, ReuseConnections: true})
 	for range 3 {
-		require.Equal(t, kind.Result{Ending: kind.Done, Reason: "HTTP 200", Data: []byte("a")}, c.Do(t.Context(), commitment("")))
+		require.Equal(t, kind.Result{Ending: kind.Done, Reason: "HTTP 200", Data: []byte("a")}, c.Do(t.Context(), owedWith("")))
 	}
 }
 
@@ -118,5 +118,5 @@ func TestARefusalCountsThoughTheTargetReadsNoBody(t *testing.T) {
 			t.Cleanup(func() { _ = conn.Close() })
 		}
 	})
-	require.Equal(t, kind.Failed, newCaller(Target{URL: server.URL}).Do(t.Context(), commitment(strings.Repeat("x", 32<<20))).Ending)
+	require.Equal(t, kind.Failed, newCaller(Target{URL: server.URL}).Do(t.Context(), owedWith(strings.Repeat("x", 32<<20))).Ending)
 }

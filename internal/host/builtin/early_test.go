@@ -44,7 +44,7 @@ func TestATargetThatAcceptsACallEarlyStillGetsItsWholeBody(t *testing.T) {
 		read, _ := io.CopyN(io.Discard, body, size)
 		got <- read
 	}))
-	require.Equal(t, kind.Done, newCaller(Target{URL: server.URL}).Do(t.Context(), commitment(overBuffers)).Ending)
+	require.Equal(t, kind.Done, newCaller(Target{URL: server.URL}).Do(t.Context(), owedWith(overBuffers)).Ending)
 	require.EqualValues(t, len(overBuffers), <-got)
 }
 
@@ -55,7 +55,7 @@ func TestAnEarlyAcceptanceOfABodyThatNeverArrivesIsUnknown(t *testing.T) {
 	}
 	for _, body := range bodies {
 		server, _ := serve(t, answerEarly(accepted, func(*bufio.Reader, int64) {}))
-		result := newCaller(Target{URL: server.URL}).Do(t.Context(), commitment(body))
+		result := newCaller(Target{URL: server.URL}).Do(t.Context(), owedWith(body))
 		require.Equal(t, kind.Unknown, result.Ending, len(body))
 		require.Contains(t, result.Reason, "HTTP 202")
 	}
@@ -65,7 +65,7 @@ func TestAnEarlyRefusalDoesNotWaitForTheBody(t *testing.T) {
 	ended := make(chan struct{})
 	defer close(ended)
 	server, _ := serve(t, answerEarly("HTTP/1.1 413 Too Large\r\nContent-Length: 0\r\n\r\n", func(*bufio.Reader, int64) { <-ended }))
-	require.Equal(t, kind.Failed, newCaller(Target{URL: server.URL, Timeout: time.Hour}).Do(t.Context(), commitment(overBuffers)).Ending)
+	require.Equal(t, kind.Failed, newCaller(Target{URL: server.URL, Timeout: time.Hour}).Do(t.Context(), owedWith(overBuffers)).Ending)
 }
 
 // cutOff is a connection that loses the last byte of a write.
@@ -84,7 +84,7 @@ func TestAnAcceptanceAfterASmallBodyFailedToLeaveIsUnknown(t *testing.T) {
 		conn, err := dial(ctx, address)
 		return cutOff{conn}, err
 	}
-	require.Equal(t, kind.Unknown, c.Do(t.Context(), commitment("small")).Ending)
+	require.Equal(t, kind.Unknown, c.Do(t.Context(), owedWith("small")).Ending)
 }
 
 func TestATargetThatRefusesTheHandshakeForWantOfACertificateWasSentNothing(t *testing.T) {
@@ -107,7 +107,7 @@ func TestATargetThatRefusesTheHandshakeForWantOfACertificateWasSentNothing(t *te
 		server.StartTLS()
 		caller := newCaller(Target{URL: server.URL})
 		trust(caller, server)
-		result := caller.Do(t.Context(), commitment("x"))
+		result := caller.Do(t.Context(), owedWith("x"))
 		server.Close()
 		require.Equal(t, c.want, result.Ending, result.Reason)
 		require.Equal(t, c.calls, calls.Load())

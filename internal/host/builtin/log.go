@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -24,9 +25,11 @@ const (
 // Log returns the kind "log". Each target is an action, under the target's name.
 func Log(targets map[string]Target) tessel.Hostable {
 	l := &logKind{targets: map[string]kind.Performer{}, repeats: map[string]tesselv1.Repeat{}, limits: map[string]kind.Limits{}, offline: map[string]bool{}}
+	l.within = map[string]time.Duration{}
 	for name, target := range targets {
 		l.targets[name], l.repeats[name] = newCaller(target), target.Repeat
 		l.limits[name] = kind.Limits{MinCalls: target.MinCalls, MaxCalls: target.MaxCalls, Timeout: cmp.Or(target.Timeout, defaultTimeout)}
+		l.within[name] = target.ReportWithin
 		if target.StartsOffline {
 			l.offline[name], l.repeats[name] = true, tesselv1.Repeat_HARMLESS
 		}
@@ -41,12 +44,13 @@ type logKind struct {
 	targets map[string]kind.Performer
 	repeats map[string]tesselv1.Repeat
 	limits  map[string]kind.Limits
+	within  map[string]time.Duration
 	// offline has the targets that start offline.
 	offline map[string]bool
 }
 
 func (l *logKind) Hosted() kind.Hosted {
-	return kind.Hosted{Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits}
+	return kind.Hosted{Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within}
 }
 
 func (*logKind) Name() string { return subject.LogKind }

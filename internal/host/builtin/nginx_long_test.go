@@ -95,7 +95,7 @@ func TestNoUsualMistakeInAProxyCancelsACommitment(t *testing.T) {
 				config.RootCAs = x509.NewCertPool()
 				config.RootCAs.AddCert(certified.Certificate())
 			}
-			result := caller.Do(t.Context(), commitment("{}"))
+			result := caller.Do(t.Context(), owedWith("{}"))
 			require.Equal(t, c.ending, result.Ending, result.Reason)
 			require.Contains(t, result.Reason, c.reason)
 		})

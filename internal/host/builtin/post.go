@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
@@ -89,7 +90,7 @@ func (r reply) String() string {
 }
 
 // post sends one request, once, and says whether any of it may have reached the target.
-func (e *endpoint) post(ctx context.Context, commitment *tesselv1.Commitment, body []byte) (answer reply, sent bool, _ error) {
+func (e *endpoint) post(ctx context.Context, owed *tesselv1.Commitment, body []byte) (answer reply, sent bool, _ error) {
 	if e.head == nil {
 		return reply{}, false, errBadURL
 	}
@@ -98,7 +99,7 @@ func (e *endpoint) post(ctx context.Context, commitment *tesselv1.Commitment, bo
 	if err != nil {
 		return reply{}, false, err
 	}
-	answer, reusable, err := c.exchange(e.appendHead(c.request[:0], commitment, body), body)
+	answer, reusable, err := c.exchange(e.appendHead(c.request[:0], owed, body), body)
 	sent = !c.turnedAway(err)
 	if reusable && ctx.Err() == nil {
 		e.keep(c)
@@ -155,6 +156,9 @@ func (e *endpoint) appendHead(to []byte, c *tesselv1.Commitment, body []byte) []
 	to = appendEscaped(append(to, "\r\nTessel-Commitment: "...), c.Id)
 	if destination := c.Promise.GetDestination(); destination != "" {
 		to = appendEscaped(append(to, "\r\nTessel-Destination: "...), destination)
+	}
+	if token := commitment.TokenOf(c); token != "" {
+		to = append(append(to, "\r\nTessel-Token: "...), token...)
 	}
 	if json.Valid(body) {
 		to = append(to, "\r\nContent-Type: application/json"...)

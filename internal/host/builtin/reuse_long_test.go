@@ -36,7 +36,7 @@ func BenchmarkDoubts(b *testing.B) {
 		all.Go(func() {
 			c := newCaller(Target{URL: *targetURL, ReuseConnections: *targetReuse})
 			for left.Add(-1) >= 0 {
-				if result := c.Do(b.Context(), commitment(`{"crane":14}`)); result.Ending != kind.Done {
+				if result := c.Do(b.Context(), owedWith(`{"crane":14}`)); result.Ending != kind.Done {
 					mu.Lock()
 					failures[map[bool]string{true: "not-sent", false: "in-doubt"}[result.Ending == kind.NotSent]]++
 					failures[fmt.Sprint(result.Reason[max(0, len(result.Reason)-24):])]++

@@ -27,3 +27,8 @@ func (d *Draft) Fire(set *tesselv1.SetTimer) bool {
 
 // MissDeadline is the same for a commitment's deadline, but its step stands in any case.
 func (d *Draft) MissDeadline(c *tesselv1.Commitment) { d.take(commitment.OnDeadline(c)) }
+
+// MissReport is MissDeadline for the report on a long action.
+func (d *Draft) MissReport(c *tesselv1.Commitment) {
+	d.take(commitment.OnSilence(c, commitment.ReportBy(c)))
+}

@@ -44,7 +44,7 @@ func (d *Draft) ReleaseWaiting(like *tesselv1.Promise) {
 // HandBack takes back a release that its run has not started and never will.
 func (d *Draft) HandBack(id string) { d.change(commitment.HandBack(d.view.owed.get(id))) }
 
-// Report records what a run did with its release. c is the commitment as it
+// Report records what a run did with its release, or what the outside system says. c is the commitment as it
 // stands, settled or not, and may be nil.
 func (d *Draft) Report(c *tesselv1.Commitment, report *tesselv1.Report) {
 	if report.GetSettled() == nil { // So no handler runs, and the only change is to c.
@@ -52,6 +52,10 @@ func (d *Draft) Report(c *tesselv1.Commitment, report *tesselv1.Report) {
 		defer func() { d.notBefore = nil }()
 	}
 	change := commitment.OnReport(c, report, d.host)
+	if change.GetStrayReport() != nil { // The view lacks c if that is settled.
+		d.changeFrom(c, change)
+		return
+	}
 	if change != nil && report.Failure != c.LastFailure {
 		change.Failure = report.Failure
 	}
@@ -67,6 +71,11 @@ func (d *Draft) Setback(id, failure string, notBefore *timestamppb.Timestamp) {
 // Evidence records what a check has found of a commitment, settled or not.
 func (d *Draft) Evidence(c *tesselv1.Commitment, evidence *tesselv1.Settlement) {
 	d.take(commitment.OnEvidence(c, evidence))
+}
+
+// AtWork is Evidence for a check that has found a long action under way.
+func (d *Draft) AtWork(c *tesselv1.Commitment, found *tesselv1.Acceptance) {
+	d.take(commitment.OnAtWork(c, found))
 }
 
 // take makes a change, or none if it is nil, and runs the handler that it calls for.
@@ -85,6 +94,9 @@ func (d *Draft) take(change *commitment.Change) {
 	case *tesselv1.CommitmentChange_Open, *tesselv1.CommitmentChange_KeyGranted, *tesselv1.CommitmentChange_PriorFulfilled:
 		d.change(change)
 		d.releasable = append(d.releasable, change.Id)
+	case *tesselv1.CommitmentChange_Accept:
+		commitment.AwaitReport(d.view.owed.get(change.Id), change.GetAccept(), d.host.SiteTime(d.now))
+		d.change(change)
 	case *tesselv1.CommitmentChange_Release:
 		d.step.Released = append(d.step.Released, d.change(change))
 	default:
@@ -100,10 +112,14 @@ func (d *Draft) echo(e shard.Echo) {
 
 // release releases c if it can start at once. c may be nil.
 func (d *Draft) release(c *tesselv1.Commitment) {
-	d.take(commitment.Start(c, func(c *tesselv1.Commitment) bool {
+	change := commitment.Start(c, func(c *tesselv1.Commitment) bool {
 		// A notice about this very run would put the new release in doubt with the old ones.
 		return !d.host.RunEnding(d.view.run) && d.host.MayRelease(c)
-	}))
+	})
+	if change != nil {
+		change.ReportWithinMs = uint32(d.host.ReportWithin(c).Milliseconds())
+		d.take(change)
+	}
 }
 
 // flagIfLate is for a commitment that is about to be settled, perhaps ahead of the shard's notice that it is overdue.

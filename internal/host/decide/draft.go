@@ -23,6 +23,8 @@ type Host interface {
 	// MayRelease reports whether a waiting commitment's action can start at
 	// once. If it can, the step releases it.
 	MayRelease(c *tesselv1.Commitment) bool
+	// ReportWithin is 0 for a commitment that it has let be released, unless its action is long.
+	ReportWithin(c *tesselv1.Commitment) time.Duration
 	// Format is the newest that a step may have.
 	Format() uint32
 	// OnTractor reports whether the subject's steps are provisional.

@@ -36,6 +36,8 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 		d.take(commitment.OnDeadline(d.view.owed.get(item.Overdue)))
 	case *tesselv1.InboxItem_Report:
 		d.Report(needed, item.Report)
+	case *tesselv1.InboxItem_Silence:
+		d.take(commitment.OnSilence(d.view.owed.get(item.Silence.Commitment), item.Silence.ReportByUnixMs))
 	case *tesselv1.InboxItem_HandlerRetry:
 		if change := commitment.OnRetry(needed, item.HandlerRetry); change != nil {
 			d.notify(needed, change)

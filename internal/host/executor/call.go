@@ -104,7 +104,7 @@ func (c *Call) Do(ctx context.Context, p Performance, done func(kind.Result)) {
 }
 
 func answered(result kind.Result) bool {
-	return result.Ending == kind.Done || result.Ending == kind.Failed
+	return result.Ending == kind.Done || result.Ending == kind.Failed || result.Ending == kind.Accepted
 }
 
 func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {

@@ -188,7 +188,7 @@ func (d *destination) countCancels(c *tesselv1.Commitment, result kind.Result, n
 		return // Its refusal is an answer.
 	}
 	for _, run := range [...]*cancelRun{&d.cancels, &d.pool.cancels} {
-		if result.Ending == kind.Done {
+		if result.Ending != kind.Failed {
 			run.length = 0
 			continue
 		}

@@ -182,6 +182,9 @@ func (t Target) check(name string) error {
 	if _, known := Repeats[t.Repeat]; !known {
 		mistakes = append(mistakes, fmt.Errorf("the repeat of target %q must be never, deduplicated or harmless, not %q", name, t.Repeat))
 	}
+	if err := kind.CheckReportWithin(t.ReportWithin); err != nil && t.ReportWithin != 0 {
+		mistakes = append(mistakes, fmt.Errorf("the report_within of target %q: %w", name, err))
+	}
 	if t.StartsOffline && t.Repeat != "" && t.Repeat != "harmless" {
 		mistakes = append(mistakes, fmt.Errorf("target %q starts offline, so its repeat can only be harmless", name))
 	}

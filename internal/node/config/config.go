@@ -124,6 +124,8 @@ type Target struct {
 	Repeat string `yaml:"repeat,omitempty"`
 	// StartsOffline has a tractor, and no server, call it with no link and no lease.
 	StartsOffline bool `yaml:"starts_offline,omitempty"`
+	// ReportWithin lets it accept a call by a 202, and report later.
+	ReportWithin time.Duration `yaml:"report_within,omitempty"`
 }
 
 // CounterURL in place of a target's URL names an action in the process, which only numbers its calls.

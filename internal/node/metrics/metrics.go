@@ -131,12 +131,14 @@ func (s Server) shards(out sink, status *tesselv1.SiteStatus) {
 			led++
 			more := s.Owed(shard.Shard)
 			owed.Open, owed.InDoubt, owed.Overdue = owed.Open+more.Open, owed.InDoubt+more.InDoubt, owed.Overdue+more.Overdue
+			owed.Accepted += more.Accepted
 		}
 	}
 	out.gauge("shards_led", "Shards that this server leads.", led)
 	out.siteGauge(status, "shards_leaderless", "Shards of the site with no leader that this server hears.", leaderless)
 	out.siteGauge(status, "shards_degraded", "Shards of the site that are not known to have three current copies.", degraded)
 	out.gauge("commitments_open", "Open commitments in the shards that this server leads.", owed.Open)
+	out.gauge("commitments_accepted", "Open commitments in the shards that this server leads, whose work is accepted and awaits its report.", owed.Accepted)
 	out.gauge("commitments_in_doubt", "Commitments in doubt in the shards that this server leads.", owed.InDoubt)
 	out.gauge("commitments_overdue", "Unsettled commitments past their deadline in the shards that this server leads.", owed.Overdue)
 }

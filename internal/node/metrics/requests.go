@@ -22,6 +22,7 @@ type Requests struct {
 	saved  atomic.Uint64
 	others *prometheus.CounterVec
 	waits  prometheus.Histogram
+	strays prometheus.Counter
 }
 
 // NewRequests returns counters at zero.
@@ -34,6 +35,7 @@ func NewRequests() *Requests {
 			Name: "tessel_save_seconds", Help: "From a request's arrival until it is saved, for one request in 16.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 15),
 		}),
+		strays: prometheus.NewCounter(prometheus.CounterOpts{Name: "tessel_stray_reports_total", Help: "Reports on long actions that matched no saved release."}),
 	}
 }
 
@@ -65,8 +67,11 @@ func (r *Requests) endUnsaved(receipt *tesselv1.Receipt) {
 	r.others.WithLabelValues(strings.ToLower(receipt.Status.String()), code).Inc()
 }
 
+// CountStrayReport counts a report on a long action that matched no saved release.
+func (r *Requests) CountStrayReport() { r.strays.Inc() }
+
 func (r *Requests) collectors() []prometheus.Collector {
 	saved := prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "tessel_requests_saved_total", Help: "Requests that were saved."},
 		func() float64 { return float64(r.saved.Load()) })
-	return []prometheus.Collector{saved, r.others, r.waits}
+	return []prometheus.Collector{saved, r.others, r.waits, r.strays}
 }

@@ -11,6 +11,12 @@ export const stateBadge = state => badge(word(state), tones[state]);
 
 export const settlement = s => [soft(`${word(s.basis)}${s.by ? ' by ' : ''}`, said(s.by)), s.reason && [': ', said(s.reason)]];
 
+export const acceptance = a => [soft('report due ', relative(a.report_by)), a.reason && [': ', said(a.reason)]];
+
+const reported = { OPEN: 'working', FULFILLED: 'done', CANCELLED: 'failed' };
+
+export const strayReport = r => [reported[r.state], soft(', by ', said(r.by)), r.reason && [': ', said(r.reason)]];
+
 export const unmet = { AFTER: 'follows one that was cancelled', LATEST_START: 'past its latest start' };
 
 const terms = ({ after, earliest_start: earliest, latest_start: latest, starts_offline: offline } = {}) => [
@@ -23,15 +29,17 @@ const terms = ({ after, earliest_start: earliest, latest_start: latest, starts_o
 function standing(c) {
   const deadline = c.promise?.deadline;
   const late = !c.settlement && (c.overdue ? badge('overdue', 'warn') : deadline && overdueAfter(deadline));
-  const waits = c.wait?.reason ?? (c.awaiting_key ? 'waits for its key' : c.release ? 'released to its host' : 'not yet released');
+  const waits = c.wait?.reason ?? (c.awaiting_key ? 'waits for its key' : c.acceptance ? 'accepted by the outside system' : c.release ? 'released to its host' : 'not yet released');
   return [
     stateBadge(c.state), c.provisional && badge('provisional', 'warn'), late, !c.settlement && c.cancel_requested && badge(unmet[c.unmet] ?? 'cancel requested'),
     el('div', c.settlement ? settlement(c.settlement) : soft(said(c.state === 'IN_DOUBT' ? c.doubt : waits))),
     c.promise?.destination && el('div', soft('to ', said(c.promise.destination))),
     ...terms(c.promise),
+    c.state === 'OPEN' && c.acceptance && el('div', acceptance(c.acceptance)),
     c.last_failure && el('div', badge('last try', 'warn'), said(c.last_failure)),
     c.pending_ruling && el('div', badge('ruling pending', 'warn'), word(c.pending_ruling.state), ', ', settlement(c.pending_ruling)),
     c.contradiction && el('div', badge('contradicted', 'bad'), word(c.contradiction.state), ', ', settlement(c.contradiction)),
+    c.stray_report && el('div', badge('stray report', 'bad'), strayReport(c.stray_report)),
     c.handler_failure && el('div', badge('handler failed', 'bad'), said(c.handler_failure)),
   ];
 }

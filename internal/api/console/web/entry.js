@@ -14,6 +14,8 @@ function change(c) {
   if (c.handler_retried) return 'its handler ran again';
   if (c.fresh_key) return ['never ran, and goes on under the key ', el('code', said(c.fresh_key.new_key)), ': ', said(c.fresh_key.reason)];
   if (c.key_granted) return 'was granted its key';
+  if (c.accept) return ['accepted, ', acceptance(c.accept)];
+  if (c.stray_report) return ['had a stray report: ', strayReport(c.stray_report)];
   if (c.prior_fulfilled) return 'follows one that is now fulfilled';
   if (unmet[c.unmet]) return `called off: ${unmet[c.unmet]}`;
   if (c.release) return 'released to this host';

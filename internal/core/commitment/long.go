@@ -1,0 +1,219 @@
+package commitment
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// The outside system may accept a long action's work, and report on it later with its call's token.
+// No run has accepted work, so no run's end puts it in doubt. spec/long.pml is the model.
+
+// KnowsLongActions is the first format that has them.
+const KnowsLongActions = 5
+
+// Bearing is what an outside report means for a commitment as it stands.
+type Bearing uint8
+
+// The bearings.
+const (
+	// Strays is for a report that matches no saved release.
+	Strays Bearing = iota
+	// Renews says that work goes on, and Outlasts that it does so after the settlement.
+	Renews
+	Outlasts
+	Settles
+	// Agrees and Disagrees are for an ending that comes after the settlement.
+	Agrees
+	Disagrees
+)
+
+// BearingOf does not take nil.
+func BearingOf(c *tesselv1.Commitment, report *tesselv1.OutsideReport) Bearing {
+	switch ends := report.State.Settled(); {
+	case report.Stray || !speaksFor(c, report.Token, report.State):
+		return Strays
+	case !ends && Settled.Has(c):
+		return Outlasts
+	case !ends:
+		return Renews
+	case !Settled.Has(c):
+		return Settles
+	case c.State == report.State:
+		return Agrees
+	default:
+		return Disagrees
+	}
+}
+
+// speaksFor reports whether what became of one call holds for the whole commitment.
+func speaksFor(c *tesselv1.Commitment, token *tesselv1.Token, state tesselv1.CommitmentState) bool {
+	release, repeat := token.GetRelease(), c.Promise.GetRepeat()
+	switch {
+	case c.ReportWithinMs == 0 || token.GetFreshKeys() != c.FreshKeys:
+		return false
+	case state == tesselv1.CommitmentState_CANCELLED && c.EchoMs > 0 && c.Promise.GetKey() == "" && repeat != tesselv1.Repeat_HARMLESS:
+		return false // The lost steps may have done the work under a fresh key.
+	case SameRelease(release, c.Release):
+		return true
+	default:
+		earlierCall := c.Repeats > 0 && c.EchoMs == 0 && release.GetPosition() >= c.OpenedAt && release.GetPosition() < c.Release.GetPosition()
+		// A system that drops repeats has one piece of work for all of them.
+		return earlierCall && (repeat == tesselv1.Repeat_DEDUPLICATED || state == tesselv1.CommitmentState_FULFILLED)
+	}
+}
+
+// Heard says whether a report has had its effect, or why it will have none. first is the commitment as it stood when the report came.
+func Heard(first, c *tesselv1.Commitment, report *tesselv1.OutsideReport) (bool, *tesselv1.Refusal) {
+	switch BearingOf(c, report) {
+	case Strays:
+		return false, wrongState("the report settles nothing, since commitment %s is not known to rest on that token's call alone", c.Id)
+	case Renews:
+		return Accepted.Has(c) && ReportBy(c) != ReportBy(first), nil
+	case Settles:
+		return false, nil
+	case Agrees:
+		return true, nil
+	default:
+		return false, wrongState("commitment %s is %s, which is final", c.Id, c.State)
+	}
+}
+
+// OnOutsideReport records one. c may be settled.
+func OnOutsideReport(c *tesselv1.Commitment, report *tesselv1.OutsideReport) (change *Change) {
+	if c == nil {
+		return nil
+	}
+	ending := &tesselv1.Settlement{State: report.State, Basis: tesselv1.Basis_OUTSIDE_REPORT, By: report.By, Reason: report.Reason, Data: report.Data}
+	switch bearing := BearingOf(c, report); {
+	case bearing == Strays && !showsStray(c, report):
+		stray := &tesselv1.OutsideReport{Token: report.Token, State: report.State, By: report.By, Reason: brief(report.Reason)}
+		return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_StrayReport{StrayReport: stray}}
+	case bearing == Renews:
+		change = accepting(c.Id, report.By, report.Reason)
+	case bearing == Settles:
+		change = settling(c.Id, ending)
+	case bearing == Disagrees && c.Contradiction == nil:
+		change = &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_Contradict{Contradict: ending}}
+	default:
+		return nil
+	}
+	change.Token = report.Token
+	return change
+}
+
+// showsStray reports whether a commitment shows as much already. A late word that work goes on does not hide its ending.
+func showsStray(c *tesselv1.Commitment, report *tesselv1.OutsideReport) bool {
+	shown := c.StrayReport
+	sameCall := SameRelease(shown.GetToken().GetRelease(), report.Token.GetRelease()) && shown.Token.FreshKeys == report.Token.FreshKeys
+	return sameCall && (shown.State == report.State || !report.State.Settled())
+}
+
+func brief(reason string) string { return refusal.Shorten(reason, limits.FailureBytes) }
+
+// accepting says that the outside system is at work. The change is whole once AwaitReport has had it.
+func accepting(id, by, reason string) *Change {
+	return &Change{Id: id, Change: &tesselv1.CommitmentChange_Accept{Accept: &tesselv1.Acceptance{By: by, Reason: brief(reason)}}}
+}
+
+// AwaitReport sets when a new acceptance of c runs out. That differs from the last one's time, by which a notice of silence names it.
+func AwaitReport(c *tesselv1.Commitment, acceptance *tesselv1.Acceptance, now time.Time) {
+	by := now.Add(time.Millisecond-1).UnixMilli() + int64(c.ReportWithinMs)
+	if by == ReportBy(c) {
+		by++
+	}
+	acceptance.ReportBy = timestamppb.New(time.UnixMilli(by))
+}
+
+// ReportBy is that time in Unix milliseconds, or 0. c may be nil.
+func ReportBy(c *tesselv1.Commitment) int64 {
+	return c.GetAcceptance().GetReportBy().AsTime().UnixMilli()
+}
+
+// OnAtWork takes a commitment out of doubt, since a check has found its work under way.
+func OnAtWork(c *tesselv1.Commitment, found *tesselv1.Acceptance) *Change {
+	if !InDoubt.Has(c) || c.ReportWithinMs == 0 {
+		return nil
+	}
+	return accepting(c.Id, found.By, found.Reason)
+}
+
+// OnSilence puts accepted work in doubt, unless there has been word of it since a report was due at that time.
+func OnSilence(c *tesselv1.Commitment, reportBy int64) *Change {
+	if !Accepted.Has(c) || ReportBy(c) != reportBy {
+		return nil
+	}
+	return Doubt(c.Id, "the work was accepted, but no report came within "+(time.Duration(c.ReportWithinMs)*time.Millisecond).String())
+}
+
+// takesAcceptance reports whether a run's word that its call was accepted is news.
+func takesAcceptance(c *tesselv1.Commitment) bool {
+	return Unsettled.Has(c) && c.ReportWithinMs > 0 && c.Acceptance == nil
+}
+
+// outsideReportIn returns the one that a change with a token records.
+func outsideReportIn(change *Change) *tesselv1.Report {
+	accepted := change.GetAccept()
+	report := &tesselv1.OutsideReport{Token: change.Token, State: tesselv1.CommitmentState_OPEN, By: accepted.GetBy(), Reason: accepted.GetReason()}
+	if ending := endingIn(change); ending != nil {
+		report.State, report.By, report.Reason, report.Data = ending.State, ending.By, ending.Reason, ending.Data
+	}
+	return FromOutside(change.Id, report)
+}
+
+// FromOutside wraps a report on a commitment for its inbox.
+func FromOutside(id string, report *tesselv1.OutsideReport) *tesselv1.Report {
+	return &tesselv1.Report{Commitment: id, Outcome: &tesselv1.Report_Outside{Outside: report}}
+}
+
+func endingIn(change *Change) *tesselv1.Settlement {
+	if ending := change.GetSettle(); ending != nil {
+		return ending
+	}
+	return change.GetContradict()
+}
+
+// guardToken is for each change that an outside report makes. A tractor may have been given the report on board.
+func (s Step) guardToken(r *Record, change *Change) string {
+	made, taken := outsideReportIn(change).GetOutside(), s.Taken.GetReport()
+	if !speaksFor(r.Commitment, made.Token, made.State) {
+		return "the report matches no saved release of a long action"
+	}
+	given := taken.GetCommitment() == change.Id && taken.GetOutside().GetState() == made.State && BearingOf(r.Commitment, taken.GetOutside()) != Strays
+	return unless(given || !s.ashore(), "only the step that takes a report may record it")
+}
+
+func (s Step) guardOutsideEnding(r *Record, change *Change) string {
+	if change.Token == nil { // As in earlier formats, which know neither that nor the basis.
+		return s.guardReport(r, change)
+	}
+	return s.guardToken(r, change)
+}
+
+func (s Step) guardAcceptance(r *Record, change *Change) string {
+	switch c := r.Commitment; {
+	case change.Token != nil:
+		return s.guardToken(r, change)
+	case c.ReportWithinMs == 0:
+		return "its release is not of a long action"
+	default: // In doubt, a check may have found it.
+		return unless(InDoubt.Has(c) || s.owns(c) || s.reportOn(c).GetAccepted() != nil, notVouched)
+	}
+}
+
+// guardSilence trusts a tractor with the time, as for its timers.
+func (s Step) guardSilence(c *tesselv1.Commitment) string {
+	notice := s.Taken.GetSilence()
+	late := notice.GetCommitment() == c.Id && notice.ReportByUnixMs == ReportBy(c)
+	return unless(late || c.Promise.GetOnBoard() && !s.ashore(), "its work is accepted, and its report is not late")
+}
+
+func noteAcceptance(c *tesselv1.Commitment, change *Change) {
+	c.Acceptance, c.LastFailure, c.NotBefore = change.GetAccept(), "", nil
+}
+
+func noteStray(c *tesselv1.Commitment, change *Change) { c.StrayReport = change.GetStrayReport() }

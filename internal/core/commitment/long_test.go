@@ -1,0 +1,66 @@
+package commitment_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+)
+
+// long returns a commitment as if its present release, at a position, were of a long action.
+func long(c *tesselv1.Commitment, position uint64) *tesselv1.Commitment {
+	c.ReportWithinMs, c.Release.Position = 1000, position
+	return c
+}
+
+func TestWhichCallsAReportSpeaksFor(t *testing.T) {
+	const strays, renews, settles = commitment.Strays, commitment.Renews, commitment.Settles
+	repeated := func(p *tesselv1.Promise) *tesselv1.Commitment {
+		return long(after(p, "release", "doubt", "release"), 9)
+	}
+	for name, row := range map[string]struct {
+		c                     *tesselv1.Commitment
+		working, done, failed commitment.Bearing
+	}{
+		"its release":          {long(after(plain, "release"), 7), renews, settles, settles},
+		"in doubt":             {long(after(plain, "release", "doubt"), 7), renews, settles, settles},
+		"settled":              {long(after(plain, "release", "fulfil"), 7), commitment.Outlasts, commitment.Agrees, commitment.Disagrees},
+		"not long":             {after(plain, "release"), strays, strays, strays},
+		"not released":         {restored(after(plain)), strays, strays, strays},
+		"handed back":          {long(after(plain, "release", "hand back", "release"), 9), strays, strays, strays},
+		"under a fresh key":    {long(after(deduplicated, "release", "doubt", "fresh key", "release", "doubt", "release"), 9), strays, strays, strays},
+		"deduplicated repeat":  {repeated(deduplicated), renews, settles, settles},
+		"harmless repeat":      {repeated(harmless), strays, settles, strays},
+		"restored repeat":      {restored(repeated(harmless)), strays, strays, strays},
+		"restored":             {restored(long(after(plain, "release"), 7)), renews, settles, strays},
+		"restored, chosen key": {restored(long(after(keyed, "grant", "release"), 7)), renews, settles, settles},
+	} {
+		for state, want := range map[tesselv1.CommitmentState]commitment.Bearing{tesselv1.CommitmentState_OPEN: row.working, fulfilled: row.done, cancelled: row.failed} {
+			assert.Equal(t, want, commitment.BearingOf(row.c, &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: theRelease}, State: state}), "%s, %v", name, state)
+		}
+	}
+}
+
+func TestARefusalAfterAnAcceptanceFreesNoKey(t *testing.T) {
+	c := after(keyed, "grant", "release", "fail")
+	require.True(t, stepBy(owner).FreesKey(c, changes["fail"]))
+	c.Acceptance = new(tesselv1.Acceptance)
+	require.False(t, stepBy(owner).FreesKey(c, changes["fail"]))
+}
+
+func TestOnlyAWholeTokenNamesACall(t *testing.T) {
+	c := long(after(plain, "release", "doubt", "fresh key", "release"), 9)
+	text := commitment.TokenOf(c)
+	owner, named, token, err := commitment.ParseToken(text)
+	require.NoError(t, err)
+	require.Equal(t, []any{job, id, uint32(1), true}, []any{owner, named, token.FreshKeys, commitment.SameRelease(token.Release, c.Release)})
+	for i := range len(text) {
+		for _, damaged := range []string{text[:i], text[:i] + text[i+1:]} {
+			_, _, _, err := commitment.ParseToken(damaged)
+			require.Error(t, err, damaged)
+		}
+	}
+}

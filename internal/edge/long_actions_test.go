@@ -1,0 +1,307 @@
+package edge_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+const reportWithin = 5 * time.Minute
+
+// vehicle accepts each drive, unless its job is "no reply". A job is a commitment's data.
+type vehicle struct {
+	mu     sync.Mutex
+	tokens map[string][]string
+	// finds is what a check is told.
+	finds kind.Ending
+}
+
+func (v *vehicle) Do(_ context.Context, c *tesselv1.Commitment) kind.Result {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.tokens[c.Id] = append(v.tokens[c.Id], commitment.TokenOf(c))
+	if string(c.Promise.Data) == "no reply" {
+		return kind.Result{}
+	}
+	return kind.Result{Ending: kind.Accepted}
+}
+
+func (v *vehicle) Check(context.Context, *tesselv1.Commitment) kind.Result {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return kind.Result{Ending: v.finds}
+}
+
+func (v *vehicle) answerChecks(ending kind.Ending) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.finds = ending
+}
+
+func (v *vehicle) calls(id string) []string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Clone(v.tokens[id])
+}
+
+// drive opens a long action, and waits until the vehicle has its token.
+func (tr *tractor) drive(job, key string) (id, token string) {
+	tr.T.Helper()
+	id = tr.call(job, &tesselv1.Call{Target: "drive", Data: []byte(job), Key: key}).Commitments[0]
+	tr.await("the vehicle is called", func() bool { return len(tr.vehicle.calls(id)) > 0 })
+	return id, tr.vehicle.calls(id)[0]
+}
+
+func (tr *tractor) accepted(job, key string) (id, token string) {
+	tr.T.Helper()
+	id, token = tr.drive(job, key)
+	tr.awaitAccepted(id)
+	return id, token
+}
+
+func (tr *tractor) awaitAccepted(id string) {
+	tr.T.Helper()
+	tr.await("the drive is accepted", func() bool { return commitment.Accepted.Has(tr.commitment(id)) })
+}
+
+// requireOneCalmCall checks that a commitment was called and settled once, and never doubted.
+func (tr *tractor) requireOneCalmCall(id string) {
+	tr.T.Helper()
+	var settlements, doubts int
+	for _, entry := range tr.journal() {
+		for _, change := range entry.Commitments {
+			if change.Id == id && change.GetSettle() != nil {
+				settlements++
+			} else if change.Id == id && change.GetDoubt() != "" {
+				doubts++
+			}
+		}
+	}
+	require.Equal(tr.T, []int{1, 1, 0}, []int{len(tr.vehicle.calls(id)), settlements, doubts})
+}
+
+func (y *yard) told(answer *client.Reported, err error) *client.Reported {
+	y.T.Helper()
+	require.NoError(y.T, err)
+	return answer
+}
+
+func (y *yard) refusalOf(_ *client.Reported, err error) refusal.Code {
+	y.T.Helper()
+	require.Error(y.T, err)
+	return refusal.Code(refusal.From(err).Code)
+}
+
+func TestAcceptedWorkOutlastsEveryServerAndIsSettledOnce(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		ashore := y.park("job")
+		id, token := ashore.accepted("to the crane", "")
+		for _, server := range y.Servers() {
+			y.Kill(server)
+			time.Sleep(3 * time.Second)
+			y.Start(server)
+			y.AwaitHealth()
+			require.Equal(t, open, ashore.commitment(id).State)
+		}
+		for range 2 {
+			require.Equal(t, fulfilled, y.told(y.client.ReportDone(y.ctx, token, []byte("there"))).State)
+		}
+		require.Equal(t, refusal.WrongState, y.refusalOf(y.client.ReportWorking(y.ctx, token, "")))
+		require.Equal(t, refusal.WrongState, y.refusalOf(y.client.ReportFailed(y.ctx, token, "no, stuck")))
+		y.await("the contradiction shows", func() bool { return ashore.commitment(id).Contradiction.GetReason() == "no, stuck" })
+		require.Equal(t, "there", string(ashore.awaitState(id, fulfilled).Settlement.Data))
+		ashore.requireOneCalmCall(id)
+	})
+}
+
+func TestSilenceIsADoubtThatAnyWordEnds(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		ashore := y.park("job")
+		id, token := ashore.accepted("to the crane", "")
+		for range 3 {
+			time.Sleep(2 * time.Second)
+			require.False(t, y.told(y.client.ReportWorking(y.ctx, token, "half way")).Pending)
+		}
+		require.Empty(t, ashore.commitment(id).Doubt)
+		require.Contains(t, ashore.awaitState(id, inDoubt).Doubt, "no report came within 3s")
+		require.Equal(t, open, y.told(y.client.ReportWorking(y.ctx, token, "")).State)
+		ashore.awaitState(id, inDoubt)
+		y.vehicle.answerChecks(kind.Accepted)
+		ashore.awaitAccepted(id)
+
+		// Only a closed key lets it go again, and the first call's token then counts for nothing.
+		y.vehicle.answerChecks(kind.Failed)
+		y.await("it goes on under a fresh key", func() bool { return len(y.vehicle.calls(id)) == 2 })
+		y.vehicle.answerChecks(kind.Unknown)
+		require.Equal(t, refusal.WrongState, y.refusalOf(y.client.ReportFailed(y.ctx, token, "closed")))
+		y.await("the stray shows", func() bool { return ashore.commitment(id).StrayReport.GetReason() == "closed" })
+		ashore.awaitState(id, inDoubt)
+		require.Equal(t, fulfilled, y.told(y.client.ReportDone(y.ctx, y.vehicle.calls(id)[1], nil)).State)
+	}, func(y *yard) { y.reportWithin = 3 * time.Second })
+}
+
+func TestACancelReachesAcceptedWorkWhoseFailureFreesNoKey(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		ashore := y.park("job")
+		id, token := ashore.accepted("first", "box")
+		_, err := y.client.API().CancelCommitment(y.ctx, &tesselv1.CancelCommitmentRequest{Subject: ashore.subject, Id: id})
+		require.NoError(t, err)
+		require.True(t, y.told(y.client.ReportWorking(y.ctx, token, "")).CancelRequested)
+		requireKeyHeld := func(job string) {
+			other := ashore.call(job, &tesselv1.Call{Target: "drive", Key: "box"}).Commitments[0]
+			require.Contains(t, ashore.awaitState(other, cancelled).Settlement.Reason, "is held by commitment "+id)
+		}
+		requireKeyHeld("second")
+		require.Equal(t, cancelled, y.told(y.client.ReportFailed(y.ctx, token, "stopped")).State)
+		requireKeyHeld("third")
+	})
+}
+
+func TestAReportSettlesACallWhoseAnswerWasLost(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		ashore := y.park("job")
+		id, token := ashore.drive("no reply", "")
+		ashore.awaitState(id, inDoubt)
+		require.Equal(t, refusal.Invalid, y.refusalOf(y.client.ReportDone(y.ctx, token[:len(token)-4], nil)))
+		require.Equal(t, fulfilled, y.told(y.client.ReportDone(y.ctx, token, nil)).State)
+	})
+}
+
+func TestAReportOnBoardStartsWhatFollowsWithNoLink(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		id, token := tr.accepted("to the crane", "")
+		lift := tr.record(saved, "lift", &tesselv1.Call{Target: "crane", Data: []byte("lift"), After: id}).Commitments[0]
+		tr.awaitHolding().goOffline()
+		cab := tr.onBoard()
+		require.True(t, y.told(cab.ReportWorking(y.ctx, token, "")).Provisional)
+		require.Zero(t, y.crane.started("lift"))
+		for range 2 {
+			answer := y.told(cab.ReportDone(y.ctx, token, nil))
+			require.Equal(t, []any{fulfilled, true, false}, []any{answer.State, answer.Provisional, answer.Pending})
+		}
+		y.await("the lift starts", func() bool { return y.crane.started("lift") == 1 })
+		tr.heal()
+		tr.awaitState(lift, fulfilled)
+		tr.requireOneCalmCall(id)
+	})
+}
+
+func TestAcceptedWorkOutlastsARebootInALane(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		first, onBoard := tr.accepted("first", "")
+		second, atTheSite := tr.accepted("second", "")
+		tr.awaitHolding().goOffline()
+		tr.reboot()
+		require.Equal(t, fulfilled, y.told(tr.onBoard().ReportDone(y.ctx, onBoard, nil)).State)
+		require.True(t, y.told(y.client.ReportDone(y.ctx, atTheSite, nil)).Pending)
+		require.True(t, y.told(y.client.ReportFailed(y.ctx, onBoard, "stuck")).Pending)
+		tr.reboot()
+		tr.heal()
+		for _, id := range []string{first, second} {
+			tr.awaitState(id, fulfilled)
+			tr.requireOneCalmCall(id)
+		}
+		y.await("the contradiction shows", func() bool { return tr.commitment(first).Contradiction != nil })
+	})
+}
+
+func TestATakeoverWaitsForNoAcceptedWorkAndLosesNoReport(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		id, token := tr.accepted("to the crane", "")
+		tr.awaitHolding().goOffline()
+		tr.takeOver()
+		tr.awaitState(tr.call("lift", &tesselv1.Call{Target: "crane"}).Commitments[0], fulfilled)
+		require.Equal(t, open, tr.commitment(id).State)
+		require.True(t, y.told(tr.onBoard().ReportDone(y.ctx, token, []byte("there"))).Provisional)
+		tr.heal()
+		require.Equal(t, "there", string(tr.awaitState(id, fulfilled).Settlement.Data))
+		tr.requireOneCalmCall(id)
+	})
+}
+
+func TestAnAcceptanceInARejectedStepEndsTheDoubt(t *testing.T) {
+	inYard(t, 1, func(_ *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		first, token := tr.accepted("first", "")
+		second := tr.record(saved, "second", &tesselv1.Call{Target: "drive", After: first}).Commitments[0]
+		tr.awaitHolding().goOffline()
+		y.told(tr.onBoard().ReportDone(y.ctx, token, nil))
+		y.await("the second starts", func() bool { return len(y.vehicle.calls(second)) == 1 })
+		tr.takeOver()
+		tr.awaitState(second, inDoubt)
+		tr.heal()
+		tr.awaitAccepted(second)
+	})
+}
+
+func TestADockedTractorPassesReportsOnOrKeepsThem(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		own, passed := tr.accepted("its own", "")
+		tr.dock()
+		tr.awaitAshore()
+		servers, kept := tr.accepted("a server's", "")
+		require.Equal(t, fulfilled, y.told(tr.onBoard().ReportDone(y.ctx, passed, nil)).State)
+		tr.goOffline()
+		answer := y.told(tr.onBoard().ReportDone(y.ctx, kept, nil))
+		require.True(t, answer.Pending && answer.Provisional)
+		tr.reboot()
+		tr.heal()
+		tr.awaitState(servers, fulfilled)
+		tr.requireOneCalmCall(own)
+	})
+}
+
+func TestARestoreKeepsAcceptedWorkAndShowsReportsOnWhatItLost(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		ashore := y.park("job")
+		first, done := ashore.accepted("first", "")
+		second, failed := ashore.accepted("second", "")
+		waiting := ashore.call("waiting", &tesselv1.Call{Target: "drive", After: first}).Commitments[0]
+		file := y.Backup()
+		y.told(y.client.ReportDone(y.ctx, done, nil))
+		ashore.awaitAccepted(waiting)
+		_, unknown := ashore.accepted("after the backup", "")
+		y.Restore(file)
+		y.client = y.Client()
+
+		require.Equal(t, open, ashore.commitment(first).State)
+		require.Equal(t, fulfilled, y.told(y.client.ReportDone(y.ctx, done, nil)).State)
+		require.Equal(t, refusal.NotFound, y.refusalOf(y.client.ReportDone(y.ctx, unknown, nil)))
+		require.Equal(t, refusal.WrongState, y.refusalOf(y.client.ReportDone(y.ctx, y.vehicle.calls(waiting)[0], nil)))
+		require.Equal(t, refusal.WrongState, y.refusalOf(y.client.ReportFailed(y.ctx, failed, "")))
+		for _, id := range []string{waiting, second} {
+			y.await("the stray shows", func() bool { return ashore.commitment(id).StrayReport != nil })
+			require.False(t, ashore.commitment(id).State.Settled())
+			require.Len(t, y.vehicle.calls(id), 1)
+		}
+	})
+}
+
+func TestALongActionWaitsForTheUpgradesFinish(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		ashore := y.park("job")
+		id := ashore.call("job", &tesselv1.Call{Target: "drive"}).Commitments[0]
+		y.await("the status says why", func() bool {
+			status, _ := y.client.Admin().GetSite(y.ctx, new(tesselv1.GetSiteRequest))
+			return strings.Contains(status.String(), "a long action needs version 5")
+		})
+		require.Empty(t, y.vehicle.calls(id))
+		y.Finish()
+		ashore.awaitAccepted(id)
+	}, func(y *yard) { y.Unfinished() })
+}

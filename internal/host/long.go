@@ -1,0 +1,47 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// ReportWithin implements decide.Host.
+func (a *incarnation) ReportWithin(c *tesselv1.Commitment) time.Duration {
+	if !a.kind.hasLongActions {
+		return 0
+	}
+	return a.kind.actions[c.Promise.Action].reportWithin
+}
+
+var errLongActionsWait = refusal.AwaitsFinish("a long action")
+
+// awaitsFinish holds a long action back while its acceptance could not be saved.
+func (a *incarnation) awaitsFinish(c *tesselv1.Commitment, action *action) bool {
+	if action.reportWithin == 0 || a.Format() >= commitment.KnowsLongActions {
+		return false
+	}
+	a.noteUnperformed(c, errLongActionsWait.Reason)
+	return true
+}
+
+// accepts reports whether a call or a check has found the outside system at work. That needs a release whose token it was given.
+func accepts(c *tesselv1.Commitment, result kind.Result) bool {
+	return result.Ending == kind.Accepted && c.ReportWithinMs > 0
+}
+
+// Hear has a tractor's subject record an outside report that was given on board. It is dropped if the subject is lost first.
+func (h *Host) Hear(subject string, report *tesselv1.Report) {
+	_ = h.table(subject).visit(subject, func(a *incarnation) {
+		repeats := func(found *finding) bool {
+			return found.commitment == report.Commitment && found.report.GetOutside().GetState() == report.GetOutside().State
+		}
+		if a.woken = true; !slices.ContainsFunc(a.findings, repeats) {
+			a.findings = append(a.findings, &finding{commitment: report.Commitment, report: report})
+		}
+	})
+}

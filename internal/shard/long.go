@@ -1,0 +1,93 @@
+package shard
+
+import (
+	"cmp"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+)
+
+// This file has a shard's part in long actions: their reports' way to the inbox, and the alarm for one that is late.
+
+// outsideRun stands for the outside system in the index of releases. No real run has this id, so none is waited for or orphans its work.
+const outsideRun = 0
+
+// acceptedTopic is the outcome in the topic of a run's word that its call was accepted.
+const acceptedTopic = 'a'
+
+// aboutOutside gives each state its own topic, so that a report which contradicts another is kept. Strays share one, since they can name any release.
+func aboutOutside(id string, report *tesselv1.OutsideReport) topic {
+	t := topic{'o', byte(report.State)}
+	if report.Stray {
+		return t.number(0).last(id)
+	}
+	return t.number(report.Token.Release.Position).last(id)
+}
+
+// judgeOutside says whether a report is news for the inbox.
+func (m *Machine) judgeOutside(h *head, row *commitment.Record, report *tesselv1.OutsideReport) bool {
+	c := row.Commitment
+	bearing := commitment.BearingOf(c, report)
+	report.Stray = bearing == commitment.Strays
+	if bearing == commitment.Renews {
+		// The inbox holds one such report, which an offline tractor may have taken long ago.
+		old := silenceKey(row)
+		row.HeardUnixMs = m.wallUnixMS
+		m.alarms.move(old, silenceKey(row), 0)
+		m.commitments.amend(row)
+	}
+	return commitment.OnOutsideReport(c, report) != nil
+}
+
+func silenceKey(row *commitment.Record) rowKey {
+	c := row.GetCommitment()
+	if !commitment.Accepted.Has(c) {
+		return nil
+	}
+	return dueKey(max(commitment.ReportBy(c), row.HeardUnixMs+int64(c.ReportWithinMs))).text(c.Subject).tag(silenceAlarm).last(c.Id)
+}
+
+// moveSilence moves the alarm of a commitment whose record, or nil, is replaced. A new acceptance needs a new notice, even for the same time.
+func (x *alarmIndex) moveSilence(before, after *commitment.Record) {
+	old := silenceKey(before)
+	if commitment.ReportBy(before.GetCommitment()) != commitment.ReportBy(after.Commitment) {
+		x.move(old, nil, 0)
+		old = nil
+	}
+	x.move(old, silenceKey(after), 0)
+}
+
+func aboutSilence(notice *tesselv1.Silence) topic {
+	return topic{'l'}.number(uint64(notice.ReportByUnixMs)).last(notice.Commitment)
+}
+
+func (sc *timerStore) noteSilence(h *head, id string) {
+	notice := &tesselv1.Silence{Commitment: id, ReportByUnixMs: commitment.ReportBy(sc.commitments.named(h.subject, id).Commitment)}
+	sc.inboxes.enqueueOnce(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Silence{Silence: notice}})
+	sc.save(h)
+}
+
+// withoutWords takes the text off what a commitment keeps of its reports.
+func withoutWords(c *tesselv1.Commitment) {
+	if c.Acceptance != nil {
+		c.Acceptance = &tesselv1.Acceptance{ReportBy: c.Acceptance.ReportBy}
+	}
+	if stray := c.StrayReport; stray != nil {
+		c.StrayReport = &tesselv1.OutsideReport{Token: stray.Token, State: stray.State}
+	}
+}
+
+func checkAcceptance(a *tesselv1.Acceptance) *tesselv1.Refusal {
+	if a.ReportBy == nil {
+		return invalid("an acceptance needs a time for its report")
+	}
+	return cmp.Or(checkName("who accepted it", a.By), checkText("a reason", a.Reason, limits.FailureBytes), checkTime(a.ReportBy))
+}
+
+func checkOutside(r *tesselv1.OutsideReport, reasonBytes, dataBytes int) *tesselv1.Refusal {
+	if r.Token.GetRelease() == nil || !r.State.Settled() && r.State != tesselv1.CommitmentState_OPEN {
+		return invalid("a report needs a token, and must be OPEN, FULFILLED or CANCELLED")
+	}
+	return cmp.Or(checkName("who reported", r.By), checkText("a reason", r.Reason, reasonBytes), checkSize("a report's data", len(r.Data), dataBytes))
+}

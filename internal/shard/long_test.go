@@ -1,0 +1,83 @@
+package shard_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+)
+
+const withinMS = 1000
+
+func longRelease() *st.Change {
+	release := st.Release("c")
+	release.ReportWithinMs = withinMS
+	return release
+}
+
+func acceptedUntil(unixMS int64) *st.Change {
+	return &st.Change{Id: "c", Change: &tesselv1.CommitmentChange_Accept{Accept: &tesselv1.Acceptance{ReportBy: at(unixMS)}}}
+}
+
+func (r *rig) outside(state tesselv1.CommitmentState) *tesselv1.OutsideReport {
+	return &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: r.commitment("c").Release}, State: state}
+}
+
+func posted(report *tesselv1.Report) *pb.Command {
+	return st.Post(job, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}})
+}
+
+func TestNoServerEndsAcceptedWorkWithoutWordOfIt(t *testing.T) {
+	r := newRig(t)
+	r.refused(refusal.WrongState, r.begin(job, runA, plain("c"), st.Release("c"), acceptedUntil(withinMS)))
+	r.ok(r.begin(job, runA, st.Open("c", &tesselv1.Promise{Action: "act", Repeat: tesselv1.Repeat_HARMLESS}), longRelease(), acceptedUntil(withinMS)))
+	done := r.outside(fulfilled)
+	settled := commitment.OnOutsideReport(r.commitment("c"), done)
+	refuseAll := func(list ...*st.Change) {
+		for _, change := range append(list, settled, longRelease(), st.HandBack("c"), st.Settle("c", cancelled, unstarted)) {
+			r.refused(refusal.WrongState, r.change(job, change))
+		}
+	}
+	refuseAll(st.Doubt("c"))
+	require.Zero(t, r.firedBy(withinMS-1))
+	require.Equal(t, 1, r.firedBy(withinMS))
+	r.ok(r.take(job, st.Doubt("c")))
+	refuseAll()
+	r.ok(posted(commitment.FromOutside("c", done)))
+	r.ok(r.take(job, settled))
+}
+
+func TestAnAcceptanceInTheInboxOutlastsItsRun(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA, plain("c"), longRelease()))
+	r.ok(r.handOver(""))
+	r.ok(posted(&tesselv1.Report{Commitment: "c", Release: r.commitment("c").Release, Outcome: &tesselv1.Report_Accepted{Accepted: new(tesselv1.Acceptance)}}))
+	r.ok(st.Fence(runA, false))
+	require.Equal(t, tesselv1.CommitmentState_OPEN, r.commitment("c").State)
+	require.Zero(t, r.image(job).QuietMs)
+	require.Len(t, r.inbox(job), 1)
+}
+
+func TestWordThatWaitsForATractorTakesNoRoomAndStillCounts(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, firstBoot, plain("c"), longRelease(), acceptedUntil(withinMS)))
+	working := r.outside(tesselv1.CommitmentState_OPEN)
+	for wall := int64(500); wall <= 5000; wall += 500 {
+		r.firedBy(wall)
+		r.ok(posted(commitment.FromOutside("c", working)))
+	}
+	require.Len(t, r.inbox(job), 1)
+
+	// The tractor took the first of them at once, and has been offline since.
+	late := acceptedUntil(500 + withinMS)
+	late.Token = working.Token
+	r.ok(r.take(job, late))
+	require.Zero(t, r.firedBy(5000+withinMS-1))
+	require.Equal(t, 1, r.firedBy(5000+withinMS))
+	r.ok(r.take(job, st.Doubt("c")))
+}
