@@ -59,11 +59,12 @@ func (a *incarnation) stepDue() bool {
 		return false
 	}
 	f := a.draftTimely(next)
-	if next.report {
+	switch {
+	case next.report:
 		a.draft.MissReport(a.view.Commitment(next.name))
-	} else if next.setAt == 0 {
+	case next.setAt == 0:
 		a.draft.MissDeadline(a.view.Commitment(next.name))
-	} else if !a.draft.Fire(a.view.Timer(next.name)) {
+	case !a.draft.Fire(a.view.Timer(next.name)):
 		a.endDeciding()
 		if a.leaveToInbox(next); a.view.Spoiled() {
 			a.discard()

@@ -160,13 +160,14 @@ type report struct {
 func (h *Host) report(c *tesselv1.Commitment, result kind.Result) *report {
 	report := new(report)
 	report.Commitment, report.Release = c.Id, c.Release
-	if report.settled.Settled = h.settlementIn(&report.settlement, result, tesselv1.Basis_REPORT); report.settled.Settled != nil {
+	switch report.settled.Settled = h.settlementIn(&report.settlement, result, tesselv1.Basis_REPORT); {
+	case report.settled.Settled != nil:
 		report.Outcome = &report.settled
-	} else if result.Ending == kind.NotSent {
+	case result.Ending == kind.NotSent:
 		report.Outcome = &tesselv1.Report_Unstarted{Unstarted: true}
-	} else if accepts(c, result) {
+	case accepts(c, result):
 		report.Outcome = &tesselv1.Report_Accepted{Accepted: &tesselv1.Acceptance{By: h.self.Name, Reason: refusal.Clip(result.Reason)}}
-	} else {
+	default:
 		report.Outcome = &tesselv1.Report_Unknown{Unknown: refusal.Clip(cmp.Or(result.Reason, "the action's outcome is unknown"))}
 	}
 	return report

@@ -234,7 +234,8 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	require.Equal(t, "site/c/d", commitment.Fold(nil, job, plain("d"), at).IdempotencyKey)
 	unhandled := st.Settle("c", fulfilled, byRuling)
 	unhandled.HandlerFailure, unhandled.OverduePutOff, unhandled.NotBefore = "it panicked", true, timestamppb.Now()
-	for _, change := range (changes{freshKey(1), st.Doubt("c"), st.HandBack("c"), st.Release("c"), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
+	for _, change := range (changes{freshKey(1), st.Doubt("c"), st.HandBack("c"), longRelease(), acceptedUntil(1), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
+		commitment.OnOutsideReport(c, new(tesselv1.OutsideReport)),
 		commitment.OnPrior(c, fulfilled), commitment.CallOff(c, tesselv1.Term_LATEST_START),
 		unhandled, commitment.Setback("c", "HTTP 404", nil), st.Contradict("c", cancelled, byLookup), st.Overdue("c")}) {
 		input, before := c, c.String()

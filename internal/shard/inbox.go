@@ -5,6 +5,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/schema"
 )
 
 func inboxKey(subject string, sequence uint64) rowKey { return inboxTable.of(subject).number(sequence) }
@@ -180,6 +181,11 @@ func (m *Machine) draftTake(d *draft) *tesselv1.Refusal {
 
 // inbox returns the items after a sequence, as many as fit in a page.
 func (v *view) inbox(h *head, after uint64, room page) *pb.Inbox {
+	return v.screenedInbox(h, after, room, nil)
+}
+
+// screenedInbox leaves out the items that a screen stops, unless that is nil.
+func (v *view) screenedInbox(h *head, after uint64, room page, screen *schema.Screen) *pb.Inbox {
 	inbox := new(pb.Inbox)
 	if h.InboxItems == 0 || after >= h.LastSequence {
 		return inbox
@@ -188,6 +194,9 @@ func (v *view) inbox(h *head, after uint64, room page) *pb.Inbox {
 		inbox.OutageMs = decodeNumber(outage)
 	}
 	v.inboxRows(h, max(after, h.InboxFloor), func(_, value []byte) bool {
+		if screen != nil && screen.Newer(value) != "" {
+			return true
+		}
 		if inbox.More = !room.fits(len(value)); !inbox.More {
 			inbox.Items = append(inbox.Items, decode[tesselv1.InboxItem](value))
 		}

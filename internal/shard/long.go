@@ -26,7 +26,7 @@ func aboutOutside(id string, report *tesselv1.OutsideReport) topic {
 }
 
 // judgeOutside says whether a report is news for the inbox.
-func (m *Machine) judgeOutside(h *head, row *commitment.Record, report *tesselv1.OutsideReport) bool {
+func (m *Machine) judgeOutside(row *commitment.Record, report *tesselv1.OutsideReport) bool {
 	c := row.Commitment
 	bearing := commitment.BearingOf(c, report)
 	report.Stray = bearing == commitment.Strays

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -69,7 +70,7 @@ func TestWordThatWaitsForATractorTakesNoRoomAndStillCounts(t *testing.T) {
 	working := r.outside(tesselv1.CommitmentState_OPEN)
 	for wall := int64(500); wall <= 5000; wall += 500 {
 		r.firedBy(wall)
-		r.ok(posted(commitment.FromOutside("c", working)))
+		r.apply(st.Batch(r.clock, wall, posted(commitment.FromOutside("c", working))))
 	}
 	require.Len(t, r.inbox(job), 1)
 
@@ -80,4 +81,18 @@ func TestWordThatWaitsForATractorTakesNoRoomAndStillCounts(t *testing.T) {
 	require.Zero(t, r.firedBy(5000+withinMS-1))
 	require.Equal(t, 1, r.firedBy(5000+withinMS))
 	r.ok(r.take(job, st.Doubt("c")))
+}
+
+func TestATractorOfTheLastReleaseIsGivenOnlyTheItemsThatItCanRead(t *testing.T) {
+	for runs, given := range map[uint32]int{version.Previous: 1, version.Current: 2} {
+		r, tractor := newRig(t), hostOf(firstBoot)
+		tractor.Version = runs
+		r.ok(r.step(job, &entry{Run: firstBoot, Epoch: 1, Begin: &tesselv1.Begin{Host: tractor}, Commitments: changes{plain("c"), st.Release("c")}}))
+		r.ok(posted(commitment.FromOutside("c", r.outside(fulfilled))))
+		r.ok(st.Wish(job, "c"))
+		items := r.Query(&pb.Query{Query: &pb.Query_Standing{Standing: &pb.GetStanding{Subject: job}}}).GetStanding().Inbox.Items
+		require.Len(t, items, given)
+		require.NotNil(t, items[given-1].GetCancel())
+		require.Len(t, r.inbox(job), 2)
+	}
 }

@@ -44,7 +44,7 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	switch item := p.Item.Item.(type) {
 	case *tesselv1.InboxItem_Report:
 		if outside := item.Report.GetOutside(); outside != nil {
-			news = m.judgeOutside(h, row, outside)
+			news = m.judgeOutside(row, outside)
 			break
 		}
 		if m.endCall(h, item.Report); m.follows(commitmentsAreStrict) {

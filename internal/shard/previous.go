@@ -19,6 +19,7 @@ import (
 var (
 	newerCommitment = schema.ForHost(new(tesselv1.Commitment), version.Previous)
 	newerTimer      = schema.ForHost(new(tesselv1.SetTimer), version.Previous)
+	newerItem       = schema.ForHost(new(tesselv1.InboxItem), version.Previous)
 )
 
 var newerEntry = schema.ForLog(new(tesselv1.Entry), version.Previous)
@@ -31,6 +32,14 @@ func (v *view) newerThanPrevious(h *head) (newer protoreflect.FullName) {
 	v.commitments.unsettled(h, func(row *commitment.Record) bool { return none(newerCommitment.Newer(pb.Encode(row.Commitment))) })
 	v.timers(h, func(set *tesselv1.SetTimer) bool { return none(newerTimer.Newer(pb.Encode(set))) })
 	return newer
+}
+
+// itemScreenFor is nil for a tractor that can read every inbox item. What it stops waits for the subject's next holder.
+func itemScreenFor(tractor *tesselv1.Host) *schema.Screen {
+	if tractor.Version < version.Current {
+		return newerItem
+	}
+	return nil
 }
 
 // ListOnly returns a tractor's upload that has newer fields in a form that the last format takes, or else the command as it is.

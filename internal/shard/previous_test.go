@@ -7,7 +7,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/core/schema"
 	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
@@ -26,10 +25,4 @@ func TestALeaderScreensOutANewerFieldInsideAnEntry(t *testing.T) {
 	require.NoError(t, listed.UnmarshalVT(ListOnly(upload)))
 	require.Nil(t, Screen(pb.Encode(&listed), version.Previous))
 	require.NotNil(t, listed.GetUpload().Forbidden, "what was changed must never be saved")
-}
-
-// Nothing screens an inbox. A field that fails this needs its items kept from such a tractor.
-func TestATractorOfTheLastReleaseCanReadEveryInboxItem(t *testing.T) {
-	require.Nil(t, schema.ForHost(new(tesselv1.InboxItem), version.Previous))
-	require.NotNil(t, schema.ForHost(new(tesselv1.InboxItem), 3), "version 4 added such fields")
 }

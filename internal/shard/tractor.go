@@ -35,7 +35,7 @@ func (v *view) standing(h *head, q *pb.GetStanding) *pb.Answer {
 	if s.Authority.Stale { // What it took would count as an echo.
 		s.Inbox, s.QuietMs = new(pb.Inbox), max(s.QuietMs, staleQuiet(s.Authority.Holder.Host))
 	} else if s.Authority.Holder.GetHost().IsTractor() {
-		s.Inbox = v.inbox(h, q.InboxAfter, pageOf(0))
+		s.Inbox = v.screenedInbox(h, q.InboxAfter, pageOf(0), itemScreenFor(s.Authority.Holder.Host))
 		v.addSettled(h, s)
 		s.MoveWaits = q.Version >= 5 && v.waiting(h, aboutMove()) != nil
 	}

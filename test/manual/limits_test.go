@@ -96,6 +96,7 @@ var limitSources = map[string]string{
 	"Requests that wait for it on its host":                          "host.subjectQueueWeight",
 	"Its actions under way, for each destination":                    "host/executor.subjectCalls",
 	"What a commitment keeps of its last failure":                    "core/limits.FailureBytes",
+	"The time within which a long action reports":                    "core/limits.MinReportWithin core/limits.MaxReportWithin",
 	"A performer's answer":                                           "core/limits.RequestBytes",
 	"A [target's](log-kind.md#calls) reply":                          "host/builtin.replyBytes",
 	"Different takeovers of one epoch that the site makes by itself": "shard.maxTakeovers",

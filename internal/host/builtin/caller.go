@@ -25,7 +25,7 @@ type Target struct {
 	CheckURL string
 	// Timeout bounds a call or a check, connecting included. 0 means 30 seconds.
 	Timeout time.Duration
-	// ReportWithin is as in kind.Limits. With it, a 202 accepts the work and does not fulfil it.
+	// ReportWithin is as in kind.Hosted. With it, a 202 accepts the work and does not fulfil it.
 	ReportWithin time.Duration
 	// MinCalls and MaxCalls are as in kind.Limits.
 	MinCalls, MaxCalls int
@@ -65,11 +65,12 @@ func (c *caller) Do(ctx context.Context, commitment *tesselv1.Commitment) kind.R
 		return kind.Result{Reason: refusal.Clip(err.Error())}
 	}
 	result := kind.Result{Ending: ending(answer.status), Reason: answer.String(), Data: answer.body}
-	if answer.status == http.StatusAccepted && c.target.ReportWithin > 0 {
+	switch {
+	case answer.status == http.StatusAccepted && c.target.ReportWithin > 0:
 		result.Ending = kind.Accepted
-	} else if slices.Contains(c.target.TryLater, answer.status) {
+	case slices.Contains(c.target.TryLater, answer.status):
 		result.Ending = kind.NotSent
-	} else if slices.Contains(c.target.CancelOn, answer.status) {
+	case slices.Contains(c.target.CancelOn, answer.status):
 		result.Ending = kind.Failed
 	}
 	if result.Ending == kind.NotSent || answer.status == http.StatusServiceUnavailable {

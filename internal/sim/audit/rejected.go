@@ -46,7 +46,7 @@ func stepOf(e *tesselv1.Entry) (record.StepID, bool) {
 		return record.Tag(events[0].Data)
 	}
 	for _, change := range e.GetCommitments() {
-		if promise := change.GetOpen(); promise != nil {
+		if promise := change.GetOpen(); promise != nil && promise.Action != record.LongAction {
 			return record.Tag(promise.Data)
 		}
 	}

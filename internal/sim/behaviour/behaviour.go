@@ -28,7 +28,7 @@ func hosted(plan *scenario.Plan, system *outside.Client, now func(*tessel.Decisi
 		s.add(payload, plan.Setup(id.Subject).State)
 	})
 	work := tessel.Action[state, blob](kind, "work", nil)
-	post, sequel := definePost(kind, noted, plan), defineSequel(kind)
+	post, sequel, haul := definePost(kind, noted, plan), defineSequel(kind), defineHaul(kind)
 	tessel.CommandWithReply(kind, stepCommand, func(d *tessel.Decision, s state, c command) (blob, error) {
 		tally := s.tally
 		for _, payload := range c.payloads {
@@ -36,7 +36,7 @@ func hosted(plan *scenario.Plan, system *outside.Client, now func(*tessel.Decisi
 			tally.Add(payload)
 		}
 		var owed string
-		switch order := c.order.Marshal; c.owes &^ withTerms {
+		switch order := c.order.Marshal; c.owes &^ (withTerms | withHaul) {
 		case owesNothing:
 		case owesUnderOwnKey:
 			owed = work.Owe(d, order(), tessel.Key(c.order.Step.String()))
@@ -45,6 +45,9 @@ func hosted(plan *scenario.Plan, system *outside.Client, now func(*tessel.Decisi
 		}
 		if c.owes&withTerms != 0 {
 			sequel.owe(d, now(d), c.order, owed)
+		}
+		if c.owes&withHaul != 0 {
+			haul.owe(d, c.order)
 		}
 		if c.mail != nil {
 			post.send(d, c.order.Step, c.mail)
@@ -56,7 +59,7 @@ func hosted(plan *scenario.Plan, system *outside.Client, now func(*tessel.Decisi
 	if plan.CanAsk {
 		crane.Check, lift.Check, halt.Check = performer(system.Check), performer(system.Check), performer(asHalt(system.Check))
 	}
-	bound, err := kind.Bind(work.With(crane), sequel.lift.With(lift), sequel.halt.With(halt))
+	bound, err := kind.Bind(work.With(crane), haul.With(crane), sequel.lift.With(lift), sequel.halt.With(halt))
 	if err != nil {
 		return tessel.Hosted{}, err
 	}
@@ -65,7 +68,7 @@ func hosted(plan *scenario.Plan, system *outside.Client, now func(*tessel.Decisi
 
 func performer(ask func(context.Context, outside.Request) error) func(context.Context, tessel.Call[blob]) ([]byte, error) {
 	return func(ctx context.Context, call tessel.Call[blob]) ([]byte, error) {
-		return nil, ask(ctx, outside.Request{Key: call.IdempotencyKey, Commitment: call.ID, Epoch: call.Epoch, Order: call.Payload})
+		return nil, ask(ctx, outside.Request{Key: call.IdempotencyKey, Commitment: call.ID, Epoch: call.Epoch, Order: call.Payload, Token: call.Token})
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 	owesUnderOwnKey
 )
 
-const withMail, withTerms byte = 0x80, 0x40
+const withMail, withTerms, withHaul byte = 0x80, 0x40, 0x20
 
 // ownKeyEvery is how many commitments there are for each whose key the application chooses.
 const ownKeyEvery = 4
@@ -55,6 +55,9 @@ func Request(subject string, step *scenario.Step, meant record.Time) (*tesselv1.
 	}
 	if step.Terms {
 		owes |= withTerms
+	}
+	if step.Long {
+		owes |= withHaul
 	}
 	size := orderBytes + 1
 	for event := range step.Events {

@@ -95,6 +95,7 @@ func (s *subject) checkOutcome(m *commitment) {
 	ran := m.action != nil && !m.action.TurnedAway
 	switch {
 	case m.basis == tesselv1.Basis_RULING:
+	case m.basis == tesselv1.Basis_OUTSIDE_REPORT && ran: // checkReports judges it.
 	case m.startsOffline && m.state == tesselv1.CommitmentState_CANCELLED: // That does not say that it never ran.
 	case m.state == tesselv1.CommitmentState_FULFILLED && !ran && !c.gaps:
 		s.broke(Commitments, "a commitment is fulfilled, but its action never ran", m.fact(), found("the outside system never ran the key %q", m.key))

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 // commitment is what the journal, and after it the list of commitments, says of one.
 type commitment struct {
 	terms
+	reporting
 	id, key string
 	step    record.StepID
 	takes   time.Duration
@@ -55,7 +57,7 @@ func (s *subject) foldCommitments(e *tesselv1.Entry) {
 			if change.Unmet != 0 {
 				s.checkCallOff(m, change.Unmet, e)
 			}
-			if problem := m.fold(change, e, s.journal.host); problem != "" {
+			if problem := cmp.Or(s.foldReporting(m, change, e), m.fold(change, e, s.journal.host)); problem != "" {
 				s.broke(Commitments, "a commitment "+problem, m.fact(), found("at position %d it %s", e.Position, problem))
 			}
 		}
@@ -69,7 +71,7 @@ func (s *subject) open(id string, promise *tesselv1.Promise, position uint64) *c
 		m.key, m.chosenKey = site+"/k/"+promise.GetKey(), true
 	}
 	order, _ := record.ParseOrder(promise.GetData())
-	m.step, m.takes, m.terms = order.Step, order.Takes, termsOf(promise)
+	m.step, m.takes, m.terms, m.long = order.Step, order.Takes, termsOf(promise), promise.GetAction() == record.LongAction
 	if s.journal.commitments == nil {
 		s.journal.commitments = map[string]*commitment{}
 	}
@@ -168,6 +170,7 @@ func (s *subject) concludeCommitments() {
 		}
 		s.checkOutcome(m)
 		s.checkStart(m)
+		s.checkReports(m)
 		s.noteEnding(m)
 	}
 	s.journal.commitments, s.listed, s.actions = nil, nil, nil
@@ -221,6 +224,8 @@ func (m *commitment) disagreement(listed *tesselv1.Commitment, head uint64) stri
 		return "a commitment is listed as settled, but its journal never settled it"
 	case m.state == tesselv1.CommitmentState_IN_DOUBT && state == tesselv1.CommitmentState_OPEN:
 		return "a commitment that its journal has in doubt is listed as open"
+	case state == tesselv1.CommitmentState_IN_DOUBT && m.awaitsReport() && !strings.Contains(listed.Doubt, silenceReason):
+		return "a commitment is listed in doubt, though it is accepted and its report is not late"
 	case state == tesselv1.CommitmentState_IN_DOUBT && m.released == 0:
 		return "a commitment that was never released is in doubt"
 	case listed.IdempotencyKey != m.key:

@@ -47,7 +47,7 @@ func (e Endings) String() string {
 // noteEnding keeps with a commitment's step how it ended.
 func (s *subject) noteEnding(m *commitment) {
 	st := s.sent(m.step)
-	if st == nil || st.entry == 0 || m.hasTerms() {
+	if st == nil || st.entry == 0 || m.hasTerms() || m.long {
 		return
 	}
 	st.flags |= flagIf(m.chosenKey, chosenKey)

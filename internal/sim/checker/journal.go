@@ -24,6 +24,8 @@ type journal struct {
 	handedOver, retired  bool
 	// host began its epoch.
 	host string
+	// wasOnBoard says that a tractor began some epoch.
+	wasOnBoard bool
 
 	tally       record.Tally
 	wrongReply  bool // one wrong state makes every later reply wrong, so only the first counts
@@ -102,7 +104,7 @@ func (s *subject) auditPage(a *auditor, page *record.Journal) error {
 		s.checkWriter(e)
 		j.position, j.epoch, j.run, j.handedOver = e.Position, e.Epoch, e.Run, e.HandOver != nil
 		if e.Begin != nil {
-			j.host = strings.Clone(e.Begin.Host.GetName())
+			j.host, j.wasOnBoard = strings.Clone(e.Begin.Host.GetName()), j.wasOnBoard || e.Begin.Host.IsTractor()
 		}
 		if e.Cause == nil {
 			s.checkStep(e)

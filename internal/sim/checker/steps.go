@@ -86,10 +86,11 @@ func (s *subject) readStep(e *tesselv1.Entry) (w written, tagged, ok bool) {
 		s.journal.tally.Add(event.Data)
 	}
 	for _, change := range e.Commitments {
-		if promise := change.GetOpen(); promise != nil {
+		// An outcome handler may owe a long action again, which is no caller's step.
+		if promise := change.GetOpen(); promise != nil && (promise.Action != record.LongAction || e.Request != nil) {
 			tag(promise.Data)
 			w.opened = append(w.opened, change.Id)
-			w.plain += int(count(!termsOf(promise).hasTerms()))
+			w.plain += int(count(!termsOf(promise).hasTerms() && promise.Action != record.LongAction))
 		}
 	}
 	return w, tagged, ok

@@ -67,11 +67,16 @@ func TestTheTermsOfAStart(t *testing.T) {
 	} {
 		r := newRun(t)
 		c.play(r)
-		var summaries string
-		for _, broken := range r.check().Broken() {
-			summaries += broken.Shortest.Summary
-		}
-		require.Contains(t, summaries, c.breach)
-		require.Equal(t, c.breach == "", summaries == "", summaries)
+		r.requireBreach(c.breach)
 	}
+}
+
+// requireBreach demands a breach whose summary has some words, or with none, that there is no breach.
+func (r *run) requireBreach(words string) {
+	var summaries string
+	for _, broken := range r.check().Broken() {
+		summaries += broken.Shortest.Summary
+	}
+	require.Contains(r.t, summaries, words)
+	require.Equal(r.t, words == "", summaries == "", summaries)
 }

@@ -79,8 +79,8 @@ func (c *Client) call(ctx context.Context, method string, request Request, limit
 	}
 	// Silence means a cut, so the connection goes, with the replies still due on it.
 	defer afterSilence(limit, line.drop)()
-	var ran bool
-	call := line.Go(service+"."+method, request, &ran, make(chan *rpc.Call, 1))
+	var found Finding
+	call := line.Go(service+"."+method, request, &found, make(chan *rpc.Call, 1))
 	c.line <- line
 	select {
 	case <-ctx.Done():
@@ -92,7 +92,9 @@ func (c *Client) call(ctx context.Context, method string, request Request, limit
 		line.drop()
 		c.unanswered.Store(request.Key, true)
 		return fmt.Errorf("no answer from the outside system: %w", call.Error)
-	case !ran:
+	case found == AtWork:
+		return tessel.Accepted
+	case found == Closed:
 		return tessel.Failed(errClosedKey)
 	}
 	return nil

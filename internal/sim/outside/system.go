@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/rpc"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -25,17 +26,30 @@ const service = "Outside"
 type Request struct {
 	Key, Commitment string
 	Epoch           uint64
+	// Token is empty unless the action is long.
+	Token string
 	// Order is a record.Order.
 	Order []byte
 	// Began, if set, is recorded in place of the time at which the action arrives.
 	Began record.Time
 }
 
+// Finding is the system's answer.
+type Finding uint8
+
+// The findings.
+const (
+	Closed Finding = iota
+	Ran
+	AtWork
+)
+
 // System is a running outside system.
 type System struct {
 	listener net.Listener
 	group    *syncx.Group
 	part     *record.Writer
+	desk     *desk
 }
 
 // Start listens on the machine, and writes each action to a new part of the record.
@@ -50,7 +64,8 @@ func Start(machine env.Env, address string, evidence *record.Record) (*System, e
 	}
 	s := &System{listener: listener, group: syncx.NewGroup(), part: part}
 	server := rpc.NewServer()
-	if err := server.RegisterName(service, &desk{ctx: s.group.Context(), clock: machine.Clock, part: part, ran: map[string]bool{}}); err != nil {
+	s.desk = &desk{ctx: s.group.Context(), group: s.group, clock: machine.Clock, part: part, ran: map[string]bool{}}
+	if err := server.RegisterName(service, s.desk); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.group.Go(func(context.Context) { s.accept(server) })
@@ -86,6 +101,12 @@ type desk struct {
 	ctx   context.Context
 	clock env.Clock
 	part  *record.Writer
+	group *syncx.Group
+
+	reporting atomic.Pointer[Reporting]
+	hauling   atomic.Int64
+	// hauled has the keys of the long actions that have succeeded.
+	hauled sync.Map
 
 	mu sync.Mutex
 	// ran is false for a closed key.
@@ -93,25 +114,38 @@ type desk struct {
 }
 
 // Do runs an action, unless its key is closed.
-func (d *desk) Do(request Request, ran *bool) error {
+func (d *desk) Do(request Request, found *Finding) error {
 	order, ok := record.ParseOrder(request.Order)
 	if !ok {
 		return errors.New("this is not an order")
 	}
-	*ran = d.decide(request.Key, true)
+	ran := d.decide(request.Key, true)
 	d.part.Write(&record.Action{
 		At: cmp.Or(request.Began, record.TimeOf(d.clock.Now())), Step: order.Step,
-		Key: request.Key, Commitment: request.Commitment, Epoch: request.Epoch, TurnedAway: !*ran,
+		Key: request.Key, Commitment: request.Commitment, Epoch: request.Epoch, TurnedAway: !ran,
 	})
-	if *ran && order.Takes > 0 && !syncx.Sleep(d.ctx, order.Takes) {
+	switch {
+	case !ran:
+	case request.Token != "":
+		d.startHaul(request, order)
+		*found = AtWork
+	case order.Takes > 0 && !syncx.Sleep(d.ctx, order.Takes):
 		return d.ctx.Err()
+	default:
+		*found = Ran
 	}
 	return nil
 }
 
 // Check says whether a key has run. If it has not, it never will.
-func (d *desk) Check(request Request, ran *bool) error {
-	*ran = d.decide(request.Key, false)
+func (d *desk) Check(request Request, found *Finding) error {
+	switch _, hauled := d.hauled.Load(request.Key); {
+	case !d.decide(request.Key, false):
+	case request.Token != "" && !hauled:
+		*found = AtWork
+	default:
+		*found = Ran
+	}
 	return nil
 }
 

@@ -22,6 +22,7 @@ const (
 	kindAudited
 	kindOusted
 	kindFootprint
+	kindReport
 )
 
 // blanks has one item of each kind, in order, to decode into.
@@ -29,7 +30,7 @@ func blanks() []Item {
 	return []Item{
 		&History{}, &Sent{}, &Answer{}, &Synced{}, &Read{}, &Glance{}, &Action{}, &Fault{},
 		&Lifted{}, &Placement{}, &Drained{}, &Usage{}, &Journal{}, &Commitment{}, &Audited{}, &Ousted{},
-		&Footprint{},
+		&Footprint{}, &Report{},
 	}
 }
 
@@ -107,6 +108,17 @@ func (a *Action) fields(c *coder) kind {
 	number(c, &a.Epoch)
 	c.flag(&a.TurnedAway)
 	return kindAction
+}
+
+func (r *Report) fields(c *coder) kind {
+	c.time(&r.At)
+	c.time(&r.Answered)
+	c.step(&r.Step)
+	c.text(&r.Commitment)
+	number(c, &r.Outcome)
+	c.flag(&r.Stray)
+	c.flag(&r.Refused)
+	return kindReport
 }
 
 func (f *Fault) fields(c *coder) kind {

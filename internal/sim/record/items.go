@@ -169,6 +169,24 @@ type Action struct {
 	TurnedAway bool
 }
 
+// LongAction is the name of the one long action, and ReportWithin is how long that may be silent.
+const (
+	LongAction   = "haul"
+	ReportWithin = 2 * time.Second
+)
+
+// Report is what the outside system said of a long action. It sends one at a time for each.
+type Report struct {
+	// Answered is 0 if no final answer came.
+	At, Answered Time
+	Step         StepID
+	Commitment   string
+	// Outcome is as in the API's request.
+	Outcome uint8
+	// Stray says that its token named a release that was never made.
+	Stray, Refused bool
+}
+
 // Fault is one scenario.Hit, as it struck.
 type Fault struct {
 	// Hit is, for a scenario, the index in Plan.Hits. Faults with the same Hit are

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/load"
 	"github.com/tessel-freight/tessel/internal/sim/nemesis"
@@ -38,7 +39,7 @@ func Run(ctx context.Context, job *Job, fleet Fleet) (outcome Outcome, err error
 		return outcome, err
 	}
 	defer func() { err = errors.Join(err, system.Close()) }()
-	r := &run{Job: job, fleet: fleet, share: load.Whole}
+	r := &run{Job: job, fleet: fleet, share: load.Whole, outside: system}
 	if r.cluster, err = reach.Connect(job.Plan, fleet.Callers, fleet.APIs, fleet.Credential); err != nil {
 		return outcome, err
 	}
@@ -46,6 +47,9 @@ func Run(ctx context.Context, job *Job, fleet Fleet) (outcome Outcome, err error
 	for _, site := range r.cluster.Sites {
 		site.Intercept = fleet.Intercept
 	}
+	system.ReportBy(outside.Reporting{MayForget: job.Plan.CanAsk, API: func(subject uint32) tesselv1.SubjectsClient {
+		return r.cluster.Sites[job.Plan.SiteOf(subject)].Client.API()
+	}})
 	if err := r.supervise(ctx, r.phases); err != nil {
 		return outcome, err
 	}
@@ -75,6 +79,7 @@ type run struct {
 	share   load.Share
 	cluster *reach.Cluster
 	faults  *nemesis.Timeline
+	outside *outside.System
 
 	start  record.Time
 	usage  []record.Usage
@@ -175,6 +180,9 @@ func (r *run) play(ctx context.Context) error {
 	<-measured
 	if err == nil {
 		r.Settle(ctx, r.cluster, r.start.Add(r.Plan.Duration+scenario.Settling))
+		reporting, cancel := context.WithTimeout(ctx, scenario.Settling)
+		defer cancel()
+		r.outside.AwaitReports(reporting)
 		r.fenced = r.faults.CountFencedWrites(ctx)
 	}
 	return cmp.Or(context.Cause(ctx), err)

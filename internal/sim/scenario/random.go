@@ -15,6 +15,7 @@ const (
 	forHistory
 	forMail
 	forTerms
+	forLong
 )
 
 // random is SplitMix64. Its one word of state lets every subject have its own,

@@ -20,6 +20,7 @@ type Stream struct {
 	Events  Range[int]
 	Commit  float64
 	Terms   float64
+	Long    float64
 	Action  Range[time.Duration]
 	Repeat  float64
 	Onboard bool
@@ -41,7 +42,7 @@ func (p *Plan) parseStream(n *yaml.Node) {
 	if len(p.Streams) == maxStreams {
 		fail(n, "load may have at most %d entries", maxStreams)
 	}
-	f := fieldsOf(n, "a load entry", "to", "rate", "during", "skew", "size", "events", "commit", "terms", "action", "repeat", "onboard", "tell", "tell_to", "timer", "due")
+	f := fieldsOf(n, "a load entry", "to", "rate", "during", "skew", "size", "events", "commit", "terms", "long", "action", "repeat", "onboard", "tell", "tell_to", "timer", "due")
 	s := &Stream{
 		Index:   uint16(len(p.Streams)),
 		Line:    n.Line,
@@ -53,6 +54,7 @@ func (p *Plan) parseStream(n *yaml.Node) {
 		Events:  optional(f, "events", Range[int]{1, 1}, rangeOf(whole(0, maxEvents))),
 		Commit:  optional(f, "commit", 0, share),
 		Terms:   optional(f, "terms", 0, share),
+		Long:    optional(f, "long", 0, share),
 		Action:  optional(f, "action", Range[time.Duration]{100 * time.Millisecond, 100 * time.Millisecond}, rangeOf(timeSpan)),
 		Repeat:  optional(f, "repeat", 0, share),
 		Onboard: optional(f, "onboard", false, boolean),
@@ -100,6 +102,8 @@ type Step struct {
 	Action time.Duration
 	// Terms says that it also owes a lift, which follows that action within two times, and on board a halt.
 	Terms bool
+	// Long says that it also owes a long action, which lasts as long as its own.
+	Long bool
 	// Repeat, unless 0, is how long after At the request is sent a second time.
 	Repeat time.Duration
 	Mail
@@ -126,6 +130,7 @@ func (s *Stream) step(subject, seq uint32, at time.Duration) Step {
 	if r.unit() < s.Commit {
 		step.Commit, step.Action = true, s.Action.draw(r)
 		step.Terms = s.Terms > 0 && newRandom(step.seed, forTerms).unit() < s.Terms
+		step.Long = s.Long > 0 && newRandom(step.seed, forLong).unit() < s.Long
 	}
 	if r.unit() < s.Repeat {
 		step.Repeat = Range[time.Duration]{1, RepeatWithin}.draw(r)

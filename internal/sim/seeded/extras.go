@@ -17,6 +17,8 @@ const (
 	Mail Extra = "mail"
 	// Terms is actions that follow others within two times, and halts that start offline, with long cuts of the tractors. A day with Upgrade has none.
 	Terms Extra = "terms"
+	// Long is long actions, whose reports come in every way. A day with Upgrade has none.
+	Long Extra = "long"
 	// Retiring is subjects that retire under traffic, and an operator who retires half of the others before they are audited. A day with Upgrade has neither.
 	Retiring Extra = "retiring"
 	// WrongClock sets one server's clock far out, for seconds on end.
@@ -46,10 +48,10 @@ const (
 )
 
 // Extras lists them all.
-var Extras = []Extra{Mail, Terms, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, Rooms}
+var Extras = []Extra{Mail, Terms, Long, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, Rooms}
 
 // rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
-var rarity = map[Extra]int{Mail: 1, Terms: 2, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, Rooms: 2}
+var rarity = map[Extra]int{Mail: 1, Terms: 2, Long: 3, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, Rooms: 2}
 
 // forLuck is the first part of a seed's dice that machines use for extras.
 const forLuck = 1 << 24
@@ -87,15 +89,7 @@ func (a *author) times(extra Extra, most int, draw func()) {
 }
 
 func (a *author) extraLoad() {
-	a.times(Terms, 1, func() {
-		const load = "  - {to: %s, rate: %d, size: 20B, commit: 100%%, terms: 100%%, action: 1ms..1s}"
-		if a.day.has(Upgrade) {
-			return
-		}
-		if a.line(load, "subjects", a.between(2, 6)); len(a.yard.groups) > 0 {
-			a.line(load, "tractors, onboard: true", a.between(2, 6))
-		}
-	})
+	a.times(Terms, 1, func() { a.loadOfNewFormat("terms: 100%, action: 1ms..1s") })
 	a.times(Mail, 1, func() {
 		everyone := "subjects"
 		if len(a.yard.groups) > 0 {
@@ -105,6 +99,18 @@ func (a *author) extraLoad() {
 		a.line("  - {to: %s, rate: %d, skew: 1, size: 20B, repeat: 10%%, tell: 50%%, tell_to: %s, timer: 60%%, due: 0s..%v}",
 			everyone, a.between(3, 10), pick(a.dice, everyone, everyone, "hot"), pick(a.dice, time.Second, 5*time.Second))
 	})
+	a.times(Long, 1, func() { a.loadOfNewFormat("long: 100%, action: 1ms..4s") })
+}
+
+// loadOfNewFormat has every step owe something that waits for an upgrade's finish.
+func (a *author) loadOfNewFormat(options string) {
+	const load = "  - {to: %s, rate: %d, size: 20B, commit: 100%%, %s}"
+	if a.day.has(Upgrade) {
+		return
+	}
+	if a.line(load, "subjects", a.between(2, 6), options); len(a.yard.groups) > 0 {
+		a.line(load, "tractors, onboard: true", a.between(2, 6), options)
+	}
 }
 
 func (a *author) extraFaults() {
