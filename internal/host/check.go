@@ -27,6 +27,14 @@ type finding struct {
 	report *tesselv1.Report
 }
 
+// bearsOn takes its commitment as that stands now, or nil. A report that could only be shown is left to the site.
+func (f *finding) bearsOn(c *tesselv1.Commitment) bool {
+	if outside := f.report.GetOutside(); outside != nil {
+		return commitment.Unsettled.Has(c) && commitment.BearingOf(c, outside) != commitment.Strays
+	}
+	return (commitment.InDoubt | commitment.Settled).Has(c) && c.IdempotencyKey == f.key
+}
+
 // startChecks asks the outside system about each commitment in doubt whose time has come, unless that is to be repeated.
 func (a *incarnation) startChecks() {
 	if a.epoch == 0 {
@@ -240,14 +248,13 @@ func (a *incarnation) stepFinding() bool {
 		return false
 	}
 	a.findings = a.findings[1:]
-	onBoard := found.report.GetOutside() != nil
-	if !onBoard && (!commitment.InDoubt.Has(c) && !c.GetState().Settled() || c.IdempotencyKey != found.key) {
+	if !found.bearsOn(c) {
 		return true
 	}
 	f := a.draftStep(found)
 	f.finding = found
 	switch {
-	case onBoard:
+	case found.report.GetOutside() != nil:
 		a.draft.Report(c, found.report)
 	case found.report != nil:
 		a.draft.AtWork(c, found.report.GetAccepted())

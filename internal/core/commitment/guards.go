@@ -35,6 +35,7 @@ const (
 	noRulingAgainst    = "it has no ruling that this disagrees with"
 	calledBefore       = "an earlier call may have been carried out"
 	notVouched         = "the run that has the release did not say so"
+	notTaken           = "only the step that takes a report may record it"
 	wasAccepted        = "the outside system has accepted its work"
 )
 

@@ -184,7 +184,7 @@ func (s Step) guardToken(r *Record, change *Change) string {
 		return "the report matches no saved release of a long action"
 	}
 	given := taken.GetCommitment() == change.Id && taken.GetOutside().GetState() == made.State && BearingOf(r.Commitment, taken.GetOutside()) != Strays
-	return unless(given || !s.ashore(), "only the step that takes a report may record it")
+	return unless(given || !s.ashore(), notTaken)
 }
 
 func (s Step) guardOutsideEnding(r *Record, change *Change) string {
@@ -203,6 +203,11 @@ func (s Step) guardAcceptance(r *Record, change *Change) string {
 	default: // In doubt, a check may have found it.
 		return unless(InDoubt.Has(c) || s.owns(c) || s.reportOn(c).GetAccepted() != nil, notVouched)
 	}
+}
+
+func (s Step) guardStray(_ *Record, change *Change) string {
+	taken := s.Taken.GetReport()
+	return unless(taken.GetCommitment() == change.Id && taken.GetOutside() != nil, notTaken)
 }
 
 // guardSilence trusts a tractor with the time, as for its timers.

@@ -81,7 +81,7 @@ var transitions = [...]transition{
 	missDeadline:  {from: Unsettled, guard: Step.guardOverdue, effect: markOverdue},
 	setBack:       {from: Unsettled},
 	contradict:    {from: Settled, otherwise: noRulingAgainst, guard: Step.guardContradiction, effect: markContradicted},
-	showStray:     {from: Unsettled | Settled, effect: noteStray},
+	showStray:     {from: Unsettled | Settled, guard: Step.guardStray, effect: noteStray},
 	retryHandler:  {from: Unsettled | Settled, guard: Step.guardRetry},
 }
 
