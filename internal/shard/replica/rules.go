@@ -43,11 +43,11 @@ func (r *Replica) raiseRules(ctx context.Context, t *tenure) {
 	defer r.reportUpgrade(nil)
 	for {
 		finished := r.Map().Active() >= version.Current
-		if r.reviewRules(t); finished {
-			return
+		if r.reviewRules(t); t.format.Load() == version.Current && r.state.Rules() < version.Current {
+			r.saveQueued(ctx, t) // An idle shard must have a batch too, or its backup would not show the format.
 		}
-		if t.format.Load() == version.Current && r.state.Rules() < version.Current {
-			r.saveQueued(ctx, t) // An idle shard must have a batch too.
+		if finished {
+			return
 		}
 		old, more := r.oldTractors()
 		r.reportUpgrade(&pb.ShardUpgrade{Format: r.state.Rules(), OldTractors: old, MoreOldTractors: more})
