@@ -168,7 +168,8 @@ func (c *courier) takeReady() (queues []*outgoing) {
 			delete(c.routes, site)
 		case way.ready.Len() > 0 && way.tripBytes <= maxTripBytes:
 			q := way.ready.Pop()
-			q.refilled, queues = false, append(queues, q)
+			// The trip of a claim reads nothing, so it will not see what has come behind.
+			q.refilled, queues = q.refilled && q.claim != nil, append(queues, q)
 			c.tenure.outgoing.Ring()
 		}
 	}
