@@ -59,6 +59,8 @@ func (l *layer) scanBelow(from, to []byte, visit func(key, value []byte) bool) e
 	start, passed := bytes.Clone(from), l.Passed()
 	if end := l.gapEnd(start); end != nil {
 		from = end
+	} else if from == nil { // Below, nil means that the scan is done.
+		from = []byte{}
 	}
 	for from != nil && bytes.Compare(from, to) < 0 {
 		stopped, lower := false, from
