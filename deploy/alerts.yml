@@ -33,6 +33,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Some shards of {{ $labels.site }} would not survive the room {{ $labels.room }}"}
+      - alert: TesselClaimsWait
+        expr: sum by (site) (increase(tessel_claims_put_off_total[2m])) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Commitments of {{ $labels.site }} wait for sealed keys that cannot be read"}
       - alert: TesselHistoryMissing
         expr: max by (site) (tessel_history_missing_bytes) > 0 and max by (site) (delta(tessel_history_missing_bytes[10m])) >= 0
         for: 20m

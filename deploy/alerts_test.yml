@@ -166,6 +166,17 @@ tests:
         exp_alerts:
           - exp_labels: {site: east, severity: page}
             exp_annotations: {summary: "Messages from east are not being delivered"}
+  - name: claims go on waiting in one site, and waited once in another
+    interval: 1m
+    input_series:
+      - {series: 'tessel_claims_put_off_total{site="east", instance="s1"}', values: 0+15x10}
+      - {series: 'tessel_claims_put_off_total{site="west", instance="s1"}', values: 0 3+0x9}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: TesselClaimsWait
+        exp_alerts:
+          - exp_labels: {site: east, severity: page}
+            exp_annotations: {summary: "Commitments of east wait for sealed keys that cannot be read"}
   - name: one repair of history is stuck, and another goes on
     interval: 1m
     input_series:

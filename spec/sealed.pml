@@ -1,6 +1,6 @@
-/* One chosen key, whose rows leave live state for sealed files. It is a design that is not built yet (journal/sealed-keys.md).
- * The log cuts the rows into generations, and later seals each, which drops it. Applying reads no file: a leader reads them,
- * and its finding goes with the claim. That may be repeated, and come at any later time.
+/* One chosen key, whose rows leave live state for sealed files.
+ * The log cuts the rows into generations, and later seals each, which drops it. Those from before the first cut are shed into a generation.
+ * Applying reads no file: a leader reads them, and its finding goes with the claim or unclaim. That may be repeated, and come at any later time.
  * Every verdict must be that of a registry which seals nothing, as keys.pml has. */
 
 #include "bugs.h"
@@ -18,10 +18,12 @@
 
 #define CLAIMS 2
 #define NOBODY 0
+/* An empty row, which hides the older ones. */
+#define DELETED (CLAIMS + 1)
 #define BIT(who) (1 << (who))
 
-/* A generation has the key's last grant in it, and the claims that it closed: those that lost, or were given up. */
-typedef Rows { byte owner[SEALS + 1], closed[SEALS + 1], cuts, seals };
+/* A generation has the last row of the key's owner in it, and the claims that it closed: those that lost, or were given up. */
+typedef Rows { byte owner[SEALS + 1], closed[SEALS + 1], cuts, seals, uncutOwner, uncutClosed; bit begun };
 /* What the first `through` files say. */
 typedef Finding { bit made, ofLostHistory; byte through, owner, closed };
 
@@ -47,6 +49,7 @@ inline either(flag) { if :: flag = 0 :: flag = 1 fi }
 
 inline copy(to, from) {
 	for (g : 0 .. SEALS) { to.owner[g] = from.owner[g]; to.closed[g] = from.closed[g] }
+	to.uncutOwner = from.uncutOwner; to.uncutClosed = from.uncutClosed; to.begun = from.begun;
 	to.cuts = from.cuts; to.seals = from.seals; g = 0
 }
 
@@ -60,6 +63,7 @@ inline overlay(from) {
 inline readFile() {
 	if
 	:: copies[g] > 0 -> overlay(rows)
+	:: BUG_FILE_OMITS_DELETIONS && rows.owner[g] == DELETED -> closed = closed | rows.closed[g]
 	:: BUG_FILE_KNOWN_BY_NUMBER && g < lost.seals -> overlay(lost)
 	:: copies[g] < 3 ->
 		if
@@ -82,16 +86,17 @@ inline look(me) {
 	:: !unreadable ->
 		finding[me].made = 1; finding[me].ofLostHistory = 0; finding[me].owner = owner;
 		finding[me].through = (BUG_SEALS_COUNTED_AFTER_LOOKING -> rows.seals : g);
-		finding[me].closed = closed & ((BUG_FINDING_OMITS_CLAIMANT -> 0 : BIT(me)) | (BUG_FINDING_OMITS_GIVING_UP -> 0 : BIT(owner)))
+		finding[me].closed = closed & (BUG_FINDING_OMITS_CLAIMANT -> 0 : BIT(me))
 	:: else
 	fi
 }
 
 #define CURRENT(f) (f.made && (f.through == rows.seals || BUG_OLD_FINDING_COUNTS) && (!f.ofLostHistory || BUG_FINDING_KNOWN_BY_NUMBER))
 
-/* A claim that meets a holder is closed only on that holder's word, which may not have come. */
-inline applyClaim(me) {
-	owner = finding[me].owner; closed = finding[me].closed;
+/* Lays the live rows over a finding. */
+inline read(me) {
+	owner = finding[me].owner; closed = finding[me].closed | rows.uncutClosed;
+	owner = (rows.uncutOwner == NOBODY -> owner : rows.uncutOwner);
 	for (g : rows.seals .. rows.cuts) {
 		if
 		:: BUG_DROPPED_ONCE_WRITTEN && g < rows.cuts && copies[g] > 0
@@ -99,25 +104,43 @@ inline applyClaim(me) {
 		fi
 	}
 	owner = (BUG_FINDING_HIDES_LIVE_ROWS && finding[me].owner != NOBODY -> finding[me].owner : owner);
-	owner = (closed & BIT(owner) -> NOBODY : owner);
+	owner = (owner == DELETED -> NOBODY : owner)
+}
+
+inline setOwner(who) {
+	if
+	:: !rows.begun -> rows.uncutOwner = (who == DELETED -> NOBODY : who)
+	:: else -> rows.owner[rows.cuts] = who; rows.uncutOwner = (BUG_SHED_OVER_NEWER_ROW -> rows.uncutOwner : NOBODY)
+	fi
+}
+
+inline close(me) {
+	trueClosed = trueClosed | BIT(me);
+	if
+	:: !rows.begun -> rows.uncutClosed = rows.uncutClosed | BIT(me)
+	:: else -> rows.closed[rows.cuts] = rows.closed[rows.cuts] | BIT(me)
+	fi
+}
+
+/* A claim that meets a holder is closed only on that holder's word, which may not have come. */
+inline applyClaim(me) {
+	read(me);
 	assert((closed & BIT(me)) == (trueClosed & BIT(me)));
 	assert(owner == trueOwner);
 	if
-	:: !(closed & BIT(me)) && owner == NOBODY -> rows.owner[rows.cuts] = me; trueOwner = me
+	:: !(closed & BIT(me)) && owner == NOBODY -> setOwner(me); trueOwner = me
 	:: !(closed & BIT(me)) && owner != NOBODY && owner != me -> close(me)
 	:: closed & BIT(me) || owner != NOBODY
 	fi
 }
 
-inline close(me) { rows.closed[rows.cuts] = rows.closed[rows.cuts] | BIT(me); trueClosed = trueClosed | BIT(me) }
-
-/* Giving up needs no finding, since it deletes nothing: a grant counts only while its claim is not closed. */
 inline applyUnclaim(me) {
-	owner = trueOwner; trueOwner = (trueOwner == me -> NOBODY : trueOwner);
+	read(me);
 	if
-	:: BUG_UNCLAIM_NEEDS_LIVE_ROW && owner == me && rows.seals == rows.cuts && rows.owner[rows.cuts] != me -> trueClosed = trueClosed | BIT(me)
-	:: else -> close(me)
-	fi
+	:: owner == me && !(closed & BIT(me)) -> setOwner(DELETED)
+	:: else
+	fi;
+	close(me); trueOwner = (trueOwner == me -> NOBODY : trueOwner)
 }
 
 active [CLAIMS] proctype claimant() {
@@ -125,7 +148,7 @@ active [CLAIMS] proctype claimant() {
 	do
 	:: atomic { look(me); tidy() }
 	:: atomic { CURRENT(finding[me]) -> applyClaim(me); tidy() }
-	:: atomic { applyUnclaim(me); tidy() }
+	:: atomic { CURRENT(finding[me]) || BUG_UNCLAIM_NEEDS_NO_FINDING -> applyUnclaim(me); tidy() }
 	od
 }
 
@@ -139,7 +162,10 @@ inline checkKept() {
 
 active proctype sealer() {
 	do
-	:: atomic { rows.cuts == rows.seals && rows.cuts < SEALS -> rows.cuts++ }
+	:: atomic { !rows.begun -> rows.begun = 1 }
+	:: atomic { rows.begun && rows.uncutClosed -> rows.closed[rows.cuts] = rows.closed[rows.cuts] | rows.uncutClosed; rows.uncutClosed = 0 }
+	:: atomic { rows.begun && !rows.uncutClosed && rows.uncutOwner -> rows.owner[rows.cuts] = rows.uncutOwner; rows.uncutOwner = NOBODY }
+	:: atomic { rows.begun && rows.cuts == rows.seals && rows.cuts < SEALS -> rows.cuts++ }
 	:: atomic { NEXT < rows.cuts && reported[NEXT] < 2 && copies[NEXT] < 3 -> copies[NEXT]++; reported[NEXT]++ }
 	:: atomic { NEXT < rows.cuts && reported[NEXT] >= 2 - BUG_SEALED_ON_ONE_COPY -> rows.seals++; checkKept() }
 	od

@@ -100,6 +100,9 @@ func (s *commitmentStore) store(h *head, before, after *commitment.Record) {
 	if !isUnsettled(after) {
 		s.applied.Settled = append(s.applied.Settled, subject.HashOf(c.Id))
 	}
+	if listedKey(after) != listedKey(before) {
+		s.history.keys.count()
+	}
 	name, written := h.nameOf(c.Id), before
 	held := s.open.get(name)
 	switch s.open.drop(held); {
@@ -127,7 +130,7 @@ func (s *commitmentStore) writeRows(before, after *commitment.Record) []byte {
 	c := after.Commitment
 	id := []byte(c.Id)
 	if key := listedKey(after); key != listedKey(before) {
-		s.out.put(keyedTable.of(key).text(c.Subject).number(after.Ordinal), id)
+		s.out.put(s.history.keys.place(keyRoom(), keyedTable.of(key).text(c.Subject).number(after.Ordinal)), id)
 	}
 	s.out.moveIndex(keyRoom().opened(before), keyRoom().opened(after), id)
 	s.out.moveIndex(keyRoom().unsettled(before), keyRoom().unsettled(after), id)

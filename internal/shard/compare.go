@@ -109,6 +109,7 @@ func Digest(tables Reader, slice *pb.Slice) (*pb.Digest, error) {
 			return
 		}
 		sealed := d.sealedThrough() > 0
+		d.history.keys = d.keyGenerations()
 		d.scanRows(slice.GetFrom().GetRow(), slice.GetTo().GetRow())
 		for _, key := range slice.Keys {
 			d.lookUp(key)
@@ -157,6 +158,10 @@ func (d *digester) lookUp(key rowKey) {
 	case requestTable:
 		if decodeNumber(key[1:])+1 < generation(d.clock) {
 			return // It was discarded, and may linger on any replica.
+		}
+	case generationTable:
+		if decodeNumber(key[1:]) <= d.history.keys.Sealed {
+			return // Likewise.
 		}
 	case subjectTable:
 		position, hash, err := d.tables.Head(string(key[1:]))

@@ -37,6 +37,9 @@ func (m *Machine) deliver(front *pb.Parcels) *pb.Result {
 	receipt := &pb.Delivered{From: strings.Clone(q.from), ToEra: front.ToEra, ToForcings: front.ToForcings}
 	taken := front.Parcels
 	if q.kind == toKey {
+		if !m.keys.canDecide(q, front) {
+			return nil
+		}
 		receipt.Destination = &pb.Delivered_Key{Key: strings.Clone(q.to)}
 		verdicts, count, contested := m.keys.decideClaims(q, front)
 		if count == 0 {

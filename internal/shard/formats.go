@@ -29,6 +29,8 @@ const (
 	onlyHoldersGiveUp rule = 5
 	// Claims may come in batches.
 	claimsAreBatched rule = 5
+	// The rows about keys may be cut into generations, and sealed. Only this rule makes a cut, so what goes by those needs no other test.
+	keysAreSealed rule = 5
 	// A step's result says that it released a commitment whose cancel waits.
 	releasesHearOfCancels rule = 4
 	// A change may be a setback, or say why a call failed.

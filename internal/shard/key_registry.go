@@ -1,7 +1,11 @@
 package shard
 
 import (
+	"cmp"
+	"slices"
 	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -13,10 +17,22 @@ import (
 // holder, and the claim comes again with the word of the holder's shard. If that has no unclaim in its outbox, and the
 // row is still the same, then none had been saved. Only a holder's own unclaim ever frees a key, whoever brings it.
 type keyRegistry struct {
-	rowStore
+	keyRows
 	*applying
 	// row is what each new holder's is encoded from.
 	row tesselv1.KeyVerdict
+}
+
+// canDecide requires every row that decideClaims may read.
+func (k *keyRegistry) canDecide(q queue, front *pb.Parcels) bool {
+	can := k.require(keyRoom().owner(q.to))
+	if holder := front.Holder.GetOf(); front.Holder.GetGaveUp() {
+		can = k.require(keyRoom().denied(q.to, holder.Subject, holder.Commitment)) && can
+	}
+	for _, parcel := range front.Parcels {
+		can = k.require(keyRoom().denied(q.to, q.from, cmp.Or(parcel.GetClaim(), parcel.GetUnclaim()))) && can
+	}
+	return can
 }
 
 // decideClaims says how many parcels it has decided, and whose word the next one needs.
@@ -54,15 +70,52 @@ func (k *keyRegistry) grantFree(c *pb.Claims) *pb.Result {
 		if refused := checkClaim(key, c.Subjects[i], c.Commitments[i]); refused != nil {
 			return refuse(refused)
 		}
-		k.out.Expect(k.lendKey(keyRoom().denied(key, c.Subjects[i], c.Commitments[i])))
-		k.out.Expect(k.lendKey(keyRoom().owner(key)))
+		k.expect(keyRoom().denied(key, c.Subjects[i], c.Commitments[i]))
+		k.expect(keyRoom().owner(key))
+	}
+	finding := k.history.finding()
+	if finding == nil && k.history.keys.Sealed > 0 {
+		k.applied.Lacking = true
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, LacksFinding: true}
 	}
 	granted := make([]bool, len(c.Keys))
 	for i, key := range c.Keys {
+		if _, unknown := slices.BinarySearch(finding.GetExcept(), uint32(i)); unknown {
+			continue
+		}
 		denied, rival := k.take(key, c.Subjects[i], c.Commitments[i])
 		granted[i] = denied == nil && rival == nil
 	}
 	return &pb.Result{Granted: granted}
+}
+
+// finding returns that of the command which is being applied, unless a seal has made it void.
+func (h *history) finding() *pb.Finding {
+	for _, f := range h.findings {
+		if int(f.Command) == h.command && f.CutId == h.keys.SealedID {
+			return f
+		}
+	}
+	return nil
+}
+
+// IsClaims reports whether an encoded command is pb.Claims.
+func IsClaims(command []byte) bool {
+	first, _, _ := protowire.ConsumeTag(command)
+	return first == claimsField
+}
+
+// Find makes the finding for such a command. absent must be true only of a row that is in none of the sealed generations, and keeps no key.
+func (g KeyGenerations) Find(command []byte, absent func(key []byte) bool) *pb.Finding {
+	finding, decoded, room := &pb.Finding{CutId: g.SealedID}, new(pb.Command), keyRoom()
+	_ = decoded.UnmarshalVTUnsafe(command) // The machine refuses what is malformed.
+	c := decoded.GetClaims()
+	for i := range min(len(c.GetKeys()), len(c.GetSubjects()), len(c.GetCommitments())) {
+		if !absent(room.owner(c.Keys[i])) || !absent(room.denied(c.Keys[i], c.Subjects[i], c.Commitments[i])) {
+			finding.Except = append(finding.Except, uint32(i))
+		}
+	}
+	return finding
 }
 
 func (k rowKey) owner(key string) rowKey { return k.tag(byte(ownerTable)).last(key) }
@@ -75,10 +128,10 @@ func (k rowKey) denied(key, subject, id string) rowKey {
 
 // take gives a claim its key, unless it was denied before or a rival has that.
 func (k *keyRegistry) take(key, subject, id string) (denied, rival *tesselv1.KeyVerdict) {
-	if denied := readRow[tesselv1.KeyVerdict](k.rowReader, keyRoom().denied(key, subject, id)); denied != nil {
+	if denied := k.read(keyRoom().denied(key, subject, id)); denied != nil {
 		return denied, nil
 	}
-	switch owner := readRow[tesselv1.KeyVerdict](k.rowReader, keyRoom().owner(key)); {
+	switch owner := k.read(keyRoom().owner(key)); {
 	case owner == nil:
 		k.row.HolderSubject, k.row.HolderCommitment = subject, id
 		k.write(keyRoom().owner(key), &k.row)
@@ -106,7 +159,7 @@ func (k *keyRegistry) claim(key, subject, id string, asked *pb.KeyHolder) (*tess
 }
 
 func (k *keyRegistry) unclaim(key, subject, id string) {
-	if _, denied := k.get(keyRoom().denied(key, subject, id)); denied {
+	if k.read(keyRoom().denied(key, subject, id)) != nil {
 		return
 	}
 	k.write(keyRoom().denied(key, subject, id), &tesselv1.KeyVerdict{Commitment: id})
@@ -116,6 +169,6 @@ func (k *keyRegistry) unclaim(key, subject, id string) {
 }
 
 func (k *keyRegistry) holds(key, subject, id string) bool {
-	owner := readRow[tesselv1.KeyVerdict](k.rowReader, keyRoom().owner(key))
+	owner := k.read(keyRoom().owner(key))
 	return owner.GetHolderSubject() == subject && owner.HolderCommitment == id
 }

@@ -1,10 +1,10 @@
 package shard
 
 // Some rows pile up as a shard ages, and are seldom changed or read again. They come in groups: the
-// request ids of each generation, which are discarded together, and the rows that are kept for good.
+// request ids of each generation and the keys of each, which are discarded together, and the rows that are kept for good.
 
 // LastingTables lists, in order, the tables that have such rows.
-const LastingTables = keptForGood + string(rune(requestTable))
+const LastingTables = keptForGood + string(rune(generationTable)) + string(rune(requestTable))
 
 const keptForGood = string(rune(keyedTable)) + string(rune(commitmentTable)) + string(rune(deniedTable)) + string(rune(ownerTable)) + string(rune(openedTable))
 
@@ -21,6 +21,8 @@ func GroupOf(key []byte) []byte {
 	switch table(key[0]) {
 	case keyedTable, commitmentTable, deniedTable, ownerTable, openedTable:
 		return forGood
+	case generationTable:
+		return key[:MaxGroupBytes]
 	case requestTable:
 		// A lane has no subject, and its row is written again and again.
 		if len(key) > MaxGroupBytes && key[MaxGroupBytes] != 0 {
@@ -42,5 +44,5 @@ func Prefixes(group string) (prefixes []string) {
 	return prefixes
 }
 
-// LookedUp reports whether the rows of a lasting table are ever asked for by key. The others are only scanned.
-func LookedUp(letter byte) bool { return table(letter) != keyedTable && table(letter) != openedTable }
+// LookedUp reports whether a row of a lasting table is ever asked for by key. The others are only scanned.
+func LookedUp(key []byte) bool { return ownTable(key) != keyedTable && ownTable(key) != openedTable }

@@ -72,6 +72,9 @@ const (
 	ownerTable  table = 'k' // key → KeyVerdict that names its holder
 	deniedTable table = 'd' // key, subject, commitment id → KeyVerdict
 
+	generationsTable table = ']' // → KeyGenerations
+	generationTable  table = '^' // generation, the key of a row of table K, d or k → its value, or nothing if it was deleted
+
 	timerTable table = 't' // subject, name → SetTimer
 	echoTable  table = 'm' // subject, name of a timer that is an echo →
 	dueTable   table = 'D' // time, subject, alarm, name or id → the timer's set_at, or the handler's failures
@@ -84,7 +87,7 @@ const (
 // Scanned reports whether every scan comes upon a key. Other rows are seldom put in order, so a scan that goes beyond their table may miss them.
 func Scanned(key []byte) bool {
 	switch table(key[0]) {
-	case clockTable, trailTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, transientTable, waitingTable, senderTable, marksTable, cutsTable, callerTable, parkedCountTable, requestTable:
+	case clockTable, trailTable, rulesTable, formsTable, outageTable, restoreTable, subjectTable, snapshotTable, commitmentTable, transientTable, waitingTable, senderTable, marksTable, cutsTable, callerTable, parkedCountTable, generationTable, requestTable:
 		return false
 	default:
 		return true

@@ -29,7 +29,11 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 		owner, ordinal := cutText(from[1:])
 		l.h, l.next, l.at = v.head(owner), decodeNumber(ordinal), at
 	}
-	v.scan(from, l.index.to, l.visit)
+	if q.GetKey() == "" {
+		v.scan(from, l.index.to, l.visit)
+	} else {
+		v.scanKeyed(from, l.index.to, l.visit)
+	}
 	if l.token == "" && l.endSubject() && !l.effort.used && q.GetPageToken() == "" {
 		l.addByOrigin()
 	}

@@ -148,7 +148,7 @@ func (m *Machine) assemble(v *view) {
 	rows := rowStore{&v.rowReader, &m.rowWriter}
 	m.alarms = alarmIndex{rows, dueBound{unixMS: earliest, loose: true}}
 	m.retries = retryIndex{rowStore: rows, clock: &v.clock}
-	m.keys = keyRegistry{rowStore: rows, applying: &m.applying}
+	m.keys = keyRegistry{keyRows: keyRows{rows, &v.history}, applying: &m.applying}
 	m.commitments = commitmentStore{v.commitments, &m.rowWriter, &m.applying, &m.alarms, &m.retries, &v.history, unsettledTable.key()}
 	m.deferrers = append(m.deferrers, &m.commitments)
 	c := &m.common
@@ -180,10 +180,10 @@ func (m *Machine) ApplyDeferring(tables Tables, batches []*pb.Batch, cacheBytes 
 		sparePool.Put(m.spare)
 		m.tables, m.timerCache.Tables, m.out, m.applied, m.spare = nil, nil, nil, Applied{}, nil
 		// They point into the last batch, and queries from memory would read them.
-		m.history.excerpts = nil
+		m.history.excerpts, m.history.findings = nil, nil
 	}()
 	err := guard(func() {
-		clock, reached, sum := m.clock, m.reachedUnixMS, m.trail.sum
+		clock, reached, sum, keys := m.clock, m.reachedUnixMS, m.trail.sum, m.history.keys
 		m.applied = roomFor(batches)
 		for i, batch := range batches {
 			m.applyBatch(batch, m.applied.Results[i], m.applied.Hashes[i], cacheBytes)
@@ -192,6 +192,9 @@ func (m *Machine) ApplyDeferring(tables Tables, batches []*pb.Batch, cacheBytes 
 		m.trail.follow(0)
 		if m.clock != clock || m.reachedUnixMS != reached {
 			m.saveClocks()
+		}
+		if m.history.keys != keys {
+			m.saveKeyGenerations()
 		}
 		if m.trail.sum != sum {
 			m.put(trailTable.key(), encodeNumber(m.trail.sum))
@@ -253,6 +256,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []cha
 	m.recovery.followAbandonment(batch)
 	for done := 0; done < len(results); {
 		for _, next := range m.decodeAhead(batch.Commands[done:]) {
+			m.history.command = done
 			results[done], hashes[done] = cmp.Or(m.applyCommand(next), pb.Accepted), next.prepared.hash
 			if m.history.lacks != nil {
 				results[done] = m.withLacks(results[done])
@@ -307,6 +311,8 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 		return m.deliver(c.Deliver)
 	case *pb.Command_Claims:
 		return m.keys.grantFree(c.Claims)
+	case *pb.Command_KeyStep:
+		return refuse(m.stepKeys(c.KeyStep))
 	case *pb.Command_Unpark:
 		return m.unpark(c.Unpark)
 	case *pb.Command_Trial:

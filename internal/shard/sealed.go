@@ -21,12 +21,14 @@ import (
 // A repeated step or request changes nothing whatever the entry says, so it reads the entry if it is at hand.
 // An upload or a snapshot may change the state, so it must lack the same on every replica, and does not look.
 
-// mostLevels is far above the levels of index that any history needs.
+// mostLevels is far above those that any history or its keys need.
 const mostLevels = 64
 
 // SealedError says that a journal's entries up to a position are sealed, and were not read.
 type SealedError struct {
 	Through uint64
+	// Keys says that it was sealed keys that were not read.
+	Keys bool
 	// Cause is nil if the tables do not read segments.
 	Cause error
 }
@@ -35,14 +37,23 @@ func (e *SealedError) Error() string {
 	if e.Cause == nil {
 		return fmt.Sprintf("the entries up to %d are sealed", e.Through)
 	}
+	if e.Keys {
+		return "sealed keys cannot be read now: " + e.Cause.Error()
+	}
 	return "old entries cannot be read now: " + e.Cause.Error()
 }
 
 // history is what a machine knows of its shard's segments. A view that only answers queries has none.
 type history struct {
-	segments uint64
-	// through has the last entry that each level covers.
+	// segments counts those of entries and their indexes, and files those of keys too.
+	segments, files uint64
+	// through has the last entry or generation that each level covers.
 	through []uint64
+	keys    KeyGenerations
+
+	// findings are the batch's, and command is the place in it of the one that is being applied.
+	findings []*pb.Finding
+	command  int
 
 	// excerpts are the batch's, and lacks the command's.
 	excerpts, lacks []*pb.Excerpt
@@ -80,34 +91,50 @@ func (v *view) sealedThrough() uint64 {
 }
 
 func (m *Machine) loadSegments() {
+	m.history.keys = m.keyGenerations()
 	for _, segment := range m.listSegments() {
 		m.history.add(segment)
 	}
 }
 
 func (h *history) add(segment *pb.Segment) {
-	if int(segment.Level) == len(h.through) {
-		h.through = append(h.through, 0)
+	if h.through == nil {
+		h.through = make([]uint64, mostLevels)
 	}
-	h.segments, h.through[segment.Level] = h.segments+1, segment.Through
+	if h.files, h.through[segment.Level] = h.files+1, segment.Through; segment.Level < KeysLevel {
+		h.segments++
+	}
+}
+
+func (h *history) covered(level uint32) uint64 {
+	if h.through == nil {
+		return 0
+	}
+	return h.through[level]
 }
 
 // follows is false for a segment that is proposed twice, or by two leaders.
 func (h *history) follows(segment *pb.Segment) bool {
-	level, through := int(segment.Level), append(slices.Clone(h.through), 0)
-	return level < min(len(through), mostLevels) && segment.After == through[level] && segment.Through > segment.After &&
-		(level == 0 || segment.Through <= through[level-1]) && segment.Bytes > 0 && len(segment.Hash) == sha256.Size
+	level := segment.Level
+	return level < mostLevels && segment.After == h.covered(level) && segment.Through > segment.After &&
+		(level == 0 || segment.Through <= h.covered(level-1)) && namesAFile(segment)
+}
+
+func namesAFile(segment *pb.Segment) bool {
+	return segment.Bytes > 0 && len(segment.Hash) == sha256.Size
 }
 
 // beginBatch takes what only a leader can put in a batch.
 func (m *Machine) beginBatch(batch *pb.Batch) {
-	m.history.excerpts = batch.GetExcerpts()
-	segment := batch.GetSeal()
-	if segment == nil || !m.history.follows(segment) {
-		return
+	m.history.excerpts, m.history.findings = batch.GetExcerpts(), batch.GetFindings()
+	if segment := batch.GetSeal(); segment != nil && segment.Level < KeysLevel && m.history.follows(segment) {
+		m.addSegment(segment)
 	}
+}
+
+func (m *Machine) addSegment(segment *pb.Segment) {
 	m.history.add(segment)
-	m.write(segmentTable.key().number(m.history.segments), segment)
+	m.write(segmentTable.key().number(m.history.files), segment)
 	if segment.Level == 0 {
 		m.put(segmentTable.key(), encodeNumber(segment.Through))
 	}
@@ -183,6 +210,10 @@ func Excerpt(tables Reader, lack *pb.Excerpt) (*pb.Excerpt, error) {
 	excerpt := &pb.Excerpt{Subject: lack.Subject, First: lack.First}
 	err := guard(func() {
 		v := newView(tables)
+		if lack.Row != nil {
+			excerpt = v.sealedRow(lack.Row)
+			return
+		}
 		v.links(v.head(lack.Subject), lack.First-1, func(link Link) bool {
 			if excerpt.Hashes = append(excerpt.Hashes, slices.Clone(link.Hash[:])); lack.Count == 1 {
 				excerpt.Entry = slices.Clone(link.Entry)

@@ -66,7 +66,7 @@ var deferredTables = [256]owner{
 
 // deferred reports whether a row may lag behind a machine.
 func deferred(key []byte) bool {
-	switch by := deferredTables[key[0]]; by {
+	switch by := deferredTables[ownTable(key)]; by {
 	case keyEndsWithLane:
 		return GroupOf(key) == nil
 	case keyStartsWithQueue:
@@ -107,7 +107,7 @@ func (s Scope) coversSpan(from, to []byte) bool {
 		return false
 	}
 	var within rowKey
-	switch by := deferredTables[from[0]]; {
+	switch by := deferredTables[ownTable(from)]; {
 	case by == writtenThrough, by == neverLags, s.Pending && table(from[0]) == pendingTable:
 		return bytes.Compare(to, []byte{from[0] + 1}) <= 0
 	case by == keyStartsWithQueue && !deferred(from):

@@ -172,6 +172,7 @@ var limitSources = map[string]string{
 	"Committed entries that a follower has yet to apply, for each shard":                          "raft/multiraft.maxBacklogBytes",
 	"Drains and removals that wait for the control group":                                         "cluster/controller.maxCommands",
 	"Reads of segments on other servers":                                                          "storage/history.mostReads storage/store/segment.partTime",
+	"Entries and sealed keys that a shard's commands need from elsewhere":                         "shard/replica.mostExcerpts",
 	"A repeated step, upload or request whose entry is in a segment elsewhere":                    "shard/replica.excerptTime",
 	"Retries that wait for their first result from a segment elsewhere, for each shard of a host": "host.mostReceipts host.receiptTime",
 	"Segments that feeds have fetched, for each shard":                                            "storage/store/segment.shardLoans storage/store/segment.loanLife",

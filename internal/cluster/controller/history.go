@@ -17,6 +17,9 @@ func describeRepair(m *pb.SiteMap, host *tesselv1.HostStatus, report *pb.History
 	if disputed := report.GetDisputed(); disputed != "" {
 		problems = append(problems, fmt.Sprintf("%s: %s differs from the entries that this server saved, which it keeps", host.Name, disputed))
 	}
+	if why := report.GetUnreadKeys(); why != "" {
+		problems = append(problems, fmt.Sprintf("%s: claims of keys wait: %s", host.Name, why))
+	}
 	repair := &tesselv1.Repair{BytesPerSecond: report.GetBytesPerSecond()}
 	var shards []uint32
 	var awaited []uint64

@@ -117,6 +117,7 @@ type Batch struct {
 	Seal *Segment `protobuf:"bytes,160,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The old entries that these commands lacked when they were first applied.
 	Excerpts []*Excerpt `protobuf:"bytes,161,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
+	Findings []*Finding `protobuf:"bytes,260,rep,name=findings,proto3" json:"findings,omitempty"`
 	// How often the shard has been forced to go on, as in multiraft.Forcings.
 	Forcings uint64 `protobuf:"varint,430,opt,name=forcings,proto3" json:"forcings,omitempty"`
 	// Never in a log: it is applied as the shard is forced to go on, if saved steps may be lost. It is the time of that.
@@ -253,6 +254,13 @@ func (x *Batch) GetSeal() *Segment {
 func (x *Batch) GetExcerpts() []*Excerpt {
 	if x != nil {
 		return x.Excerpts
+	}
+	return nil
+}
+
+func (x *Batch) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
 	}
 	return nil
 }
@@ -460,6 +468,7 @@ type Command struct {
 	//	*Command_FireTimer
 	//	*Command_Archived
 	//	*Command_Sending
+	//	*Command_KeyStep
 	//	*Command_ArchiveMarked
 	//	*Command_FinishUpgrade
 	//	*Command_RoomRule
@@ -667,6 +676,15 @@ func (x *Command) GetSending() *Sending {
 	return nil
 }
 
+func (x *Command) GetKeyStep() *KeyStep {
+	if x != nil {
+		if x, ok := x.Command.(*Command_KeyStep); ok {
+			return x.KeyStep
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetArchiveMarked() uint64 {
 	if x != nil {
 		if x, ok := x.Command.(*Command_ArchiveMarked); ok {
@@ -776,6 +794,10 @@ type Command_Sending struct {
 	Sending *Sending `protobuf:"bytes,171,opt,name=sending,proto3,oneof"`
 }
 
+type Command_KeyStep struct {
+	KeyStep *KeyStep `protobuf:"bytes,161,opt,name=key_step,json=keyStep,proto3,oneof"`
+}
+
 type Command_ArchiveMarked struct {
 	// For the first shard: the site with this id has put its mark in its archive.
 	ArchiveMarked uint64 `protobuf:"fixed64,240,opt,name=archive_marked,json=archiveMarked,proto3,oneof"`
@@ -826,6 +848,8 @@ func (*Command_FireTimer) isCommand_Command() {}
 func (*Command_Archived) isCommand_Command() {}
 
 func (*Command_Sending) isCommand_Command() {}
+
+func (*Command_KeyStep) isCommand_Command() {}
 
 func (*Command_ArchiveMarked) isCommand_Command() {}
 
@@ -2715,6 +2739,8 @@ type Result struct {
 	Token *tesselv1.DecisionToken `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
 	// Never leaves the leader: the command cannot be judged without these, and is to be proposed again with them.
 	Lacks []*Excerpt `protobuf:"bytes,160,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	// The same for Claims that need a Finding.
+	LacksFinding bool `protobuf:"varint,260,opt,name=lacks_finding,json=lacksFinding,proto3" json:"lacks_finding,omitempty"`
 	// For Parcels that ask for them.
 	Marks *Marks `protobuf:"bytes,220,opt,name=marks,proto3" json:"marks,omitempty"`
 	// With FENCED and RUN_ENDED: another run of the same tractor ended this one.
@@ -2905,6 +2931,13 @@ func (x *Result) GetLacks() []*Excerpt {
 		return x.Lacks
 	}
 	return nil
+}
+
+func (x *Result) GetLacksFinding() bool {
+	if x != nil {
+		return x.LacksFinding
+	}
+	return false
 }
 
 func (x *Result) GetMarks() *Marks {
@@ -3270,7 +3303,7 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\xa2\x05\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\xde\x05\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -3288,7 +3321,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x0ebackup_unix_ms\x18\xdd\x01 \x01(\x03R\fbackupUnixMs\x12\x12\n" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x12,\n" +
 	"\x04seal\x18\xa0\x01 \x01(\v2\x17.tessel.cluster.SegmentR\x04seal\x124\n" +
-	"\bexcerpts\x18\xa1\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\bexcerpts\x12\x1b\n" +
+	"\bexcerpts\x18\xa1\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\bexcerpts\x12:\n" +
+	"\bfindings\x18\x84\x02 \x03(\v2\x17.tessel.cluster.FindingB\x04\xf8\xf3(\x05R\bfindings\x12\x1b\n" +
 	"\bforcings\x18\xae\x03 \x01(\x04R\bforcings\x121\n" +
 	"\x11abandoned_unix_ms\x18\xaf\x03 \x01(\x03B\x04\xf8\xf3(\x05R\x0fabandonedUnixMs\x12\x1b\n" +
 	"\x05marks\x18\xb0\x03 \x01(\bB\x04\xf8\xf3(\x05R\x05marks\x12!\n" +
@@ -3306,7 +3340,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xf6\b\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xb3\t\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -3326,7 +3360,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimer\x12\x1d\n" +
 	"\barchived\x18\xaa\x01 \x01(\x04H\x00R\barchived\x124\n" +
-	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asending\x12(\n" +
+	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asending\x12;\n" +
+	"\bkey_step\x18\xa1\x01 \x01(\v2\x17.tessel.cluster.KeyStepB\x04\xf8\xf3(\x05H\x00R\akeyStep\x12(\n" +
 	"\x0earchive_marked\x18\xf0\x01 \x01(\x06H\x00R\rarchiveMarked\x12.\n" +
 	"\x0efinish_upgrade\x18\xfa\x01 \x01(\bB\x04\xf8\xf3(\x05H\x00R\rfinishUpgrade\x12C\n" +
 	"\troom_rule\x18\xf9\x01 \x01(\v2\x1d.tessel.v1.SetRoomRuleRequestB\x04\xf8\xf3(\x05H\x00R\broomRuleB\t\n" +
@@ -3488,7 +3523,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\vto_forcings\x18\xae\x03 \x01(\x04H\x01R\n" +
 	"toForcings\x88\x01\x01B\r\n" +
 	"\vdestinationB\x0e\n" +
-	"\f_to_forcings\"\xe2\a\n" +
+	"\f_to_forcings\"\x8e\b\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -3512,7 +3547,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x06spared\x18\xc9\x01 \x03(\x04R\x06spared\x12\x1b\n" +
 	"\tqueued_as\x182 \x01(\x04R\bqueuedAs\x12.\n" +
 	"\x05token\x18\x1e \x01(\v2\x18.tessel.v1.DecisionTokenR\x05token\x12.\n" +
-	"\x05lacks\x18\xa0\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\x05lacks\x12,\n" +
+	"\x05lacks\x18\xa0\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\x05lacks\x12*\n" +
+	"\rlacks_finding\x18\x84\x02 \x01(\bB\x04\xf8\xf3(\x05R\flacksFinding\x12,\n" +
 	"\x05marks\x18\xdc\x01 \x01(\v2\x15.tessel.cluster.MarksR\x05marks\x12\x1b\n" +
 	"\brebooted\x18\xca\x02 \x01(\bR\brebooted\x12$\n" +
 	"\rechoes_ending\x18\x9a\x03 \x01(\rR\fechoesEnding\x12&\n" +
@@ -3604,87 +3640,91 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Slice)(nil),                         // 30: tessel.cluster.Slice
 	(*Segment)(nil),                       // 31: tessel.cluster.Segment
 	(*Excerpt)(nil),                       // 32: tessel.cluster.Excerpt
-	(*SetServerState)(nil),                // 33: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 34: tessel.v1.BeginDecisionRequest
-	(*Trial)(nil),                         // 35: tessel.cluster.Trial
-	(*tesselv1.SetRoomRuleRequest)(nil),   // 36: tessel.v1.SetRoomRuleRequest
-	(*tesselv1.Refusal)(nil),              // 37: tessel.v1.Refusal
-	(*tesselv1.Snapshot)(nil),             // 38: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 39: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 40: tessel.v1.InboxItem
-	(*tesselv1.Retirement)(nil),           // 41: tessel.v1.Retirement
-	(*tesselv1.Host)(nil),                 // 42: tessel.v1.Host
-	(*tesselv1.FiredTimer)(nil),           // 43: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 44: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 45: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 46: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 47: tessel.v1.DecisionToken
+	(*Finding)(nil),                       // 33: tessel.cluster.Finding
+	(*SetServerState)(nil),                // 34: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil), // 35: tessel.v1.BeginDecisionRequest
+	(*Trial)(nil),                         // 36: tessel.cluster.Trial
+	(*KeyStep)(nil),                       // 37: tessel.cluster.KeyStep
+	(*tesselv1.SetRoomRuleRequest)(nil),   // 38: tessel.v1.SetRoomRuleRequest
+	(*tesselv1.Refusal)(nil),              // 39: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),             // 40: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 41: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 42: tessel.v1.InboxItem
+	(*tesselv1.Retirement)(nil),           // 43: tessel.v1.Retirement
+	(*tesselv1.Host)(nil),                 // 44: tessel.v1.Host
+	(*tesselv1.FiredTimer)(nil),           // 45: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 46: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 47: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 48: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 49: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
 	30, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
 	31, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
 	32, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
-	2,  // 4: tessel.cluster.Restoration.earlier:type_name -> tessel.cluster.Restoration
-	3,  // 5: tessel.cluster.Restoration.awaited:type_name -> tessel.cluster.AwaitedRun
-	5,  // 6: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
-	7,  // 7: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
-	8,  // 8: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
-	13, // 9: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
-	14, // 10: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	16, // 11: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	17, // 12: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	24, // 13: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	18, // 14: tessel.cluster.Command.claims:type_name -> tessel.cluster.Claims
-	33, // 15: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
-	6,  // 16: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	11, // 17: tessel.cluster.Command.retire:type_name -> tessel.cluster.Retire
-	34, // 18: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
-	10, // 19: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	35, // 20: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
-	15, // 21: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	26, // 22: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
-	36, // 23: tessel.cluster.Command.room_rule:type_name -> tessel.v1.SetRoomRuleRequest
-	12, // 24: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	37, // 25: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
-	38, // 26: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	39, // 27: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	38, // 28: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	40, // 29: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	12, // 30: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	9,  // 31: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	37, // 32: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	12, // 33: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	41, // 34: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
-	12, // 35: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
-	42, // 36: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
-	43, // 37: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	9,  // 38: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	23, // 39: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	21, // 40: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	20, // 41: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	23, // 42: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
-	19, // 43: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	23, // 44: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	44, // 45: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	45, // 46: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 47: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	37, // 48: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	46, // 49: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	24, // 50: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	19, // 51: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	47, // 52: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	32, // 53: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	22, // 54: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	27, // 55: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	28, // 56: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	29, // 57: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	23, // 58: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	33, // 4: tessel.cluster.Batch.findings:type_name -> tessel.cluster.Finding
+	2,  // 5: tessel.cluster.Restoration.earlier:type_name -> tessel.cluster.Restoration
+	3,  // 6: tessel.cluster.Restoration.awaited:type_name -> tessel.cluster.AwaitedRun
+	5,  // 7: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
+	7,  // 8: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
+	8,  // 9: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
+	13, // 10: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
+	14, // 11: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
+	16, // 12: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	17, // 13: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	24, // 14: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	18, // 15: tessel.cluster.Command.claims:type_name -> tessel.cluster.Claims
+	34, // 16: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	6,  // 17: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
+	11, // 18: tessel.cluster.Command.retire:type_name -> tessel.cluster.Retire
+	35, // 19: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	10, // 20: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
+	36, // 21: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	15, // 22: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
+	26, // 23: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
+	37, // 24: tessel.cluster.Command.key_step:type_name -> tessel.cluster.KeyStep
+	38, // 25: tessel.cluster.Command.room_rule:type_name -> tessel.v1.SetRoomRuleRequest
+	12, // 26: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	39, // 27: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
+	40, // 28: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	41, // 29: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	40, // 30: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	42, // 31: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	12, // 32: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	9,  // 33: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	39, // 34: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	12, // 35: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	43, // 36: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
+	12, // 37: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
+	44, // 38: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
+	45, // 39: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	9,  // 40: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	23, // 41: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	21, // 42: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	20, // 43: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	23, // 44: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
+	19, // 45: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	23, // 46: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	46, // 47: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	47, // 48: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 49: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	39, // 50: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	48, // 51: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	24, // 52: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	19, // 53: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	49, // 54: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	32, // 55: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	22, // 56: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	27, // 57: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	28, // 58: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	29, // 59: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	23, // 60: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -3716,6 +3756,7 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_FireTimer)(nil),
 		(*Command_Archived)(nil),
 		(*Command_Sending)(nil),
+		(*Command_KeyStep)(nil),
 		(*Command_ArchiveMarked)(nil),
 		(*Command_FinishUpgrade)(nil),
 		(*Command_RoomRule)(nil),

@@ -7,6 +7,7 @@
 package pb
 
 import (
+	_ "github.com/tessel-freight/tessel/api/tesselv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -25,6 +26,7 @@ const (
 type Segment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for a segment of entries. One of a higher level indexes those of the level below.
+	// Levels from 32 on hold keys, and count their generations in place of entries.
 	Level uint32 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
 	// It covers the shard's entries after one number, through another.
 	After   uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
@@ -110,7 +112,9 @@ type Excerpt struct {
 	// The rest is unset while the excerpt is only asked for.
 	Hashes [][]byte `protobuf:"bytes,4,rep,name=hashes,proto3" json:"hashes,omitempty"`
 	// The entry itself, if only one was asked for.
-	Entry         []byte `protobuf:"bytes,5,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry []byte `protobuf:"bytes,5,opt,name=entry,proto3" json:"entry,omitempty"`
+	// In place of a subject: the key of a sealed row. Then first is the id of the last cut that was sealed, and entry the row's value, if any.
+	Row           []byte `protobuf:"bytes,6,opt,name=row,proto3" json:"row,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +184,309 @@ func (x *Excerpt) GetEntry() []byte {
 	return nil
 }
 
+func (x *Excerpt) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+// KeyStep is a step of the leader's in sealing a shard's keys.
+type KeyStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Step:
+	//
+	//	*KeyStep_Cut
+	//	*KeyStep_Shed
+	//	*KeyStep_Seal
+	//	*KeyStep_Merged
+	Step          isKeyStep_Step `protobuf_oneof:"step"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyStep) Reset() {
+	*x = KeyStep{}
+	mi := &file_tessel_cluster_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyStep) ProtoMessage() {}
+
+func (x *KeyStep) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyStep.ProtoReflect.Descriptor instead.
+func (*KeyStep) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeyStep) GetStep() isKeyStep_Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *KeyStep) GetCut() *KeyCut {
+	if x != nil {
+		if x, ok := x.Step.(*KeyStep_Cut); ok {
+			return x.Cut
+		}
+	}
+	return nil
+}
+
+func (x *KeyStep) GetShed() bool {
+	if x != nil {
+		if x, ok := x.Step.(*KeyStep_Shed); ok {
+			return x.Shed
+		}
+	}
+	return false
+}
+
+func (x *KeyStep) GetSeal() *KeySeal {
+	if x != nil {
+		if x, ok := x.Step.(*KeyStep_Seal); ok {
+			return x.Seal
+		}
+	}
+	return nil
+}
+
+func (x *KeyStep) GetMerged() *Segment {
+	if x != nil {
+		if x, ok := x.Step.(*KeyStep_Merged); ok {
+			return x.Merged
+		}
+	}
+	return nil
+}
+
+type isKeyStep_Step interface {
+	isKeyStep_Step()
+}
+
+type KeyStep_Cut struct {
+	Cut *KeyCut `protobuf:"bytes,1,opt,name=cut,proto3,oneof"`
+}
+
+type KeyStep_Shed struct {
+	// Moves some of the rows from before the first cut into the open generation.
+	Shed bool `protobuf:"varint,2,opt,name=shed,proto3,oneof"`
+}
+
+type KeyStep_Seal struct {
+	Seal *KeySeal `protobuf:"bytes,3,opt,name=seal,proto3,oneof"`
+}
+
+type KeyStep_Merged struct {
+	// A file of merged digests.
+	Merged *Segment `protobuf:"bytes,4,opt,name=merged,proto3,oneof"`
+}
+
+func (*KeyStep_Cut) isKeyStep_Step() {}
+
+func (*KeyStep_Shed) isKeyStep_Step() {}
+
+func (*KeyStep_Seal) isKeyStep_Step() {}
+
+func (*KeyStep_Merged) isKeyStep_Step() {}
+
+// KeyCut ends the open generation.
+type KeyCut struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Random.
+	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyCut) Reset() {
+	*x = KeyCut{}
+	mi := &file_tessel_cluster_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyCut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyCut) ProtoMessage() {}
+
+func (x *KeyCut) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyCut.ProtoReflect.Descriptor instead.
+func (*KeyCut) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeyCut) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *KeyCut) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// KeySeal drops the generation that a cut ended, and names its files.
+type KeySeal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CutId         uint64                 `protobuf:"fixed64,1,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
+	Rows          *Segment               `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Digests       *Segment               `protobuf:"bytes,3,opt,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeySeal) Reset() {
+	*x = KeySeal{}
+	mi := &file_tessel_cluster_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySeal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySeal) ProtoMessage() {}
+
+func (x *KeySeal) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySeal.ProtoReflect.Descriptor instead.
+func (*KeySeal) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeySeal) GetCutId() uint64 {
+	if x != nil {
+		return x.CutId
+	}
+	return 0
+}
+
+func (x *KeySeal) GetRows() *Segment {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *KeySeal) GetDigests() *Segment {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+// Finding is the leader's word that no sealed generation has a row for a command's Claims.
+type Finding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The command's place in its batch.
+	Command uint32 `protobuf:"varint,1,opt,name=command,proto3" json:"command,omitempty"`
+	// The id of the last cut that was sealed when the leader looked. With any other, the finding is void.
+	CutId uint64 `protobuf:"fixed64,2,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
+	// The places of the claims that it does not speak for, in order.
+	Except        []uint32 `protobuf:"varint,3,rep,packed,name=except,proto3" json:"except,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_tessel_cluster_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Finding) GetCommand() uint32 {
+	if x != nil {
+		return x.Command
+	}
+	return 0
+}
+
+func (x *Finding) GetCutId() uint64 {
+	if x != nil {
+		return x.CutId
+	}
+	return 0
+}
+
+func (x *Finding) GetExcept() []uint32 {
+	if x != nil {
+		return x.Except
+	}
+	return nil
+}
+
 // HistoryReport is what a server says of its segments. It has none while there is nothing to say.
 type HistoryReport struct {
 	state  protoimpl.MessageState   `protogen:"open.v1"`
@@ -192,14 +499,16 @@ type HistoryReport struct {
 	// A segment whose entries are not those that this server saved.
 	Disputed string `protobuf:"bytes,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// The file names of the parts that it has of segments which could not be fetched.
-	Remnants      []string `protobuf:"bytes,6,rep,name=remnants,proto3" json:"remnants,omitempty"`
+	Remnants []string `protobuf:"bytes,6,rep,name=remnants,proto3" json:"remnants,omitempty"`
+	// Why claims have had to wait of late.
+	UnreadKeys    string `protobuf:"bytes,7,opt,name=unread_keys,json=unreadKeys,proto3" json:"unread_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryReport) Reset() {
 	*x = HistoryReport{}
-	mi := &file_tessel_cluster_history_proto_msgTypes[2]
+	mi := &file_tessel_cluster_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +520,7 @@ func (x *HistoryReport) String() string {
 func (*HistoryReport) ProtoMessage() {}
 
 func (x *HistoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_history_proto_msgTypes[2]
+	mi := &file_tessel_cluster_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +533,7 @@ func (x *HistoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryReport.ProtoReflect.Descriptor instead.
 func (*HistoryReport) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HistoryReport) GetShards() map[uint32]*ShardHistory {
@@ -269,6 +578,13 @@ func (x *HistoryReport) GetRemnants() []string {
 	return nil
 }
 
+func (x *HistoryReport) GetUnreadKeys() string {
+	if x != nil {
+		return x.UnreadKeys
+	}
+	return ""
+}
+
 type ShardHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The segments that the replica lacks, and that are not archived.
@@ -286,7 +602,7 @@ type ShardHistory struct {
 
 func (x *ShardHistory) Reset() {
 	*x = ShardHistory{}
-	mi := &file_tessel_cluster_history_proto_msgTypes[3]
+	mi := &file_tessel_cluster_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +614,7 @@ func (x *ShardHistory) String() string {
 func (*ShardHistory) ProtoMessage() {}
 
 func (x *ShardHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_history_proto_msgTypes[3]
+	mi := &file_tessel_cluster_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +627,7 @@ func (x *ShardHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardHistory.ProtoReflect.Descriptor instead.
 func (*ShardHistory) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{3}
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardHistory) GetMissing() uint32 {
@@ -353,26 +669,48 @@ var File_tessel_cluster_history_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/history.proto\x12\x0etessel.cluster\"y\n" +
+	"\x1ctessel/cluster/history.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/since.proto\"y\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x12\n" +
-	"\x04hash\x18\x05 \x01(\fR\x04hash\"}\n" +
+	"\x04hash\x18\x05 \x01(\fR\x04hash\"\x95\x01\n" +
 	"\aExcerpt\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x16\n" +
 	"\x06hashes\x18\x04 \x03(\fR\x06hashes\x12\x14\n" +
-	"\x05entry\x18\x05 \x01(\fR\x05entry\"\xcb\x02\n" +
+	"\x05entry\x18\x05 \x01(\fR\x05entry\x12\x16\n" +
+	"\x03row\x18\x06 \x01(\fB\x04\xf8\xf3(\x05R\x03row\"\xbb\x01\n" +
+	"\aKeyStep\x12*\n" +
+	"\x03cut\x18\x01 \x01(\v2\x16.tessel.cluster.KeyCutH\x00R\x03cut\x12\x14\n" +
+	"\x04shed\x18\x02 \x01(\bH\x00R\x04shed\x12-\n" +
+	"\x04seal\x18\x03 \x01(\v2\x17.tessel.cluster.KeySealH\x00R\x04seal\x121\n" +
+	"\x06merged\x18\x04 \x01(\v2\x17.tessel.cluster.SegmentH\x00R\x06merged:\x04\xf8\xf3(\x05B\x06\n" +
+	"\x04step\">\n" +
+	"\x06KeyCut\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id:\x04\xf8\xf3(\x05\"\x86\x01\n" +
+	"\aKeySeal\x12\x15\n" +
+	"\x06cut_id\x18\x01 \x01(\x06R\x05cutId\x12+\n" +
+	"\x04rows\x18\x02 \x01(\v2\x17.tessel.cluster.SegmentR\x04rows\x121\n" +
+	"\adigests\x18\x03 \x01(\v2\x17.tessel.cluster.SegmentR\adigests:\x04\xf8\xf3(\x05\"X\n" +
+	"\aFinding\x12\x18\n" +
+	"\acommand\x18\x01 \x01(\rR\acommand\x12\x15\n" +
+	"\x06cut_id\x18\x02 \x01(\x06R\x05cutId\x12\x16\n" +
+	"\x06except\x18\x03 \x03(\rR\x06except:\x04\xf8\xf3(\x05\"\xf6\x02\n" +
 	"\rHistoryReport\x12A\n" +
 	"\x06shards\x18\x01 \x03(\v2).tessel.cluster.HistoryReport.ShardsEntryR\x06shards\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x03R\x0ebytesPerSecond\x12 \n" +
 	"\vunavailable\x18\x03 \x01(\rR\vunavailable\x12\x1a\n" +
 	"\bobstacle\x18\x04 \x01(\tR\bobstacle\x12\x1a\n" +
 	"\bdisputed\x18\x05 \x01(\tR\bdisputed\x12\x1a\n" +
-	"\bremnants\x18\x06 \x03(\tR\bremnants\x1aW\n" +
+	"\bremnants\x18\x06 \x03(\tR\bremnants\x12)\n" +
+	"\vunread_keys\x18\a \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\n" +
+	"unreadKeys\x1aW\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.tessel.cluster.ShardHistoryR\x05value:\x028\x01\"\x9c\x01\n" +
@@ -395,22 +733,31 @@ func file_tessel_cluster_history_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_history_proto_rawDescData
 }
 
-var file_tessel_cluster_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tessel_cluster_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tessel_cluster_history_proto_goTypes = []any{
 	(*Segment)(nil),       // 0: tessel.cluster.Segment
 	(*Excerpt)(nil),       // 1: tessel.cluster.Excerpt
-	(*HistoryReport)(nil), // 2: tessel.cluster.HistoryReport
-	(*ShardHistory)(nil),  // 3: tessel.cluster.ShardHistory
-	nil,                   // 4: tessel.cluster.HistoryReport.ShardsEntry
+	(*KeyStep)(nil),       // 2: tessel.cluster.KeyStep
+	(*KeyCut)(nil),        // 3: tessel.cluster.KeyCut
+	(*KeySeal)(nil),       // 4: tessel.cluster.KeySeal
+	(*Finding)(nil),       // 5: tessel.cluster.Finding
+	(*HistoryReport)(nil), // 6: tessel.cluster.HistoryReport
+	(*ShardHistory)(nil),  // 7: tessel.cluster.ShardHistory
+	nil,                   // 8: tessel.cluster.HistoryReport.ShardsEntry
 }
 var file_tessel_cluster_history_proto_depIdxs = []int32{
-	4, // 0: tessel.cluster.HistoryReport.shards:type_name -> tessel.cluster.HistoryReport.ShardsEntry
-	3, // 1: tessel.cluster.HistoryReport.ShardsEntry.value:type_name -> tessel.cluster.ShardHistory
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: tessel.cluster.KeyStep.cut:type_name -> tessel.cluster.KeyCut
+	4, // 1: tessel.cluster.KeyStep.seal:type_name -> tessel.cluster.KeySeal
+	0, // 2: tessel.cluster.KeyStep.merged:type_name -> tessel.cluster.Segment
+	0, // 3: tessel.cluster.KeySeal.rows:type_name -> tessel.cluster.Segment
+	0, // 4: tessel.cluster.KeySeal.digests:type_name -> tessel.cluster.Segment
+	8, // 5: tessel.cluster.HistoryReport.shards:type_name -> tessel.cluster.HistoryReport.ShardsEntry
+	7, // 6: tessel.cluster.HistoryReport.ShardsEntry.value:type_name -> tessel.cluster.ShardHistory
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_history_proto_init() }
@@ -418,13 +765,19 @@ func file_tessel_cluster_history_proto_init() {
 	if File_tessel_cluster_history_proto != nil {
 		return
 	}
+	file_tessel_cluster_history_proto_msgTypes[2].OneofWrappers = []any{
+		(*KeyStep_Cut)(nil),
+		(*KeyStep_Shed)(nil),
+		(*KeyStep_Seal)(nil),
+		(*KeyStep_Merged)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_history_proto_rawDesc), len(file_tessel_cluster_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

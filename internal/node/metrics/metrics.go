@@ -31,6 +31,8 @@ type Server struct {
 	Skew     func() time.Duration
 	// Unreadable counts the subjects that no host can read.
 	Unreadable func() int64
+	// ClaimsPutOff counts the reads of sealed keys that claims needed, and that failed.
+	ClaimsPutOff func() uint64
 	// Expiry is the first end of a credential in the site. It has no holder without TLS.
 	Expiry func() (holder string, ends time.Time)
 	Status func(context.Context) *tesselv1.SiteStatus
@@ -83,6 +85,7 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	s.breakers(out, status)
 	history(out, status)
 	rooms(out, status)
+	out.counter("claims_put_off_total", "Times that a claim had to wait, since no copy of some sealed keys could be read.", s.ClaimsPutOff())
 	stalled(out, status.Stalled)
 	archive(out, status, time.Now().Add(-s.Skew()))
 	out.gauge("subjects_unreadable", "Subjects of the site that were wanted lately, and whose events no server or worker can read.", s.Unreadable())

@@ -15,6 +15,8 @@ import (
 const (
 	// excerptTime bounds how long a command waits for entries from elsewhere. Its sender's later commands wait too.
 	excerptTime = 250 * time.Millisecond
+	// rowTime is that for a sealed row. It allows only for another server, since a claim's courier soon tries again.
+	rowTime = 5 * time.Millisecond
 	// An excerpt is fetched for up to excerptFetchTime, and kept for excerptLife after the last command that asked for it.
 	excerptFetchTime = time.Minute
 	excerptLife      = 10 * time.Second
@@ -31,9 +33,9 @@ type excerpts struct {
 
 // excerptKey leaves out the count, which grows with a tractor's backlog.
 type excerptKey struct {
-	subject string
-	first   uint64
-	whole   bool
+	subject, row string
+	first        uint64
+	whole        bool
 }
 
 type excerptFetch struct {
@@ -59,7 +61,7 @@ func (e *excerpts) makeRoom() bool {
 	return false
 }
 
-var errExcerptPending = errors.New("the entries have yet to be fetched")
+var errExcerptPending = errors.New("a sealed file has yet to be fetched")
 
 func (r *Replica) excerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, error) {
 	if excerpt, err := r.state.Excerpt(store.Near, lack); err == nil {
@@ -73,7 +75,12 @@ func (r *Replica) awaitExcerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excer
 	if f == nil {
 		return nil, errExcerptPending
 	}
-	if !r.excerpts.slow.Load() {
+	if lack.Row != nil {
+		select {
+		case <-f.done:
+		case <-time.After(rowTime):
+		}
+	} else if !r.excerpts.slow.Load() {
 		select {
 		case <-f.done:
 		case <-ctx.Done():
@@ -92,7 +99,7 @@ func (r *Replica) awaitExcerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excer
 
 // fetchExcerpt returns nil if there is no room for another fetch.
 func (r *Replica) fetchExcerpt(lack *pb.Excerpt) *excerptFetch {
-	all, key := &r.excerpts, excerptKey{lack.Subject, lack.First, lack.Count == 1}
+	all, key := &r.excerpts, excerptKey{lack.Subject, string(lack.Row), lack.First, lack.Count == 1}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if f := all.fetches[key]; f != nil {
@@ -123,7 +130,11 @@ func (r *Replica) keepExcerpt(ctx context.Context, f *excerptFetch, lack *pb.Exc
 	fetching, cancel := context.WithTimeout(ctx, excerptFetchTime)
 	f.excerpt, f.err = r.state.Excerpt(fetching, lack)
 	cancel()
-	r.excerpts.slow.Store(time.Since(began) > excerptTime)
+	if lack.Row == nil {
+		r.excerpts.slow.Store(time.Since(began) > excerptTime)
+	} else if f.err != nil && ctx.Err() == nil {
+		r.unreadKeys.note(f.err, r.Clock.Uptime())
+	}
 	for close(f.done); f.err == nil; {
 		select {
 		case <-f.asked:

@@ -48,8 +48,7 @@ func (r *Replica) Seal(ctx context.Context, info segment.Info) {
 // supplyLacks takes over the submissions that have a command which lacked old entries.
 func (r *Replica) supplyLacks(p *proposal) {
 	for i, s := range p.submissions {
-		// A submission with excerpts is one that is being supplied already.
-		if s.excerpts != nil {
+		if s.again {
 			continue
 		}
 		p.submissions[i].done = func(results []*pb.Result) {
@@ -65,7 +64,7 @@ func (r *Replica) supplyLacks(p *proposal) {
 	}
 }
 
-func lacks(result *pb.Result) bool { return len(result.GetLacks()) > 0 }
+func lacks(result *pb.Result) bool { return len(result.GetLacks()) > 0 || result.GetLacksFinding() }
 
 // supplyAll returns nil if the outcome of some command is still unknown.
 func (r *Replica) supplyAll(ctx context.Context, commands [][]byte, results []*pb.Result) []*pb.Result {
@@ -83,14 +82,24 @@ func (r *Replica) supplyAll(ctx context.Context, commands [][]byte, results []*p
 
 // supply proposes a command again with what it lacked, until it lacks nothing.
 func (r *Replica) supply(ctx context.Context, command []byte, result *pb.Result) *pb.Result {
-	s := submission{commands: [][]byte{command}, bytes: len(command)}
+	s := submission{commands: [][]byte{command}, bytes: len(command), again: true}
 	for round := 0; lacks(result); round++ {
+		if round == mostExcerptRounds {
+			return unsupplied(command, result)
+		}
+		if result.LacksFinding {
+			s.findings = []*pb.Finding{r.state.FindOnDisk(command)}
+		}
+		unread := false
 		for _, lack := range result.Lacks {
 			excerpt, err := r.excerpt(ctx, lack)
-			if err != nil || round == mostExcerptRounds {
-				return unsupplied(command, result)
+			if unread = unread || err != nil; unread && lack.Row == nil { // A claim's rows are all fetched before its next try.
+				break
 			}
 			s.excerpts, s.bytes = append(s.excerpts, excerpt), s.bytes+excerpt.SizeVT()
+		}
+		if unread {
+			return unsupplied(command, result)
 		}
 		answer, t := make(chan []*pb.Result, 1), r.tenure.Load()
 		if s.done = func(results []*pb.Result) { answer <- results }; t == nil || !r.queueUp(t, s) {
@@ -120,6 +129,8 @@ func unsupplied(command []byte, result *pb.Result) *pb.Result {
 	case c.UnmarshalVTUnsafe(command) == nil && (c.GetUpload() != nil || c.GetSnapshot() != nil):
 		// Nothing is listed as rejected, so a tractor keeps its steps and sends them again.
 		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unavailable, "it must be compared with old entries, which cannot be read now")}
+	case c.GetDeliver() != nil, c.GetClaims() != nil:
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unavailable, "it must be compared with sealed keys, which have yet to be read")}
 	}
 	return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unknown, "it may repeat an old entry, which cannot be read now")}
 }

@@ -26,6 +26,10 @@ type submission struct {
 	// Only the leader itself submits these.
 	seal     *pb.Segment
 	excerpts []*pb.Excerpt
+	// findings give their commands' places in the submission.
+	findings []*pb.Finding
+	// again says that it repeats a command with what that lacked.
+	again bool
 }
 
 // proposal is the submissions of one Raft entry, or those that wait for one.
@@ -64,6 +68,7 @@ func (r *Replica) enqueue(commands [][]byte, done func([]*pb.Result)) bool {
 		r.tasks.Go(func(context.Context) { s.done([]*pb.Result{}) })
 		return true
 	}
+	r.addFindings(&s)
 	return r.queueUp(t, s)
 }
 
@@ -144,7 +149,12 @@ func (r *Replica) nextBatch(t *tenure, room []byte) ([]byte, *proposal) {
 	commands := make([][]byte, 0, count)
 	var seal *pb.Segment
 	var excerpts []*pb.Excerpt
+	var findings []*pb.Finding
 	for _, s := range p.submissions {
+		for _, f := range s.findings {
+			f.Command += uint32(len(commands))
+			findings = append(findings, f)
+		}
 		commands, seal, excerpts = append(commands, s.commands...), cmp.Or(seal, s.seal), append(excerpts, s.excerpts...)
 	}
 	if tick := t.tick.Swap(false); taken == 0 && !tick {
@@ -166,5 +176,6 @@ func (r *Replica) nextBatch(t *tenure, room []byte) ([]byte, *proposal) {
 		Commands:     commands,
 		Seal:         seal,
 		Excerpts:     excerpts,
+		Findings:     findings,
 	}), p
 }

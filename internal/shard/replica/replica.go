@@ -19,6 +19,7 @@ type Replica struct {
 	state      *store.Shard
 	group      *multiraft.Group
 	saves      *saves
+	unreadKeys *unreadKeys
 	readers    *readers
 	claims     claimBatches
 	otherSites []string

@@ -100,6 +100,7 @@ type Set struct {
 	readers    *readers
 	claims     claimBatches
 	saves      saves
+	unreadKeys unreadKeys
 	otherSites []string
 	hurry      *rate.Limiter
 }
@@ -123,7 +124,7 @@ func (s *Set) Add(cfg *Config, founders map[uint32][]multiraft.NodeID) error {
 			return err
 		}
 		r := newReplica(cfg, shard, state)
-		r.saves, r.readers, r.otherSites = &s.saves, s.readers, s.otherSites
+		r.saves, r.unreadKeys, r.readers, r.otherSites = &s.saves, &s.unreadKeys, s.readers, s.otherSites
 		r.comparison.hurry, r.claims = s.hurry, s.claims
 		replicas = append(replicas, r)
 		additions = append(additions, multiraft.Addition{ID: multiraft.GroupID(shard), Founders: founders[shard], Machine: machine{r}})

@@ -108,6 +108,9 @@ func (a *Archiver) leading(ctx context.Context, infos []segment.Info, work func(
 
 func (a *Archiver) put(ctx context.Context, info segment.Info) error {
 	data, err := a.Read(ctx, info)
+	if err != nil && a.replaced(info) {
+		return nil
+	}
 	if err != nil {
 		return fmt.Errorf("%v has yet to be archived: %w", info, err)
 	}
@@ -117,7 +120,7 @@ func (a *Archiver) put(ctx context.Context, info segment.Info) error {
 // drop goes from each shard's oldest copy on, and stops at the first that the archive cannot stand in for.
 func (a *Archiver) drop(ctx context.Context) error {
 	return a.eachShard(func(shard uint32, s *survey) error {
-		if s.evicted == 0 || a.marked.unconfirmed.Load() || s.dropped.Load() == int64(a.Local.Count(shard)) {
+		if s.evicted+s.evictedKeys == 0 || a.marked.unconfirmed.Load() || s.dropped.Load() == int64(a.Local.Count(shard)) {
 			return nil
 		}
 		doomed := slices.DeleteFunc(a.Local.Of(shard), func(info segment.Info) bool { return !s.evicts(info) })
@@ -165,6 +168,7 @@ func (a *Archiver) mend(ctx context.Context) error {
 				}
 			}
 			if lost != nil {
+				_ = a.judge(info, err) // It may have been replaced since.
 				continue
 			}
 			err = a.Put(ctx, info, data)
@@ -247,7 +251,7 @@ func (a *auditor) audit(ctx context.Context) error {
 		}
 		// An index that is there says nothing of the entries. A shard's first segment is none.
 		i := rand.N(s.archived)
-		for s.all[i].Level > 0 {
+		for s.all[i].IsIndex() || s.all[i].IsDigests() {
 			i--
 		}
 		if !a.isBad(s.all[i]) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	rules "github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/store"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
@@ -15,9 +16,9 @@ type survey struct {
 	// The first archived of all are in the archive. Those of each level reach up to the entry in through.
 	archived int
 	through  []uint64
-	// share is the shard's part of the limit. The segments up to the entry in evicted do not fit in it.
-	share   int64
-	evicted uint64
+	// share is the shard's part of the limit. The segments up to the entry in evicted do not fit in it, nor the keys up to the generation in evictedKeys.
+	share                int64
+	evicted, evictedKeys uint64
 	// dropped is how many local copies there were when none was left to drop.
 	dropped atomic.Int64
 }
@@ -81,12 +82,27 @@ func (s *survey) after(last *survey) *survey {
 		s.through = append(s.through, make([]uint64, max(int(info.Level)+1-len(s.through), 0))...)
 		s.through[info.Level] = info.Through
 	}
-	for i, room := len(s.all)-1, s.share; i >= 0 && s.share > 0 && s.evicted == 0; i-- {
-		if room -= s.all[i].Bytes; room < 0 && s.all[i].Level == 0 {
-			s.evicted = s.all[i].Through
-		}
+	if s.share > 0 {
+		s.evicted, s.evictedKeys = s.lastEvicted(0), s.lastEvicted(rules.KeysLevel)
 	}
 	return s
+}
+
+// lastEvicted returns where the newest segment of a level ends that does not fit in the share. The digests of keys stay, and do not count.
+func (s *survey) lastEvicted(level uint32) uint64 {
+	if s.state.History().Through(level) == 0 {
+		return 0
+	}
+	room := s.share
+	for _, info := range slices.Backward(s.all) {
+		if !info.IsDigests() {
+			room -= info.Bytes
+		}
+		if room < 0 && info.Level == level {
+			return info.Through
+		}
+	}
+	return 0
 }
 
 func (s *survey) archivedThrough(level uint32) uint64 {
@@ -103,5 +119,14 @@ func (s *survey) holds(info segment.Info) bool {
 
 // evicts keeps each index that no other covers, since every read of old entries starts at those.
 func (s *survey) evicts(info segment.Info) bool {
+	if info.OfKeys() {
+		return s.holds(info) && info.Through <= s.evictedKeys && !info.IsDigests()
+	}
 	return s.holds(info) && info.Through <= s.evicted && (info.Level == 0 || info.Through <= s.archivedThrough(info.Level+1))
+}
+
+// replaced says that the archive may do without a segment, since larger digests have taken its place.
+func (a *Archiver) replaced(info segment.Info) bool {
+	s := a.surveys[info.Shard].Load()
+	return s != nil && s.state.History().Replaced(info)
 }

@@ -43,9 +43,11 @@ func (r *Reader) noteMissing(ctx context.Context, restored *store.Store) error {
 				return inShard(id, err)
 			}
 			for _, info := range state.Segments() {
-				if segments.Listed(sizes, info) != nil {
+				switch {
+				case info.IsDigests(): // Servers fetch those that they need, or make them again.
+				case segments.Listed(sizes, info) != nil:
 					missing[id] = append(missing[id], segments.Name(info))
-				} else {
+				default:
 					listed[id] = append(listed[id], info)
 				}
 			}

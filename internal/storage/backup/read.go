@@ -22,7 +22,8 @@ type Reader struct {
 	Summary *pb.BackupSummary
 	frames  *frameReader
 	// copies is empty from format 3 on.
-	copies []*pb.CopyMark
+	copies    []*pb.CopyMark
+	logFormat uint32
 	// These are nil for a file.
 	archive archive.Store
 	point   *pb.BackupProgress
@@ -40,7 +41,7 @@ func Open(ctx context.Context, from io.Reader) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, frames: frames, copies: m.Copies}, nil
+	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, frames: frames, copies: m.Copies, logFormat: m.LogFormat}, nil
 }
 
 // Close ends the reads from an archive.
@@ -116,6 +117,8 @@ func (r *Reader) nextSegment() (info segment.Info, data []byte, _ error) {
 		switch {
 		case !ok || data != nil && named != info:
 			return info, nil, errOutOfOrder
+		case part.Lost && named.IsDigests():
+			return named, nil, nil
 		case part.Lost:
 			addMissing(r.Summary, archiver.Segments{Site: r.Summary.Site}.Name(named))
 			return named, nil, nil
@@ -132,6 +135,9 @@ func (r *Reader) fetchSegment(ctx context.Context, info segment.Info) ([]byte, e
 	from, data := archiver.Segments{Store: r.archive, Site: r.Summary.Site}, make([]byte, info.Bytes)
 	err := patiently(ctx, func() error { return from.ReadAt(ctx, info, data, 0) })
 	bad := archive.IsBad(err) || err == nil && info.Check(data) != nil
+	if bad && info.IsDigests() { // A site that needs them makes them again.
+		return nil, nil
+	}
 	if bad && r.restoring {
 		addMissing(r.Summary, from.Name(info))
 		return nil, nil
@@ -140,7 +146,8 @@ func (r *Reader) fetchSegment(ctx context.Context, info segment.Info) ([]byte, e
 }
 
 // eachSegment gives the files of the segments that a shard lists. A file may hold a few more, from just after its cut.
-func (r *Reader) eachSegment(ctx context.Context, listed []segment.Info, inFile uint64, use func(segment.Info, []byte) error) error {
+func (r *Reader) eachSegment(ctx context.Context, list segment.List, inFile uint64, use func(segment.Info, []byte) error) error {
+	listed := list.All()
 	if r.point != nil {
 		inFile = 0
 	}
@@ -150,8 +157,7 @@ func (r *Reader) eachSegment(ctx context.Context, listed []segment.Info, inFile 
 		var err error
 		if r.point == nil {
 			info, data, err = r.nextSegment()
-		} else {
-			info = listed[i]
+		} else if info = listed[i]; !list.Replaced(info) {
 			data, err = r.fetchSegment(ctx, info)
 		}
 		switch {
@@ -278,7 +284,7 @@ func (r *Reader) unpack(ctx context.Context, into *store.Store, to archive.Store
 			if inPlace {
 				return nil
 			}
-			return r.eachSegment(ctx, state.Segments(), cut.Shards[id].GetSegments(), keep)
+			return r.eachSegment(ctx, state.History(), cut.Shards[id].GetSegments(), keep)
 		}); err != nil {
 			return inShard(id, err)
 		}

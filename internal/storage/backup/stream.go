@@ -63,7 +63,7 @@ func (s *Service) newStream(progress *pb.BackupProgress, mibPerSecond uint32) (*
 		for range s.Shards {
 			st.progress.Marks = append(st.progress.Marks, new(pb.CopyMark))
 		}
-		return st, st.frames.begin(&pb.Manifest{Cluster: s.Cluster, Site: s.Site, Taken: timestamppb.New(now), Shards: uint32(s.Shards)})
+		return st, st.frames.begin(&pb.Manifest{Cluster: s.Cluster, Site: s.Site, Taken: timestamppb.New(now), Shards: uint32(s.Shards), LogFormat: s.Map().GetLogFormat()})
 	case progress.SiteId != siteID || len(progress.Marks) != s.Shards || len(progress.Whole) != s.Shards || progress.Offset < 0 ||
 		progress.Cut != nil && len(progress.Cut.Shards) != s.Shards || st.frames.sum.UnmarshalBinary(progress.Checksum) != nil:
 		return nil, errBadResume
@@ -178,7 +178,11 @@ func (st *stream) copyState(ctx context.Context, shard uint32) error {
 // copySegments writes all that were sealed by the cut.
 func (st *stream) copySegments(ctx context.Context) error {
 	for p := st.progress; int(p.Shard) < st.Shards; p.Shard, p.Segments = p.Shard+1, 0 {
-		if err := st.eachSegment(ctx, p.Shard, p.Segments, st.copySegment); err != nil {
+		list, err := st.listSegments(ctx, p.Shard)
+		for all := list.All(); err == nil && p.Segments < uint64(len(all)); {
+			err = st.copySegment(ctx, list, all[p.Segments])
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -192,40 +196,47 @@ func forcedSince(cut, now *pb.ShardReport) bool {
 	return multiraft.Forcings(cut.GetIndex()) != multiraft.Forcings(now.GetIndex())
 }
 
-// eachSegment visits those that a shard had sealed by the cut, but for the first few.
-func (st *stream) eachSegment(ctx context.Context, shard uint32, skip uint64, visit func(context.Context, segment.Info) error) error {
+// listSegments returns those that a shard had sealed by the cut.
+func (st *stream) listSegments(ctx context.Context, shard uint32) (list segment.List, _ error) {
 	cut := st.progress.Cut.Shards[shard]
-	for count := cut.Segments; skip < count; {
+	for count, skip := cut.Segments, uint64(0); skip < count; skip = uint64(len(list.All())) {
 		report, err := st.ask(ctx, shard, &pb.BackupOrder{Stage: pb.BackupOrder_LIST_SEGMENTS, Skip: skip, Through: count})
 		if err != nil {
-			return err
+			return list, err
 		}
 		if slices.ContainsFunc(report.Shards, func(now *pb.ShardReport) bool { return forcedSince(cut, now) && now.LastSegment != cut.LastSegment }) {
-			return errAbandoned
+			return list, errAbandoned
 		}
 		if len(report.Segments) == 0 {
-			return fmt.Errorf("the leader of shard %d is behind", shard)
+			return list, fmt.Errorf("the leader of shard %d is behind", shard)
 		}
 		for _, name := range report.Segments[:min(uint64(len(report.Segments)), count-skip)] {
 			info, _ := segment.ParseName(name)
-			if err := visit(ctx, info); err != nil {
-				return err
-			}
-			skip++
+			list = list.With(info)
 		}
 	}
-	return nil
+	return list, nil
 }
 
 // leavesOut reports whether a backup goes on without a segment that could not be read.
-func (st *stream) leavesOut(why error) bool {
-	return st.allowMissing && errors.Is(why, segment.ErrLost)
+// Digests may have been replaced since the cut, and a restored site makes them again.
+func (st *stream) leavesOut(info segment.Info, why error) bool {
+	return st.allowMissing && errors.Is(why, segment.ErrLost) || info.IsDigests() && why != nil
 }
 
-func (st *stream) copySegment(ctx context.Context, info segment.Info) error {
+var errReplaced = errors.New("larger digests have taken their place")
+
+func (st *stream) readSegment(ctx context.Context, list segment.List, info segment.Info) ([]byte, error) {
+	if list.Replaced(info) {
+		return nil, errReplaced
+	}
+	return st.ReadSegment(ctx, info)
+}
+
+func (st *stream) copySegment(ctx context.Context, list segment.List, info segment.Info) error {
 	p := st.progress
-	data, err := st.ReadSegment(ctx, info)
-	if st.leavesOut(err) {
+	data, err := st.readSegment(ctx, list, info)
+	if st.leavesOut(info, err) && ctx.Err() == nil {
 		p.Segments, p.Offset = p.Segments+1, 0
 		return st.write(ctx, &pb.BackupRecord{Shard: p.Shard, Record: &pb.BackupRecord_Segment{Segment: &pb.SegmentPart{Name: info.Name(), Lost: true}}})
 	}

@@ -213,24 +213,29 @@ func (st *stream) replaceLost(ctx context.Context, shard uint32, tell func() err
 	if err != nil {
 		return nil, err
 	}
-	if err := st.eachSegment(ctx, shard, 0, func(ctx context.Context, info segment.Info) error {
+	list, err := st.listSegments(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	for _, info := range list.All() {
 		if archived.Listed(sizes, info) == nil {
-			return nil
+			continue
 		}
-		switch data, err := st.ReadSegment(ctx, info); {
-		case st.leavesOut(err):
+		switch data, err := st.readSegment(ctx, list, info); {
+		case st.leavesOut(info, err) && info.IsDigests():
+		case st.leavesOut(info, err):
 			missing = append(missing, archived.Name(info))
 		case err != nil:
-			return fmt.Errorf("%w: %w", errLostSegment, err)
+			return nil, fmt.Errorf("%w: %w", errLostSegment, err)
 		default:
 			if err := archived.Put(ctx, info, data); err != nil {
-				return err
+				return nil, err
 			}
 			st.wroteAt = st.Clock.Uptime()
 		}
-		return tell()
-	}); err != nil {
-		return nil, err
+		if err := tell(); err != nil {
+			return nil, err
+		}
 	}
 	return missing, tell()
 }

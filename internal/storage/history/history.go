@@ -1,4 +1,4 @@
-// Package history keeps a server's segments. It seals its shards' entries behind
+// Package history keeps a server's segments. It seals its shards' entries and keys behind
 // their writers, fetches the segments that it lacks, serves its own to other
 // servers, and reads them all again from time to time.
 package history
@@ -89,6 +89,7 @@ func Start(cfg Config) *Keeper {
 	cfg.Store.SetSources(func(info segment.Info) []segment.Source { return k.sources(info, nil) })
 	cfg.Store.SetRemnants(k.remnantsElsewhere)
 	k.tasks.Go(k.seal)
+	k.tasks.Go(k.sealKeys)
 	k.tasks.Go(k.watch)
 	k.tasks.Go(k.scrub)
 	for range fetchers {

@@ -17,6 +17,11 @@ func (k *Keeper) NoServerHas(ctx context.Context, info segment.Info) bool {
 	ctx, cancel := context.WithTimeout(ctx, dialTime)
 	defer cancel()
 	return !slices.ContainsFunc(m.Names(m.Groups[info.Shard].HistoryHolders()), func(name string) bool {
-		return name != k.Roster.Name() && !errors.Is(holder{&k.peers, name, nil}.ReadAt(ctx, info, make([]byte, 1), 0), errNoCopy)
+		return name != k.Roster.Name() && !errors.Is(k.probe(ctx, name, info), errNoCopy)
 	}) && !k.folder.Has(info)
+}
+
+// probe returns nil if another server has a copy of a segment.
+func (k *Keeper) probe(ctx context.Context, server string, info segment.Info) error {
+	return holder{&k.peers, server, nil}.ReadAt(ctx, info, make([]byte, 1), 0)
 }

@@ -159,14 +159,23 @@ func (k *Keeper) fetchOne(ctx context.Context, info segment.Info) error {
 		}
 		failed = err
 	}
-	// An index holds nothing that the segments below it do not.
-	if r := k.Replicas.Get(info.Shard); r != nil && info.Level > 0 {
-		list := r.State().History()
-		if file, err := k.merge(ctx, list, list.Below(info)); err == nil {
-			return k.folder.Install(info, file.Data)
-		}
+	if file, err := k.derive(ctx, info); err == nil {
+		return k.folder.Install(info, file.Data)
 	}
 	return failed
+}
+
+// derive makes an index or digests again. They hold nothing that the segments below them do not.
+func (k *Keeper) derive(ctx context.Context, info segment.Info) (segment.File, error) {
+	switch r := k.Replicas.Get(info.Shard); {
+	case r == nil:
+	case info.IsIndex():
+		list := r.State().History()
+		return k.merge(ctx, list, list.Below(info))
+	case info.IsDigests():
+		return r.State().RemakeDigests(ctx, info, k.pacer(ctx))
+	}
+	return segment.File{}, segment.ErrUnavailable
 }
 
 // payForRepair keeps both of a server's sides of repairs to their rates, and to their rests.

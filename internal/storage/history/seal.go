@@ -194,7 +194,7 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 func (k *Keeper) build(ctx context.Context, state *store.Shard, after, through uint64, use func(segment.File, segment.Sum) error) error {
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
-	file, sum, err := state.Build(after, through, *buffer, func(bytes int) error { return k.sealing.pay(ctx, bytes) })
+	file, sum, err := state.Build(after, through, *buffer, k.pacer(ctx))
 	if err != nil {
 		return err
 	}
@@ -205,7 +205,7 @@ func (k *Keeper) build(ctx context.Context, state *store.Shard, after, through u
 // sealNext reads the file back before it is logged, which also checks the entries' chains.
 func (k *Keeper) sealNext(ctx context.Context, t *tape, through uint64) error {
 	return k.build(ctx, t.State(), t.State().History().Through(0), through, func(file segment.File, sum segment.Sum) error {
-		if found, err := file.Sum(func(bytes int) error { return k.sealing.pay(ctx, bytes) }); err != nil || found != sum {
+		if found, err := file.Sum(k.pacer(ctx)); err != nil || found != sum {
 			return errors.Join(fmt.Errorf("%v does not read back as it was written", file.Info), err)
 		}
 		return k.propose(ctx, t, file)

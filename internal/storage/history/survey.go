@@ -27,7 +27,7 @@ type survey struct {
 	of        inventory
 	at        time.Duration
 	shortlist shortlist
-	// absent has what is to be fetched, the newest last. Loads read the newest.
+	// absent has what is to be fetched, the most urgent last: every claim needs the digests of keys, and loads read the newest entries.
 	absent []segment.Info
 	// indexes has those that can be made here.
 	indexes []segment.Info
@@ -37,6 +37,8 @@ type survey struct {
 	// held is the last entry before the first segment that is neither here nor archived.
 	held   uint64
 	strays bool
+	// digested is the shard's list if this server has all its digests, but for those that are replaced. Otherwise it is empty.
+	digested segment.List
 	// incomplete says that some segment within the limit on local history is elsewhere, archived or not.
 	incomplete bool
 }
@@ -92,7 +94,10 @@ func (k *Keeper) count(of inventory, last *survey, now time.Duration) *survey {
 	if last != nil && last.of.replica == of.replica {
 		s.shortlist = last.shortlist
 	}
-	left := func(info segment.Info) bool { return info.Through <= kept && !k.folder.Has(info) && k.evicted(info) }
+	left := func(info segment.Info) bool {
+		return (info.OfKeys() || info.Through <= kept) && !k.folder.Has(info) && (list.Replaced(info) || k.evicted(info))
+	}
+	var digests []segment.Info
 	// lacking has the others that neither are here nor can be made here.
 	lacking := map[segment.Info]bool{}
 	elsewhere := func(info segment.Info) bool { return lacking[info] || left(info) }
@@ -102,24 +107,36 @@ func (k *Keeper) count(of inventory, last *survey, now time.Duration) *survey {
 			s.held = min(s.held, info.After)
 		}
 		switch {
+		case list.Replaced(info): // A copy counts as a stray.
 		case here:
 			of.held--
 		case left(info): // It was dropped just now.
 		case info.Level == 0 && info.After >= max(of.freed, kept):
-		case info.Level > 0 && !slices.ContainsFunc(list.Below(info), elsewhere):
+		case info.IsDigests():
+			digests = append(digests, info)
+		case info.IsIndex() && !slices.ContainsFunc(list.Below(info), elsewhere):
 			s.indexes = append(s.indexes, info)
 		default:
 			lacking[info] = true
 			s.lack(info, k.archived(info))
 		}
 	}
-	s.strays = of.held > 0
+	for _, info := range digests {
+		s.lack(info, k.archived(info))
+	}
+	s.strays, s.digested = of.held > 0, list
+	if len(digests) > 0 {
+		s.digested = segment.List{}
+	}
 	return s
 }
 
 func (s *survey) lack(info segment.Info, archived bool) {
 	s.incomplete = true
 	waits := info.Through <= s.of.waiting
+	if info.OfKeys() {
+		waits = s.of.waiting > 0 && !info.IsDigests()
+	}
 	if !waits {
 		s.absent = append(s.absent, info)
 	}
@@ -165,6 +182,7 @@ func (k *Keeper) report(m *pb.SiteMap) *pb.HistoryReport {
 		report.Remnants = append(report.Remnants, r.Name())
 	}
 	k.repair.report(report)
+	report.UnreadKeys = k.Replicas.UnreadKeys(k.Clock.Uptime())
 	return report
 }
 
@@ -182,7 +200,7 @@ func (k *Keeper) announce(report *pb.HistoryReport, now time.Duration) {
 // newsAfter is how long after the last report another is worth sending.
 func newsAfter(before, after *pb.HistoryReport) time.Duration {
 	pause := heldEvery
-	if after.GetObstacle() != before.GetObstacle() || after.GetDisputed() != before.GetDisputed() {
+	if after.GetObstacle() != before.GetObstacle() || after.GetDisputed() != before.GetDisputed() || after.GetUnreadKeys() != before.GetUnreadKeys() {
 		pause = progressEvery
 	}
 	for _, report := range []*pb.HistoryReport{before, after} {
@@ -242,7 +260,15 @@ func (k *Keeper) superseded(info segment.Info) bool {
 		return false
 	}
 	list := r.State().History()
-	return info.After < list.Through(info.Level) && !list.Has(info)
+	return info.After < list.Through(info.Level) && !list.Has(info) || list.Replaced(info) && k.spent(info)
+}
+
+// spent says that some digests are replaced by others that are here. With an archive they stay until that has them, for the backups that list them.
+func (k *Keeper) spent(info segment.Info) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s := k.surveys[info.Shard]
+	return s != nil && s.digested.Replaced(info) && (k.Archive == nil || k.archived(info))
 }
 
 func (k *Keeper) remove(info segment.Info) {

@@ -67,3 +67,29 @@ func TestALapOfSlicesReadsEveryEntryAndIgnoresCheckpoints(t *testing.T) {
 	require.Greater(t, slices, 10, "each slice is bounded")
 	require.Equal(t, map[string]bool{"": true, `entry 33 of "site/job/5" is missing, or does not extend its chain`: true}, broken)
 }
+
+func TestALapReachesTheLastRowOfAShardAtRest(t *testing.T) {
+	sound, wrong := open(t, vfs.NewMem()), open(t, vfs.NewMem())
+	for key := 1000; key < 4000; key++ {
+		sound.Do(claimAlone(key, "c"), false)
+	}
+	wrong.replay(sound.log)
+	wrong.change(func(next *state) {
+		next.active.Table.Delete([]byte("kkey-3999"))
+		next.active = next.active.Table.View()
+	})
+	require.NoError(t, sound.Flush())
+	differs := false
+	for at := new(pb.Bookmark); at.Lap == 0; {
+		slice, err := read(sound.Shard, func(tables shard.Reader) (*pb.Slice, error) { return shard.NextSlice(tables, at) })
+		require.NoError(t, err)
+		at, differs = slice.To, differs || sound.digest(slice) != wrong.digest(slice)
+	}
+	require.True(t, differs)
+}
+
+func (r *rig) digest(slice *pb.Slice) uint64 {
+	digest, err := read(r.Shard, func(tables shard.Reader) (*pb.Digest, error) { return shard.Digest(tables, slice) })
+	require.NoError(r, err)
+	return digest.Sum
+}

@@ -143,7 +143,7 @@ func (w *saver) runs(set tier.Set, table *memtable.Table) tier.Set {
 // lookedUp is the most keys that the filter of a group's next run may have to take.
 func lookedUp(table *memtable.Table, group string) (keys int) {
 	for _, prefix := range shard.Prefixes(group) {
-		if shard.LookedUp(prefix[0]) {
+		if shard.LookedUp([]byte(prefix)) {
 			keys += table.Keys(prefix[0])
 		}
 	}

@@ -76,6 +76,8 @@ type state struct {
 	slips          indexdelta.Stack
 	front          front
 	history        segment.List
+	generations    shard.KeyGenerations
+	keys           segment.Keys
 	runs           tier.Set
 	small          smallTables
 	// still, if set, is read in place of the database.
@@ -118,6 +120,7 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 	next.active, next.tape, next.slips, next.beforeActive = memtable.New(&s.store.pool).View(), t, slips, count
 	next.runs, next.small = d.runs, d.small
 	next.front, next.history = saved.front, withSegments(segment.List{}, s.id, segments)
+	next.keys = next.keys.In(next.history)
 	s.summarize(next, saved.mark)
 	return nil
 }
@@ -127,7 +130,7 @@ func (s *Shard) summarize(next *state, mark Mark) {
 	next.rules, next.memo = s.machine.Rules(), s.machine.Memo()
 	next.clock, next.live = s.machine.Clock(), s.machine.Runs()
 	next.nextDue, next.anyDue = s.machine.NextDue()
-	next.nextRetry = s.machine.NextRetry()
+	next.nextRetry, next.generations = s.machine.NextRetry(), s.machine.KeyGenerations()
 	next.archived, next.trail = s.machine.Archived(), s.machine.Trail()
 	next.headBytes, next.unwritten = s.machine.HeadBytes(), s.machine.Unwritten()
 }
@@ -198,7 +201,10 @@ func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err e
 			return err
 		}
 		next.active = active.View()
-		next.history = withSegments(next.history, s.id, result.Sealed)
+		if len(result.Sealed) > 0 {
+			next.history = withSegments(next.history, s.id, result.Sealed)
+			next.keys = next.keys.In(next.history)
+		}
 		s.summarize(&next, through)
 		s.publish(&next)
 		applied, s.unsaved = result, true

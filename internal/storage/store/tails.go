@@ -34,7 +34,7 @@ func (s *Shard) DropSegment(ctx context.Context, doomed segment.Info) error {
 	if !s.History().Has(doomed) {
 		return fmt.Errorf("store: %v is not sealed", doomed)
 	}
-	for s.Kept() < doomed.Through {
+	for !doomed.OfKeys() && s.Kept() < doomed.Through {
 		now := s.state.Load()
 		next := now.history.After(0, now.front.kept, 1)
 		if len(next) == 0 {

@@ -14,7 +14,11 @@ type pinned struct {
 	scope shard.Scope
 }
 
-func (p pinned) tables() shard.Reader { return p.scope.Confine(p.active.Over(p.frozen.Over(p.disk))) }
+func (p pinned) tables() shard.Reader {
+	return p.withSealedKeys(p.scope.Confine(p.over(p.disk)))
+}
+
+func (s *state) over(d *disk) shard.Reader { return s.active.Over(s.frozen.Over(d)) }
 
 // wish is a reader's, for rows that the machine may not have written back.
 type wish struct {

@@ -47,7 +47,9 @@ func (s *scan) next() bool {
 	for s.err == nil && !s.ended {
 		switch {
 		case s.page.next():
-			s.err = s.decode(s.value, s.file.Level)
+			if !s.file.OfKeys() {
+				s.err = s.decode(s.value, s.file.Level)
+			}
 			return s.err == nil
 		case s.bad:
 			s.err = errMalformed

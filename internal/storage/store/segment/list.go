@@ -3,6 +3,8 @@ package segment
 import (
 	"slices"
 	"sort"
+
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
@@ -63,9 +65,12 @@ func (l List) Below(index Info) []Info {
 	return slices.DeleteFunc(l.After(index.Level-1, index.After, fanOut), func(i Info) bool { return i.Through > index.Through })
 }
 
+// entryLevels is at least how many levels the entries and their indexes have.
+func (l List) entryLevels() uint32 { return min(uint32(len(l.levels)), shard.KeysLevel-1) }
+
 // roots lists the segments that no index covers, the oldest first.
 func (l List) roots() (roots []Info) {
-	for level := uint32(len(l.levels)); level > 0; level-- {
+	for level := l.entryLevels(); level > 0; level-- {
 		roots = append(roots, l.After(level-1, l.Through(level), len(l.all))...)
 	}
 	return roots
@@ -73,7 +78,7 @@ func (l List) roots() (roots []Info) {
 
 // Unindexed lists the segments that are due for an index, if any are.
 func (l List) Unindexed() []Info {
-	for level := range uint32(len(l.levels)) {
+	for level := range l.entryLevels() {
 		due, size := l.After(level, l.Through(level+1), fanOut), int64(0)
 		if len(due) < fanOut {
 			continue

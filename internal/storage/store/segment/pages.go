@@ -44,6 +44,14 @@ func checkPage(stored []byte, first string) (_ *checkedPage, err error) {
 	return c, p.err()
 }
 
+// open starts to read all its records.
+func (c *checkedPage) open() (p page) {
+	if len(c.restarts) > 0 {
+		p.rest = c.restarts[0].rest
+	}
+	return p
+}
+
 // find returns a subject's encoded record. It works in p's memory.
 func (c *checkedPage) find(subject string, p *page) (value []byte, found bool) {
 	i := sort.Search(len(c.restarts), func(i int) bool { return c.restarts[i].after >= subject }) - 1

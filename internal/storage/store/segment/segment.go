@@ -8,6 +8,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // ErrUnavailable says that no sound copy of a segment can be reached now. A later try may succeed.
@@ -28,7 +30,7 @@ type Info struct {
 	// Level is 0 for a segment of entries. One of a higher level is an index, which
 	// says which segments of the level below hold each subject. Every read of old entries starts at those.
 	Level uint32
-	// It covers the shard's entries after one number, through another.
+	// It covers the shard's entries after one number, through another. If it is [Info.OfKeys], it counts their generations.
 	After, Through uint64
 	// Bytes is the size of its file.
 	Bytes int64
@@ -52,7 +54,23 @@ func ParseName(name string) (i Info, ok bool) {
 	return i, i.Name() == name
 }
 
+// OfKeys says that it has no entries, but the rows about old keys or their digests.
+func (i Info) OfKeys() bool { return i.Level >= shard.KeysLevel }
+
+// IsIndex says that it is an index of entries.
+func (i Info) IsIndex() bool { return i.Level > 0 && !i.OfKeys() }
+
+// IsDigests says that it has the digests of such rows, and can be made again from those.
+func (i Info) IsDigests() bool { return i.Level >= shard.DigestsLevel }
+
 func (i Info) String() string {
+	if i.IsDigests() {
+		after, through := i.generations()
+		return fmt.Sprintf("the digests of the keys of generations %d to %d of shard %d", after+1, through, i.Shard)
+	}
+	if i.OfKeys() {
+		return fmt.Sprintf("the keys of generation %d of shard %d", i.Through, i.Shard)
+	}
 	what := "segment"
 	if i.Level > 0 {
 		what = "index"

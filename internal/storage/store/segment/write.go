@@ -25,6 +25,11 @@ type index struct {
 }
 
 func (x *index) add(subject []byte, r *record) {
+	x.value = r.encode(x.value[:0], x.Level)
+	x.put(subject, x.value)
+}
+
+func (x *index) put(subject, value []byte) {
 	shared := 0
 	if len(x.page) == 0 {
 		x.fences = appendBytes(x.fences, subject)
@@ -33,8 +38,8 @@ func (x *index) add(subject []byte, r *record) {
 			shared++
 		}
 	}
-	x.subject, x.value = append(x.subject[:0], subject...), r.encode(x.value[:0], x.Level)
-	x.page = appendBytes(appendBytes(appendNumbers(x.page, uint64(shared)), subject[shared:]), x.value)
+	x.subject = append(x.subject[:0], subject...)
+	x.page = appendBytes(appendBytes(appendNumbers(x.page, uint64(shared)), subject[shared:]), value)
 	if len(x.page) >= pageBytes {
 		x.endPage()
 	}

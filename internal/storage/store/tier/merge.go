@@ -16,6 +16,8 @@ const (
 	largeBytes = 1 << 30
 	// mostLarge bounds the large runs of a group, and so the filters that a lookup tries.
 	mostLarge = 16
+	// A group is purged of deleted rows once they are one key in purgeShare, and at least leastPurged.
+	purgeShare, leastPurged = 8, 1024
 )
 
 // Merge is work on some consecutive runs of a group. They become one run, or else plain rows.
@@ -29,17 +31,20 @@ type Merge struct {
 
 // NextMerge returns the work that is due in a set whose filters may take so much memory, or nil.
 func (s Set) NextMerge(filterRoom int64) *Merge {
-	var filters, most int64
+	var most int64
 	var largest *Group
 	for _, g := range s.groups {
 		large := 0
 		for i, r := range g.runs {
-			if filters += int64(len(r.filter)); r.bytes >= largeBytes {
+			if r.bytes >= largeBytes {
 				large = i + 1
 			}
 		}
-		if large > mostLarge {
+		switch purge := g.needsPurge(); {
+		case large > mostLarge, purge && g.Plain:
 			return &Merge{name: g.name, runs: g.runs[:1], toPlain: true}
+		case purge:
+			return &Merge{name: g.name, runs: g.runs}
 		}
 		if runs := crowded(g.runs[large:]); runs != nil {
 			return &Merge{name: g.name, runs: runs}
@@ -48,10 +53,22 @@ func (s Set) NextMerge(filterRoom int64) *Merge {
 			largest, most = g, int64(len(g.runs[0].filter))
 		}
 	}
-	if filters > filterRoom {
+	if s.FilterBytes() > filterRoom {
 		return &Merge{name: largest.name, runs: largest.runs[:1], toPlain: true}
 	}
 	return nil
+}
+
+func (g *Group) needsPurge() bool {
+	keys, deleted := count(g.runs)
+	return deleted >= max(leastPurged, keys/purgeShare)
+}
+
+func count(runs []*Run) (keys, deleted int64) {
+	for _, r := range runs {
+		keys, deleted = keys+r.keys, deleted+r.deleted
+	}
+	return keys, deleted
 }
 
 // crowded returns the runs from the oldest on that is a small part of itself and the newer ones, or nil.
@@ -86,20 +103,23 @@ func (m *Merge) Write(s Set, db Database, out Output) (err error) {
 		return err
 	}
 	add := plainWriter(s.plain, out)
+	// A deletion is kept only while there may be an older row for it to hide.
+	purges := !s.Group(m.name).Plain && s.Group(m.name).runs[0] == m.runs[0]
 	if !m.toPlain {
-		var keys int64
-		for _, r := range m.runs {
-			keys += r.keys
+		keys, deleted := count(m.runs)
+		if purges { // Nearly each takes a row with it.
+			keys = max(keys-2*deleted, (keys-deleted)/purgeShare)
 		}
 		w := newWriter(m.runs[0].prefix, m.name, keys, out.Set)
 		add = w.Add
 		defer func() { m.merged = w.Finish() }()
 	}
-	count := 0
+	seen := 0
 	return in.each(func(row Row) bool {
-		add(row)
-		count++
-		return count%rowsPerLook != 0 || out.Err() == nil
+		if seen++; !purges || !row.Deleted {
+			add(row)
+		}
+		return seen%rowsPerLook != 0 || out.Err() == nil
 	})
 }
 

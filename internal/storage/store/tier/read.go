@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -22,7 +21,7 @@ func (g *Group) Expect(key []byte) { g.expect(hashOf(key)) }
 
 func (g *Group) expect(hash uint64) {
 	for _, r := range g.runs {
-		prefetch.Value(r.filter.line(hash))
+		r.filter.Expect(hash)
 	}
 }
 
@@ -38,7 +37,7 @@ func (f *Finder) Find(db Database, g *Group, key []byte) (*Row, error) {
 	// Not every caller has said what it expects, and the misses overlap only if all start at once.
 	g.expect(hash)
 	for _, r := range slices.Backward(g.runs) {
-		if !r.filter.mayHave(hash) && shard.LookedUp(key[0]) {
+		if !r.filter.MayHave(hash) && shard.LookedUp(key) {
 			continue
 		}
 		if row, err := f.findIn(db, r, key); row != nil || err != nil {

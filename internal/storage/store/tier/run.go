@@ -12,17 +12,18 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/bloom"
 )
 
 // The parts of a run, whose keys are its prefix, one of these, and more.
 const (
 	blockPart  = 'b' // a block's last key → the block
 	filterPart = 'f' // an offset → the filter from there on
-	headerPart = 'h' // → the length of its group's name, the keys in its filter, the size of its blocks, and the size of its filter
+	headerPart = 'h' // → the length of its group's name, the keys in its filter, the size of its blocks, the size of its filter, and how many of its keys are deleted, if any
 )
 
 const (
@@ -30,7 +31,10 @@ const (
 	filterPieceBytes = 256 << 10
 	idBytes          = 8
 	headerFields     = 4
+	keysPerLine      = 24
 )
+
+func hashOf(key []byte) uint64 { return xxhash.Sum64(key) }
 
 var errDamaged = fmt.Errorf("%w: a sorted run of rows cannot be read", shard.ErrDamaged)
 
@@ -40,7 +44,9 @@ type Run struct {
 	prefix []byte
 	// keys counts those in the filter, and bytes is the size of the blocks.
 	keys, bytes int64
-	filter      filter
+	// deleted counts those of the keys that are deleted.
+	deleted int64
+	filter  bloom.Filter
 }
 
 func groupPrefix(area []byte, group string) []byte {
@@ -72,7 +78,7 @@ const waitingHashes = 32
 
 // newWriter starts a run whose filter takes at most so many keys. set is to store it.
 func newWriter(prefix []byte, group string, keys int64, set func(key, value []byte)) *Writer {
-	return &Writer{run: &Run{prefix: prefix, filter: newFilter(keys)}, nameBytes: len(group), set: set, block: make([]byte, 0, blockBytes)}
+	return &Writer{run: &Run{prefix: prefix, filter: bloom.New(keys, keysPerLine)}, nameBytes: len(group), set: set, block: make([]byte, 0, blockBytes)}
 }
 
 // Add takes rows in the order of their keys. In a block each has three varints: how much of the last key it
@@ -88,10 +94,12 @@ func (w *Writer) Add(row Row) {
 	w.block = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(w.block, uint64(shared)), uint64(len(row.Key)-shared)), uint64(size))
 	w.block = append(append(w.block, row.Key[shared:]...), row.Value...)
 	w.last = append(w.last[:0], row.Key...)
-	if shard.LookedUp(row.Key[0]) {
-		w.run.keys++
+	if shard.LookedUp(row.Key) {
+		if w.run.keys++; row.Deleted {
+			w.run.deleted++
+		}
 		hash := hashOf(row.Key)
-		prefetch.Value(w.run.filter.line(hash))
+		w.run.filter.Expect(hash)
 		if w.hashes = append(w.hashes, hash); len(w.hashes) == waitingHashes {
 			w.fillFilter()
 		}
@@ -110,7 +118,7 @@ func sharedBytes(a, b []byte) (n int) {
 
 func (w *Writer) fillFilter() {
 	for _, hash := range w.hashes {
-		w.run.filter.add(hash)
+		w.run.filter.Add(hash)
 	}
 	w.hashes = w.hashes[:0]
 }
@@ -133,6 +141,9 @@ func (w *Writer) Finish() *Run {
 		w.set(r.key(filterPart, binary.BigEndian.AppendUint64(nil, uint64(at))), r.filter[at:min(at+filterPieceBytes, len(r.filter))])
 	}
 	header, _ := binary.Append(nil, binary.BigEndian, [headerFields]int64{int64(w.nameBytes), r.keys, r.bytes, int64(len(r.filter))})
+	if r.deleted > 0 { // Version 4 reads only the fields before.
+		header = binary.AppendVarint(header, r.deleted)
+	}
 	w.set(r.key(headerPart, nil), header)
 	return r
 }
@@ -155,10 +166,11 @@ func readRun(iter *pebble.Iterator, areaBytes int) (group string, _ *Run, _ erro
 	if !iter.Valid() || !bytes.Equal(iter.Key(), last) {
 		return "", nil, errDamaged
 	}
-	_, err := binary.Decode(iter.Value(), binary.BigEndian, &header)
-	if err != nil || header[0] < 1 || header[0] > shard.MaxGroupBytes || header[3] != int64(len(r.filter)) || len(r.filter) == 0 || len(r.filter)%lineBytes != 0 {
+	size, err := binary.Decode(iter.Value(), binary.BigEndian, &header)
+	if err != nil || header[0] < 1 || header[0] > shard.MaxGroupBytes || header[3] != int64(len(r.filter)) || !r.filter.IsWhole() {
 		return "", nil, errDamaged
 	}
+	r.deleted, _ = binary.Varint(iter.Value()[size:])
 	r.keys, r.bytes, r.filter = header[1], header[2], slices.Clone(r.filter)
 	return string(r.prefix[areaBytes:][:header[0]]), r, nil
 }

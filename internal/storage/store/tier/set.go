@@ -82,6 +82,16 @@ func (s Set) Group(name string) *Group {
 	return noRows
 }
 
+// FilterBytes is the memory that its filters take.
+func (s Set) FilterBytes() (size int64) {
+	for _, g := range s.groups {
+		for _, r := range g.runs {
+			size += int64(len(r.filter))
+		}
+	}
+	return size
+}
+
 // edit returns a set in which a copy of one group is changed.
 func (s Set) edit(name string, change func(*Group)) Set {
 	old := s.Group(name)

@@ -1,0 +1,185 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/shard/replica"
+	"github.com/tessel-freight/tessel/internal/storage/store"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+)
+
+// A shard's leader cuts a generation of keys. Each replica makes its files from its own rows, and the leader asks them for
+// those by hash. Digests are merged in the same way. So the log names only files that a majority have made alike, and have flushed.
+
+// The leader waits for every replica, since any may be the last to survive. A majority will do once another is
+// silent or this late, and for a seal only when so many generations' rows have gathered meanwhile.
+const (
+	replicaPatience    = 5 * time.Second
+	patientGenerations = 4
+)
+
+// keyWork is what sealing keys remembers of one replica.
+type keyWork struct {
+	*replica.Replica
+	shard       uint32
+	cut, merged offer
+	// bareAt is one more than the checkpoint at which the shard was last seen to have no keys.
+	bareAt uint64
+	// filtered is how the shard stood when its filters were last loaded.
+	filtered  standing
+	notBefore time.Duration
+}
+
+// offer is files that this server has made, and that the log may come to name.
+type offer struct {
+	files  []segment.Info
+	madeAt time.Duration
+	// They were made from the cut with this id, or from these files.
+	cutID uint64
+	from  []segment.Info
+}
+
+func (k *Keeper) sealKeys(ctx context.Context) {
+	all := map[uint32]*keyWork{}
+	for busy := false; busy && ctx.Err() == nil || syncx.Sleep(ctx, lookEvery); {
+		busy = false
+		for id := range shards(k.Map()) {
+			r := k.Replicas.Get(id)
+			if r == nil {
+				delete(all, id)
+				continue
+			}
+			if all[id] == nil || all[id].Replica != r {
+				all[id] = &keyWork{Replica: r, shard: id}
+			}
+			busy = k.tendKeys(ctx, all[id]) || busy
+		}
+	}
+}
+
+// tendKeys takes a step if one is due, and reports whether it did.
+func (k *Keeper) tendKeys(ctx context.Context, w *keyWork) bool {
+	defer k.loadFilters(w)
+	if k.Clock.Uptime() < w.notBefore || k.Full() {
+		return false
+	}
+	sealer, leads := w.KeySealer()
+	step, err := k.nextKeyStep(ctx, w, leads)
+	if err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrClosed) && !errors.Is(err, store.ErrNoCut) {
+		k.Log.Warn("could not seal keys", "shard", w.shard, "error", err)
+		w.notBefore = k.Clock.Uptime() + retryAfter
+	}
+	if err != nil || step == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, sealTime)
+	defer cancel()
+	return sealer.Take(ctx, step)
+}
+
+func (k *Keeper) loadFilters(w *keyWork) {
+	state := w.State()
+	if now := (standing{durable: state.Durable(), losses: k.folder.Losses(), segments: len(state.Segments()), held: k.folder.Count(w.shard)}); now != w.filtered {
+		w.filtered = now
+		state.LoadKeyFilters()
+	}
+}
+
+func (k *Keeper) nextKeyStep(ctx context.Context, w *keyWork, leads bool) (*pb.KeyStep, error) {
+	g, most := w.State().KeyGenerations(), k.Store.GenerationRows()
+	if err := cmp.Or(k.offerCut(ctx, w, g), k.offerMerged(ctx, w)); err != nil || !leads {
+		return nil, err
+	}
+	switch {
+	case k.enoughHave(ctx, w, w.cut, g.Rows >= patientGenerations*most):
+		return &pb.KeyStep{Step: &pb.KeyStep_Seal{Seal: &pb.KeySeal{CutId: w.cut.cutID, Rows: store.Seal(w.cut.files[0]), Digests: store.Seal(w.cut.files[1])}}}, nil
+	case k.enoughHave(ctx, w, w.merged, true):
+		return &pb.KeyStep{Step: &pb.KeyStep_Merged{Merged: store.Seal(w.merged.files[0])}}, nil
+	case g.Open == 0 && w.hasKeys(), g.Rows >= most && !g.AwaitsSeal():
+		return &pb.KeyStep{Step: &pb.KeyStep_Cut{Cut: &pb.KeyCut{Generation: g.Open, Id: rand.Uint64()}}}, nil
+	case g.Rows < most && g.Sheds():
+		return &pb.KeyStep{Step: &pb.KeyStep_Shed{Shed: true}}, k.sealing.pay(ctx, segment.PauseBytes)
+	}
+	return nil, nil
+}
+
+// hasKeys looks once for each checkpoint.
+func (w *keyWork) hasKeys() bool {
+	at := w.State().Durable() + 1
+	if at == w.bareAt {
+		return false
+	}
+	has, _ := w.State().HasUncutKeys() // A failure has ended the store.
+	if !has {
+		w.bareAt = at
+	}
+	return has
+}
+
+func (k *Keeper) pacer(ctx context.Context) func(bytes int) error {
+	return func(bytes int) error { return k.sealing.pay(ctx, bytes) }
+}
+
+func (k *Keeper) offerCut(ctx context.Context, w *keyWork, g shard.KeyGenerations) error {
+	if !g.AwaitsSeal() || w.cut.cutID != g.CutID || slices.ContainsFunc(w.cut.files, k.lacks) {
+		w.cut = offer{}
+	}
+	if !g.AwaitsSeal() || w.cut.files != nil {
+		return nil
+	}
+	cut, err := w.State().BuildKeys(k.pacer(ctx))
+	if err != nil {
+		return err
+	}
+	w.cut = offer{files: []segment.Info{cut.Rows.Info, cut.Digests.Info}, madeAt: k.Clock.Uptime(), cutID: cut.CutID}
+	return errors.Join(k.folder.Keep(cut.Rows), k.folder.Keep(cut.Digests))
+}
+
+func (k *Keeper) offerMerged(ctx context.Context, w *keyWork) error {
+	next, from := w.State().History().Unmerged()
+	if !slices.Equal(from, w.merged.from) || slices.ContainsFunc(w.merged.files, func(made segment.Info) bool { return made.After != next.After || k.lacks(made) }) {
+		w.merged = offer{}
+	}
+	if from == nil || w.merged.files != nil || slices.ContainsFunc(from, k.lacks) {
+		return nil
+	}
+	file, err := k.Store.MergeDigests(next, from, k.pacer(ctx))
+	if err != nil {
+		return err
+	}
+	w.merged = offer{files: []segment.Info{file.Info}, madeAt: k.Clock.Uptime(), from: from}
+	return k.folder.Keep(file)
+}
+
+// enoughHave asks the shard's other replicas for an offer's files.
+func (k *Keeper) enoughHave(ctx context.Context, w *keyWork, o offer, majorityWillDo bool) bool {
+	if o.files == nil {
+		return false
+	}
+	voters, lacking := w.Raft().Status().Voters, 0
+	for _, id := range voters {
+		name := k.Map().Server(uint64(id)).GetName()
+		_, heard := k.Roster.View().Heard[name]
+		if name == k.Roster.Name() || heard && k.serverHas(ctx, name, o.files) {
+			continue
+		}
+		if lacking++; !majorityWillDo || heard && k.Clock.Uptime()-o.madeAt < replicaPatience {
+			return false
+		}
+	}
+	return 2*lacking < len(voters)
+}
+
+func (k *Keeper) serverHas(ctx context.Context, name string, files []segment.Info) bool {
+	ctx, cancel := context.WithTimeout(ctx, lookEvery)
+	defer cancel()
+	return !slices.ContainsFunc(files, func(info segment.Info) bool { return k.probe(ctx, name, info) != nil })
+}

@@ -1,0 +1,179 @@
+package segment
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/bloom"
+)
+
+// Keys is a shard's sealed keys at one moment. It is safe for concurrent use.
+type Keys struct {
+	list List
+	// runs has the parts of each run of digests that is not replaced, the newest and smallest run first.
+	runs [][]*digestFile
+}
+
+// In returns the keys of another list, with the filters that still serve.
+func (k Keys) In(list List) Keys {
+	known := map[Info]*digestFile{}
+	for _, f := range slices.Concat(k.runs...) {
+		known[f.Info] = f
+	}
+	next := Keys{list: list}
+	for level := uint32(shard.DigestsLevel); list.merged(level) > 0; level++ {
+		for through := list.merged(level); through > list.merged(level+1); through -= spanAt(level) {
+			var run []*digestFile
+			for _, info := range list.After(level, through-spanAt(level), int(partsAt(level))) {
+				if known[info] == nil {
+					known[info] = openDigests(info)
+				}
+				run = append(run, known[info])
+			}
+			next.runs = append(next.runs, run)
+		}
+	}
+	return next
+}
+
+// partFor returns the one of a run's files that may have a stem, or nil if its filter says that it has not.
+func partFor(run []*digestFile, stem digest) *digestFile {
+	part, _ := stem.part(run[0].Level)
+	if filter := run[part].filter.Load(); filter != nil && stem.claimed() && !filter.MayHave(stem.hash()) {
+		return nil
+	}
+	return run[part]
+}
+
+// Absent reports whether the filters show that no generation has a row. unfiltered says that it took one which is not in memory.
+func (k Keys) Absent(key []byte) (absent, unfiltered bool) {
+	stem := digestOf(shard.StemOf(key))
+	for _, run := range k.runs {
+		if f := partFor(run, stem); f != nil {
+			return false, f.filter.Load() == nil
+		}
+	}
+	return true, false
+}
+
+// LoadFilters keeps as many filters in memory as fit, from the copies in a folder. The smallest runs go first, since each saves one read a row.
+func (k Keys) LoadFilters(ctx context.Context, folder *Folder, room int64) {
+	for _, f := range slices.Concat(k.runs...) {
+		if filter := f.filter.Load(); filter != nil {
+			if room -= int64(len(*filter)); room < 0 {
+				f.filter.Store(nil)
+			}
+			continue
+		}
+		if room < 0 {
+			continue
+		}
+		// The folder acts on damage, and lookups do without the filter.
+		_ = folder.open(f.Info, func(from Source) error {
+			pages, err := f.countPages(ctx, from)
+			if err != nil {
+				return err
+			}
+			if room -= f.filterBytes(pages); room < 0 {
+				return nil
+			}
+			stored, err := f.read(ctx, from, make([]byte, f.filterBytes(pages)), pages)
+			if filter := bloom.Filter(stored); filter.IsWhole() {
+				f.filter.Store(&filter)
+			}
+			return err
+		})
+	}
+}
+
+// KeysReader is [shard.SealedKeys]. Its only error is ErrUnavailable.
+type KeysReader struct {
+	reader *Reader
+	ctx    context.Context
+	keys   Keys
+}
+
+// Keys reads sealed keys from this server's copies, and until the context ends from other sources.
+func (r *Reader) Keys(ctx context.Context, keys Keys) KeysReader { return KeysReader{r, ctx, keys} }
+
+// Absent reports whether the digests could be read, and show that no generation has a row.
+func (k KeysReader) Absent(key []byte) bool {
+	absent := true
+	err := k.eachGeneration(key, func(Info) (bool, error) {
+		absent = false
+		return false, nil
+	})
+	return absent && err == nil
+}
+
+// SealedRow returns the newest value of a row, or nil.
+func (k KeysReader) SealedRow(key []byte) (value []byte, _ error) {
+	err := k.eachGeneration(key, func(rows Info) (bool, error) {
+		more := true
+		err := k.scan(rows, key, append(slices.Clip(key), 0), func(_, found []byte) bool {
+			value, more = bytes.Clone(found), false
+			return false
+		})
+		return more, err
+	})
+	return value, err
+}
+
+// ScanSealed visits the rows from one key up to another with the same stem, in each generation until visit returns false. It may repeat some.
+func (k KeysReader) ScanSealed(from, to []byte, visit func(key, value []byte) bool) error {
+	return k.eachGeneration(from, func(rows Info) (bool, error) { return true, k.scan(rows, from, to, visit) })
+}
+
+// eachGeneration visits the files of rows that have the digest of a key's stem, the newest first.
+func (k KeysReader) eachGeneration(key []byte, visit func(rows Info) (more bool, _ error)) error {
+	stem := digestOf(shard.StemOf(key))
+	for _, run := range k.keys.runs {
+		f := partFor(run, stem)
+		if f == nil {
+			continue
+		}
+		var generations []uint64
+		if err := k.reader.try(k.ctx, f.Info, partTime, func(ctx context.Context, from Source) (err error) {
+			generations, err = f.find(ctx, from, stem)
+			return err
+		}); err != nil {
+			return err
+		}
+		for _, generation := range slices.Backward(generations) {
+			rows := k.keys.list.After(shard.KeysLevel, generation-1, 1)
+			if len(rows) == 0 {
+				return fmt.Errorf("%v: %w: generation %d is not sealed", f.Info, ErrUnavailable, generation)
+			}
+			if more, err := visit(rows[0]); err != nil || !more {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (k KeysReader) scan(rows Info, from, to []byte, visit func(key, value []byte) bool) error {
+	return k.reader.try(k.ctx, rows, partTime, func(ctx context.Context, source Source) error {
+		fences, err := k.reader.footer(ctx, source, rows)
+		if err != nil {
+			return err
+		}
+		first := max(sort.Search(len(fences), func(i int) bool { return fences[i].subject > string(from) })-1, 0)
+		for i := first; i < len(fences) && fences[i].subject < string(to); i++ {
+			stored, err := k.reader.indexPage(ctx, source, rows, fences[i])
+			if err != nil {
+				return err
+			}
+			for p := stored.open(); p.next(); {
+				if bytes.Compare(p.subject, from) >= 0 && (bytes.Compare(p.subject, to) >= 0 || !visit(p.subject, p.value)) {
+					return nil
+				}
+			}
+		}
+		return nil
+	})
+}
