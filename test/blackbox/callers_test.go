@@ -76,7 +76,8 @@ func (c *caller) invent(n uint64, subject string) request {
 			q.Order.Target = pick(c.rng, office.Hoist, office.Ledger, office.Sensor)
 		}
 		if q.Order.Target != office.Sensor && c.rng.IntN(3) == 0 { // Callers that are busy at the same time contend for a key.
-			q.Order.Key = fmt.Sprint("key-", c.now().Milliseconds()/400)
+			newest := c.now().Milliseconds() / 400
+			q.Order.Key = fmt.Sprint("key-", pick(c.rng, newest, newest, newest, c.rng.Int64N(newest+1))) // An old one may be sealed.
 		}
 		if c.rng.IntN(3) == 0 {
 			q.Order.Deadline, q.Order.Fussy = time.Now().Add(between(c.rng, 0, 2000)), c.rng.IntN(4) == 0

@@ -21,6 +21,8 @@ const (
 	Long Extra = "long"
 	// Retiring is subjects that retire under traffic, and an operator who retires half of the others before they are audited. A day with Upgrade has neither.
 	Retiring Extra = "retiring"
+	// OldKeys is commitments that choose keys of every age again.
+	OldKeys Extra = "old-keys"
 	// WrongClock sets one server's clock far out, for seconds on end.
 	WrongClock Extra = "wrong-clock"
 	// CannotAsk makes the outside system one that cannot be asked whether a key has run.
@@ -48,10 +50,10 @@ const (
 )
 
 // Extras lists them all.
-var Extras = []Extra{Mail, Terms, Long, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, Rooms}
+var Extras = []Extra{Mail, Terms, OldKeys, Long, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, Rooms}
 
 // rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
-var rarity = map[Extra]int{Mail: 1, Terms: 2, Long: 3, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, Rooms: 2}
+var rarity = map[Extra]int{Mail: 1, Terms: 2, OldKeys: 2, Long: 3, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, Rooms: 2}
 
 // forLuck is the first part of a seed's dice that machines use for extras.
 const forLuck = 1 << 24

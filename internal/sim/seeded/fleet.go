@@ -31,6 +31,7 @@ type fleet struct {
 	network  *fault.MemNetwork
 	archive  *fault.Archive
 	lifts    *lifts
+	bookings *bookings
 	machines []*machine
 	sites    []*site
 	// spoke has a channel for each topic of log lines. It offers each process as
@@ -41,7 +42,7 @@ type fleet struct {
 }
 
 func newFleet(day *Day, plan *scenario.Plan, log *slog.Logger) *fleet {
-	f := &fleet{day: day, plan: plan, log: log, lifts: newLifts(), archive: fault.NewArchive(day.Seed), network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
+	f := &fleet{day: day, plan: plan, log: log, lifts: newLifts(), bookings: newBookings(), archive: fault.NewArchive(day.Seed), network: fault.NewMemNetwork(day.Seed, day.Latency/5, day.Latency)}
 	for topic := range f.spoke {
 		f.spoke[topic] = make(chan *machine)
 	}
@@ -85,6 +86,9 @@ func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 	}
 	if f.day.has(Abandonment) {
 		cfg.Kinds = slices.Clip(append(cfg.Kinds, f.lifts.hosted))
+	}
+	if f.day.has(OldKeys) {
+		cfg.Kinds = slices.Clip(append(cfg.Kinds, f.bookings.hosted))
 	}
 	m := &machine{
 		fleet: f, cfg: cfg, site: s, dice: newDice(f.day.Seed, uint64(number)+1), disks: map[scenario.Disk]*vfs.MemFS{},

@@ -94,6 +94,9 @@ func (m *meddler) meddle(ctx context.Context, cluster *reach.Cluster) {
 	if m.day.has(Rooms) {
 		busy.Go(func() { m.misplaced = watchRooms(ctx, cluster.Sites[0]) })
 	}
+	if m.day.has(OldKeys) {
+		busy.Go(func() { m.bookBerths(ctx) })
+	}
 	for _, mischief := range m.day.Mischief {
 		if cluster.SleepUntil(ctx, start.Add(mischief.At)) {
 			busy.Go(func() { m.strike(ctx, mischief) })
