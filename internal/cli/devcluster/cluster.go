@@ -42,6 +42,8 @@ type Options struct {
 	TLS bool
 	// Prepare, if set, is that of each process; see Process.
 	Prepare func(*exec.Cmd)
+	// Adjust, if set, changes each server's settings.
+	Adjust func(*config.Server)
 }
 
 // Server is one server of a cluster.
@@ -151,6 +153,9 @@ func (c *Cluster) addServer(i int, options Options) error {
 	}
 	name := c.members[i].Name
 	settings := config.Server{Process: c.settings(name), DataDir: filepath.Join(c.Dir, name), APIListen: api, Targets: options.Targets}
+	if options.Adjust != nil {
+		options.Adjust(&settings)
+	}
 	if settings.Credential, settings.Revocations, err = c.enrol(pki.Identity{Role: pki.Server, Name: name, Site: Site}); err != nil {
 		return err
 	}
