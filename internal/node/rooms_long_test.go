@@ -159,3 +159,30 @@ func TestAFarLeaderLeavesSubjectsNearAndHandsOverWhenItCan(t *testing.T) {
 		require.Less(t, time.Since(began), 5*time.Second)
 	})
 }
+
+func TestASiteThatIsRestoredInItsFarRoomSpreadsOverAllThree(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newRoomedSite(t, "aaabbz")
+		s.Found()
+		s.slowestSave()
+		s.Restore(s.Backup())
+		s.awaitSafety()
+		require.Len(t, nodetest.Events(t, s.Client(), "s/log/timed0"), 2)
+		s.Await("no leader in the far room", func(status *tesselv1.SiteStatus) bool {
+			return len(status.Problems) == 0 && nodetest.Host(status, "s6").GetLeads() == 0
+		})
+	})
+}
+
+func TestDistanceIsNoSlowness(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newRoomedSite(t, "aabbz")
+		s.Found()
+		load := s.StartLoad(3, 50*time.Millisecond)
+		time.Sleep(15 * time.Second) // A server that leads nothing is first judged after 10 s.
+		require.Empty(t, s.awaitSafety().Warnings)
+		load.Verify()
+	})
+}

@@ -133,7 +133,7 @@ func TestASiteSavesQuicklyBesideAFarRoomAndOutlivesANearOne(t *testing.T) {
 		load := s.StartLoad(12, 100*time.Millisecond)
 		time.Sleep(3 * time.Second)
 		status := s.awaitSafety()
-		require.Empty(t, status.Warnings, "distance is no slowness")
+		require.Empty(t, status.Warnings)
 		require.Zero(t, nodetest.Host(status, "s1").Leads)
 
 		s.Kill(s.in("a")...)

@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"context"
 	"slices"
 
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
@@ -15,6 +16,18 @@ func (s steering) far(id multiraft.NodeID) bool { return s.m.Server(uint64(id)).
 // makesWay reports whether the leader should go to a near server: it is far, or its successor is about to be promoted.
 func (s steering) makesWay() bool {
 	return s.far(s.status.Leader) || s.m.HasRooms() && !s.wanted(s.status.Leader) && slices.ContainsFunc(s.status.Learners, s.caughtUp)
+}
+
+// promote first makes sure that no room has just gone. The other two would save the promotion, and then be too few.
+// It asks no far voter, whose answer would leave the others' stale.
+func (s steering) promote(ctx context.Context, group *multiraft.Group, learner multiraft.NodeID) error {
+	if s.m.HasRooms() {
+		voters := slices.DeleteFunc(slices.Clone(s.status.Voters), func(id multiraft.NodeID) bool { return s.far(id) || !s.caughtUp(id) })
+		if err := group.Muster(ctx, append(voters, learner)); err != nil {
+			return err
+		}
+	}
+	return group.Promote(ctx, learner)
 }
 
 // removesFirst reports whether a fourth voter goes before the witnesses are seen to. With a server away, the removal may need a new witness.

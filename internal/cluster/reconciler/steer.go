@@ -226,7 +226,7 @@ func (s steering) nextChange(group *multiraft.Group) func(context.Context) error
 			return change(group.Remove, id)
 		}
 		if s.caughtUp(id) {
-			return change(group.Promote, id)
+			return func(ctx context.Context) error { return s.promote(ctx, group, id) }
 		}
 	}
 	for _, want := range s.place.Want {

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,24 @@ func (g *Group) Promote(ctx context.Context, id NodeID) error {
 		next := g.members.without(id)
 		next.voters, next.witnesses = append(next.voters, id), except(next.witnesses, id)
 		return next, nil
+	})
+}
+
+// Muster returns once each of some followers has answered anew, and fails if one is found not to be caught up.
+// Until then, one that has just died still passes for that.
+func (g *Group) Muster(ctx context.Context, ids []NodeID) error {
+	var began time.Duration
+	return g.change(ctx, func() (members, error) {
+		began = cmp.Or(began, g.engine.now)
+		for _, id := range ids {
+			if !g.caughtUp(id) {
+				return g.members, fmt.Errorf("%w: node %d is not caught up", ErrBadChange, id)
+			}
+			if g.peer(id).heardAt <= began {
+				return g.members, errNotYet
+			}
+		}
+		return g.members, nil
 	})
 }
 

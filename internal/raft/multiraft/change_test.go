@@ -281,3 +281,15 @@ func TestARemovalCountsAsSavedOnlyOnceItCanOutliveADisk(t *testing.T) {
 		cl.converge()
 	})
 }
+
+func TestAMusterFindsAFollowerThatHasJustDied(t *testing.T) {
+	simulate(t, options{}, func(cl *cluster) {
+		cl.converge()
+		time.Sleep(2 * tickInterval)
+		leader := cl.node(a).group(0)
+		require.NoError(t, leader.Muster(context.Background(), []NodeID{b, c}))
+		time.Sleep(pollInterval)
+		cl.isolate(c)
+		require.ErrorIs(t, leader.Muster(context.Background(), []NodeID{b, c}), ErrBadChange)
+	})
+}

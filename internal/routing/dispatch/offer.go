@@ -41,9 +41,8 @@ func (d *desk) accept(requests []*tesselv1.SendRequest, indexes []int, replyTo r
 		return
 	}
 	// The view is read under the lock, so a review after any change sees these requests.
-	view := d.Roster.View()
-	o.at = view.Leaders[d.shard].Link
-	leads := o.at.Name == d.Roster.Name() && !view.Heard[o.at.Name].GetFar() // A far leader places its subjects near.
+	o.at = d.Roster.View().Leaders[d.shard].Link
+	leads := o.at.Name == d.Roster.Name()
 	for i, req := range requests {
 		if leads && !d.lookups.has(req.Subject) {
 			o.requests, o.indexes = append(o.requests, req), append(o.indexes, indexes[i])
