@@ -17,7 +17,7 @@ const stepCommand = "step"
 
 // Hosted returns the kind, with the state sizes of a plan. Its commitments are carried out on system.
 func Hosted(plan *scenario.Plan, system *outside.Client) (tessel.Hosted, error) {
-	return hosted(plan, system, (*tessel.Decision).Now)
+	return hosted(plan, system, serverTime(plan))
 }
 
 // hosted times lifts by now.

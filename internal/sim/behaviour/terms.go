@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/sim/outside"
 	"github.com/tessel-freight/tessel/internal/sim/record"
+	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
 // sequel has the actions that a step with terms owes beside its work.
@@ -29,6 +30,26 @@ func (s sequel) owe(d *tessel.Decision, now time.Time, order record.Order, work 
 	s.lift.Owe(d, order.Marshal(), tessel.After(work), tessel.NotBefore(earliest), tessel.NotAfter(earliest.Add(upTo(300*time.Millisecond, 10*time.Second))))
 	if d.OnBoard() {
 		s.halt.Owe(d, order.Marshal())
+	}
+}
+
+// farAhead is too long to wait for a lift at the end of a run.
+const farAhead = scenario.Settling / 2
+
+// serverTime is the handler's time. But several wrong clocks may take the site's far ahead, and a lift
+// that is owed for then would rightly outlast the run. So on a day that has those, it is then the true time.
+func serverTime(plan *scenario.Plan) func(*tessel.Decision) time.Time {
+	wrong := 0
+	for _, f := range plan.Faults {
+		if f.Verb == scenario.Clock && f.By > farAhead {
+			wrong += len(f.Target.Servers) + len(f.Target.Subjects)
+		}
+	}
+	return func(d *tessel.Decision) time.Time {
+		if wrong > 1 && time.Until(d.Now()) > farAhead {
+			return time.Now()
+		}
+		return d.Now()
 	}
 }
 
