@@ -90,6 +90,7 @@ func shapeFlags(flags *pflag.FlagSet, shape *loadgen.Shape) {
 	flags.Float64Var(&shape.Skew, "skew", 0.8, "Zipf exponent of the choice of subject, capped at 1% each; 0 is even")
 	flags.DurationVar(&shape.Duration, "duration", time.Minute, "how long to measure")
 	flags.DurationVar(&shape.Warmup, "warmup", 5*time.Second, "unmeasured load first, once the subjects are created")
+	flags.DurationVar(&shape.Patience, "patience", 0, "for overload: give a request up this long after it is due, and count it as refused or late, not as an error")
 	flags.Uint64Var(&shape.Seed, "seed", 1, "seed of the subjects chosen and the payloads")
 	flags.StringVar((*string)(&shape.Action), "action", "", "open a commitment with each event, and wait for its settlement; its action runs in the servers (process) or calls this process (http)")
 	flags.BoolVar(&shape.New, "new", false, "have each request create its subject; --subjects is then the most, by default enough for --rate, or 5 million")

@@ -32,6 +32,10 @@ type Figures struct {
 	// With an action: the waits until it started, and how many commitments a fault left in doubt. The other figures leave those out.
 	StartP50, StartP99, StartMax time.Duration
 	Doubts                       int64
+	// With patience: the requests that were refused in the measured time, and those that ran out of time. The waits leave both out.
+	Refused, Late int64
+	// Afterwards is how long a few more commitments took, once the load had ended.
+	Afterwards time.Duration
 	// Cost is nil unless the servers could be measured.
 	Cost *Cost
 }
@@ -112,6 +116,11 @@ func (f Figures) String() string {
 		wait("start_p99_ms", true, f.StartP99)
 		wait("start_max_ms", true, f.StartMax)
 		put("in_doubt", true, "%d", f.Doubts)
+	}
+	if s.Patience > 0 {
+		put("refused", true, "%d", f.Refused)
+		put("late", true, "%d", f.Late)
+		wait("afterwards_ms", s.Action != NoAction, f.Afterwards)
 	}
 	return strings.Join(line, " ")
 }

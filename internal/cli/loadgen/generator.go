@@ -31,6 +31,8 @@ type generator struct {
 	payload []byte
 	// commits means that each request opens a commitment.
 	commits bool
+	// patience is as in Shape.
+	patience time.Duration
 	// inFlight counts the requests that are not yet checked, which may be up to slots. Those in spare can be used again.
 	inFlight, slots int
 	spare           []*request
@@ -208,6 +210,7 @@ const idBytes = 18
 func (r *request) send(payload []byte) {
 	c, l := r.claim, r.generator.load
 	a := Append{Subject: c.subject, Payload: payload, Conditional: c.conditional, After: c.newest, Due: l.origin.Add(r.intended)}
+	a.Patience = r.generator.patience
 	if l.IDs {
 		a.ID = hex.EncodeToString(fill(nil, idBytes, rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	}
@@ -244,14 +247,16 @@ func (r *request) check(answer Answer, at time.Duration) {
 	if g.commits {
 		r.checkAction(answer)
 	}
-	if !answer.InDoubt {
+	if g.load.Patience > 0 && (answer.Refused || answer.Late) {
+		g.tally.addUnserved(g.load, at, answer)
+	} else if !answer.InDoubt {
 		g.tally.add(g.load, r.intended, at, saved)
 	}
 }
 
 func (r *request) checkAction(answer Answer) {
 	l := r.generator.load
-	if answer.Conflict {
+	if answer.Conflict || answer.Refused {
 		return
 	}
 	started, err := l.ledger.calls.close(r.order, answer)

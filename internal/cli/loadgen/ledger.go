@@ -25,6 +25,8 @@ const (
 type ledger struct {
 	accounts []account
 	calls    calls
+	// overloads means that a request may be refused or late.
+	overloads bool
 
 	mu            sync.Mutex
 	errors, wrong int64
@@ -82,6 +84,11 @@ func (l *ledger) close(c claim, answer Answer) bool {
 	defer a.mu.Unlock()
 	a.inFlight--
 	switch {
+	case l.overloads && answer.Refused:
+		return false
+	case l.overloads && answer.Late:
+		a.unknown++
+		return false
 	case answer.Err != nil:
 		a.unknown++
 		l.note(&l.errors, c.subject, answer.Err)

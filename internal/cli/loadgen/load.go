@@ -75,22 +75,28 @@ func (l *Load) Run(ctx context.Context) (Figures, error) {
 			return Figures{}, err
 		}
 	}
+	l.ledger.overloads = l.Patience > 0
 	generators := l.apply(ctx)
+	l.ledger.overloads = false
 	if ctx.Err() != nil {
 		return Figures{}, context.Cause(ctx)
 	}
 	l.Subjects = int(l.created.Load())
 	l.ledger.accounts = l.ledger.accounts[:l.Subjects]
+	ended := l.now()
 	if l.Action != NoAction {
 		l.probe(ctx)
 	}
+	afterwards := l.now() - ended
 	if ctx.Err() == nil {
 		l.ledger.audit(ctx, l.Store)
 	}
 	if ctx.Err() != nil {
 		return Figures{}, context.Cause(ctx)
 	}
-	return l.figures(generators), nil
+	figures := l.figures(generators)
+	figures.Afterwards = afterwards
+	return figures, nil
 }
 
 // Fault marks the moment from which time away is counted.
@@ -141,7 +147,7 @@ func (l *Load) apply(ctx context.Context) []*generator {
 			slots, loop = MaxInFlight/count, func(g *generator, ctx context.Context) { g.openLoop(ctx, begin, i, count) }
 		}
 		g := l.newGenerator(1+i, slots)
-		g.commits = l.Action != NoAction
+		g.commits, g.patience = l.Action != NoAction, l.Patience
 		generators = append(generators, g)
 		running.Go(func() {
 			loop(g, ctx)

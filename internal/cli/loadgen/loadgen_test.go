@@ -121,6 +121,17 @@ func TestEveryKindOfLieIsCaught(t *testing.T) {
 	}
 }
 
+func TestOnlyALoadWithPatienceTakesARefusal(t *testing.T) {
+	refused := Answer{Err: errors.New("no room"), Refused: true}
+	refuse := func(*memory, Append) Answer { return refused }
+	require.Error(t, runOn(t, &memory{bend: refuse}, small).Err())
+	patient := small
+	patient.Patience = time.Second
+	require.NoError(t, runOn(t, &memory{bend: refuse}, patient).Err())
+	lying := runOn(t, &memory{bend: func(m *memory, a Append) Answer { m.save(a); return refused }}, patient)
+	require.Positive(t, lying.Wrong)
+}
+
 func TestAnUnknownOutcomeIsAnErrorButNotWrong(t *testing.T) {
 	figures := runOn(t, &memory{bend: func(m *memory, a Append) Answer {
 		m.save(a)

@@ -32,6 +32,8 @@ type Shape struct {
 	IDs bool
 	// New has each request create the next of the subjects, so only one is created first and Skew plays no part.
 	New bool
+	// Patience, if set, is how long after it is due a request is given up. One that is refused for now, or is late, is then no error.
+	Patience time.Duration
 }
 
 // closedLoopSubjects is a guess, since nobody knows beforehand how many requests a closed loop will send.
@@ -75,6 +77,7 @@ func (s Shape) Check() error {
 		within("subjects", s.Subjects, 1, maxSubjects),
 		within("size", s.Size, 1, maxSize),
 		within("skew", s.Skew, 0, maxSkew),
+		within("patience", s.Patience, 0, maxDuration),
 		within("warmup", s.Warmup, 0, maxDuration),
 		within("duration", s.Duration, time.Millisecond, maxDuration),
 	)

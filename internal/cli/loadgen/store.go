@@ -40,8 +40,9 @@ type Append struct {
 	After       uint64
 	// ID, if set, names the request.
 	ID string
-	// Due is when it should have been sent.
-	Due time.Time
+	// Due is when it should have been sent, and Patience is as in Shape.
+	Due      time.Time
+	Patience time.Duration
 	// Call, unless it is nil, is the body of an action that is owed from the moment the event is saved. The answer waits for its
 	// settlement. It stays unchanged until then. Key, if set, is an idempotency key that must be unique in the whole store.
 	Call []byte
@@ -61,4 +62,6 @@ type Answer struct {
 	InDoubt bool
 	// Err means that the event was refused, or that its fate is unknown.
 	Err error
+	// With Err, Refused means that the store could not take it now and saved nothing, and Late that time ran out before the answer or the settlement.
+	Refused, Late bool
 }

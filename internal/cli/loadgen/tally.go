@@ -21,6 +21,8 @@ type tally struct {
 	away    time.Duration
 	// saved counts the events acknowledged in the measured time, whenever they were sent.
 	saved int64
+	// refused and late count the same for a load with patience.
+	refused, late int64
 }
 
 // Two digits keep a quantile within 1% of the truth, and never under it.
@@ -45,6 +47,19 @@ func (t *tally) add(l *Load, intended, answered time.Duration, saved bool) {
 	t.longest = max(t.longest, wait)
 	i := min((intended-l.start)/window, max(0, l.Duration/window-1))
 	_ = t.window(int(i)).RecordValue(min(wait, maxDuration).Microseconds()) // It is in range.
+}
+
+// addUnserved counts a request that was refused or late. Its wait would only show the load's patience.
+func (t *tally) addUnserved(l *Load, answered time.Duration, answer Answer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case answered < l.start || answered >= l.end:
+	case answer.Refused:
+		t.refused++
+	default:
+		t.late++
+	}
 }
 
 // addStart records when an action started, by the wall clock of the machine that ran it.
@@ -74,7 +89,7 @@ func (l *Load) figures(generators []*generator) Figures {
 	}
 	all := tally{starts: newHistogram()}
 	for _, g := range generators {
-		f.Saved += g.tally.saved
+		f.Saved, f.Refused, f.Late = f.Saved+g.tally.saved, f.Refused+g.tally.refused, f.Late+g.tally.late
 		f.Max, f.Away, f.Lag = max(f.Max, g.tally.longest), max(f.Away, g.tally.away), max(f.Lag, g.lag)
 		if g.tally.starts != nil {
 			all.starts.Merge(g.tally.starts)

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -106,7 +107,7 @@ func (s *tesselStore) Append(a Append, done func(Answer)) {
 		done(Answer{Err: err})
 		return
 	}
-	s.client.SendAsync(request, a.Due.Add(patience), func(receipt *tesselv1.Receipt) { done(answerOf(receipt)) })
+	s.client.SendAsync(request, a.Due.Add(cmp.Or(a.Patience, patience)), func(receipt *tesselv1.Receipt) { done(answerOf(receipt)) })
 }
 
 func answerOf(receipt *tesselv1.Receipt) Answer {
@@ -116,12 +117,14 @@ func answerOf(receipt *tesselv1.Receipt) Answer {
 		answer := Answer{Position: receipt.Position, Events: events}
 		for _, settlement := range receipt.Settlements {
 			answer.Result, answer.InDoubt, answer.Err = resultOf(settlement)
+			answer.Late = answer.Err != nil && !settlement.State.Settled()
 		}
 		return answer
 	case receipt.Refusal.GetCode() == string(refusal.WrongPosition):
 		return Answer{Conflict: true}
 	case receipt.Refusal != nil:
-		return Answer{Err: receipt.Refusal}
+		late := receipt.Status == tesselv1.Status_UNKNOWN
+		return Answer{Err: receipt.Refusal, Refused: !late && receipt.Refusal.Retryable(), Late: late}
 	}
 	return Answer{Err: errors.New("the receipt says " + receipt.Status.String())}
 }
