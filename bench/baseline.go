@@ -27,6 +27,9 @@ func runBaseline(ctx context.Context, program string, cores []int, shape loadgen
 	if shape.Rate == 0 {
 		load = fmt.Sprint("--concurrency=", shape.Concurrency)
 	}
+	if shape.Action != loadgen.NoAction {
+		load += fmt.Sprintf(" --action=%s --keys=%t", shape.Action, shape.Keys)
+	}
 	child := &devcluster.Process{
 		Name: baseline, LogPath: filepath.Join(dir, "output"), Cores: cores,
 		Args: strings.Fields(fmt.Sprintf("bench --local %s --subjects=%d --size=%d --skew=%g --seed=%d --warmup=%v --duration=%v --server-cores=%d --kill-at=%v --freeze-at=%v",
@@ -69,6 +72,9 @@ func readFigures(output string, shape loadgen.Shape) (_ loadgen.Figures, missing
 	f := loadgen.Figures{
 		Shape: shape, Saved: int64(number("saved")), Errors: int64(number("errors")), Wrong: int64(number("wrong")),
 		P50: span("p50_ms"), P99: span("p99_ms"), WorstP99: span("worst_p99_ms"), Lag: span("lag_ms"), Away: span("away_ms"),
+	}
+	if shape.Action != loadgen.NoAction {
+		f.StartP50 = span("start_p50_ms")
 	}
 	f.Cost = &loadgen.Cost{CPU: time.Duration(number("cpu_us_per_event") * float64(f.Saved) * float64(time.Microsecond))}
 	return f, missing

@@ -35,10 +35,15 @@ func TestVerdict(t *testing.T) {
 	const milli = time.Millisecond
 	rated := func(system, test string, rate int64) results {
 		run := runsOf(system, rate, milli)[:1]
-		run[0].Test = test
+		run[0].Test, run[0].Afterwards = test, time.Second
 		return run
 	}
-	commits := slices.Concat(rated(tessel, commitTest, 150_000), rated(tessel, httpTest, 58_500), rated(tessel, httpKeysTest, 27_200))
+	commits := slices.Concat(
+		rated(tessel, commitTest, 150_000), rated(baseline, commitTest, 75_000), rated(tessel, overloadTest, 120_000),
+		rated(tessel, keysTest, 100_000), rated(baseline, keysTest, 50_000), rated(postgres, keysTest, 50_000), rated(tessel, overloadKeysTest, 80_000),
+		rated(tessel, httpKeysTest, 64_000), rated(baseline, httpKeysTest, 40_000))
+	slowToRecover := rated(tessel, overloadTest, 120_000)
+	slowToRecover[0].Afterwards = 7 * time.Second
 	others := slices.Concat(runsOf(postgres, 100_000, 10*milli), runsOf(baseline, 100_000, milli), rated(postgres, commitTest, 75_000), commits)
 	enough := runsOf(tessel, 250_000, 5*milli)
 	for _, c := range []struct {
@@ -48,9 +53,11 @@ func TestVerdict(t *testing.T) {
 	}{
 		{"", slices.Concat(others, enough), "targets met"},
 		{"", slices.Concat(others, runsOf(tessel, 249_999, milli)), "peak_ratio=2.49 (to postgres, needs 2.5): missed"},
-		{"", slices.Concat(others, enough, runsOf(baseline, 200_000, milli)), "peak_gain=1.66 (to baseline, needs 2.2): missed"},
+		{"", slices.Concat(others, enough, runsOf(baseline, 300_000, milli)), "peak_gain=1.25 (to baseline, needs 1.3): missed"},
 		{"", slices.Concat(others, enough, rated(postgres, commitTest, 85_000)), "commit_ratio=1.87 (to postgres, needs 2): missed"},
-		{"", slices.Concat(others, enough, rated(tessel, httpTest, 58_000)), "http_gain=2.98"},
+		{"", slices.Concat(others, enough, rated(tessel, httpKeysTest, 56_000)), "http_keys_gain=1.50 (to baseline, needs 1.6): missed"},
+		{"", slices.Concat(others, enough, rated(tessel, overloadKeysTest, 70_000)), "overload_keys_share=0.75 (to tessel, needs 0.8): missed"},
+		{"", slices.Concat(others, enough, slowToRecover), "recovery_ratio=0.50 (to 2 s, needs 1): missed"},
 		{"", slices.Concat(others, runsOf(tessel, 900_000, 6*milli)), "targets missed"},
 		{"", slices.Concat(others, runsOf(tessel, 900_000, 0)), "wait_ratio=0.00"},
 		{"", slices.Concat(others, enough, results{{System: "nats", Test: killTest, Failure: "lost"}}), "1 of the runs failed"},
@@ -85,7 +92,7 @@ func TestTableGivesMediansAndRanges(t *testing.T) {
 }
 
 func TestBadFlagsAreRefused(t *testing.T) {
-	for _, args := range []string{"--systems redis", "--systems baseline", "--tests cut", "--repeats 0", "--peak 0s", "--rate 0", "--server-cores -1", "etcd"} {
+	for _, args := range []string{"--systems redis", "--systems baseline", "--tests cut", "--tests overload,commit", "--repeats 0", "--peak 0s", "--rate 0", "--server-cores -1", "etcd"} {
 		_, err := parsePlan(strings.Fields(args))
 		require.Error(t, err, args)
 	}

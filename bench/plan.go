@@ -20,6 +20,8 @@ const (
 	targetSubjects = 200_000
 	targetRate     = 50_000
 	targetHold     = 30 * time.Second
+	// overloadPatience is how long callers wait under overload.
+	overloadPatience = 2 * time.Second
 )
 
 // The tests. Each has new servers.
@@ -31,18 +33,26 @@ const (
 	keysTest     = "commit-keys"
 	httpTest     = "http"
 	httpKeysTest = "http-keys"
-	killTest     = "kill"
-	freezeTest   = "freeze"
+	// These two offer twice the rate that Tessel reached in commitTest and keysTest.
+	overloadTest     = "overload"
+	overloadKeysTest = "overload-keys"
+	killTest         = "kill"
+	freezeTest       = "freeze"
 )
 
-var allTests = []string{peakTest, waitsTest, commitTest, keysTest, httpTest, httpKeysTest, killTest, freezeTest}
+var allTests = []string{peakTest, waitsTest, commitTest, keysTest, httpTest, httpKeysTest, overloadTest, overloadKeysTest, killTest, freezeTest}
+
+// overloads gives each test of overload the test of its peak.
+var overloads = map[string]string{overloadTest: commitTest, overloadKeysTest: keysTest}
 
 // takes reports whether a system can be given a test.
 func takes(system, test string) bool {
 	switch test {
 	case commitTest, keysTest:
-		return system == tessel || system == postgres
+		return system == tessel || system == baseline || system == postgres
 	case httpTest, httpKeysTest:
+		return system == tessel || system == baseline
+	case overloadTest, overloadKeysTest:
 		return system == tessel
 	case killTest, freezeTest:
 		return !isPostgres(system) // It has no failover.
@@ -70,8 +80,8 @@ Compares Tessel with PostgreSQL, NATS JetStream and etcd. Data goes under TMPDIR
 Exits 0 if Tessel meets every target, 3 if it misses one or the run cannot show it, and 1 if a run fails.
 
   bench/run --quick                                                about 4 minutes
-  bench/run --targets --baseline FIRST/tessel                      about 25 minutes
-  bench/run --baseline FIRST/tessel                                about 45 minutes
+  bench/run --targets --baseline V4/tessel                         about 40 minutes
+  bench/run --baseline V4/tessel                                   about 60 minutes
 
 `
 
@@ -79,7 +89,7 @@ Exits 0 if Tessel meets every target, 3 if it misses one or the run cannot show 
 var quick = map[string]string{"repeats": "1", "peak": "5s", "waits": "5s", "warmup": "1s", "subjects": "50000"}
 
 // forTargets holds those that --targets changes.
-var forTargets = map[string]string{"systems": "tessel,postgres", "tests": "peak,waits,commit,http,http-keys"}
+var forTargets = map[string]string{"systems": "tessel,postgres", "tests": "peak,waits,commit,commit-keys,http-keys,overload,overload-keys"}
 
 func parsePlan(args []string) (plan, error) {
 	var p plan
@@ -89,7 +99,7 @@ func parsePlan(args []string) (plan, error) {
 	flags.Usage = func() { fmt.Fprint(os.Stderr, usage, flags.FlagUsages()) }
 	short := flags.Bool("quick", false, "one repeat of short runs on 50,000 subjects, unless other flags say otherwise")
 	onlyTargets := flags.Bool("targets", false, "leave out the systems and tests that no target needs")
-	flags.StringVar(&p.baselineBin, "baseline", "", "the first release's tessel program, which adds the system baseline")
+	flags.StringVar(&p.baselineBin, "baseline", "", "version 4's tessel program, which adds the system baseline")
 	flags.StringSliceVar(&p.systems, "systems", usualSystems, "which to run; postgres-heads also checks an epoch in a row for each subject")
 	flags.StringSliceVar(&p.tests, "tests", allTests, "which to run")
 	flags.IntVar(&p.repeats, "repeats", 3, "how often to run each")
@@ -144,11 +154,14 @@ func (p plan) check() error {
 		if !slices.Contains(allSystems, name) {
 			return fmt.Errorf("unknown system %q; choose from %v", name, allSystems)
 		}
-		for _, test := range p.tests {
+		for i, test := range p.tests {
 			if !slices.Contains(allTests, test) {
 				return fmt.Errorf("unknown test %q; choose from %v", test, allTests)
 			}
-			shape, rig := p.Terms.load(name, test)
+			if peak := overloads[test]; peak != "" && !slices.Contains(p.tests[:i], peak) {
+				return fmt.Errorf("the test %s needs %s before it", test, peak)
+			}
+			shape, rig := p.Terms.load(name, test, nil)
 			if err := errors.Join(shape.Check(), rig.Check(shape)); err != nil {
 				return fmt.Errorf("%s: %w", test, err)
 			}
@@ -157,8 +170,8 @@ func (p plan) check() error {
 	return nil
 }
 
-// load is what one test does to one system.
-func (t terms) load(system, test string) (loadgen.Shape, loadgen.Rig) {
+// load is what one test does to one system, after some runs.
+func (t terms) load(system, test string, before results) (loadgen.Shape, loadgen.Rig) {
 	const (
 		// The load stops soon after a fault, but every request is followed until it is saved.
 		faultAt, faultRun = time.Second, 3 * time.Second
@@ -167,8 +180,8 @@ func (t terms) load(system, test string) (loadgen.Shape, loadgen.Rig) {
 	)
 	shape, rig := loadgen.Shape{Subjects: t.Subjects, Size: 200, Skew: 0.8, Seed: 1, Warmup: t.Warmup}, loadgen.Rig{ServerCores: t.Cores}
 	switch test {
-	case commitTest, keysTest:
-		shape.Action, shape.Keys = loadgen.InProcess, test == keysTest
+	case commitTest, keysTest, overloadTest, overloadKeysTest:
+		shape.Action, shape.Keys = loadgen.InProcess, test == keysTest || test == overloadKeysTest
 	case httpTest, httpKeysTest:
 		shape.Action, shape.Keys = loadgen.ByHTTP, test == httpKeysTest
 	}
@@ -177,6 +190,12 @@ func (t terms) load(system, test string) (loadgen.Shape, loadgen.Rig) {
 		shape.Concurrency, shape.Duration = t.Concurrency, t.PeerPeak
 		if system == tessel {
 			shape.Duration = t.Peak
+		}
+	case overloadTest, overloadKeysTest:
+		shape.Rate, shape.Duration, shape.Patience = t.Rate, t.Peak, overloadPatience
+		// If no run has found the peak, they have failed, which voids the targets.
+		if peaks := before.values(system, commitRate(overloads[test])); len(peaks) > 0 {
+			shape.Rate = int(2 * 1e3 * median(peaks))
 		}
 	case waitsTest:
 		shape.Rate, shape.Duration, rig.MaxBacklog = t.Rate, t.Waits, maxBehind*t.Rate

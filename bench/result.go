@@ -51,10 +51,15 @@ var (
 		{waitsTest, "CPU us/event", cpu},
 		{killTest, "away s", away},
 		{freezeTest, "away s", away},
-	}, commitMeasures(commitTest), commitMeasures(keysTest), commitMeasures(httpTest), commitMeasures(httpKeysTest))
+	}, commitMeasures(commitTest), commitMeasures(keysTest), commitMeasures(httpTest), commitMeasures(httpKeysTest),
+		[]measure{commitRate(overloadTest), afterwards(overloadTest), commitRate(overloadKeysTest), afterwards(overloadKeysTest)})
 )
 
 func commitRate(test string) measure { return measure{test, "k commitments/s", peakRate.of} }
+
+func afterwards(test string) measure {
+	return measure{test, "afterwards ms", func(r result) float64 { return ms(r.Afterwards) }}
+}
 
 func commitMeasures(test string) []measure {
 	return []measure{

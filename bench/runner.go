@@ -61,7 +61,7 @@ func (p plan) run(ctx context.Context, out io.Writer) (results, error) {
 					continue
 				}
 				began := time.Now()
-				r := p.runOne(ctx, system, test, setup, cores)
+				r := p.runOne(ctx, system, test, setup, cores, all)
 				if ctx.Err() != nil {
 					return nil, context.Cause(ctx)
 				}
@@ -76,10 +76,10 @@ func (p plan) run(ctx context.Context, out io.Writer) (results, error) {
 	return all, nil
 }
 
-func (p plan) runOne(ctx context.Context, system, test string, setup peer.Setup, cores []int) result {
+func (p plan) runOne(ctx context.Context, system, test string, setup peer.Setup, cores []int, before results) result {
 	t := p.Terms
 	r := result{Version: resultVersion, Terms: t, System: system, Test: test}
-	shape, rig := t.load(system, test)
+	shape, rig := t.load(system, test, before)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go watchDisk(ctx, cancel)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -14,25 +15,33 @@ type target struct {
 	against string
 	fixed   float64
 	needs   float64
+	// wait means that less is better.
+	wait bool
 }
 
-// The first release cannot tell a caller a settlement, so its rates for commitments are fixed: its best on such a machine, in thousands.
+// The baseline is version 4. Under overload, Tessel is held against its own peak.
 var targets = []target{
-	{"commit_share", commitRate(commitTest), "150,000/s", 150, 1},
-	{"commit_ratio", commitRate(commitTest), postgres, 0, 2},
-	{"http_gain", commitRate(httpTest), "the first release's 19,500/s", 19.5, 3},
-	{"http_keys_gain", commitRate(httpKeysTest), "the first release's 13,600/s", 13.6, 2},
-	{"peak_gain", peakRate, baseline, 0, 2.2},
-	{"peak_ratio", peakRate, postgres, 0, 2.5},
-	{"wait_ratio", worstP99, postgres, 0, 2},
+	{name: "commit_gain", of: commitRate(commitTest), against: baseline, needs: 2},
+	{name: "commit_ratio", of: commitRate(commitTest), against: postgres, needs: 2},
+	{name: "keys_gain", of: commitRate(keysTest), against: baseline, needs: 2},
+	{name: "keys_ratio", of: commitRate(keysTest), against: postgres, needs: 2},
+	{name: "http_keys_gain", of: commitRate(httpKeysTest), against: baseline, needs: 1.6},
+	{name: "peak_gain", of: peakRate, against: baseline, needs: 1.3},
+	{name: "peak_ratio", of: peakRate, against: postgres, needs: 2.5},
+	{name: "wait_ratio", of: worstP99, against: postgres, needs: 2, wait: true},
+	{name: "overload_share", of: commitRate(overloadTest), against: tessel, needs: 0.8},
+	{name: "overload_keys_share", of: commitRate(overloadKeysTest), against: tessel, needs: 0.8},
+	{name: "recovery_ratio", of: afterwards(overloadTest), against: "2 s", fixed: 2000, needs: 1, wait: true},
+	{name: "recovery_keys_ratio", of: afterwards(overloadKeysTest), against: "2 s", fixed: 2000, needs: 1, wait: true},
 }
 
 func (all results) ratio(t target) float64 {
 	ours, theirs := median(all.values(tessel, t.of)), t.fixed
-	if theirs == 0 {
-		theirs = median(all.values(t.against, t.of))
+	if like := t.of; theirs == 0 {
+		like.test = cmp.Or(overloads[like.test], like.test)
+		theirs = median(all.values(t.against, like))
 	}
-	if t.of.test == waitsTest {
+	if t.wait {
 		return theirs / ours
 	}
 	return ours / theirs
