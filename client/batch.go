@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -67,7 +68,7 @@ func (c *Client) nextBatch(l *link, w *batcher) {
 	c.mu.Lock()
 	defer c.unlock()
 	now := time.Now()
-	if c.notePause(now); l.unproven() || l.lost {
+	if c.notePause(now); l.unproven() || l.lost || l.full() {
 		return
 	}
 	c.takeQueued(l, w, now)
@@ -80,7 +81,7 @@ func (c *Client) nextBatch(l *link, w *batcher) {
 // takeQueued takes a batch of calls that still have time, first those whose subjects have found room again.
 func (c *Client) takeQueued(l *link, w *batcher, now time.Time) {
 	size := 0
-	fits := func() bool { return len(w.taken) < apiwire.BatchItems && size < apiwire.BatchBytes }
+	fits := func() bool { return len(w.taken) < apiwire.BatchItems && size < apiwire.BatchBytes && !l.full() }
 	take := func(k *call) {
 		c.followEra(k, l, now)
 		k.awaitMs = k.awaitLeftMs(now)
@@ -90,6 +91,7 @@ func (c *Client) takeQueued(l *link, w *batcher, now time.Time) {
 		k.attempts++
 		l.windows.count(k, l.sent.Len())
 		k.tag, k.sentAt, k.waitsFrom = l.sent.Add(k), c.ticks, c.ticks
+		l.lastTag = k.tag
 		w.add(k)
 		size += len(k.body)
 	}
@@ -113,18 +115,28 @@ func (c *Client) takeQueued(l *link, w *batcher, now time.Time) {
 	}
 }
 
-// nextInTime takes the oldest call off a queue, which may have left the link. If the oldest has no time left
-// the next has little, so it takes the newest instead, and leaves the rest to their reviews.
+// nextInTime takes the oldest call off a queue, which may have left the link. If the oldest is short of time
+// so is the next, so it takes the newest instead, and leaves the rest to their reviews.
 func (c *Client) nextInTime(l *link, queue *fifo.Queue[*call], now time.Time) *call {
-	hasTime := func(k *call) bool { return k.deadline.Sub(now) > l.timeNeeded(c.ticks-k.queuedAt) }
-	if oldest := queue.First(); !oldest.queuedOn(l) || hasTime(oldest) {
+	if oldest := queue.First(); !oldest.queuedOn(l) || c.hasTime(oldest, now) && !c.outwaited(oldest, now) {
 		return queue.Pop()
 	}
 	k := queue.PopNewest()
-	if k.queuedOn(l) && !hasTime(k) {
+	if k.queuedOn(l) && !c.hasTime(k, now) {
 		c.giveUp(k)
 	}
 	return k
+}
+
+func (c *Client) hasTime(k *call, now time.Time) bool {
+	return k.deadline.Sub(now) > k.link.timeNeeded(c.ticks-k.queuedAt)
+}
+
+// outwaited reports whether a call has spent half of its time waiting for an overloaded server. If all were sent
+// at the last moment, any delay would waste the server's work, and none would have time for its settlements.
+func (c *Client) outwaited(k *call, now time.Time) bool {
+	queued := time.Duration(c.ticks-k.queuedAt-1) * tick
+	return k.link.sendLimit != 0 && queued > 0 && queued > cmp.Or(k.awaitUntil, k.deadline).Sub(now)
 }
 
 func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
@@ -140,6 +152,10 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 			l.prove()
 		}
 	}
+	if l.full() {
+		l.ready.Ring()
+	}
+	l.sendLimit = batch.SendLimit
 	if batch.Routes != nil {
 		if err := c.takeRoutes(l, batch.Routes); err != nil {
 			return err

@@ -48,6 +48,8 @@ type link struct {
 	uptimeMS uint64
 	// awaiting is how many requests of all callers the server last said that it held for settlements.
 	awaiting int
+	// lastTag counts the attempts that were sent, and sendLimit is as in ReceiptBatch.
+	lastTag, sendLimit uint64
 
 	queue   fifo.Queue[*call]
 	sent    fifo.Window[call]
@@ -70,6 +72,9 @@ type link struct {
 }
 
 func (l *link) usable() bool { return l != nil && l.lively != nil && l.lively.Err() == nil }
+
+// full reports whether its server has asked for no more requests yet.
+func (l *link) full() bool { return l.sendLimit != 0 && l.lastTag >= l.sendLimit }
 
 func (l *link) revive() { l.lively, l.silence = context.WithCancel(l.ctx) }
 

@@ -256,7 +256,7 @@ func queuedTooLong() *tesselv1.Receipt {
 // withdraw takes a call off its link, without waiting for the answer.
 func (c *Client) withdraw(k *call, why string) {
 	if k.tag == 0 {
-		if k.last == nil && k.link.usable() && k.link.answeredAt > k.queuedAt {
+		if k.last == nil && k.link.usable() && (k.link.answeredAt > k.queuedAt || k.link.sendLimit != 0) {
 			k.last = queuedTooLong()
 		}
 		if k.link != nil {

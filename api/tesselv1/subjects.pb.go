@@ -154,7 +154,10 @@ type ReceiptBatch struct {
 	// With uptime_ms: how many requests of all callers wait at this server for settlements. If it fails, spread their retries.
 	Awaiting uint32 `protobuf:"varint,8,opt,name=awaiting,proto3" json:"awaiting,omitempty"`
 	// With routes: the version of Tessel that the server runs. Those before 5 leave it out.
-	Version       uint32 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
+	// If not 0, the server is overloaded, and has room for only so many of this stream's requests, counted from its first.
+	// More would wait unread, and run after their callers had given up. This holds until the next batch.
+	SendLimit     uint64 `protobuf:"varint,10,opt,name=send_limit,json=sendLimit,proto3" json:"send_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +237,13 @@ func (x *ReceiptBatch) GetAwaiting() uint32 {
 func (x *ReceiptBatch) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *ReceiptBatch) GetSendLimit() uint64 {
+	if x != nil {
+		return x.SendLimit
 	}
 	return 0
 }
@@ -1878,7 +1888,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\tSendBatch\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.tessel.v1.SendRequestR\brequests\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12\x19\n" +
-	"\bheard_ms\x18\x03 \x01(\x04R\aheardMs\"\xfc\x01\n" +
+	"\bheard_ms\x18\x03 \x01(\x04R\aheardMs\"\xa5\x02\n" +
 	"\fReceiptBatch\x12.\n" +
 	"\breceipts\x18\x01 \x03(\v2\x12.tessel.v1.ReceiptR\breceipts\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12)\n" +
@@ -1886,7 +1896,10 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\vrevocations\x18\x04 \x01(\fR\vrevocations\x12\x1b\n" +
 	"\tuptime_ms\x18\a \x01(\x04R\buptimeMs\x12\x1a\n" +
 	"\bawaiting\x18\b \x01(\rR\bawaiting\x12\"\n" +
-	"\aversion\x18\t \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\aversion\"\xe2\x01\n" +
+	"\aversion\x18\t \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\aversion\x12'\n" +
+	"\n" +
+	"send_limit\x18\n" +
+	" \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\tsendLimit\"\xe2\x01\n" +
 	"\x06Routes\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +

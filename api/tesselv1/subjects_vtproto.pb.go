@@ -61,6 +61,7 @@ func (m *ReceiptBatch) CloneVT() *ReceiptBatch {
 	r.UptimeMs = m.UptimeMs
 	r.Awaiting = m.Awaiting
 	r.Version = m.Version
+	r.SendLimit = m.SendLimit
 	if rhs := m.Receipts; rhs != nil {
 		tmpContainer := make([]*Receipt, len(rhs))
 		for k, v := range rhs {
@@ -707,6 +708,11 @@ func (m *ReceiptBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SendLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendLimit))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -2368,6 +2374,9 @@ func (m *ReceiptBatch) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
+	if m.SendLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendLimit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3430,6 +3439,25 @@ func (m *ReceiptBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendLimit", wireType)
+			}
+			m.SendLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7999,6 +8027,25 @@ func (m *ReceiptBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendLimit", wireType)
+			}
+			m.SendLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

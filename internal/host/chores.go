@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -124,6 +125,15 @@ func (a *incarnation) NewID(run uint64) string {
 	binary.BigEndian.PutUint64(number[:], run)
 	id := append(hex.AppendEncode(make([]byte, 0, 40), number[:]), '-')
 	return string(strconv.AppendUint(id, a.table.host.lastCommitment.Add(1), 10))
+}
+
+// numberOf returns the counter in an id that NewID began.
+func numberOf(id string) (number uint64) {
+	_, rest, _ := strings.Cut(id, "-")
+	for i := 0; i < len(rest) && '0' <= rest[i] && rest[i] <= '9'; i++ {
+		number = 10*number + uint64(rest[i]-'0')
+	}
+	return number
 }
 
 // SiteTime implements decide.Host.

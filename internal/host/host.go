@@ -131,8 +131,9 @@ type Host struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	// helpers counts the goroutines that give turns beyond the first of each table.
-	helpers atomic.Int32
-	cores   coreShare
+	helpers  atomic.Int32
+	cores    coreShare
+	settling settling
 	// kits are lent to the goroutines that give turns.
 	kits sync.Pool
 

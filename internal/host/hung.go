@@ -51,6 +51,7 @@ func newMember() *member {
 
 func (h *Host) watchHandlers() {
 	for syncx.Sleep(h.ctx, watchEvery) {
+		h.settling.age(h.lastCommitment.Load())
 		stalled := new(tesselv1.Stalled)
 		var named []*member
 		for _, t := range h.tables {

@@ -29,6 +29,7 @@ type kit struct {
 	answered int64
 	// starting has the attempts that were launched, and that the executor does not have yet.
 	starting []*attempt
+	turnover turnover
 }
 
 func (h *Host) takeKit() *kit {
@@ -40,6 +41,10 @@ func (h *Host) takeKit() *kit {
 
 // deliver runs without the table's lock, and before any handler, which may take long.
 func (k *kit) deliver() {
+	if k.turnover != (turnover{}) {
+		k.host.settling.add(k.turnover)
+		k.turnover = turnover{}
+	}
 	if k.replies.Len() > 0 {
 		k.host.queued.Add(-k.answered)
 		k.answered = 0

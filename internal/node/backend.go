@@ -34,6 +34,8 @@ func (b backend) OnSettled(subject, id string, tell reply.Listener) bool {
 	return b.node.host.OnSettled(subject, id, tell)
 }
 
+func (b backend) Settling() int64 { return b.node.host.Settling() }
+
 func (b backend) Rerouted() <-chan struct{} {
 	_, changed := b.node.roster.Watch()
 	return changed

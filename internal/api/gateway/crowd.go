@@ -21,8 +21,8 @@ const (
 	leastCrowd = 1024
 	// That is forgotten after calmTime with no crowd.
 	calmTime = 2 * time.Second
-	// A stream with under fewRequests in flight is never held back.
-	fewRequests = 256
+	// A stream with under fewRequests in flight is held back only for commitments, and one with under fewestRequests never.
+	fewRequests, fewestRequests = 256, 16
 	// Between them, the streams that wait look for room every crowdPoll, and each at least every longPoll.
 	crowdPoll = time.Millisecond
 	longPoll  = 20 * time.Millisecond
@@ -40,8 +40,9 @@ type crowd struct {
 	waiting atomic.Int64
 	// size is how many requests make a crowd.
 	size atomic.Int64
-	// cores may be nil.
-	cores env.Cores
+	// These may be nil.
+	cores   env.Cores
+	settler Settler
 
 	// mu guards when the answers were last counted, and how many there had been.
 	mu       sync.Mutex
@@ -65,18 +66,31 @@ func (c *crowd) join(requests int) *tally {
 	return counted
 }
 
+// share is a stream's part of the crowd, beside so many others.
+func (c *crowd) share(others int64) int64 { return max(c.size.Load()/(others+1), fewRequests) }
+
 // holdsBack reports whether a stream must wait, with so many others waiting. It may always have its share
 // of the crowd, as if one more stream were busy. So a stream whose requests are slow cannot take all the room.
+// But a request that opens a commitment leaves most of its work behind, so while those crowd the server the shares are small.
 func (c *crowd) holdsBack(stream *load, others int64) bool {
-	size := c.size.Load()
-	share := max(size/(others+2), fewRequests)
-	return stream.requests.open() >= share && c.counted.Load().open() >= size
+	share, crowd, size := c.share(others+1), c.counted.Load().open(), c.size.Load()
+	if settling := c.settling(); settling >= size/2 {
+		share, crowd = max(fewRequests/(others+2), fewestRequests), crowd+settling
+	}
+	return stream.requests.open() >= share && crowd >= size
 }
 
-// awaitRoom returns when a stream may start another batch, or ctx ends.
-func (c *crowd) awaitRoom(ctx context.Context, stream, server *load) {
+func (c *crowd) settling() int64 {
+	if c.settler == nil {
+		return 0
+	}
+	return c.settler.Settling()
+}
+
+// awaitRoom returns when a stream may start another batch, or ctx ends. It reports whether the stream was held back.
+func (c *crowd) awaitRoom(ctx context.Context, stream, server *load) (held bool) {
 	if !c.holdsBack(stream, c.waiting.Load()) {
-		return
+		return false
 	}
 	waiting := c.waiting.Add(1)
 	defer c.waiting.Add(-1)
@@ -84,10 +98,28 @@ func (c *crowd) awaitRoom(ctx context.Context, stream, server *load) {
 		c.look(server.requests.ended.Load())
 		waiting = c.waiting.Load()
 	}
+	return true
+}
+
+// credit keeps what one stream has unread to about what its server starts in crowdTime.
+type credit struct {
+	started uint64
+	heldAt  time.Time
+}
+
+// after counts some requests that have started, and returns ReceiptBatch.SendLimit.
+func (cr *credit) after(started int, held bool, c *crowd) uint64 {
+	if cr.started += uint64(started); held {
+		cr.heldAt = time.Now()
+	}
+	if cr.heldAt.IsZero() || time.Since(cr.heldAt) >= calmTime {
+		return 0
+	}
+	return cr.started + uint64(c.share(c.waiting.Load()))
 }
 
 // piece is how many of a stream's requests start together.
-func (c *crowd) piece() int { return int(c.size.Load() / 2) }
+func (c *crowd) piece() int { return int(max(c.size.Load()-c.settling(), fewRequests) / 2) }
 
 func (c *crowd) coresFull() bool {
 	if c.cores == nil {

@@ -32,3 +32,34 @@ func TestACrowdIsWhatFullCoresAnswerSoon(t *testing.T) {
 		require.EqualValues(t, crowdRequests, sizeAt(100_000))
 	})
 }
+
+type settlingCount struct{ open int64 }
+
+func (s *settlingCount) Settling() int64 { return s.open }
+
+func TestYoungCommitmentsCrowdOutBusyStreams(t *testing.T) {
+	c, host := newCrowd(nil), &settlingCount{crowdRequests / 4}
+	c.settler = host
+	var busy, quiet load
+	busy.requests.began.Store(fewRequests)
+	quiet.requests.began.Store(fewestRequests - 1)
+	c.join(fewRequests + fewestRequests - 1)
+	require.False(t, c.holdsBack(&busy, 0))
+	host.open = crowdRequests
+	require.True(t, c.holdsBack(&busy, 0))
+	require.False(t, c.holdsBack(&quiet, 1000))
+	require.LessOrEqual(t, c.piece(), fewRequests)
+}
+
+func TestOnlyAStreamThatWasLatelyHeldBackHasALimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(nil)
+		var stream credit
+		require.Zero(t, stream.after(100, false, c))
+		require.EqualValues(t, 200+crowdRequests, stream.after(100, true, c))
+		c.waiting.Store(3)
+		require.EqualValues(t, 300+crowdRequests/4, stream.after(100, false, c))
+		time.Sleep(calmTime)
+		require.Zero(t, stream.after(100, false, c))
+	})
+}

@@ -48,6 +48,12 @@ type Rerouter interface {
 	Rerouted() <-chan struct{}
 }
 
+// Settler is a Backend that carries commitments out.
+type Settler interface {
+	// Settling is how many it has just opened, and has yet to settle.
+	Settling() int64
+}
+
 // Seeker is a Backend that begins without its site's map. Until it has that, the number of shards and the era are guesses.
 type Seeker interface {
 	// Mapped reports whether it has the map, and has not been closed.
@@ -133,6 +139,7 @@ func Start(config Config) (*Gateway, error) {
 		home:        &Site{config.Site, config.Shards, config.Backend, config.Operator}, visit: config.Visit,
 		running: &g.running, clock: config.Env.Clock, monitor: config.Monitor, backup: config.Backup, crowd: newCrowd(config.Env.Cores), keys: config.Keys, onBoard: config.OnBoard, log: log,
 	}
+	subjects.crowd.settler, _ = config.Backend.(Settler)
 	routes, err := newRoutes(subjects)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package gateway
 import (
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
@@ -23,6 +24,8 @@ type outbox struct {
 	// ready wakes the writer.
 	ready syncx.Bell
 	conn  *conn
+	// sendLimit is as in ReceiptBatch.
+	sendLimit atomic.Uint64
 
 	mu       sync.Mutex
 	drained  sync.Cond
@@ -57,6 +60,13 @@ func (o *outbox) expect(receipts int) error {
 	}
 	o.expected += receipts
 	return o.err
+}
+
+// limit has a new SendLimit told at once, since no receipt may be due for long.
+func (o *outbox) limit(requests uint64) {
+	if o.sendLimit.Swap(requests) != requests {
+		o.ready.Ring()
+	}
 }
 
 func (o *outbox) put(tags []uint64, replies []reply.Reply) {

@@ -30,11 +30,12 @@ func (s *service) SendStream(stream tesselv1.Subjects_SendStreamServer) error {
 	return nil
 }
 
-func (s *service) submitInPieces(ctx context.Context, from *caller, batch *tesselv1.SendBatch) {
+func (s *service) submitInPieces(ctx context.Context, from *caller, batch *tesselv1.SendBatch, credit *credit, out *outbox) {
 	for requests, tags := batch.Requests, batch.Tags; len(requests) > 0; {
-		s.crowd.awaitRoom(ctx, &from.inFlight, &s.load)
+		held := s.crowd.awaitRoom(ctx, &from.inFlight, &s.load)
 		n := min(len(requests), s.crowd.piece())
 		batch.Requests, batch.Tags, requests, tags = requests[:n], tags[:n], requests[n:], tags[n:]
+		out.limit(credit.after(n, held, s.crowd))
 		s.submit(from, batch)
 	}
 }
@@ -42,6 +43,7 @@ func (s *service) submitInPieces(ctx context.Context, from *caller, batch *tesse
 func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *outbox) error {
 	from := &caller{digest: connOf(stream.Context()).caller(), answer: out.put}
 	forbidden := allow(stream.Context(), tesselv1.Subjects_Send_FullMethodName)
+	var credit credit
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
@@ -55,7 +57,7 @@ func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *o
 			return err
 		}
 		if forbidden == nil {
-			s.submitInPieces(stream.Context(), from, batch)
+			s.submitInPieces(stream.Context(), from, batch, &credit, out)
 			continue
 		}
 		for _, tag := range batch.Tags {
@@ -70,6 +72,7 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 	defer heartbeat.Stop()
 	var told *tesselv1.Routes
 	var toldRevoked []byte
+	var toldLimit uint64
 	var rerouted <-chan struct{}
 	rerouter, reroutes := s.home.Backend.(Rerouter)
 	for beat := true; ; {
@@ -80,6 +83,7 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 		if err != nil {
 			return err
 		}
+		batch.SendLimit = out.sendLimit.Load()
 		if routes := s.home.Backend.Routes(); routes != told {
 			batch.Routes, batch.Version, told = routes, version.Current, routes
 		}
@@ -89,7 +93,8 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 		if beat {
 			batch.UptimeMs, batch.Awaiting = limits.Reading(s.clock.Uptime()), uint32(s.settlements.Open())
 		}
-		if beat || len(batch.Receipts) > 0 || batch.Routes != nil {
+		if beat || len(batch.Receipts) > 0 || batch.Routes != nil || batch.SendLimit != toldLimit {
+			toldLimit = batch.SendLimit
 			if err := stream.Send(batch); err != nil {
 				return err
 			}

@@ -1,0 +1,51 @@
+package host
+
+import (
+	"sync/atomic"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
+
+// settling estimates how many young commitments are open. It tells their ages by the numbers in their ids, and forgets
+// one after two spans: that waits for its target, or has left this host. So no error of the count lasts longer.
+type settling struct {
+	// Both have the present span first. A span's commitments have numbers above its mark.
+	marks [2]atomic.Uint64
+	open  [2]atomic.Int64
+}
+
+// turnover is how many more of each span's commitments were opened than settled.
+type turnover [2]int64
+
+// count notes a saved step's changes in t.
+func (s *settling) count(t *turnover, changes []*tesselv1.CommitmentChange) {
+	for _, change := range changes {
+		more := int64(1)
+		if change.GetSettle() != nil {
+			more = -1
+		} else if change.GetOpen() == nil {
+			continue
+		}
+		if number := numberOf(change.Id); number > s.marks[0].Load() {
+			t[0] += more
+		} else if number > s.marks[1].Load() {
+			t[1] += more
+		}
+	}
+}
+
+func (s *settling) add(t turnover) {
+	s.open[0].Add(t[0])
+	s.open[1].Add(t[1])
+}
+
+// age begins a span, after the commitment with a number.
+func (s *settling) age(last uint64) {
+	s.marks[1].Store(s.marks[0].Swap(last))
+	s.open[1].Store(s.open[0].Swap(0))
+}
+
+func (s *settling) young() int64 { return max(s.open[0].Load()+s.open[1].Load(), 0) }
+
+// Settling is about how many of the commitments that the host opened in the last second are still unsettled.
+func (h *Host) Settling() int64 { return h.settling.young() }

@@ -1,0 +1,40 @@
+package host
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+)
+
+func TestSettlingAnOldCommitmentMakesNoRoomForANewOne(t *testing.T) {
+	h := new(Host)
+	save := func(change *commitment.Change) {
+		var counted turnover
+		h.settling.count(&counted, []*commitment.Change{change})
+		h.settling.add(counted)
+	}
+	open := func() string {
+		id := commitment.WithOrigin((&incarnation{table: &table{host: h}}).NewID(77), "yard/box/1", 5)
+		save(commitment.Promise(id, new(tesselv1.Promise)))
+		return id
+	}
+	settle := func(id string) {
+		save(&commitment.Change{Id: id, Change: &tesselv1.CommitmentChange_Settle{Settle: new(tesselv1.Settlement)}})
+	}
+	old := open()
+	h.settling.age(h.lastCommitment.Load())
+	middling := open()
+	require.EqualValues(t, 2, h.Settling())
+	h.settling.age(h.lastCommitment.Load())
+	young := open()
+	require.EqualValues(t, 2, h.Settling())
+	settle(old)
+	require.EqualValues(t, 2, h.Settling())
+	settle(middling)
+	require.EqualValues(t, 1, h.Settling())
+	settle(young)
+	require.Zero(t, h.Settling())
+}
