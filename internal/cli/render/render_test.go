@@ -85,3 +85,10 @@ func TestFactsSayWhyAStepWasTaken(t *testing.T) {
 		require.Equal(t, want, strings.Join(Facts(entry), "; "))
 	}
 }
+
+func TestALongLabelIsKeptApartFromItsValue(t *testing.T) {
+	var s sheet
+	s.add("state", "open")
+	s.add("abandonments", "1")
+	require.Equal(t, "state       open\nabandonments 1", s.text())
+}

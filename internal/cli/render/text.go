@@ -84,7 +84,7 @@ type sheet struct{ strings.Builder }
 func (s *sheet) add(label string, values ...string) {
 	for _, value := range values {
 		if value != "" {
-			fmt.Fprintf(s, "%-12s%s\n", label, value)
+			fmt.Fprintf(s, "%-11s %s\n", label, value)
 			label = ""
 		}
 	}
