@@ -24,6 +24,9 @@ example() {
     END { if (!found) print "echo \"an example is missing from " FILENAME "\" >&2; exit 1" }' "$repo/$1"
 }
 
+# save PAGE NAME writes the block that follows "In `NAME`:".
+save() { sed -n "/In \`$2\`:\$/,/^\`\`\`\$/p" "$repo/$1" | sed '1,3d;$d' >"$2"; }
+
 # run PAGE TEXT runs an example.
 run() { bash -e -c "$(example "$@")"; }
 
@@ -58,4 +61,15 @@ check() {
     grep -Eq -- "$pattern" <<<"$output" || { echo "$output"; echo "the example '$2' of $1 lacks $pattern" >&2; exit 1; }
   done
   echo "ok $1: $2"
+}
+
+# await PAGE TEXT PATTERN... runs an example that only reads, until its output has each pattern.
+await() {
+  local giveUp=$((SECONDS + 600))
+  while ((SECONDS < giveUp)); do
+    (check "$@") >"$work/awaited" 2>&1 && cat "$work/awaited" && return
+    sleep 0.2
+  done
+  cat "$work/awaited" >&2
+  exit 1
 }

@@ -16,7 +16,7 @@ tests:
         alertname: TesselShardDegraded
         exp_alerts:
           - exp_labels: {site: east, severity: page}
-            exp_annotations: {summary: Some shards of east have fewer than three copies}
+            exp_annotations: {runbook: "docs/runbook.md#a-server-is-down-or-behind", summary: Some shards of east have fewer than three copies}
   - name: shards need a room, and a server that is cut off thinks that they need another
     interval: 1m
     input_series:
@@ -28,7 +28,7 @@ tests:
         alertname: TesselRoomNeeded
         exp_alerts:
           - exp_labels: {site: east, room: quay, harm: lose, severity: ticket}
-            exp_annotations: {summary: Some shards of east would not survive the room quay}
+            exp_annotations: {runbook: "docs/runbook.md#a-server-room-is-down", summary: Some shards of east would not survive the room quay}
   - name: calls and checks keep failing, and a run of refusals is soon over
     interval: 1m
     input_series:
@@ -43,24 +43,24 @@ tests:
         alertname: TesselCommitmentFailing
         exp_alerts:
           - exp_labels: {site: east, kind: log, action: office, trouble: calls_fail, severity: ticket}
-            exp_annotations: {summary: Some commitments of log/office keep failing in east}
+            exp_annotations: {runbook: "docs/runbook.md#an-outside-system-fails", summary: Some commitments of log/office keep failing in east}
           - exp_labels: {site: east, kind: log, action: crane, trouble: checks_fail, severity: ticket}
-            exp_annotations: {summary: Some commitments of log/crane keep failing in east}
+            exp_annotations: {runbook: "docs/runbook.md#an-outside-system-fails", summary: Some commitments of log/crane keep failing in east}
       - eval_time: 1m
         alertname: TesselTargetCancelling
         exp_alerts:
           - exp_labels: {site: east, kind: log, action: gate, severity: page}
-            exp_annotations: {summary: Many calls of log/gate in a row were refused for good in east}
+            exp_annotations: {runbook: "docs/runbook.md#an-outside-system-fails", summary: Many calls of log/gate in a row were refused for good in east}
       - eval_time: 11m
         alertname: TesselTargetSlow
         exp_alerts:
           - exp_labels: {site: east, kind: log, action: scale, severity: ticket}
-            exp_annotations: {summary: Commitments of log/scale wait long for their calls in east}
+            exp_annotations: {runbook: "docs/runbook.md#an-outside-system-fails", summary: Commitments of log/scale wait long for their calls in east}
       - eval_time: 16m
         alertname: TesselFailingOnBoard
         exp_alerts:
           - exp_labels: {site: east, kind: log, action: lamp, severity: ticket}
-            exp_annotations: {summary: Calls or checks of log/lamp fail on tractors of east}
+            exp_annotations: {runbook: "docs/runbook.md#an-outside-system-fails", summary: Calls or checks of log/lamp fail on tractors of east}
   - name: a warning stays, and a problem passes
     interval: 1m
     input_series:
@@ -72,7 +72,7 @@ tests:
         alertname: TesselWarningStays
         exp_alerts:
           - exp_labels: {site: east, severity: ticket}
-            exp_annotations: {summary: The status of east has listed a warning for an hour}
+            exp_annotations: {runbook: "docs/runbook.md#other-lines-in-the-status", summary: The status of east has listed a warning for an hour}
   - name: a credential has ten days left
     interval: 1m
     input_series:
@@ -84,7 +84,7 @@ tests:
         alertname: TesselCredentialExpiring
         exp_alerts:
           - exp_labels: {site: east, severity: ticket}
-            exp_annotations: {summary: A credential in east ends within 30 days}
+            exp_annotations: {runbook: "docs/runbook.md#a-credential-is-expiring", summary: A credential in east ends within 30 days}
   - name: the only server that runs has an empty disk, and so has one of a sound site
     interval: 1m
     input_series:
@@ -96,7 +96,7 @@ tests:
         alertname: TesselSiteUnknown
         exp_alerts:
           - exp_labels: {site: east, severity: page}
-            exp_annotations: {summary: No running server of east has the site's map}
+            exp_annotations: {runbook: "docs/runbook.md#nothing-answers", summary: No running server of east has the site's map}
   - name: every server of one site is down, and one of another
     interval: 1m
     input_series:
@@ -111,14 +111,14 @@ tests:
         alertname: TesselSiteDown
         exp_alerts:
           - exp_labels: {site: east, severity: page}
-            exp_annotations: {summary: No server of east answers Prometheus}
+            exp_annotations: {runbook: "docs/runbook.md#nothing-answers", summary: No server of east answers Prometheus}
   - name: nothing is scraped
     alert_rule_test:
       - eval_time: 6m
         alertname: TesselNotScraped
         exp_alerts:
           - exp_labels: {severity: page}
-            exp_annotations: {summary: Prometheus has no figures from any Tessel server}
+            exp_annotations: {runbook: "docs/runbook.md#nothing-answers", summary: Prometheus has no figures from any Tessel server}
   - name: accepted work is stalled, with no request failing
     interval: 1m
     input_series:
@@ -135,37 +135,37 @@ tests:
         alertname: TesselHandlerFailing
         exp_alerts:
           - exp_labels: {site: east, severity: ticket}
-            exp_annotations: {summary: "Application code is failing in east"}
+            exp_annotations: {runbook: "docs/runbook.md#a-handler-fails", summary: "Application code is failing in east"}
       - eval_time: 11m
         alertname: TesselParked
         exp_alerts:
           - exp_labels: {site: east, severity: page}
-            exp_annotations: {summary: "Accepted work in east waits for its handler to be mended"}
+            exp_annotations: {runbook: "docs/runbook.md#a-handler-fails", summary: "Accepted work in east waits for its handler to be mended"}
       - eval_time: 11m
         alertname: TesselHandlerHung
         exp_alerts:
           - exp_labels: {site: east, severity: ticket}
-            exp_annotations: {summary: "A handler in east does not return"}
+            exp_annotations: {runbook: "docs/runbook.md#a-handler-fails", summary: "A handler in east does not return"}
       - eval_time: 11m
         alertname: TesselSubjectSetAside
         exp_alerts:
           - exp_labels: {site: east, severity: page}
-            exp_annotations: {summary: "A subject of east kept killing its process, and is set aside"}
+            exp_annotations: {runbook: "docs/runbook.md#a-handler-fails", summary: "A subject of east kept killing its process, and is set aside"}
       - eval_time: 11m
         alertname: TesselSubjectNotRunning
         exp_alerts:
           - exp_labels: {site: east, severity: page}
-            exp_annotations: {summary: "A subject of east has work that no host can run"}
+            exp_annotations: {runbook: "docs/runbook.md#a-subject-cannot-run", summary: "A subject of east has work that no host can run"}
       - eval_time: 11m
         alertname: TesselSubjectUnreadable
         exp_alerts:
           - exp_labels: {site: east, severity: page}
-            exp_annotations: {summary: "A subject of east needs newer code than any host runs"}
+            exp_annotations: {runbook: "docs/runbook.md#a-subject-cannot-run", summary: "A subject of east needs newer code than any host runs"}
       - eval_time: 11m
         alertname: TesselMessagesStuck
         exp_alerts:
           - exp_labels: {site: east, severity: page}
-            exp_annotations: {summary: "Messages from east are not being delivered"}
+            exp_annotations: {runbook: "docs/runbook.md#messages-are-stuck", summary: "Messages from east are not being delivered"}
   - name: claims go on waiting in one site, and waited once in another
     interval: 1m
     input_series:
@@ -176,7 +176,7 @@ tests:
         alertname: TesselClaimsWait
         exp_alerts:
           - exp_labels: {site: east, severity: page}
-            exp_annotations: {summary: "Commitments of east wait for sealed keys that cannot be read"}
+            exp_annotations: {runbook: "docs/runbook.md#used-keys-cannot-be-read", summary: "Commitments of east wait for sealed keys that cannot be read"}
   - name: one repair of history is stuck, and another goes on
     interval: 1m
     input_series:
@@ -187,7 +187,7 @@ tests:
         alertname: TesselHistoryMissing
         exp_alerts:
           - exp_labels: {site: east, severity: page}
-            exp_annotations: {summary: "Some history of east has fewer than three copies, and is not being repaired"}
+            exp_annotations: {runbook: "docs/runbook.md#a-server-is-down-or-behind", summary: "Some history of east has fewer than three copies, and is not being repaired"}
   - name: an archive fails, has lost an object, and holds up the backup
     interval: 1m
     input_series:
@@ -199,14 +199,14 @@ tests:
         alertname: TesselArchiveFailing
         exp_alerts:
           - exp_labels: {site: east, severity: page}
-            exp_annotations: {summary: "The archive of east is out of reach, or refuses calls"}
+            exp_annotations: {runbook: "docs/runbook.md#the-archive-or-backup-fails", summary: "The archive of east is out of reach, or refuses calls"}
       - eval_time: 11m
         alertname: TesselArchiveObjectBad
         exp_alerts:
           - exp_labels: {site: east, severity: page}
-            exp_annotations: {summary: "The archive of east has lost history that no server can replace"}
+            exp_annotations: {runbook: "docs/runbook.md#the-archive-or-backup-fails", summary: "The archive of east has lost history that no server can replace"}
       - eval_time: 11m
         alertname: TesselBackupBehind
         exp_alerts:
           - exp_labels: {site: east, severity: page}
-            exp_annotations: {summary: "The continuous backup of east is behind"}
+            exp_annotations: {runbook: "docs/runbook.md#the-archive-or-backup-fails", summary: "The continuous backup of east is behind"}

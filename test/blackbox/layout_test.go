@@ -29,7 +29,7 @@ const (
 	cluster            = "blackbox"
 )
 
-// layout says which processes there are, and where. docs/reference/promises.md describes its file.
+// layout says which processes there are, and where. docs/internals/black-box.md describes its file.
 type layout struct {
 	TLS bool
 	// Office says that the processes are those of the application, and not of the tessel command.

@@ -15,5 +15,6 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	_, section, found := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
 	assert.True(t, found)
 	section, _, _ = strings.Cut(section, "\n## ")
+	section += read(t, "docs/reference/known-issues.md")
 	assert.ElementsMatch(t, marked, matches("`(?:\\w+\\.)?(Test[A-Z]\\w*)`", section))
 }

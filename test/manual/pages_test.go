@@ -86,12 +86,20 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 	}
 }
 
-func TestTheReadmeListsEveryPage(t *testing.T) {
-	listed := matches(`\]\((docs/[^)#]+)\)`, read(t, "README.md"))
-	for _, page := range files(t, ".md") {
-		if strings.HasPrefix(page, "docs/") {
-			assert.Contains(t, listed, page)
+// docs lists the pages of the manual, the reference and the internals.
+func docs(t *testing.T) []string {
+	return slices.DeleteFunc(files(t, ".md"), func(page string) bool { return !strings.HasPrefix(page, "docs/") })
+}
+
+func TestAReadmeListsEveryPage(t *testing.T) {
+	var listed []string
+	for _, index := range []string{"README.md", "docs/reference/README.md", "docs/internals/README.md"} {
+		for _, link := range matches(`\]\(([^)#]+)\)`, read(t, index)) {
+			listed = append(listed, filepath.Join(filepath.Dir(index), link))
 		}
+	}
+	for _, page := range docs(t) {
+		assert.Contains(t, listed, page)
 	}
 }
 
@@ -102,10 +110,7 @@ func TestEveryTestThatTheDocsNameExists(t *testing.T) {
 			exists[name], exists[filepath.Base(filepath.Dir(path))+"."+name] = true, true
 		}
 	}
-	for _, page := range files(t, ".md") {
-		if !strings.HasPrefix(page, "docs/") {
-			continue
-		}
+	for _, page := range docs(t) {
 		for _, name := range matches("`((?:\\w+\\.)?Test[A-Z]\\w*)`", read(t, page)) {
 			assert.True(t, exists[name], "%s names %s", page, name)
 		}

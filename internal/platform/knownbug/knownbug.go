@@ -1,4 +1,5 @@
-// Package knownbug marks a test as expected to fail, because it shows a bug in the README's known issues.
+// Package knownbug marks a test as expected to fail, because it shows a known issue.
+// The README lists the serious ones, and docs/reference/known-issues.md the rest.
 package knownbug
 
 import (
@@ -28,7 +29,7 @@ func Expect(t *testing.T, symptom string) {
 	output, err := run.CombinedOutput()
 	switch {
 	case err == nil:
-		t.Fatal("the bug is gone: remove the call of knownbug.Expect, and its line in the README's known issues")
+		t.Fatal("the bug is gone: remove the call of knownbug.Expect, and its known issue in the README or docs/reference/known-issues.md")
 	case !strings.Contains(string(output), symptom):
 		t.Fatalf("the test failed without saying %q: %v\n%s", symptom, err, output)
 	}
