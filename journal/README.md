@@ -62,6 +62,8 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Parking](parking.md): where an item waits when its handler fails.
 - [Local trials](local-trials.md): finding deadly code with no round after an ordinary failure.
 - [Deadly handlers](deadly-handlers.md): handlers that hang, or kill their process.
+- [Deadly states](deadly-states.md): decoders and encoders that kill theirs.
+- [Reading state](reading-state.md): who builds a state for a reader.
 - [The feed](site-feed.md): the order and the stream of a site's events.
 - [The client's backlog](a-client-with-a-backlog.md): work that does not grow with the calls that wait.
 
@@ -123,6 +125,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 ## Speed
 
 - [The first working version](first-working.md): the baseline's figures.
+- [Earlier figures](earlier-figures.md): each release beside the one before.
 - [A step's cost](step-cost.md): outside the store.
 - [Applying](applying.md): what a replica does with a batch.
 - [Memory waits](memory-waits.md): a flat profile at peak.
@@ -140,6 +143,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Other interfaces](other-interfaces.md): JSON, HTTP and timers.
 - [The fleet's cost](fleet-cost.md): the whole fleet on one machine.
 - [Separate machines](separate-machines.md): every run, with its commit.
+- [Twenty servers](twenty-servers.md): a large site on one machine.
 - [Other systems](peer-benchmark.md): a comparison with PostgreSQL, NATS and etcd.
 
 ## Tests and the source

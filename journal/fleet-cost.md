@@ -127,4 +127,4 @@ So both builds ran shortened files in turn.
 
 The older build's p50 had been 1.8 ms an hour before. Meanwhile a lone flush had gone from 0.08 ms to between 0.10 and 0.16, so the disk is the likely cause.
 The newer build's p50 is 0.3 ms higher in both pairs, which two pairs cannot tell from chance. A tractor's small TLS records cost the storm nothing that shows.
-[Performance](../docs/reference/performance.md#the-whole-fleet-on-one-machine) has the whole runs.
+[Performance](earlier-figures.md#the-whole-fleet-on-one-machine) has the whole runs.

@@ -93,7 +93,7 @@ Its subjects now leave [all at once](yielding.md).
 
 ## Measured side by side
 
-[The figures](../docs/reference/performance.md#when-a-server-is-slow-stops-or-returns) are from several builds within half an hour. Late packets, loss and slow disks have 5 or 10 faults, where 20 were wanted.
+[The figures](earlier-figures.md#when-a-server-is-slow-stops-or-returns) are from several builds within half an hour. Late packets, loss and slow disks have 5 or 10 faults, where 20 were wanted.
 
 - **They depend on when the fault is taken to begin.** Waits rose 0.3 s after the call that set each condition had returned, in every run, so that is the start. Counted from 0.3 s before
   it returned, the medians are 2.1 for late packets, 2.3 for loss and 4.4 for the disk. So the disk is found only just in time: its verdict came after about 1.5 s.

@@ -80,7 +80,7 @@ margin between a host's last check and its packet.
 
 ## Where it stands
 
-[The figures](../docs/reference/performance.md#time-away) meet the aims at the median for freezes apart, and for actions after a freeze or a partition. They miss 80 ms on one machine, and most worst cases miss.
+[The figures](earlier-figures.md#time-away) meet the aims at the median for freezes apart, and for actions after a freeze or a partition. They miss 80 ms on one machine, and most worst cases miss.
 
 Repeated kills and power losses miss by far, and three of the five comparisons apart are worse than the first release in the median. Start there, with a profile of a survivor that restarted
 seconds before. The guesses, none of them tested: cold loads from segments, the loading of standbys competing with them, and elections left to the few warm servers. With 20 servers the first seven
