@@ -159,6 +159,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Chance failures](chance-failures.md): finding tests that fail now and then.
 - [CI](ci-in-parallel.md): running its steps side by side.
 - [Folders](folders.md): the layout and names of `internal/`.
+- [The manual](the-manual.md): steps by task, and rules in the reference.
 
 ## Reviews
 

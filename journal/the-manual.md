@@ -1,0 +1,33 @@
+# A manual by task
+
+## The problem
+
+The docs had 75,000 words in one folder, of which the tutorial and the how-to had 1,900. They were an exact specification, and a review that built an application from them found them poor as a manual:
+
+- What to do about a line of the status was in five pages, and no alert led to any.
+- The steps of a restore left out credentials, tractors' `uplinks` and other sites' `sites`.
+- No page took a Go kind onto a tractor.
+- Half the README was caveats, with a slow backlog beside a wrong answer.
+- The page on performance set four releases side by side, and called the third "today".
+
+## Options
+
+| Option | Why, or why not |
+| --- | --- |
+| Cut all the pages to 15,000 words | Not tried. Most sentences of the reference are limits of a promise, so cutting one widens that promise. [Changing promises by accident](narrowed-promises.md) has happened before. |
+| Add a manual, and leave the rest | Each procedure would be written twice, and the two would drift. |
+| **Steps in the manual, rules in the reference** | Chosen. The tables of remedies and the numbered steps moved, and each old place links to the new. The docs as a whole got no shorter. |
+| Rename *echo*, *ruling* and *abandon* in the docs | The commands and the status use those words, and someone in trouble searches for what is on the screen. The runbook is indexed by those words, and says what each means where it is needed. |
+| Generate the settings, codes and limits | Their tables explain more than the source's strings do, and tests already compare the codes and limits with the constants. Only the commands are generated. |
+
+An alert's link is the annotation `runbook`, a path. The usual `runbook_url` needs an address, and the project has none. The release archive has `alerts.yml` beside `docs/`.
+
+## What running it found
+
+CI follows the tutorial. The steps for a forced recovery, a restore, rulings from a file, a takeover, docking, renewing a credential, and adding, draining and removing a server were run on three server processes with TLS. The steps for systemd were not.
+
+- An operator's shell has `TESSEL_CREDENTIAL`, which outranks a server's own setting. So `backup restore` failed in the very shell that an incident is worked from. The runbook now says so first.
+- `commitment describe` printed `abandonments1`, since that label fills its column.
+- `commitment resolve … cancelled` is refused after a restore until it names an `echo_ms`. `resolve-many --save` writes all such values, so the runbook uses the file.
+
+The first draft of the restore waited for a clean status before it changed the tractors' `uplinks`. The status fails while the fleet is silent, so that wait would not have ended.
