@@ -7,7 +7,6 @@
 package pb
 
 import (
-	_ "github.com/tessel-freight/tessel/api/tesselv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
@@ -100,10 +99,8 @@ type Manifest struct {
 	// All that was saved before this is in the backup.
 	Taken *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=taken,proto3" json:"taken,omitempty"`
 	// In formats 1 and 2: one for each shard, in order.
-	Copies []*CopyMark `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
-	Shards uint32      `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
-	// As in SiteMap. A shard that has applied nothing does not show its format.
-	LogFormat     uint32 `protobuf:"varint,6,opt,name=log_format,json=logFormat,proto3" json:"log_format,omitempty"`
+	Copies        []*CopyMark `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
+	Shards        uint32      `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,13 +166,6 @@ func (x *Manifest) GetCopies() []*CopyMark {
 func (x *Manifest) GetShards() uint32 {
 	if x != nil {
 		return x.Shards
-	}
-	return 0
-}
-
-func (x *Manifest) GetLogFormat() uint32 {
-	if x != nil {
-		return x.LogFormat
 	}
 	return 0
 }
@@ -1396,15 +1386,13 @@ var File_tessel_cluster_backup_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xd9\x01\n" +
+	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\x01\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
 	"\x05taken\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x120\n" +
 	"\x06copies\x18\x04 \x03(\v2\x18.tessel.cluster.CopyMarkR\x06copies\x12\x16\n" +
-	"\x06shards\x18\x05 \x01(\rR\x06shards\x12#\n" +
-	"\n" +
-	"log_format\x18\x06 \x01(\rB\x04\xf8\xf3(\x05R\tlogFormat\"\x84\x02\n" +
+	"\x06shards\x18\x05 \x01(\rR\x06shards\"\x84\x02\n" +
 	"\fBackupRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\x05state\x18\x02 \x01(\v2\x19.tessel.cluster.StatePartH\x00R\x05state\x12+\n" +

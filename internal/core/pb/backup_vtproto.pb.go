@@ -32,7 +32,6 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.Site = m.Site
 	r.Taken = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.Taken).CloneVT())
 	r.Shards = m.Shards
-	r.LogFormat = m.LogFormat
 	if rhs := m.Copies; rhs != nil {
 		tmpContainer := make([]*CopyMark, len(rhs))
 		for k, v := range rhs {
@@ -501,11 +500,6 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.LogFormat != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogFormat))
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.Shards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shards))
@@ -1704,9 +1698,6 @@ func (m *Manifest) SizeVT() (n int) {
 	if m.Shards != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shards))
 	}
-	if m.LogFormat != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogFormat))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2362,25 +2353,6 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Shards |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogFormat", wireType)
-			}
-			m.LogFormat = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LogFormat |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5413,25 +5385,6 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Shards |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogFormat", wireType)
-			}
-			m.LogFormat = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LogFormat |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

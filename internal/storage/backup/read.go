@@ -22,8 +22,7 @@ type Reader struct {
 	Summary *pb.BackupSummary
 	frames  *frameReader
 	// copies is empty from format 3 on.
-	copies    []*pb.CopyMark
-	logFormat uint32
+	copies []*pb.CopyMark
 	// These are nil for a file.
 	archive archive.Store
 	point   *pb.BackupProgress
@@ -41,7 +40,7 @@ func Open(ctx context.Context, from io.Reader) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, frames: frames, copies: m.Copies, logFormat: m.LogFormat}, nil
+	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, frames: frames, copies: m.Copies}, nil
 }
 
 // Close ends the reads from an archive.

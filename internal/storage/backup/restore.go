@@ -37,7 +37,6 @@ func (r *Reader) Restore(ctx context.Context, into *store.Store, to archive.Stor
 	}
 	restoration := r.restoration(now())
 	r.Summary.EpochFloor = restoration.EpochFloor
-	site.StartAt(r.logFormat)
 	if err := startAtFormatOf(into, r.Summary.Shards, site); err != nil {
 		return err
 	}

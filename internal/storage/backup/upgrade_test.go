@@ -108,15 +108,3 @@ func TestLostMessagesThatWaitForTheArchiveShowInTheStatus(t *testing.T) {
 		})
 	}
 }
-
-func TestASiteThatHasSavedNothingIsRestoredAtItsOwnFormat(t *testing.T) {
-	t.Parallel()
-	for _, format := range []uint32{version.Previous, version.Current} {
-		synctest.Test(t, func(t *testing.T) {
-			site := nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", 3)
-			site.Adjust = func(cfg *node.Config) { cfg.FoundsAt = format }
-			site.Restore(site.Found().Backup())
-			require.Equal(t, format, site.AwaitHealth().Upgrade.GetFormat())
-		})
-	}
-}
