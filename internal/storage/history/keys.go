@@ -135,10 +135,13 @@ func (k *Keeper) offerCut(ctx context.Context, w *keyWork, g shard.KeyGeneration
 	if !g.AwaitsSeal() || w.cut.files != nil {
 		return nil
 	}
-	cut, err := w.State().BuildKeys(k.pacer(ctx))
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	cut, err := w.State().BuildKeys(*buffer, k.pacer(ctx))
 	if err != nil {
 		return err
 	}
+	*buffer = cut.Rows.Data
 	w.cut = offer{files: []segment.Info{cut.Rows.Info, cut.Digests.Info}, madeAt: k.Clock.Uptime(), cutID: cut.CutID}
 	return errors.Join(k.folder.Keep(cut.Rows), k.folder.Keep(cut.Digests))
 }

@@ -35,8 +35,8 @@ type CutKeys struct {
 // ErrNoCut says that no generation awaits its seal.
 var ErrNoCut = errors.New("store: no keys are cut")
 
-// BuildKeys makes those files. After each segment.PauseBytes it calls pause, whose error ends it.
-func (s *Shard) BuildKeys(pause func(bytes int) error) (cut CutKeys, stopped error) {
+// BuildKeys makes those files, in buffer's memory if it can. After each segment.PauseBytes it calls pause, whose error ends it.
+func (s *Shard) BuildKeys(buffer []byte, pause func(bytes int) error) (cut CutKeys, stopped error) {
 	now, d, err := s.pin()
 	if err != nil {
 		return cut, err
@@ -45,7 +45,7 @@ func (s *Shard) BuildKeys(pause func(bytes int) error) (cut CutKeys, stopped err
 	if !g.AwaitsSeal() {
 		return cut, cmp.Or(s.unpin(now, d, nil), ErrNoCut)
 	}
-	w, size := segment.NewKeysWriter(s.id, g.Sealed+1), 0
+	w, size := segment.NewKeysWriter(s.id, g.Sealed+1, s.store.GenerationRows()*5/4, buffer), 0
 	err = s.unpin(now, d, g.ScanCut(now.over(d), func(key, value []byte) bool {
 		w.Add(key, value)
 		if size += len(key) + len(value); size >= segment.PauseBytes {

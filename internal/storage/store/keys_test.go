@@ -34,7 +34,7 @@ func (s keySealer) seal() {
 	if !s.KeyGenerations().AwaitsSeal() {
 		return
 	}
-	cut, err := s.BuildKeys(unpaced)
+	cut, err := s.BuildKeys(nil, unpaced)
 	require.NoError(s, err)
 	require.NoError(s, s.store.Segments().Keep(cut.Rows))
 	require.NoError(s, s.store.Segments().Keep(cut.Digests))

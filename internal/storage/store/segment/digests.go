@@ -66,6 +66,13 @@ func (d digest) compare(other digest) int {
 // part says which of a run's files has a digest, and how far through that it lies, in 2^-64ths.
 func (d digest) part(level uint32) (part, fraction uint64) { return bits.Mul64(d.high, partsAt(level)) }
 
+// place is where a digest would be among so many in its file, if all were evenly spaced.
+func (d digest) place(level uint32, among int) int64 {
+	_, fraction := d.part(level)
+	at, _ := bits.Mul64(fraction, uint64(among))
+	return int64(at)
+}
+
 // padding fills the last page.
 var padding = digest{math.MaxUint64, math.MaxUint64}
 
@@ -76,9 +83,31 @@ func appendLabel(dst []byte, label uint64, page int64) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(dst, label), uint32(page))
 }
 
-// writeDigests sorts them.
+// inOrder counts a file's digests into small buckets, since they are even, and sorts only within those.
+func inOrder(digests []digest, level uint32) []digest {
+	sorted, ends := make([]digest, len(digests)), make([]int, len(digests)/4+1)
+	bucket := func(d digest) *int { return &ends[d.place(level, len(ends))] }
+	for _, d := range digests {
+		*bucket(d)++
+	}
+	start := 0
+	for i, size := range ends {
+		ends[i], start = start, start+size
+	}
+	for _, d := range digests {
+		end := bucket(d)
+		sorted[*end], *end = d, *end+1
+	}
+	start = 0
+	for _, end := range ends {
+		slices.SortFunc(sorted[start:end], digest.compare)
+		start = end
+	}
+	return sorted
+}
+
 func writeDigests(info Info, digests []digest) File {
-	slices.SortFunc(digests, digest.compare)
+	digests = inOrder(digests, info.Level)
 	var claimed, pages int64
 	for _, d := range digests {
 		if d.claimed() {
@@ -172,12 +201,7 @@ func (f *digestFile) find(ctx context.Context, from Source, stem digest) (genera
 	}
 	room := digestPages.Get().(*[digestPageBytes]byte)
 	defer digestPages.Put(room)
-	// place is where a digest would be if all were evenly spaced.
-	place := func(d digest) int64 {
-		_, fraction := d.part(f.Level)
-		at, _ := bits.Mul64(fraction, uint64(pages*digestsPerPage))
-		return int64(at)
-	}
+	place := func(d digest) int64 { return d.place(f.Level, int(pages*digestsPerPage)) }
 	// The first digest that is not below the stem is on a page from low through high.
 	var body []byte
 	low, high, held := int64(0), pages, int64(-1)

@@ -27,7 +27,7 @@ func newKeyShelf(t *testing.T, generations, each int) *keyShelf {
 	require.NoError(t, err)
 	s := &keyShelf{T: t, reader: &Reader{Folder: folder}, rows: map[string]string{}}
 	for generation := 1; generation <= generations; generation++ {
-		w, keys := NewKeysWriter(3, uint64(generation)), []string{fmt.Sprint("Kbusy\x00", generation), "kbusy"}
+		w, keys := NewKeysWriter(3, uint64(generation), 0, nil), []string{fmt.Sprint("Kbusy\x00", generation), "kbusy"}
 		for i := range each {
 			keys = append(keys, fmt.Sprint("k", generation*each/2+i)) // Half of them replace earlier rows.
 		}

@@ -3,6 +3,7 @@ package segment
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -71,10 +72,14 @@ type KeysWriter struct {
 	digests []digest
 }
 
-// NewKeysWriter starts the files of a shard's generation.
-func NewKeysWriter(id uint32, generation uint64) *KeysWriter {
-	return &KeysWriter{index: index{Info: Info{Shard: id, Level: shard.KeysLevel, After: generation - 1, Through: generation}}}
+// NewKeysWriter starts the files of a shard's generation, which has about so many rows. Their file uses buffer's memory if it can.
+func NewKeysWriter(id uint32, generation, rows uint64, buffer []byte) *KeysWriter {
+	info := Info{Shard: id, Level: shard.KeysLevel, After: generation - 1, Through: generation}
+	return &KeysWriter{index{Info: info, pages: slices.Grow(buffer[:0], int(rows)*usualRowBytes)}, make([]digest, 0, rows)}
 }
+
+// usualRowBytes allows for a key as long as a UUID.
+const usualRowBytes = 112
 
 // Add takes rows in the order of their keys.
 func (w *KeysWriter) Add(key, value []byte) {
