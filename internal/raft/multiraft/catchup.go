@@ -7,6 +7,9 @@ import "time"
 const (
 	// catchUpRate is in bytes a second, and is shared out among a server's groups that have such a follower.
 	catchUpRate = 16 << 20
+	// The last homeStretch bytes, shared out likewise, go at homeStretchRate. That troubles callers for a second at most,
+	// and a server that only restarted is soon fit for the next failure. See journal/ready-for-the-next-failure.md.
+	homeStretch, homeStretchRate = 96 << 20, 96 << 20
 	// farBehind is also the most that is sent in one go.
 	farBehind = 128 << 10
 	// A group that has saved nothing for catchUpPause is idle, or needs that follower.
@@ -38,7 +41,11 @@ func (g *Group) catchUpAllowance(from uint64) (bytes int64, limited bool) {
 	}
 	c, saved, now := &g.leading.catchUp, g.log.totalAt(g.applied.index), g.engine.now
 	if saved != c.saved {
-		earned := int64(saved-c.saved) + int64(min(now-c.savedAt, catchUpPause).Seconds()*catchUpRate)/g.engine.groupsCatchingUp()
+		rate, groups := float64(catchUpRate), g.engine.groupsCatchingUp()
+		if int64(saved-g.log.totalAt(from-1)) <= g.engine.homeStretch/groups {
+			rate = homeStretchRate
+		}
+		earned := int64(saved-c.saved) + int64(min(now-c.savedAt, catchUpPause).Seconds()*rate)/groups
 		// What was saved before it asked for the first time is no part of the allowance.
 		if now-c.savedAt >= catchUpPause {
 			earned, c.bytes = farBehind, 0

@@ -9,9 +9,11 @@ import (
 
 func TestAFollowerThatIsFarBehindGainsSteadilyUnlessItIsNeeded(t *testing.T) {
 	const size, missed = 32 << 10, 256
-	groups := 1
+	groups, stretch := 1, int64(0)
 	catchUp := func(meanwhile func(*cluster)) (took time.Duration) {
 		simulate(t, options{groups: groups}, func(cl *cluster) {
+			leader := cl.node(a).group(0)
+			leader.post(func() { leader.engine.homeStretch = stretch })
 			cl.isolate(c)
 			cl.write(0, missed, size)
 			lacked := cl.status(a).Commit
@@ -39,6 +41,8 @@ func TestAFollowerThatIsFarBehindGainsSteadilyUnlessItIsNeeded(t *testing.T) {
 	}), paced/3, "when the group cannot save without it")
 	groups = 4
 	require.InEpsilon(t, paced, catchUp(func(cl *cluster) { cl.write(0, 1, 100) }), 0.25, "beside groups that need no share")
+	stretch = homeStretch
+	require.InEpsilon(t, paced/(homeStretchRate/catchUpRate), catchUp(func(cl *cluster) { cl.write(0, 1, 100) }), 0.25, "on the home stretch")
 }
 
 func TestALeaderWhoseApplierIsStuckStillHandsOver(t *testing.T) {

@@ -57,6 +57,8 @@ type Engine struct {
 	// catchingUp is as in groupsCatchingUp, at catchingUpAt.
 	catchingUp   int64
 	catchingUpAt time.Duration
+	// homeStretch is the constant, except in tests.
+	homeStretch int64
 	// ordered holds the groups that are running.
 	ordered []*Group
 	// active holds those that the next pass looks at, and flushing those that wait for the next flush to end.
@@ -101,7 +103,7 @@ func Open(config Config) (*Engine, error) {
 	config.LogBudget = cmp.Or(config.LogBudget, defaultLogBudget)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	e := &Engine{
-		config:      config,
+		homeStretch: homeStretch, config: config,
 		stopped:     make(chan struct{}),
 		wakeup:      syncx.NewBell(),
 		flushTurn:   make(semaphore, 1),
