@@ -86,8 +86,15 @@ func (h batchHeader) whole(data []byte) bool {
 }
 
 func appendRecord(batch []byte, parts [][]byte) []byte {
-	start := len(batch)
-	batch = append(batch, make([]byte, recordHeaderSize)...)
+	start, end := len(batch), len(batch)+recordHeaderSize
+	for _, part := range parts {
+		end += len(part)
+	}
+	// Go grows a large slice by a quarter, which would copy a large batch five times over.
+	if end > cap(batch) {
+		batch = append(make([]byte, 0, max(end, 2*cap(batch))), batch...)
+	}
+	batch = batch[:start+recordHeaderSize]
 	for _, part := range parts {
 		batch = append(batch, part...)
 	}

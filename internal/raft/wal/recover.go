@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
+
+// readAhead is how many segments are read at once. The log is written past the page cache, so even a mere restart gets it from the disk.
+const readAhead = 4
 
 // recovery reads a log's segments in order.
 type recovery struct {
@@ -21,8 +25,8 @@ type recovery struct {
 	end     Position
 	started bool
 	// empty lists the segments that hold no whole batch.
-	empty             []uint64
-	buffer, lastBatch []byte
+	empty     []uint64
+	lastBatch []byte
 	// sizes has every segment's, and needsReach says that one of them was made beside that file.
 	sizes      map[uint64]int64
 	needsReach bool
@@ -53,17 +57,56 @@ func (r *recovery) readAll() error {
 		return err
 	}
 	slices.Sort(names)
+	var loads []*segmentLoad
 	for _, name := range names {
 		var sequence uint64
-		if _, err := fmt.Sscanf(name, segmentPattern, &sequence); err != nil || r.pathOf(sequence) != r.path(name) {
-			continue
+		if _, err := fmt.Sscanf(name, segmentPattern, &sequence); err == nil && r.pathOf(sequence) == r.path(name) {
+			loads = append(loads, &segmentLoad{sequence: sequence, done: make(chan struct{})})
 		}
-		r.lastSequence = sequence
-		if err := r.readSegment(sequence); err != nil {
-			return fmt.Errorf("%s: %w", r.path(name), err)
+	}
+	var loaders sync.WaitGroup
+	defer loaders.Wait()
+	for _, l := range loads[:min(readAhead, len(loads))] {
+		loaders.Go(func() { l.run(r.segments, nil) })
+	}
+	for i, l := range loads {
+		r.lastSequence = l.sequence
+		if err := r.readSegment(l); err != nil {
+			return fmt.Errorf("%s: %w", r.pathOf(l.sequence), err)
+		}
+		if next := i + readAhead; next < len(loads) {
+			loaders.Go(func() { loads[next].run(r.segments, l.data) })
 		}
 	}
 	return r.checkEnd()
+}
+
+// segmentLoad brings a segment's file into memory.
+type segmentLoad struct {
+	sequence uint64
+	done     chan struct{}
+	data     []byte
+	err      error
+}
+
+func (l *segmentLoad) run(from *segments, spare []byte) {
+	defer close(l.done)
+	l.data, l.err = readFile(from.fs, from.pathOf(l.sequence), spare)
+}
+
+func readFile(fs vfs.FS, path string, spare []byte) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := slices.Grow(spare[:0], int(info.Size()))[:info.Size()]
+	_, err = io.ReadFull(file, data)
+	return data, err
 }
 
 // checkEnd fails if the log is known to have gone further than what is left of it.
@@ -130,13 +173,17 @@ func (r *recovery) rewriteLastBatch() error {
 	return writeFlushed(s.file, r.lastBatch, s.offset(r.end-Position(len(r.lastBatch))))
 }
 
-func (r *recovery) readSegment(sequence uint64) error {
+func (r *recovery) readSegment(l *segmentLoad) error {
+	if <-l.done; l.err != nil {
+		return l.err
+	}
+	sequence := l.sequence
 	file, err := r.fs.OpenReadWrite(r.pathOf(sequence), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	s := &segment{sequence: sequence, file: file}
-	length, err := r.readBatches(s)
+	s := &segment{sequence: sequence, file: file, size: int64(len(l.data))}
+	length, err := r.readBatches(s, l.data)
 	if err != nil || length == 0 {
 		r.empty = append(r.empty, sequence)
 		return errors.Join(err, file.Close())
@@ -147,11 +194,7 @@ func (r *recovery) readSegment(sequence uint64) error {
 }
 
 // readBatches replays a segment, and returns the length of its whole batches.
-func (r *recovery) readBatches(s *segment) (int, error) {
-	data, err := r.load(s)
-	if err != nil {
-		return 0, err
-	}
+func (r *recovery) readBatches(s *segment, data []byte) (_ int, err error) {
 	var made uint32
 	if s.salt, made, err = parseSegmentHeader(data); err != nil {
 		return 0, err
@@ -183,17 +226,6 @@ func (r *recovery) readBatches(s *segment) (int, error) {
 		}
 		last, length = rest[:header.length], length+header.length
 	}
-}
-
-func (r *recovery) load(s *segment) ([]byte, error) {
-	info, err := s.file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	s.size = info.Size()
-	r.buffer = slices.Grow(r.buffer[:0], int(s.size))[:s.size]
-	_, err = io.ReadFull(s.file, r.buffer)
-	return r.buffer, err
 }
 
 func (r *recovery) replayBatch(at Position, batch []byte) error {

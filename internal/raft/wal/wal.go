@@ -23,7 +23,7 @@ var (
 	ErrVersion = errors.New("wal: unknown format version")
 )
 
-// maxIdleBuffer is the largest batch buffer that is kept for reuse.
+// maxIdleBuffer is the largest batch buffer that is kept for reuse while batches are far smaller.
 const maxIdleBuffer = 4 << 20
 
 // Position counts the bytes written to the log, across segments.
@@ -129,7 +129,7 @@ func (l *Log) Flush() {
 		return
 	}
 	buffer := l.sealed.data[:0]
-	if cap(buffer) > maxIdleBuffer {
+	if cap(buffer) > max(maxIdleBuffer, 8*len(l.open.data), 8*len(l.sealed.data)) {
 		buffer = nil
 	}
 	l.sealed, l.open = l.open, batch{at: l.End(), data: buffer}
