@@ -192,12 +192,7 @@ func (g *groups) Start(founders map[uint32][]multiraft.NodeID) error {
 	control, shards := uint32(g.node.cfg.Shards), maps.Clone(founders)
 	delete(shards, control)
 	var opening errgroup.Group
-	for shard := range shards {
-		opening.Go(func() error {
-			_, err := g.state.Shard(shard)
-			return err
-		})
-	}
+	opening.Go(func() error { return g.state.OpenShards(maps.Keys(shards)) })
 	if err := cmp.Or(g.open(), opening.Wait()); err != nil {
 		return err
 	}

@@ -275,7 +275,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []cha
 }
 
 func (m *Machine) trim(cacheBytes int) {
-	laneBytes := min(cacheBytes/4, mostLaneBytes)
+	laneBytes := laneRoom(cacheBytes)
 	m.lanes.trim(laneBytes)
 	m.timerCache.trim(cacheBytes / 4)
 	m.heads.cached.trim(cacheBytes - laneBytes - m.commitments.open.bytes - m.timerCache.bytes)

@@ -100,6 +100,24 @@ func (m *Machine) Warm(tables Tables, subject string, cacheBytes int) error {
 	})
 }
 
+// WarmHeads brings the heads of the subjects that each visits into memory, for as long as they have room there.
+func (m *Machine) WarmHeads(tables Reader, each func(visit func(subject string) bool) error, cacheBytes int) error {
+	m.tables = tables
+	defer func() { m.tables = nil }()
+	return guard(func() {
+		must(each(func(subject string) bool {
+			defer m.heads.endCommand()
+			if m.HeadBytes() >= cacheBytes-laneRoom(cacheBytes) {
+				return false
+			}
+			m.head(subject)
+			return true
+		}))
+	})
+}
+
+func laneRoom(cacheBytes int) int { return min(cacheBytes/4, mostLaneBytes) }
+
 // QuickQuery is CachedQuery, but may also look rows up with get, which must show the tables as the last Apply left them.
 func (m *Machine) QuickQuery(get func(key []byte) ([]byte, bool, error), q *pb.Query) (answer *pb.Answer) {
 	m.fromMemory(lookups{get: get}, func() { answer = m.answer(q) })

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -42,6 +43,9 @@ const (
 	// leastFilterBytes holds the filters of 25 million keys.
 	leastFilterBytes = 64 << 20
 )
+
+// openers is how many shards are opened at a time.
+const openers = 8
 
 // stuckWait is how long Close waits for a write that a failed disk may hold for ever.
 const stuckWait = 5 * time.Second
@@ -157,29 +161,74 @@ func (s *Store) Shard(id uint32) (opened *Shard, err error) {
 	return opened, err
 }
 
+// OpenShards opens distinct shards side by side, and preloads the heads of those that are as their disk has them.
+func (s *Store) OpenShards(ids iter.Seq[uint32]) error {
+	return s.whileOpening(func() error {
+		var all errgroup.Group
+		all.SetLimit(openers)
+		for id := range ids {
+			all.Go(func() error {
+				_, err := s.open(id)
+				return err
+			})
+		}
+		// Each one's share of the cache depends on how many are open.
+		if err := all.Wait(); err != nil {
+			return err
+		}
+		for id := range ids {
+			all.Go(func() error {
+				s.shards[id].preload()
+				return nil
+			})
+		}
+		return all.Wait()
+	})
+}
+
 // withShard opens a shard if need be, and runs use while no other is opened or dropped.
 func (s *Store) withShard(id uint32, use func(*Shard) error) error {
+	return s.whileOpening(func() error {
+		opened, err := s.open(id)
+		if err != nil {
+			return err
+		}
+		return use(opened)
+	})
+}
+
+func (s *Store) whileOpening(work func() error) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.leave()
 	s.opening <- struct{}{}
 	defer func() { <-s.opening }()
-	if opened := s.shards[id]; opened != nil {
-		return use(opened)
-	}
+	return work()
+}
+
+// open runs under opening. Calls for different shards may overlap.
+func (s *Store) open(id uint32) (*Shard, error) {
+	s.mu.Lock()
+	opened := s.shards[id]
 	saved, found := s.found[id]
+	s.mu.Unlock()
+	if opened != nil {
+		return opened, nil
+	}
 	if !found {
 		saved = s.newEdition()
 	}
 	opened, err := openShard(s, id, saved)
 	if err != nil {
-		return s.fail(fmt.Errorf("open shard %d: %w", id, err))
+		return nil, s.fail(fmt.Errorf("open shard %d: %w", id, err))
 	}
-	delete(s.found, id)
-	s.list(func() { s.shards[id] = opened })
+	s.list(func() {
+		s.shards[id] = opened
+		delete(s.found, id)
+	})
 	s.mergeDue.Ring()
-	return use(opened)
+	return opened, nil
 }
 
 func (s *Store) list(change func()) {
