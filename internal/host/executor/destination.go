@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type destination struct {
 	saving saving
 	// moved says that a slot was taken or given back since the last watch.
 	moved bool
+	// probeOffers counts those since a probe was last taken.
+	probeOffers uint
 
 	limit   limit
 	crowd   crowd
@@ -86,7 +89,7 @@ func (d *destination) next() (next *Seat, promising bool) {
 		return nil, false
 	}
 	// Some commitments fail by their own fault, and must not take every probe.
-	if d.breaker.open {
+	if d.breaker.open && d.worthASearch() {
 		next = slices.MinFunc(d.queue.Items(), byPromise)
 		promising = d.breaker.probesOutOfTurn(next.fewest.Load() == 0)
 	}
@@ -97,6 +100,12 @@ func (d *destination) next() (next *Seat, promising bool) {
 	}
 	next.queued, next.streak, d.offered = false, 0, d.offered+1
 	return next, promising
+}
+
+// worthASearch counts an offer of a probe. When a host has lost its subjects they all decline in turn, so it looks through them ever more seldom.
+func (d *destination) worthASearch() bool {
+	d.probeOffers++
+	return d.probeOffers <= enoughForProbes || bits.OnesCount(d.probeOffers) == 1
 }
 
 // gathered is how many free slots wait for one more before a subject of a backlog is called.
@@ -145,6 +154,7 @@ func (d *destination) take(c *Call) {
 func (d *destination) issue(c *Call) {
 	if c.era, c.probe = d.breaker.era, d.breaker.open; c.probe {
 		d.breaker.probeAt = d.pool.executor.now() + Backoff.Last // In case it never ends.
+		d.probeOffers = 0
 	}
 }
 
