@@ -22,8 +22,9 @@ const (
 	followEvery = 10 * time.Millisecond
 	// Past followRate commands a second, after a burst of followBurst, the cores are better spent on callers, and none is followed.
 	followRate, followBurst = 100_000, 300_000
-	// maxFollowBytes bounds the commands that wait.
-	maxFollowBytes = 64 << 20
+	// maxFollowBytes bounds the commands that wait. At a start maxCatchUpBytes does, which holds the whole replay:
+	// the standbys that are being restored meanwhile lack just its end.
+	maxFollowBytes, maxCatchUpBytes = 64 << 20, 256 << 20
 	// commandsAhead is how long before its turn a command is asked of memory. It has left the processor's cache while it waited.
 	commandsAhead = 4
 )
@@ -87,10 +88,11 @@ func (h *Host) Follow(shard uint32, commands [][]byte, results []*pb.Result, has
 	// What is turned down is charged too, so that a lasting excess stops all following.
 	now := time.Now()
 	f.credit = max(min(f.credit+followRate*now.Sub(f.creditedAt).Seconds(), followBurst)-float64(len(commands)), -followRate/10)
+	room := maxFollowBytes
 	if now.Before(f.catchesUpUntil) {
-		f.credit = followBurst
+		f.credit, room = followBurst, maxCatchUpBytes
 	}
-	if f.creditedAt = now; f.credit < 0 || f.bytes > maxFollowBytes {
+	if f.creditedAt = now; f.credit < 0 || f.bytes > room {
 		return
 	}
 	for i, command := range commands {

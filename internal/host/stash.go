@@ -3,9 +3,9 @@ package host
 import (
 	"context"
 	"encoding/binary"
-	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/host/warmfile"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/platform/threads"
 )
 
 // A server writes down the small states that it has to encode anyway, and its next process starts with them as standbys.
@@ -24,7 +25,7 @@ const (
 	// Up to stashBytes are written each stashEvery.
 	stashBytes, stashEvery = 8 << 20, time.Second
 	// recallFor bounds the restoring of standbys at a start, since commands wait meanwhile.
-	recallFor = 2 * time.Second
+	recallFor = 4 * time.Second
 	// For catchUpFor from then, commands are followed at any rate: the replicas are replaying their logs.
 	catchUpFor = 5 * time.Second
 )
@@ -101,9 +102,9 @@ func (f *follower) recall(ctx context.Context, files *warmfile.Folder) {
 	}
 	defer trust()
 	byShard := make([][]warmfile.Record, len(h.tables))
-	for shard := range byShard {
-		byShard[shard] = files.Read(shard)
-		left += len(byShard[shard])
+	onAllCores(len(byShard), func(shard int) { byShard[shard] = files.Read(shard) })
+	for _, records := range byShard {
+		left += len(records)
 	}
 	if left == 0 {
 		return
@@ -116,16 +117,32 @@ func (f *follower) recall(ctx context.Context, files *warmfile.Folder) {
 		for shard, records := range byShard {
 			until := time.Now().Add((recallFor - time.Since(began)) * time.Duration(len(records)) / time.Duration(max(left, 1)))
 			left -= len(records)
-			for some := range slices.Chunk(records, fetchedAtOnce) {
-				if ctx.Err() != nil || time.Now().After(until) || !f.turnTo(uint32(shard)) {
-					break
-				}
-				h.tables[shard].recall(some)
-				runtime.Gosched()
+			if !f.turnTo(uint32(shard)) {
+				continue
 			}
+			chunks := slices.Collect(slices.Chunk(records, fetchedAtOnce))
+			onAllCores(len(chunks), func(i int) {
+				if ctx.Err() == nil && !time.Now().After(until) {
+					h.tables[shard].recall(chunks[i])
+				}
+			})
 		}
 	})
 	h.log.Debug("restored standbys", "standbys", h.Stats().Standbys, "took", time.Since(began))
+}
+
+// onAllCores does some jobs, about in their order.
+func onAllCores(jobs int, do func(job int)) {
+	var taken atomic.Int64
+	var workers sync.WaitGroup
+	for range min(jobs, threads.Most()) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= int64(jobs); n = taken.Add(1) {
+				do(int(n - 1))
+			}
+		})
+	}
+	workers.Wait()
 }
 
 func (t *table) recall(records []warmfile.Record) {

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/host/warmfile"
 )
@@ -110,5 +112,26 @@ func TestStoredStandbysOutlastManyStarts(t *testing.T) {
 			require.EqualValues(t, 1, b.Stats().Standbys)
 			b.Close()
 		}
+	})
+}
+
+func TestTheEndOfALongReplayReachesTheStandbysThatAreRestoredMeanwhile(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		disk := vfs.NewMem()
+		a := s.stash(disk)
+		var applied atomic.Int64
+		slowly := func(int) bool {
+			time.Sleep(2 * time.Second)
+			return true
+		}
+		b := s.standBy("b", scripted{applied: &applied, restores: slowly}, new(replicas), stashingOn(disk, "code"))
+		pass(time.Millisecond)
+		old := make([]byte, 1<<20)
+		for range 150 {
+			b.Follow(0, [][]byte{old}, []*pb.Result{pb.Accepted}, make([]chain.Hash, 1))
+		}
+		a.note(box, 2)
+		pass(3 * time.Second)
+		require.EqualValues(t, 2, applied.Load())
 	})
 }

@@ -54,7 +54,7 @@ func cut(records []byte) (Record, int) {
 	return Record{subject, state}, n + m
 }
 
-// Folder holds the files. It is for one goroutine at a time.
+// Folder holds the files. Each shard's is for one goroutine at a time.
 type Folder struct {
 	fs    vfs.FS
 	dir   string
