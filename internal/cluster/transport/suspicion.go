@@ -48,6 +48,9 @@ func (s *suspicion) patience() time.Duration {
 	return max(leastPatience, time.Duration(max(2*s.noise, 1.5*s.falseAlarm)))
 }
 
+// overdue rounds to the nearest tick. Early ticks count short and late ones no more, so their sum always falls a little short.
+func (s *suspicion) overdue() bool { return s.gap+briskTick/2 > s.patience() }
+
 // pass accounts for some time on a brisk link, in which something arrived or not.
 func (s *suspicion) pass(span time.Duration, arrived bool) {
 	s.noise *= math.Exp2(-float64(span) / float64(noiseHalfLife))
@@ -55,7 +58,7 @@ func (s *suspicion) pass(span time.Duration, arrived bool) {
 	s.settling = max(s.settling-span, 0)
 	if !arrived {
 		s.gap += span
-		s.suspect = s.suspect || s.gap >= s.patience()
+		s.suspect = s.suspect || s.overdue()
 		return
 	}
 	// A stall that comes again keeps the memory of its alarm fresh.
@@ -78,7 +81,7 @@ func (m *Mesh) Second(name string) {
 	defer m.mu.Unlock()
 	if p := m.peers[name]; p != nil && p.suspicion.gap > 0 {
 		p.suspicion.seconded = true
-		if !p.Suspect && !p.Silent && p.suspicion.gap >= leastPatience {
+		if !p.Suspect && !p.Silent && p.suspicion.overdue() {
 			p.Suspect, p.suspicion.suspect = true, true
 			m.noteChange(p)
 			m.news.Ring()

@@ -78,3 +78,11 @@ func TestOnlyABusyLinkIsBrisk(t *testing.T) {
 	p.pass(briskFor, 0)
 	require.False(t, p.brisk())
 }
+
+func TestUnevenTicksDoNotDelayASuspicion(t *testing.T) {
+	s, ticks := newSuspicion(), time.Duration(0)
+	for s.live(15*time.Second, 10*time.Millisecond); !s.suspect; ticks++ {
+		s.pass(briskTick-ticks%2*200*time.Microsecond, false)
+	}
+	require.Equal(t, leastPatience, ticks*briskTick)
+}
