@@ -55,8 +55,9 @@ type journey struct {
 	placed bool
 	// justHeard is set for the hop that follows a fresh reading of its receiver's clock.
 	justHeard bool
-	// at is where the request is now. If it is zero, the request waits for retryAt.
+	// at is where the request is now. If it is zero, the request waits for retryAt, or for another leader than its last attempt had.
 	at      membership.Link
+	leader  membership.Link
 	retryAt time.Duration
 	backoff time.Duration
 	// why is what the latest attempt came to.
@@ -229,9 +230,10 @@ func (d *desk) review() {
 		case leader.Name == "":
 			// The next view or patrol comes back to it.
 			j.at = membership.Link{}
-		case parked && now < j.retryAt:
+		case parked && now < j.retryAt && leader == j.leader:
 			d.parked.Ring()
 		default:
+			j.leader = leader
 			legs = append(legs, d.aim(j, leader, false))
 		}
 	}

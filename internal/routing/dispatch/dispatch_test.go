@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/membership/membershiptest"
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/routing/dispatch"
@@ -59,6 +60,40 @@ func TestRequestsAndRepliesThatOutweighALinksQueueCauseNoLoss(t *testing.T) {
 				}
 				require.Equal(t, link, origin.Roster.View().Link(membershiptest.Leader))
 			})
+		})
+	}
+}
+
+// leaver says of every subject that it is moving.
+type leaver struct{ dispatch.Host }
+
+func (leaver) Offer(_ uint32, requests []*tesselv1.SendRequest, replyTo reply.Receiver) {
+	for i := range requests {
+		reply.To(replyTo, i)(refusal.Receipt(refusal.New(refusal.Moving, "it is leaving")))
+	}
+}
+
+func TestARequestThatBacksOffGoesToANewLeaderAtOnce(t *testing.T) {
+	for refusedFor := 200 * time.Millisecond; refusedFor < 240*time.Millisecond; refusedFor += 10 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			const hop = time.Millisecond
+			net := fault.NewMemNetwork(1, hop, hop)
+			start := func(name string, boot uint64, host dispatch.Host) *dispatch.Dispatcher {
+				p := membershiptest.Process{Env: env.Env{Net: net.Boot(name), Clock: fault.NewFakeClock()}, Name: name, Boot: boot, Listens: true}
+				return membershiptest.Start(t, p, func(m *transport.Mesh, members *membership.Roster) *dispatch.Dispatcher {
+					return dispatch.New(dispatch.Config{Mesh: m, Roster: members, Host: host, Clock: p.Clock})
+				})
+			}
+			start(membershiptest.Leader, 1, leaver{})
+			heir := start("heir", 2, holder{})
+			time.Sleep(time.Second)
+			receipts := make(chan *tesselv1.Receipt, 1)
+			heir.Send([]*tesselv1.SendRequest{{Subject: "s/k/a", RequestId: "r"}}, reply.Func(func(r *tesselv1.Receipt) { receipts <- r }))
+			time.Sleep(refusedFor)
+			elected := time.Now()
+			heir.Roster.Lead(0, 2)
+			require.Equal(t, tesselv1.Status_SAVED, (<-receipts).Status)
+			require.Less(t, time.Since(elected), 10*time.Millisecond)
 		})
 	}
 }

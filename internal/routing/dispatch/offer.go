@@ -65,7 +65,7 @@ func (d *desk) accept(requests []*tesselv1.SendRequest, indexes []int, replyTo r
 
 // follow begins a request's journey, from the host that it was offered to.
 func (o *offer) follow(req *tesselv1.SendRequest, index int) *journey {
-	j := &journey{req: req, done: reply.To(o.replyTo, index), arrived: o.arrived, began: o.began, at: o.at}
+	j := &journey{req: req, done: reply.To(o.replyTo, index), arrived: o.arrived, began: o.began, at: o.at, leader: o.at}
 	if relayed, ok := o.replyTo.(takenOn); ok {
 		j.from = relayed.from
 	}
