@@ -135,3 +135,30 @@ func TestSurvivorsShareTheShardsThatOneOfThemWon(t *testing.T) {
 		require.Less(t, load.Verify(), 150*time.Millisecond)
 	})
 }
+
+func TestAServerThatWasBrieflySilentSoonLeadsAgainUnlessItKeepsFailing(t *testing.T) {
+	longtest.Only(t)
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		leadsAfter := func(wait time.Duration) uint32 {
+			time.Sleep(wait)
+			return nodetest.Host(s.Await("a status", func(*tesselv1.SiteStatus) bool { return true }), "s1").Leads
+		}
+		silence := func() {
+			s.Net.CutBoth("s1", fault.Anyone)
+			time.Sleep(2 * time.Second)
+			s.Net.HealAll()
+		}
+		share := leadsAfter(12 * time.Second)
+		load := s.StartLoad(24, 200*time.Millisecond)
+		silence()
+		require.Equal(t, share, leadsAfter(5*time.Second))
+		silence()
+		require.Zero(t, leadsAfter(5*time.Second), "it failed again")
+		require.Equal(t, share, leadsAfter(15*time.Second))
+		s.Kill("s1")
+		time.Sleep(time.Second)
+		s.Start("s1")
+		require.Zero(t, leadsAfter(5*time.Second), "it restarted")
+		load.Verify()
+	})
+}

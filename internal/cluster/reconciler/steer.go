@@ -19,9 +19,6 @@ const (
 	steerEvery = 100 * time.Millisecond
 	// changeTime bounds one change of members. One that is cut short is looked at again.
 	changeTime = 5 * time.Second
-	// returnAfter is how long a server must have been well and warm before it gets its
-	// shards back, so that one which comes and goes does not keep taking them.
-	returnAfter = 10 * time.Second
 	// transferEvery spaces the transfers that are only for balance.
 	transferEvery = 500 * time.Millisecond
 	// A server that returns has to load each subject that it is given. So before it gets the next shard,
@@ -47,7 +44,7 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 	defer tick.Stop()
 	changing := make([]atomic.Bool, len(k.Roster.View().Leaders))
 	appliers := make([]applier, len(changing))
-	wellSince := map[string]time.Duration{}
+	well := spells{}
 	var lastTransfer time.Duration
 	for {
 		select {
@@ -57,7 +54,7 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 		case <-tick.C:
 		}
 		m, view, now := k.Maps.Map(), k.Roster.View(), k.Clock.Uptime()
-		wellSince = stillWell(wellSince, view, now)
+		well.follow(view, now)
 		leads := countLeads(view)
 		for i, place := range m.GetGroups() {
 			group := k.Replicas.Raft(uint32(i))
@@ -83,8 +80,8 @@ func (k *Keeper) steerGroups(ctx context.Context) {
 					k.steerIsDue.Ring()
 					k.reportIsDue.Ring()
 				})
-			} else if since, well := wellSince[m.Server(place.Leader).Name]; well && now-lastTransfer >= transferEvery &&
-				!s.far(multiraft.NodeID(place.Leader)) && s.couldLead(multiraft.NodeID(place.Leader)) && !s.lacksHistory(multiraft.NodeID(place.Leader)) && now-since >= returnAfter+turnOf(uint32(i), m, view) {
+			} else if now-lastTransfer >= transferEvery && well.mayTake(m.Server(place.Leader).Name, turnOf(uint32(i), m, view), now) &&
+				!s.far(multiraft.NodeID(place.Leader)) && s.couldLead(multiraft.NodeID(place.Leader)) && !s.lacksHistory(multiraft.NodeID(place.Leader)) {
 				group.Transfer(multiraft.NodeID(place.Leader))
 				lastTransfer = now
 			}
@@ -118,20 +115,6 @@ func turnOf(shard uint32, m *pb.SiteMap, view *membership.View) time.Duration {
 		}
 	}
 	return min(load*warmUpPerCommand, longestReturn*ahead/max(all, 1))
-}
-
-func stillWell(earlier map[string]time.Duration, view *membership.View, now time.Duration) map[string]time.Duration {
-	well := map[string]time.Duration{}
-	for name, member := range view.Heard {
-		if member.Draining || member.Limping || !warm(member) {
-			continue
-		}
-		well[name] = now
-		if since, known := earlier[name]; known {
-			well[name] = max(since, member.Since)
-		}
-	}
-	return well
 }
 
 // warm reports whether all of a server's replicas have caught up. Until then its disk and cores are busy with that.
