@@ -44,6 +44,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Joining together](joining-together.md): how a restarted server opens its shards.
 - [One entry](one-entry-takeover.md): the rounds between an election and a subject's first step.
 - [A freeze, by stages](a-freeze-by-stages.md): what each change costs a failover, and twenty kills in a row.
+- [Ready for the next failure](ready-for-the-next-failure.md): why kills in a row cost more than the first.
 - [Whom to wake](whom-to-wake.md): subjects that only wait for a dead destination.
 - [Repeated kills](repeated-kills.md): why later failovers took longer than the first.
 - [Slow servers](slow-servers.md): finding and shedding a slow server or a stalling link.

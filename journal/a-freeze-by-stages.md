@@ -39,4 +39,4 @@ A failover makes about 2,500 loads, of which about 35 read the store, and about 
 One run each, side by side: **151 and 859 ms, and with a cold page cache 742 and 1,661.** Short runs flatter, since the warm run's first slow kill was its twelfth.
 
 Every victim that led 20 shards or more cost over 380 ms, and in the warm run no other cost over 250. In those kills the last fence was applied 180 to 550 ms after the fault.
-That is [the slow third kill](one-entry-takeover.md#against-version-4), whose cause is still not traced.
+That is [the slow third kill](one-entry-takeover.md#against-version-4), whose cause was [traced later](ready-for-the-next-failure.md).
