@@ -122,6 +122,7 @@ var limitSources = map[string]string{
 	"Claims of chosen keys on their way to one shard":                       "shard/replica.claimBatchesAtOnce shard/replica.mostClaimsInBatch",
 	"Standbys of subjects that run elsewhere":                               "host.defaultIdle",
 	"Commands that a server follows for its standbys":                       "host.followRate host.followBurst",
+	"Those that wait to be followed":                                        "host.maxFollowBytes host.maxCatchUpBytes host.catchUpFor",
 	"States that a server writes down for its next start":                   "host.stashedStateBytes host.stashBytes host/warmfile.keptBytes host.recallFor",
 	"Costly rebuilds at once: 128 KiB of state, or 1,024 entries":           "host.longestCostlyTurn",
 	"Time spent on following them":                                          "",
