@@ -180,7 +180,7 @@ func (a *ActionType[S, A]) handleSettled(d *Decision, state *S) error {
 	}
 	end := d.in.Settled.Settlement
 	a.settled(d, *state, Outcome[A]{
-		Owed: owed, Fulfilled: end.GetState() == Fulfilled, Expired: end.GetBasis() == tesselv1.Basis_UNSTARTED && d.in.Settled.Unmet == tesselv1.Term_LATEST_START,
+		Owed: owed, Fulfilled: end.GetState() == Fulfilled, Expired: kind.Expired(d.in.Settled),
 		Basis: end.GetBasis(), By: end.GetBy(), Reason: end.GetReason(), Answer: end.GetData(),
 	})
 	return nil

@@ -92,5 +92,5 @@ func (k *Kind[S]) Unbound() Hosted {
 	for name, action := range k.actions {
 		performers[name], repeats[name], within[name] = nil, action.repeats(), action.reportWithin()
 	}
-	return Hosted{Kind: untypedKind[S]{k}, Code: k.code(), Performers: performers, Repeats: repeats, ReportWithin: within}
+	return Hosted{Kind: untypedKind[S]{k}, Code: k.code(), Performers: performers, Repeats: repeats, ReportWithin: within, Show: k.show}
 }

@@ -108,11 +108,8 @@ func RefusalCode(err error) string {
 // finalRefusal turns a handler's error into a refusal that nobody will retry.
 func finalRefusal(err error) *Refusal {
 	refused, ok := errors.AsType[*Refusal](err)
-	switch {
-	case !ok || refused.GetCode() == "":
+	if !ok || refused.GetCode() == "" {
 		return refusal.New(refusal.HandlerFailed, "%v", err)
-	case refused.Retryable():
-		return refusal.New(refusal.HandlerFailed, "a handler may not use the runtime's code %q: %s", refused.Code, refused.Reason)
 	}
-	return refused
+	return kind.FinalRefusal(refused)
 }

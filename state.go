@@ -103,11 +103,10 @@ func (s *state[S]) Snapshot() (uint32, []byte, error) {
 	return s.kind.snapshots.version, data, err
 }
 
-// Show leaves out what a snapshot adds to the JSON to make it exact.
-func (s *state[S]) Show() (uint32, []byte, error) {
-	version, data, err := s.Snapshot()
-	if !s.kind.snapshots.binary {
-		data = exactjson.JSON(data)
+// show leaves out what a snapshot adds to the JSON to make it exact.
+func (k *Kind[S]) show(snapshot []byte) []byte {
+	if k.snapshots.binary {
+		return snapshot
 	}
-	return version, data, err
+	return exactjson.JSON(snapshot)
 }

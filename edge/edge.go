@@ -19,6 +19,7 @@ import (
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/host/child"
 	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/internal/node/launch/hosted"
 	"github.com/tessel-freight/tessel/internal/platform/env"
@@ -48,11 +49,20 @@ func Start(cfg Config, kinds ...tessel.Hostable) (*Tractor, error) {
 	if err != nil {
 		return nil, err
 	}
-	return edge.Start(edge.Config{
+	log := cfg.Logger()
+	all, app, err := hosted.Start(hosted.WithLog(cfg.Targets, kinds), child.Config{Path: cfg.App, DataDir: cfg.DataDir, Log: log})
+	if err != nil {
+		return nil, err
+	}
+	tractor, err := edge.Start(edge.Config{
 		Name: cfg.Name, Subject: cfg.Subject, Servers: cfg.Uplinks, DataDir: cfg.DataDir, APIListen: cfg.APIListen, APIHosts: cfg.APIHosts,
-		Kinds: hosted.Kinds(hosted.WithLog(cfg.Targets, kinds)), Lease: cfg.Lease, SpoolBytes: int64(cfg.SpoolMiB) << 20,
-		TLS: cfg.TLSFiles(), Env: env.Real(), Log: cfg.Logger(),
+		Kinds: all, App: app, Lease: cfg.Lease, SpoolBytes: int64(cfg.SpoolMiB) << 20,
+		TLS: cfg.TLSFiles(), Env: env.Real(), Log: log,
 	})
+	if err != nil {
+		app.Close()
+	}
+	return tractor, err
 }
 
 // Run runs a tractor until ctx ends, lets its calls finish, and returns nil. The tractor keeps its

@@ -65,6 +65,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Deadly handlers](deadly-handlers.md): handlers that hang, or kill their process.
 - [Deadly states](deadly-states.md): decoders and encoders that kill theirs.
 - [Reading state](reading-state.md): who builds a state for a reader.
+- [Kinds in TypeScript](apps.md): child processes that keep no state.
 - [The feed](site-feed.md): the order and the stream of a site's events.
 - [The client's backlog](a-client-with-a-backlog.md): work that does not grow with the calls that wait.
 

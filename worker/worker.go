@@ -35,8 +35,8 @@ func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 	if err := config.CheckWorker(cfg); err != nil {
 		return err
 	}
-	if len(kinds) == 0 {
-		return errors.New("a worker needs at least one kind to host")
+	if len(kinds) == 0 && cfg.App == "" {
+		return errors.New("a worker needs at least one kind to host, or an app")
 	}
 	return launch.Run(ctx, cfg, node.Config{}, kinds)
 }

@@ -634,6 +634,9 @@ type Stalled struct {
 	Ashore uint64 `protobuf:"varint,28,opt,name=ashore,proto3" json:"ashore,omitempty"`
 	// Kinds that in the last minute went without standbys, for lack of memory or time. Each server counts its own.
 	ColdKinds uint64 `protobuf:"varint,40,opt,name=cold_kinds,json=coldKinds,proto3" json:"cold_kinds,omitempty"`
+	// Hosts on which a child process of the app has died in the last minute.
+	FailingApps       uint64 `protobuf:"varint,360,opt,name=failing_apps,json=failingApps,proto3" json:"failing_apps,omitempty"`
+	FailingAppExample string `protobuf:"bytes,361,opt,name=failing_app_example,json=failingAppExample,proto3" json:"failing_app_example,omitempty"`
 	// For each count that is not 0: a subject, and what is wrong with it.
 	ParkedExample        string `protobuf:"bytes,6,opt,name=parked_example,json=parkedExample,proto3" json:"parked_example,omitempty"`
 	FailedHandlerExample string `protobuf:"bytes,7,opt,name=failed_handler_example,json=failedHandlerExample,proto3" json:"failed_handler_example,omitempty"`
@@ -755,6 +758,20 @@ func (x *Stalled) GetColdKinds() uint64 {
 		return x.ColdKinds
 	}
 	return 0
+}
+
+func (x *Stalled) GetFailingApps() uint64 {
+	if x != nil {
+		return x.FailingApps
+	}
+	return 0
+}
+
+func (x *Stalled) GetFailingAppExample() string {
+	if x != nil {
+		return x.FailingAppExample
+	}
+	return ""
 }
 
 func (x *Stalled) GetParkedExample() string {
@@ -881,7 +898,7 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x19\n" +
 	"\bstuck_ms\x18\a \x01(\x04R\astuckMsB\r\n" +
-	"\vdestination\"\x9a\a\n" +
+	"\vdestination\"\x83\b\n" +
 	"\aStalled\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\x04R\x06parked\x12'\n" +
 	"\x0ffailed_handlers\x18\x02 \x01(\x04R\x0efailedHandlers\x12\x1b\n" +
@@ -896,7 +913,9 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\bin_doubt\x18\x1a \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\ainDoubt\x12 \n" +
 	"\x06ashore\x18\x1c \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\x06ashore\x12'\n" +
 	"\n" +
-	"cold_kinds\x18( \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\tcoldKinds\x12%\n" +
+	"cold_kinds\x18( \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\tcoldKinds\x12,\n" +
+	"\ffailing_apps\x18\xe8\x02 \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\vfailingApps\x129\n" +
+	"\x13failing_app_example\x18\xe9\x02 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x11failingAppExample\x12%\n" +
 	"\x0eparked_example\x18\x06 \x01(\tR\rparkedExample\x124\n" +
 	"\x16failed_handler_example\x18\a \x01(\tR\x14failedHandlerExample\x12*\n" +
 	"\x11set_aside_example\x18\b \x01(\tR\x0fsetAsideExample\x12.\n" +

@@ -224,6 +224,8 @@ func (m *Stalled) CloneVT() *Stalled {
 	r.InDoubt = m.InDoubt
 	r.Ashore = m.Ashore
 	r.ColdKinds = m.ColdKinds
+	r.FailingApps = m.FailingApps
+	r.FailingAppExample = m.FailingAppExample
 	r.ParkedExample = m.ParkedExample
 	r.FailedHandlerExample = m.FailedHandlerExample
 	r.SetAsideExample = m.SetAsideExample
@@ -778,6 +780,22 @@ func (m *Stalled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FailingAppExample) > 0 {
+		i -= len(m.FailingAppExample)
+		copy(dAtA[i:], m.FailingAppExample)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailingAppExample)))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.FailingApps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailingApps))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ColdKindExample) > 0 {
 		i -= len(m.ColdKindExample)
 		copy(dAtA[i:], m.ColdKindExample)
@@ -1225,6 +1243,13 @@ func (m *Stalled) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ColdKinds))
 	}
 	l = len(m.ColdKindExample)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FailingApps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailingApps))
+	}
+	l = len(m.FailingAppExample)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3068,6 +3093,57 @@ func (m *Stalled) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ColdKindExample = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailingApps", wireType)
+			}
+			m.FailingApps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailingApps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 361:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailingAppExample", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailingAppExample = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5027,6 +5103,61 @@ func (m *Stalled) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.ColdKindExample = stringValue
+			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailingApps", wireType)
+			}
+			m.FailingApps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailingApps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 361:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailingAppExample", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.FailingAppExample = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -22,6 +22,8 @@ func (s *Stalled) Plus(more *Stalled) *Stalled {
 		AshoreExample:        cmp.Or(s.GetAshoreExample(), more.GetAshoreExample()),
 		ColdKinds:            s.GetColdKinds() + more.GetColdKinds(),
 		ColdKindExample:      cmp.Or(s.GetColdKindExample(), more.GetColdKindExample()),
+		FailingApps:          s.GetFailingApps() + more.GetFailingApps(),
+		FailingAppExample:    cmp.Or(s.GetFailingAppExample(), more.GetFailingAppExample()),
 		ParkedExample:        cmp.Or(s.GetParkedExample(), more.GetParkedExample()),
 		FailedHandlerExample: cmp.Or(s.GetFailedHandlerExample(), more.GetFailedHandlerExample()),
 		SetAsideExample:      cmp.Or(s.GetSetAsideExample(), more.GetSetAsideExample()),

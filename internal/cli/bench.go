@@ -46,7 +46,7 @@ func benchCommand() *cobra.Command {
 			shape.Skew = 0
 		}
 		if !*own && rig != (loadgen.Rig{}) {
-			return errors.New("--server-cores, --tls, --kill-at and --freeze-at need --local")
+			return errors.New("--server-cores, --tls, --app, --kill-at and --freeze-at need --local")
 		}
 		if (*listen != "") != (!*own && shape.Action == loadgen.ByHTTP) {
 			return errors.New("--action http needs --listen with a running cluster, and nothing else takes it")
@@ -101,6 +101,7 @@ func shapeFlags(flags *pflag.FlagSet, shape *loadgen.Shape) {
 func rigFlags(flags *pflag.FlagSet, rig *loadgen.Rig) {
 	flags.IntVar(&rig.ServerCores, "server-cores", 0, "with --local: pin each server to this many cores, and the load to the rest")
 	flags.BoolVar(&rig.TLS, "tls", false, "with --local: use mutual TLS on every connection")
+	flags.StringVar(&rig.App, "app", "", "with --local: load the kind bench of this file, in place of the built-in one")
 	flags.DurationVar(&rig.KillAt, "kill-at", 0, "with --local: kill a server this far into the measured time")
 	flags.DurationVar(&rig.FreezeAt, "freeze-at", 0, "with --local: freeze a server this far into the measured time")
 }

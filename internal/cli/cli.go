@@ -62,7 +62,7 @@ func Main(args []string) int {
 // Run is Main on given streams.
 func Run(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer) int {
 	root := group("tessel", "Run subjects that keep their journals and commitments through any crash",
-		demoCommand(), devCommand(), serveCommand(), edgeCommand(), configCommand(), clusterCommand(), credentialCommand(),
+		demoCommand(), devCommand(), serveCommand(), workCommand(), edgeCommand(), configCommand(), clusterCommand(), credentialCommand(),
 		subjectCommand(), commitmentCommand(), parkedCommand(), journalGroup(), feedCommand(),
 		statusCommand(), hostCommand(), serverCommand(), roomsCommand(), upgradeCommand(), backupCommand(), benchCommand())
 	root.PersistentPreRunE = refuseEmptyFlags

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os/exec"
 	"os/signal"
 	"strings"
 	"syscall"
@@ -17,6 +18,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/cli/demo"
 	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/node/config"
 )
 
 const (
@@ -40,6 +43,8 @@ func devCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "dev", Short: "Run three servers, a tractor and a stand-in crane on this machine", Args: cobra.NoArgs}
 	cmd.Flags().IntVar(&options.FirstPort, "port", devPort, "the first of four API ports, or 0 for any free ones")
 	cmd.Flags().StringVar(&options.Dir, "data", "", "keep the data in this folder, instead of deleting it on exit")
+	cmd.Flags().StringVar(&options.App, "app", "", "a TypeScript or JavaScript file whose kinds to host")
+	onBoard := cmd.Flags().String("on-board", subject.LogKind, "the kind of the tractor's subject")
 	laneTime := cmd.Flags().Duration("lane-time", 20*time.Second, "the tractor is online for this long, and then offline for as long; 0 keeps it online")
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
 		outliveOutput(cmd, args)
@@ -49,7 +54,7 @@ func devCommand() *cobra.Command {
 		return nil
 	}
 	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error {
-		d := &dev{out: cmd.OutOrStdout(), options: options}
+		d := &dev{out: cmd.OutOrStdout(), options: options, onBoard: *onBoard}
 		return d.run(cmd.Context(), *laneTime)
 	})
 	return cmd
@@ -63,6 +68,7 @@ type dev struct {
 	cluster      *devcluster.Cluster
 	tractor      *devcluster.Tractor
 	workerConfig string
+	onBoard      string
 }
 
 func (d *dev) run(ctx context.Context, laneTime time.Duration) (err error) {
@@ -71,6 +77,7 @@ func (d *dev) run(ctx context.Context, laneTime time.Duration) (err error) {
 	}
 	defer d.crane.Close()
 	d.options.Targets = d.crane.Targets()
+	d.options.Prepare = func(cmd *exec.Cmd) { cmd.Env = append([]string{"CRANE_URL=" + d.crane.URL}, cmd.Env...) }
 	if d.cluster, err = devcluster.Start(ctx, d.options); errors.Is(err, devcluster.ErrPort) {
 		return fmt.Errorf("%w; --port moves the servers", err)
 	} else if err != nil {
@@ -93,7 +100,14 @@ func (d *dev) startTractor(ctx context.Context) (err error) {
 	if d.options.FirstPort != 0 {
 		port = d.options.FirstPort + devcluster.Size
 	}
-	if d.tractor, err = d.cluster.AddTractor("tractor-9", port, d.options.Targets); err != nil {
+	if d.tractor, err = d.cluster.NewTractor("tractor-9", "edge", port, func(settings *config.Tractor) {
+		if settings.Targets = d.options.Targets; d.onBoard != subject.LogKind {
+			settings.Subject, settings.App = subject.ID{Site: devcluster.Site, Kind: d.onBoard, Name: settings.Name}.String(), d.cluster.App
+		}
+	}); err != nil {
+		return err
+	}
+	if err := d.tractor.Start(); err != nil {
 		return err
 	}
 	return d.tractor.AwaitHolding(ctx)

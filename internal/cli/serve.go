@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/edge"
 	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/server"
+	"github.com/tessel-freight/tessel/worker"
 )
 
 func serveCommand() *cobra.Command {
@@ -22,6 +23,22 @@ func serveCommand() *cobra.Command {
 			return err
 		}
 		return server.Run(cmd.Context(), settings)
+	})
+	return cmd
+}
+
+func workCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "work", Short: "Run one worker, which hosts an app's kinds and stores nothing", Args: cobra.NoArgs,
+		Example: "  tessel work --config worker.yaml --app yard.ts", Annotations: map[string]string{runsUnattended: "yes"},
+	}
+	source := settingsFlags(cmd, config.WorkerSettings())
+	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error {
+		settings, err := config.LoadWorker(source())
+		if err != nil {
+			return err
+		}
+		return worker.Run(cmd.Context(), settings)
 	})
 	return cmd
 }

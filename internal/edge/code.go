@@ -108,3 +108,11 @@ func (s *steward) checkNeeds(ctx context.Context) error {
 	}
 	return nil
 }
+
+func (t *Tractor) followApp(ctx context.Context) {
+	select {
+	case err := <-t.cfg.App.Failed():
+		t.failed.Report(err)
+	case <-ctx.Done():
+	}
+}

@@ -29,6 +29,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
 	"github.com/tessel-freight/tessel/internal/host"
+	"github.com/tessel-freight/tessel/internal/host/child"
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/env/fdlimit"
@@ -45,6 +46,8 @@ const (
 
 // Config describes a tractor.
 type Config struct {
+	// App runs some of the Kinds, and may be nil. A tractor that has started fails with it, and closes it.
+	App *child.App
 	// Name is the host's, and Subject the id of the one subject that it carries.
 	Name, Subject string
 	// Servers are the API addresses of the site's servers.
@@ -124,6 +127,7 @@ func Start(cfg Config) (*Tractor, error) {
 		self: &tesselv1.Host{Name: cfg.Name, Class: tesselv1.HostClass_TRACTOR, Boot: rand.Uint64() | 1, LeaseMs: uint32(cfg.Lease.Milliseconds()), Version: version.Current},
 	}
 	t.parts.AddStop(func() { logqueue.Flush(cfg.Log) })
+	t.parts.AddStop(cfg.App.Close)
 	t.parts.AddStop(t.giveUpUnanswered)
 	t.routes.Store(&tesselv1.Routes{Site: id.Site, Self: -1, Leaders: []int32{-1}})
 	t.pages = pages{tasks: t.tasks, abandoned: map[pageKey]*pageFetch{}}
@@ -179,6 +183,7 @@ func (t *Tractor) start(site string) (err error) {
 	t.wakeForWork()
 	t.tasks.Go(t.followLeaps)
 	t.tasks.Go(t.sync)
+	t.tasks.Go(t.followApp)
 	t.tasks.Go(t.keepSilentWhileStranded)
 	t.tasks.Go(func(ctx context.Context) { keys.Follow(ctx, cfg.Log) })
 	if cfg.APIListen == "" {
@@ -291,6 +296,6 @@ func (t *Tractor) standing() *pb.TractorLink {
 		Name: t.self.Name, Subject: t.cfg.Subject, Boot: t.self.Boot, LeaseMs: t.self.LeaseMs, CannotRead: t.code.cannotRead(),
 		Holds: l.claims(), BacklogSteps: l.backlogSteps(), BacklogBytes: l.backlog(), QuietMs: uint64(l.quiet().Milliseconds()),
 		HungHandlers: uint32(t.code.stalled().HungHandlers) + t.deaths.barredEncoders(), LostEpoch: l.lostEpoch, DiskFull: l.diskFull,
-		Failing: t.code.failing(), Stopped: t.code.stalled().NotRunningExample,
+		Failing: t.code.failing(), Stopped: t.code.stalled().NotRunningExample, FailingApp: t.code.stalled().FailingAppExample,
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 )
 
@@ -24,6 +25,9 @@ type failureLog struct {
 func (a *incarnation) HandlerFailed(f decide.Failure) {
 	h := a.table.host
 	h.failures.total.Add(1)
+	if refusal.Is(f.Why, refusal.Stopped) {
+		h.stopped.Note(a.id, f.Why.Reason, a.uptime())
+	}
 	if !h.failures.lines.Allow() {
 		h.failures.unlogged.Add(1)
 		return
@@ -36,4 +40,14 @@ func (a *incarnation) HandlerFailed(f decide.Failure) {
 		line = append(line, "earlier_failures_not_logged", unlogged)
 	}
 	h.log.Error("a handler failed, so nothing that it decided is saved", line...)
+}
+
+// failingApp is for tesselv1.Stalled. A host has one app at most.
+func (h *Host) failingApp() (count uint64, example string) {
+	for _, k := range h.kinds {
+		if k.trouble != nil && k.trouble() != "" {
+			return 1, h.self.Name + ": " + k.trouble()
+		}
+	}
+	return 0, ""
 }

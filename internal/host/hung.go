@@ -66,6 +66,7 @@ func (h *Host) watchHandlers() {
 		stalled.Ashore, stalled.AshoreExample = h.ashore.Summary(h.clock.Uptime())
 		stalled.NotRunning, stalled.NotRunningExample = h.stopped.Summary(h.clock.Uptime())
 		stalled.ColdKinds, stalled.ColdKindExample = h.coldKinds()
+		stalled.FailingApps, stalled.FailingAppExample = h.failingApp()
 		h.hung.Store(stalled)
 		h.logHung(named)
 	}

@@ -75,8 +75,11 @@ func (r *stateRead) build(ctx context.Context) (*tesselv1.SubjectState, error) {
 	}
 	state := &tesselv1.SubjectState{Subject: r.id, Position: r.image.Position, Hash: r.image.Hash}
 	if err := r.errand(func(calls *decide.Calls) error {
-		return r.call(calls, EncoderSuspect, func() (err error) {
-			state.Version, state.Data, err = r.view.Show()
+		return r.call(calls, EncoderSuspect, func() error {
+			snapshot, err := r.view.Snapshot()
+			if state.Version, state.Data = snapshot.GetVersion(), snapshot.GetData(); err == nil && r.kind.show != nil {
+				state.Data = r.kind.show(state.Data)
+			}
 			return err
 		})
 	}); err != nil {
@@ -207,5 +210,8 @@ func (r *stateRead) call(calls *decide.Calls, suspect uint64, code func() error)
 }
 
 func (r *stateRead) stopped(why error) error {
+	if refusal.Is(why, refusal.Unavailable) {
+		return why
+	}
 	return refusal.New(refusal.Stopped, "%s cannot build the state of %s: %v", r.table.host.self.Name, r.id, why)
 }

@@ -105,7 +105,9 @@ func (l *load) replay(calls *decide.Calls, at uint64) error {
 		if deadly := l.call(calls, entrySuspect(entry.Position), func() { err = l.view.Apply(entry.Position, entry.Events) }); deadly != nil {
 			return l.a.stop("entry %d of %s cannot be applied: %s", entry.Position, l.a.id, deadly.Reason)
 		}
-		if err != nil {
+		if refusal.Is(err, refusal.Unavailable) { // The kind's code is in a child that is away.
+			return err
+		} else if err != nil {
 			// The image does not list the events that the first release recorded, and a tractor's lists none.
 			var needs kind.Forms
 			needs.AddEvents(entry.Events)

@@ -124,6 +124,9 @@ func onBoardWarnings(links []*pb.TractorLink) (warnings []string) {
 		if link.UploadRefused != "" {
 			note(link, "the site refuses the upload, so nothing is saved", link.UploadRefused)
 		}
+		if link.FailingApp != "" {
+			note(link, "a child of the app was started again", link.FailingApp)
+		}
 		if link.Stopped != "" {
 			note(link, "a subject is stopped", link.Stopped)
 		}

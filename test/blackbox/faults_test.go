@@ -20,6 +20,9 @@ func (m *machine) harms() []actor {
 	for _, tr := range m.tractors {
 		all = append(all, func(ctx context.Context, rng *rand.Rand) { m.harmTractor(ctx, rng, tr) })
 	}
+	if m.Office && *app != "" {
+		all = append(all, m.harmChildren, m.harmChildren, m.harmChildren)
+	}
 	if len(m.Workers) > 0 {
 		all = append(all, m.harmWorkers)
 	}

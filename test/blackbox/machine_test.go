@@ -51,6 +51,9 @@ func startMachine(t *testing.T, built programs, dir string, sh shape) *machine {
 		l.Archive = "file://" + archive
 	}
 	add := func(name, command string, env ...string) {
+		if sh.full && *app != "" {
+			program, env = built.tessel, append(env, "TESSEL_APP="+*app, "ROLE="+command, "PATH="+os.Getenv("PATH"))
+		}
 		m.processes[name] = &process{machine: m, name: name, dir: dir + "/" + name, program: program, command: command,
 			env: append(env, "CRANE="+l.Crane, "SHAKY="+l.shaky, "GOMAXPROCS=2")}
 		t.Cleanup(m.processes[name].kill)

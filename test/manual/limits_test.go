@@ -156,10 +156,18 @@ var limitSources = map[string]string{
 	"Further pages, which wait for entries that are not on the server":                      "shard/replica.farPages",
 	"Callers' reads that other servers have passed to a leader":                             "routing/route.maxServedQueries",
 	"Reads of states, for each shard":                                                       "host.stateReadsAtOnce host.maxStateReads",
-	"Reads a second for followers that are new or idle":                                     "api/gateway.leastPolls",
-	"Lines that wait for the log's reader":                                                  "platform/logqueue.mostWaiting platform/logqueue.flushTime",
-	"Snapshots that a host is saving":                                                       "host.hostSnapshotBytes host.shardSnapshotBytes",
-	"Open commitments that a replica holds in memory":                                       "shard.mostUnwrittenBytes shard.mostHeldBytes",
+
+	"A child's start":                "host/child.startTime host/child.maxFailedStarts",
+	"Silence of the handlers' child": "host/child.handlerPatience",
+	"Silence of the actions' child, or of a call that runs alone": "host/child.longPatience",
+	"A call that runs alone":    "host/child.aloneTries host/child.mostAlone",
+	"A call's wait for a child": "host/child.childWait",
+	"A line from a child":       "host/child.maxLineBytes",
+
+	"Reads a second for followers that are new or idle": "api/gateway.leastPolls",
+	"Lines that wait for the log's reader":              "platform/logqueue.mostWaiting platform/logqueue.flushTime",
+	"Snapshots that a host is saving":                   "host.hostSnapshotBytes host.shardSnapshotBytes",
+	"Open commitments that a replica holds in memory":   "shard.mostUnwrittenBytes shard.mostHeldBytes",
 
 	"Founding servers, at least": "node/config.minServers",
 	"Shards":                     "core/limits.Shards",

@@ -36,6 +36,8 @@ type Options struct {
 	// FirstPort, if set, is the first of the servers' consecutive API ports.
 	FirstPort int
 	Targets   map[string]config.Target
+	// App is the path of one for the servers to host, or empty.
+	App string
 	// Cores, if set, gives each server's cores.
 	Cores [Size][]int
 	// TLS gives the servers credentials. The cluster must be new, and takes no workers or tractors.
@@ -64,6 +66,8 @@ type Cluster struct {
 	Servers []*Server
 	// Credential is the path of an operator's, or empty without TLS.
 	Credential string
+	// App is the absolute path of the servers', or empty.
+	App string
 
 	issuer    *ca.Issuer
 	keys      *pki.Keys
@@ -83,7 +87,12 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return c, nil
 }
 
-func (c *Cluster) start(ctx context.Context, options Options) error {
+func (c *Cluster) start(ctx context.Context, options Options) (err error) {
+	if options.App != "" {
+		if c.App, err = filepath.Abs(options.App); err != nil {
+			return err
+		}
+	}
 	if err := c.makeDir(options.Dir); err != nil {
 		return err
 	}
@@ -153,6 +162,7 @@ func (c *Cluster) addServer(i int, options Options) error {
 	}
 	name := c.members[i].Name
 	settings := config.Server{Process: c.settings(name), DataDir: filepath.Join(c.Dir, name), APIListen: api, Targets: options.Targets}
+	settings.App = c.App
 	if options.Adjust != nil {
 		options.Adjust(&settings)
 	}

@@ -118,3 +118,14 @@ func usageOf(pid int) (Usage, error) {
 	}
 	return usage, errors.Join(statusErr, listErr)
 }
+
+// Children lists the processes that a process has started, and that have not been waited for.
+func Children(pid int) (children []int) {
+	all, _ := procfs.AllProcs() // Without that list it knows of none.
+	for _, p := range all {
+		if stat, err := p.Stat(); err == nil && pid > 0 && stat.PPID == pid {
+			children = append(children, p.PID)
+		}
+	}
+	return children
+}

@@ -38,6 +38,8 @@ type Rig struct {
 	// hottest subject's server is hit. It does not come back.
 	KillAt, FreezeAt time.Duration
 	TLS              bool
+	// App is the path of one whose kind takes the load, or empty.
+	App string
 	// MaxBacklog is passed to the Load.
 	MaxBacklog int
 }
@@ -49,6 +51,9 @@ func (r Rig) Check(shape Shape) error {
 	}
 	if at := r.KillAt + r.FreezeAt; at < 0 || at >= shape.Duration {
 		return fmt.Errorf("the fault at %v must fall within the duration, %v", at, shape.Duration)
+	}
+	if r.App != "" && shape.Action == ByHTTP {
+		return errors.New("an app's action runs in its own process, and not by HTTP")
 	}
 	if r.ServerCores < 0 {
 		return errors.New("server cores cannot be negative")
@@ -62,9 +67,12 @@ func Local(ctx context.Context, shape Shape, rig Rig) (Figures, error) {
 	if err != nil {
 		return Figures{}, err
 	}
-	system, err := startLocal(ctx, shape, devcluster.Options{Cores: cores, TLS: rig.TLS})
+	system, err := startLocal(ctx, shape, devcluster.Options{Cores: cores, TLS: rig.TLS, App: rig.App})
 	if err != nil {
 		return Figures{}, err
+	}
+	if rig.App != "" {
+		system = withApp(system.(tesselSystem))
 	}
 	figures, err := Measure(ctx, system, shape, rig)
 	return figures, errors.Join(err, system.Close())

@@ -21,6 +21,7 @@ func stalledWarnings(s *tesselv1.Stalled) (warnings []string) {
 	add(s.GetNoPerformer(), "a subject owes an action that its host cannot perform", "subjects owe actions that their hosts cannot perform", s.GetNoPerformerExample(),
 		"give the host a target or performer that can, or else cancel the commitment, or rule on it if it is in doubt")
 	add(s.GetHungHandlers(), "a handler does not return", "handlers do not return", s.GetHungHandlerExample(), "that host's log has the stack")
+	add(s.GetFailingApps(), "a child of the app was started again", "hosts have started a child of the app again", s.GetFailingAppExample(), "that host's log has what it printed")
 	add(s.GetParked(), "a message, timer or request is parked", "messages, timers or requests are parked", s.GetParkedExample(), list)
 	add(s.GetFailedHandlers(), "a commitment's handler fails", "commitments' handlers fail", s.GetFailedHandlerExample(), list)
 	add(s.GetStuckQueues(), "a queue of messages does not move", "queues of messages do not move", s.GetStuckQueueExample(), "see tessel subject describe")

@@ -21,6 +21,9 @@ func Describe(kinds []Hosted) *tesselv1.Code {
 	code := &tesselv1.Code{Build: build(), Version: version.Current}
 	for _, hosted := range kinds {
 		code.Kinds = append(code.Kinds, cmp.Or(hosted.Code, &tesselv1.KindCode{Name: hosted.Kind.Name(), ReadsAll: true}))
+		if hosted.Build != "" {
+			code.Build = hosted.Build + "+" + build()
+		}
 	}
 	slices.SortFunc(code.Kinds, func(a, b *tesselv1.KindCode) int { return cmp.Compare(a.Name, b.Name) })
 	return code

@@ -32,11 +32,6 @@ type State interface {
 	Snapshot() (version uint32, data []byte, err error)
 }
 
-// Shown is a State whose snapshot is not the form that readers should get.
-type Shown interface {
-	Show() (version uint32, data []byte, err error)
-}
-
 // Input is one thing for a subject to decide on. Exactly one of Command,
 // Settled and Overdue is set.
 type Input struct {
@@ -77,6 +72,8 @@ type Output struct {
 	Retire bool
 	// Unreadable goes with a refusal: this code does not know the command or cannot decode it, as other code may.
 	Unreadable bool
+	// Undecided goes with a refusal too: the handler did not run to its end. Only such a one may be retryable.
+	Undecided bool
 }
 
 // Open is a new commitment.
@@ -139,4 +136,9 @@ type Hosted struct {
 	Repeats map[string]tesselv1.Repeat
 	// ReportWithin says how long each action's accepted work may go without a report. It is zero unless the action is long.
 	ReportWithin map[string]time.Duration
+	// Show turns a snapshot's data into what readers get. It is nil if that is the same.
+	Show func(snapshot []byte) []byte
+	// Build and Trouble are set for code that runs in another process. Trouble says how that has lately failed, if it has.
+	Build   string
+	Trouble func() string
 }

@@ -574,6 +574,8 @@ type TractorLink struct {
 	Failing []*tesselv1.Breaker `protobuf:"bytes,13,rep,name=failing,proto3" json:"failing,omitempty"`
 	// Why its code has lately failed to rebuild its subject's state, if it has.
 	Stopped string `protobuf:"bytes,14,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// How a child process of its app has lately died, if one has.
+	FailingApp string `protobuf:"bytes,360,opt,name=failing_app,json=failingApp,proto3" json:"failing_app,omitempty"`
 	// In a server's report: why the site keeps refusing its upload, if it does.
 	UploadRefused string `protobuf:"bytes,16,opt,name=upload_refused,json=uploadRefused,proto3" json:"upload_refused,omitempty"`
 	// As in Loss. It held its subject until its site was restored, whatever the backup says.
@@ -727,6 +729,13 @@ func (x *TractorLink) GetFailing() []*tesselv1.Breaker {
 func (x *TractorLink) GetStopped() string {
 	if x != nil {
 		return x.Stopped
+	}
+	return ""
+}
+
+func (x *TractorLink) GetFailingApp() string {
+	if x != nil {
+		return x.FailingApp
 	}
 	return ""
 }
@@ -1764,7 +1773,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\bTimeWord\x12\x19\n" +
 	"\basked_ms\x18\x01 \x01(\x04R\aaskedMs\x12&\n" +
 	"\x0freached_unix_ms\x18\x02 \x01(\x03R\rreachedUnixMs\x12*\n" +
-	"\x11unreached_unix_ms\x18\x03 \x01(\x03R\x0funreachedUnixMs:\x04\xf8\xf3(\x05\"\xd5\x04\n" +
+	"\x11unreached_unix_ms\x18\x03 \x01(\x03R\x0funreachedUnixMs:\x04\xf8\xf3(\x05\"\x81\x05\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1787,7 +1796,9 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\rhung_handlers\x18\v \x01(\rR\fhungHandlers\x12\x1b\n" +
 	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12,\n" +
 	"\afailing\x18\r \x03(\v2\x12.tessel.v1.BreakerR\afailing\x12\x18\n" +
-	"\astopped\x18\x0e \x01(\tR\astopped\x12%\n" +
+	"\astopped\x18\x0e \x01(\tR\astopped\x12*\n" +
+	"\vfailing_app\x18\xe8\x02 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\n" +
+	"failingApp\x12%\n" +
 	"\x0eupload_refused\x18\x10 \x01(\tR\ruploadRefused\x12\x1e\n" +
 	"\n" +
 	"lost_epoch\x18\xdd\x01 \x01(\x04R\tlostEpoch\"v\n" +

@@ -210,6 +210,7 @@ func (m *TractorLink) CloneVT() *TractorLink {
 	r.HungHandlers = m.HungHandlers
 	r.DiskFull = m.DiskFull
 	r.Stopped = m.Stopped
+	r.FailingApp = m.FailingApp
 	r.UploadRefused = m.UploadRefused
 	r.LostEpoch = m.LostEpoch
 	if rhs := m.Code; rhs != nil {
@@ -1240,6 +1241,15 @@ func (m *TractorLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FailingApp) > 0 {
+		i -= len(m.FailingApp)
+		copy(dAtA[i:], m.FailingApp)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailingApp)))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.LostEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostEpoch))
@@ -2751,6 +2761,10 @@ func (m *TractorLink) SizeVT() (n int) {
 	}
 	if m.LostEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostEpoch))
+	}
+	l = len(m.FailingApp)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4955,6 +4969,38 @@ func (m *TractorLink) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 360:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailingApp", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailingApp = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9002,6 +9048,42 @@ func (m *TractorLink) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 360:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailingApp", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.FailingApp = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

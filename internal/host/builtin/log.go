@@ -50,7 +50,7 @@ type logKind struct {
 }
 
 func (l *logKind) Hosted() kind.Hosted {
-	return kind.Hosted{Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within}
+	return kind.Hosted{Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, Show: show}
 }
 
 func (*logKind) Name() string { return subject.LogKind }
@@ -83,6 +83,6 @@ func (s *logState) Snapshot() (uint32, []byte, error) {
 	return snapshotVersion, binary.BigEndian.AppendUint64(data, s.lastEventAt), nil
 }
 
-func (s *logState) Show() (uint32, []byte, error) {
-	return snapshotVersion, fmt.Appendf(nil, `{"events":%d,"last_event_at":%d}`, s.events, s.lastEventAt), nil
+func show(snapshot []byte) []byte {
+	return fmt.Appendf(nil, `{"events":%d,"last_event_at":%d}`, binary.BigEndian.Uint64(snapshot), binary.BigEndian.Uint64(snapshot[8:]))
 }

@@ -108,7 +108,7 @@ func (d *Draft) failed(refused *tesselv1.Refusal, own bool) bool {
 		return !own
 	default:
 		// A caller's mistake is only the caller's business.
-		return refusal.Is(refused, refusal.HandlerFailed)
+		return refusal.Is(refused, refusal.HandlerFailed) || d.out.Undecided
 	}
 }
 
@@ -132,6 +132,9 @@ func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
 	refused, err := d.decide()
 	if err != nil {
 		return nil, false, err
+	}
+	if refused != nil && d.out.Undecided {
+		return refused, false, nil
 	}
 	if refused != nil {
 		refused = final(refused)

@@ -132,19 +132,6 @@ func (v *View) Snapshot() (_ *tesselv1.Snapshot, err error) {
 	}, nil
 }
 
-// Show encodes the state for a reader.
-func (v *View) Show() (version uint32, data []byte, err error) {
-	defer rescue(&err)
-	show := v.state.Snapshot
-	if shown, ok := v.state.(kind.Shown); ok {
-		show = shown.Show
-	}
-	if version, data, err = show(); len(data) > limits.SnapshotBytes {
-		return 0, nil, StateTooLargeError(len(data))
-	}
-	return version, data, err
-}
-
 // Prefetch implements prefetch.Chain, with two depths.
 func (v *View) Prefetch(depth int) {
 	if depth == 0 {

@@ -33,6 +33,8 @@ type Process struct {
 	Revocations string `yaml:"revocations,omitempty"`
 	// CacheMiB bounds what the process keeps in memory of its subjects. 0 means a share of the machine's memory.
 	CacheMiB int `yaml:"cache_mib,omitempty"`
+	// App is the path of an application in another language, whose kinds the process hosts too. See docs/typescript.md.
+	App string `yaml:"app,omitempty"`
 	// LogLevel defaults to info.
 	LogLevel slog.Level `yaml:"log_level"`
 	// Log, if set, replaces the log on standard error, and LogLevel with it.

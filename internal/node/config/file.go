@@ -20,7 +20,7 @@ import (
 // environment and the flags, fills in defaults and checks the result.
 func LoadServer(path string, flags Flags) (Server, error) {
 	var s Server
-	if err := load(path, flags, &s, &s.DataDir, &s.Credential, &s.Revocations); err != nil {
+	if err := load(path, flags, &s, &s.DataDir, &s.Credential, &s.Revocations, &s.App); err != nil {
 		return s, err
 	}
 	return s.Complete()
@@ -29,7 +29,7 @@ func LoadServer(path string, flags Flags) (Server, error) {
 // LoadWorker is LoadServer for a worker.
 func LoadWorker(path string, flags Flags) (Worker, error) {
 	var w Worker
-	if err := load(path, flags, &w, &w.Credential, &w.Revocations); err != nil {
+	if err := load(path, flags, &w, &w.Credential, &w.Revocations, &w.App); err != nil {
 		return w, err
 	}
 	return w, CheckWorker(w)

@@ -34,6 +34,9 @@ type Flags map[string]string
 // ServerSettings lists what can be overridden on a server.
 func ServerSettings() []Setting { return new(Server).settings() }
 
+// WorkerSettings lists what can be overridden on a worker.
+func WorkerSettings() []Setting { return new(Worker).settings() }
+
 func (p *Process) settings() []Setting {
 	return append([]Setting{
 		text("cluster", "the cluster's name", &p.Cluster),
@@ -43,6 +46,7 @@ func (p *Process) settings() []Setting {
 		{Key: "contacts", Help: "later servers to find the site through, as NAME=HOST:PORT,...", set: members(&p.Contacts)},
 		number("shards", "how many shards the site has", &p.Shards),
 		number("cache_mib", "the most memory for cached subjects (default: a quarter of the machine's, up to 4096)", &p.CacheMiB),
+		app(&p.App),
 		logLevel(&p.LogLevel),
 	}, tlsSettings(&p.Credential, &p.Revocations)...)
 }
@@ -60,6 +64,10 @@ func (s *Server) settings() []Setting {
 		apiHosts(&s.APIHosts),
 		insecureNetwork(&s.InsecureNetwork),
 	)
+}
+
+func app(field *string) Setting {
+	return text("app", "a TypeScript or JavaScript file whose kinds to host", field)
 }
 
 func logLevel(field *slog.Level) Setting {

@@ -45,6 +45,8 @@ type Tractor struct {
 	// Revocations is that of the cluster's list of revoked ones.
 	Credential  string `yaml:"credential,omitempty"`
 	Revocations string `yaml:"revocations,omitempty"`
+	// App is the path of an application in another language, whose kinds the process hosts too. See docs/typescript.md.
+	App string `yaml:"app,omitempty"`
 	// LogLevel defaults to info.
 	LogLevel slog.Level `yaml:"log_level"`
 	// Log, if set, replaces the log on standard error, and LogLevel with it.
@@ -54,7 +56,7 @@ type Tractor struct {
 // LoadTractor is LoadServer for a tractor.
 func LoadTractor(path string, flags Flags) (Tractor, error) {
 	var t Tractor
-	if err := load(path, flags, &t, &t.DataDir, &t.Credential, &t.Revocations); err != nil {
+	if err := load(path, flags, &t, &t.DataDir, &t.Credential, &t.Revocations, &t.App); err != nil {
 		return t, err
 	}
 	return t.Complete()
@@ -110,6 +112,7 @@ func (t *Tractor) settings() []Setting {
 		insecureNetwork(&t.InsecureNetwork),
 		duration("lease", "how long it keeps its subject without reaching the site (default 30m)", &t.Lease),
 		number("spool_mib", "how much it may record before it syncs (default 256)", &t.SpoolMiB),
+		app(&t.App),
 		logLevel(&t.LogLevel),
 	}, tlsSettings(&t.Credential, &t.Revocations)...)
 }

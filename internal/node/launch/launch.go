@@ -9,6 +9,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/internal/host/child"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/internal/node/launch/hosted"
@@ -36,7 +37,12 @@ func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []t
 	cfg.Env, cfg.Log = env.Real(), process.Logger()
 	defer logqueue.Flush(cfg.Log)
 	cfg.Servers, cfg.Contacts = Members(process.Servers), Members(process.Contacts)
-	cfg.Kinds, cfg.TLS = hosted.Kinds(kinds), process.TLSFiles()
+	all, app, err := hosted.Start(kinds, child.Config{Path: process.App, DataDir: cfg.DataDir, Log: cfg.Log})
+	if err != nil {
+		return err
+	}
+	defer app.Close()
+	cfg.Kinds, cfg.TLS = all, process.TLSFiles()
 	cfg.CacheBytes = cacheBytes(process.CacheMiB, memlimit.FromSystem, memlimit.FromCgroup, goMemoryLimit)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -48,12 +54,14 @@ func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []t
 	}
 	select {
 	case <-ctx.Done():
-		leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTime)
-		defer cancel()
-		if err := n.Leave(leaving); err != nil {
-			cfg.Log.Warn("stopping all the same; the site will take it for a crash", "error", err)
-		}
+	case err = <-app.Failed():
 	case err = <-n.Failed():
+		return errors.Join(err, n.Close())
+	}
+	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTime)
+	defer cancel()
+	if err := n.Leave(leaving); err != nil {
+		cfg.Log.Warn("stopping all the same; the site will take it for a crash", "error", err)
 	}
 	return errors.Join(err, n.Close())
 }

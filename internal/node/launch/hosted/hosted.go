@@ -2,9 +2,13 @@
 package hosted
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/host/builtin"
+	"github.com/tessel-freight/tessel/internal/host/child"
 	"github.com/tessel-freight/tessel/internal/node/config"
 )
 
@@ -21,10 +25,20 @@ func WithLog(listed map[string]config.Target, kinds []tessel.Hostable) []tessel.
 	return append([]tessel.Hostable{builtin.Log(targets)}, kinds...)
 }
 
-// Kinds converts a list of kinds.
-func Kinds(kinds []tessel.Hostable) (hosted []kind.Hosted) {
+// Start converts a list of kinds, and adds those of the app, which is nil if it has no path.
+func Start(kinds []tessel.Hostable, settings child.Config) (hosted []kind.Hosted, app *child.App, err error) {
 	for _, k := range kinds {
 		hosted = append(hosted, k.Hosted())
 	}
-	return hosted
+	if settings.Path != "" {
+		app, err = child.Start(settings)
+	}
+	for _, own := range app.Kinds() {
+		if slices.ContainsFunc(hosted, func(other kind.Hosted) bool { return other.Kind.Name() == own.Kind.Name() }) {
+			app.Close()
+			return nil, nil, fmt.Errorf("the app %s: there is a kind %q already", settings.Path, own.Kind.Name())
+		}
+		hosted = append(hosted, own)
+	}
+	return hosted, app, err
 }

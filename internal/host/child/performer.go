@@ -1,0 +1,81 @@
+package child
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// endings leaves any other word as kind.Unknown.
+var endings = map[string]kind.Ending{"done": kind.Done, "failed": kind.Failed, "notSent": kind.NotSent}
+
+// performer implements kind.Performer. It gives no call to a second child.
+type performer struct {
+	kind     *childKind
+	canCheck bool
+}
+
+func (p performer) CanCheck() bool { return p.canCheck }
+
+func (p performer) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	return p.call(ctx, opDo, c)
+}
+
+func (p performer) Check(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	if !p.canCheck {
+		return kind.Result{Reason: "the action has no check"}
+	}
+	result := p.call(ctx, opCheck, c)
+	if result.Ending == kind.NotSent { // It is the question that was not sent.
+		result.Ending = kind.Unknown
+	}
+	return result
+}
+
+// call relies on a child asking for the lease before it starts an action. Until that is granted, its death proves that nothing was sent.
+func (p performer) call(ctx context.Context, op operation, c *tesselv1.Commitment) kind.Result {
+	child := p.kind.app.actions.await(ctx, time.Now().Add(childWait))
+	if child == nil {
+		return kind.Result{Ending: kind.NotSent, Reason: "the process of the kind's actions is being started again"}
+	}
+	r := &request{Op: op, Kind: p.kind.Name(), Commitment: commitmentOf(c)}
+	answers, cancelled, ifDead := child.begin(r), ctx.Done(), kind.NotSent
+	for {
+		select {
+		case got := <-answers:
+			if !got.WantsLease {
+				return got.result()
+			}
+			lease := &request{ID: r.ID, Op: opLease}
+			if err := cmp.Or(kind.CheckLease(ctx), ctx.Err()); err != nil {
+				lease.Denied = err.Error()
+			} else {
+				ifDead = kind.Unknown
+			}
+			child.tell(lease)
+		case <-cancelled:
+			cancelled = nil
+			// An action counts as under way for as long as the child may be at it.
+			if child.tell(&request{ID: r.ID, Op: opAbort}); op == opCheck {
+				return kind.Result{Reason: ctx.Err().Error()}
+			}
+		case <-child.dead:
+			if got := lastWords(answers); got != nil {
+				return got.result()
+			}
+			return kind.Result{Ending: ifDead, Reason: refusal.Clip("the process of the kind's actions " + child.cause.Error())}
+		}
+	}
+}
+
+func (a *answer) result() kind.Result {
+	r := cmp.Or(a.Result, &result{Reason: "the app gave no result"})
+	return kind.Result{
+		Ending: endings[r.Ending], Reason: refusal.Clip(r.Reason), Data: []byte(r.Answer),
+		RetryAfter: time.Duration(r.RetryAfterMS) * time.Millisecond, Unreadable: r.Unreadable,
+	}
+}

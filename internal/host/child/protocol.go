@@ -1,0 +1,181 @@
+package child
+
+// These are the lines of docs/reference/app-protocol.md. States and payloads are JSON text, and times are Unix milliseconds.
+
+const protocolVersion = 1
+
+// description is a child's first line.
+type description struct {
+	Protocol int              `json:"protocol"`
+	Build    string           `json:"build"`
+	Kinds    []kindDefinition `json:"kinds"`
+}
+
+type kindDefinition struct {
+	Name    string `json:"name"`
+	Initial string `json:"initial"`
+	Version uint32 `json:"version"`
+	// Upgrades lists the other versions of the state that it reads.
+	Upgrades []uint32           `json:"upgrades"`
+	Commands []string           `json:"commands"`
+	Events   []form             `json:"events"`
+	Actions  []actionDefinition `json:"actions"`
+}
+
+// form is the stored name and version of an event, or of an action's payload.
+type form struct {
+	Name     string   `json:"name"`
+	Aliases  []string `json:"aliases"`
+	Version  uint32   `json:"version"`
+	Upgrades []uint32 `json:"upgrades"`
+}
+
+type actionDefinition struct {
+	form
+	Repeat        string `json:"repeat"`
+	OnBoard       bool   `json:"onBoard"`
+	StartsOffline bool   `json:"startsOffline"`
+	MinCalls      int    `json:"minCalls"`
+	MaxCalls      int    `json:"maxCalls"`
+	// These say which of the optional functions it has.
+	Check   bool `json:"check"`
+	Settled bool `json:"settled"`
+	Overdue bool `json:"overdue"`
+}
+
+type operation string
+
+const (
+	opDecide  operation = "decide"
+	opApply   operation = "apply"
+	opUpgrade operation = "upgrade"
+	opDo      operation = "do"
+	opCheck   operation = "check"
+	opPing    operation = "ping"
+	// These two are about an earlier call, and have no answer.
+	opLease operation = "lease"
+	opAbort operation = "abort"
+)
+
+// request is a line from the host.
+type request struct {
+	ID         uint64      `json:"id"`
+	Op         operation   `json:"op"`
+	Kind       string      `json:"kind,omitempty"`
+	State      string      `json:"state,omitempty"`
+	Version    uint32      `json:"version,omitempty"`
+	Events     []event     `json:"events,omitempty"`
+	Input      *input      `json:"input,omitempty"`
+	Commitment *commitment `json:"commitment,omitempty"`
+	// Denied is why there is no lease.
+	Denied string `json:"denied,omitempty"`
+}
+
+type event struct {
+	Type    string `json:"type"`
+	Version uint32 `json:"version"`
+	Data    string `json:"data"`
+}
+
+type input struct {
+	Subject  string   `json:"subject"`
+	Position uint64   `json:"position"`
+	Now      int64    `json:"now"`
+	IDs      []string `json:"ids"`
+	OnBoard  bool     `json:"onBoard,omitempty"`
+	Command  string   `json:"command,omitempty"`
+	Data     string   `json:"data,omitempty"`
+	From     string   `json:"from,omitempty"`
+	Timer    string   `json:"timer,omitempty"`
+	Late     bool     `json:"late,omitempty"`
+}
+
+// promise is a commitment as a handler opens it.
+type promise struct {
+	ID          string `json:"id"`
+	Action      string `json:"action"`
+	Data        string `json:"data"`
+	Key         string `json:"key,omitempty"`
+	Destination string `json:"destination,omitempty"`
+	After       string `json:"after,omitempty"`
+	Deadline    *int64 `json:"deadline,omitempty"`
+	NotBefore   *int64 `json:"notBefore,omitempty"`
+	NotAfter    *int64 `json:"notAfter,omitempty"`
+}
+
+type commitment struct {
+	promise
+	Version        uint32   `json:"version"`
+	Subject        string   `json:"subject"`
+	IdempotencyKey string   `json:"idempotencyKey"`
+	Epoch          uint64   `json:"epoch"`
+	Outcome        *outcome `json:"outcome,omitempty"`
+}
+
+type outcome struct {
+	Fulfilled bool   `json:"fulfilled"`
+	Expired   bool   `json:"expired"`
+	Basis     string `json:"basis"`
+	By        string `json:"by"`
+	Reason    string `json:"reason"`
+	Answer    string `json:"answer"`
+}
+
+// answer is a line from the child.
+type answer struct {
+	ID uint64 `json:"id"`
+	// Stopped is why the request's state could not be built.
+	Stopped string `json:"stopped"`
+	State   string `json:"state"`
+	decision
+	// WantsLease is no answer yet: it asks whether the action may start.
+	WantsLease bool    `json:"wantsLease"`
+	Result     *result `json:"result"`
+}
+
+type decision struct {
+	// WantsIDs is how many commitments the handler opens, if it was given too few ids.
+	WantsIDs int       `json:"wantsIds"`
+	Refusal  *refused  `json:"refusal"`
+	Reply    string    `json:"reply"`
+	Events   []event   `json:"events"`
+	Opens    []promise `json:"opens"`
+	Cancels  []string  `json:"cancels"`
+	Messages []message `json:"messages"`
+	Timers   []timer   `json:"timers"`
+	Retire   bool      `json:"retire"`
+}
+
+type refused struct {
+	Code   string `json:"code"`
+	Reason string `json:"reason"`
+	// Unreadable is as in kind.Output.
+	Unreadable bool `json:"unreadable"`
+}
+
+type message struct {
+	To      string `json:"to"`
+	Command string `json:"command"`
+	Data    string `json:"data"`
+}
+
+type timer struct {
+	Name    string    `json:"name"`
+	Due     *int64    `json:"due"`
+	Command string    `json:"command"`
+	Data    string    `json:"data"`
+	When    *presence `json:"when"`
+}
+
+type presence struct {
+	Subject string `json:"subject"`
+	Silent  bool   `json:"silent"`
+}
+
+type result struct {
+	Ending       string `json:"ending"`
+	Reason       string `json:"reason"`
+	Answer       string `json:"answer"`
+	RetryAfterMS int64  `json:"retryAfterMs"`
+	Unreadable   bool   `json:"unreadable"`
+}

@@ -1,0 +1,109 @@
+package child
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/version"
+)
+
+// A state's events go to the child once they outweigh both the state and heldEventBytes. Each weighs its data and eventBytes.
+const heldEventBytes, eventBytes = 4 << 10, 64
+
+// childKind implements kind.Kind.
+type childKind struct {
+	app        *App
+	definition kindDefinition
+	code       *tesselv1.KindCode
+	actions    map[string]*actionDefinition
+	// fields are those of the initial state.
+	fields map[string]json.RawMessage
+}
+
+func (k *childKind) Name() string { return k.definition.Name }
+
+func (k *childKind) New() kind.State { return &state{kind: k, text: k.definition.Initial} }
+
+func (*childKind) ExactSince() uint32 { return version.ExactSnapshots }
+
+func (k *childKind) Restore(version uint32, data []byte) (kind.State, error) {
+	s := &state{kind: k, text: string(data)}
+	if slices.Contains(k.definition.Upgrades, version) {
+		return s, s.replace(&request{Op: opUpgrade, Version: version})
+	} else if version != k.definition.Version {
+		return nil, fmt.Errorf("the state is at version %d, and has no upgrade from version %d", k.definition.Version, version)
+	}
+	var fields map[string]json.RawMessage
+	_ = json.Unmarshal(data, &fields) // It then has none.
+	for name := range k.fields {
+		if fields[name] == nil {
+			return nil, fmt.Errorf("the snapshot lacks the field %q; raise the kind's version when its state changes", name)
+		}
+	}
+	return s, nil
+}
+
+// state is a subject's, as text. It holds events back until the child has to be asked anyway, so
+// that a replay is a few calls, and a standby costs none for most steps. A bad event therefore shows late.
+type state struct {
+	kind      *childKind
+	text      string
+	held      []event
+	heldBytes int
+	// decided has the events of the last decision that are not yet applied, and next is the state after them.
+	decided []*tesselv1.Event
+	next    string
+}
+
+func (s *state) Apply(_ uint64, e *tesselv1.Event) error {
+	if len(s.decided) > 0 && s.decided[0] == e {
+		if s.decided = s.decided[1:]; len(s.decided) == 0 {
+			s.set(s.next)
+		}
+		return nil
+	}
+	if why := kind.CannotRead(s.kind.code, kind.Forms{{Name: e.Type, Version: e.Version}}); why != "" {
+		return errors.New(why)
+	}
+	s.held = append(s.held, event{Type: strings.Clone(e.Type), Version: e.Version, Data: string(e.Data)})
+	if s.heldBytes += len(e.Data) + eventBytes; s.heldBytes > max(heldEventBytes, len(s.text)) {
+		return s.catchUp()
+	}
+	return nil
+}
+
+func (s *state) Snapshot() (uint32, []byte, error) {
+	err := s.catchUp()
+	return s.kind.definition.Version, []byte(s.text), err
+}
+
+func (s *state) set(text string) { *s = state{kind: s.kind, text: text} }
+
+func (s *state) catchUp() error {
+	if len(s.held) == 0 {
+		return nil
+	}
+	return s.replace(&request{Op: opApply})
+}
+
+// replace takes the state that the child makes of this one.
+func (s *state) replace(r *request) error {
+	got, refused := s.ask(r)
+	if refused != nil {
+		return refused
+	} else if got.State == "" {
+		return fmt.Errorf("the app gave no state: %s", got.Stopped)
+	}
+	s.set(got.State)
+	return nil
+}
+
+func (s *state) ask(r *request) (*answer, *tesselv1.Refusal) {
+	r.Kind, r.State, r.Events = s.kind.Name(), s.text, s.held
+	return s.kind.app.ask(r)
+}

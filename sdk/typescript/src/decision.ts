@@ -1,0 +1,83 @@
+import type { Decided, Input } from './protocol.js';
+
+/** Gathers what a handler decides. It is valid until the handler returns, and is dropped whole if that throws. */
+export class Decision {
+  /** site/kind/name */
+  readonly subject: string;
+  /** That of the last entry before this step. */
+  readonly position: number;
+  /** The site's wall time. Use it in place of `new Date()`. */
+  readonly now: Date;
+  /** The subject that sent the command, if one did. */
+  readonly from?: string;
+  /** The timer that sent the command, if one did, and whether it fired well after it was due. */
+  readonly timer?: string;
+  readonly late: boolean;
+  /** Whether a tractor is deciding. */
+  readonly onBoard: boolean;
+  /** @internal */
+  readonly decided: Decided = { events: [], opens: [], cancels: [], messages: [], timers: [] };
+  /** @internal */
+  readonly ids: string[];
+  readonly #kind: string;
+
+  /** @internal */
+  constructor(kind: string, input: Input) {
+    this.#kind = kind;
+    this.subject = input.subject;
+    this.position = input.position;
+    this.now = new Date(input.now);
+    this.from = input.from;
+    this.timer = input.timer;
+    this.late = input.late ?? false;
+    this.onBoard = input.onBoard ?? false;
+    this.ids = input.ids;
+  }
+
+  /** The first part of the subject's id. */
+  get site(): string {
+    return this.subject.slice(0, this.subject.indexOf('/'));
+  }
+
+  /** The last part of the subject's id. */
+  get name(): string {
+    return this.subject.slice(`${this.site}/${this.#kind}/`.length);
+  }
+
+  /** Asks to cancel a commitment. An action that has started runs on. Either way, `settled` hears how it ended. */
+  cancel(commitment: string): void {
+    this.decided.cancels.push(text(commitment, "a commitment's id"));
+  }
+
+  /** Removes the timer of that name, if there is one. */
+  cancelTimer(name: string): void {
+    this.decided.timers.push({ name: text(name, "a timer's name") });
+  }
+
+  /** Makes this step the subject's last. The decision fails as `wrong_state` if it leaves work pending, or runs on a tractor. */
+  retire(): void {
+    this.decided.retire = true;
+  }
+
+  /** @internal */
+  of(kind: string, name: string): Decided {
+    if (kind !== this.#kind) throw new TypeError(`"${name}" belongs to kind "${kind}", not "${this.#kind}"`);
+    return this.decided;
+  }
+}
+
+/** Untyped code may pass anything, and the host would take a line with the wrong type for a broken child. */
+export function text(value: string, what: string): string {
+  if (typeof value !== 'string' || value === '') throw new TypeError(`${what} must be a string that is not empty`);
+  return value;
+}
+
+export function milliseconds(time: Date): number {
+  if (!(time instanceof Date) || Number.isNaN(time.getTime())) throw new TypeError(`${time} is not a valid Date`);
+  return time.getTime();
+}
+
+export function subjectOf(kind: string, id: string): string {
+  if (text(id, "a subject's id").split('/')[1] !== kind) throw new TypeError(`subject "${id}" is not of kind "${kind}"`);
+  return id;
+}

@@ -1,0 +1,64 @@
+import { inspect } from 'node:util';
+
+/** A request was refused. A handler throws one to refuse for good, and callers branch on its code. */
+export class Refusal extends Error {
+  override readonly name = 'Refusal';
+  /** Set by the client: only this attempt did not run, and a later one may. */
+  retryable = false;
+  /** Set by the client: a tractor's handler refused, and that is not yet saved. */
+  provisional = false;
+
+  constructor(
+    readonly code: string,
+    readonly reason: string,
+  ) {
+    super(`${code}: ${reason}`);
+  }
+}
+
+/** The client gave up, and the request may have run. Send it again with `again` among its options, and it runs once at most. */
+export class OutcomeUnknown extends Error {
+  override readonly name = 'OutcomeUnknown';
+
+  constructor(
+    readonly again: { requestId: string; firstSent?: Date },
+    cause: Refusal,
+  ) {
+    super(`request ${again.requestId} may have run: ${cause.message}`, { cause });
+  }
+}
+
+/** Proof that an action had no effect, and never will. */
+export class Failed extends Error {
+  override readonly name = 'Failed';
+}
+
+/** Proof that nothing left this host, such as a refused connection. A timeout is no such proof. The action is tried again. */
+export class NotSent extends Error {
+  override readonly name = 'NotSent';
+}
+
+/** The outside system's word that it did nothing, and may do it later. This host leaves its destination alone for waitMs. */
+export class TryLater extends Error {
+  override readonly name = 'TryLater';
+
+  constructor(
+    message: string,
+    readonly waitMs = 0,
+  ) {
+    super(message);
+  }
+}
+
+/** This code does not know a command or cannot decode it, as other code may. */
+export class Unreadable extends Refusal {}
+
+/** Says what was thrown, and for an error also where. */
+export function explain(thrown: unknown): string {
+  return thrown instanceof Error
+    ? (thrown.stack ?? thrown.message)
+        .split('\n', 3)
+        .map((line) => line.trim())
+        .join(' ')
+    : inspect(thrown);
+}

@@ -1,0 +1,84 @@
+import type { StandardSchemaV1 } from '@standard-schema/spec';
+import { Action, type ActionOptions } from './action.js';
+import { Command } from './command.js';
+import type { Decision } from './decision.js';
+import { Event } from './event.js';
+import { Form, type History } from './form.js';
+import { encode, type Frozen } from './json.js';
+
+/** The behaviour of the subjects whose state is an S. A host runs every kind that its app's file exports. */
+export class Kind<S extends object> {
+  /** @internal */
+  readonly events = new Map<string, Event<unknown>>();
+  /** @internal */
+  readonly commands = new Map<string, Command<unknown, unknown>>();
+  /** @internal */
+  readonly actions = new Map<string, Action<unknown>>();
+  /** @internal */
+  readonly form: Form<S>;
+  readonly #initial: string;
+
+  /** `initial` is the state of a subject with no events. A state must be plain JSON: no Map, Set, Date or class. */
+  constructor(
+    readonly name: string,
+    initial: S,
+    history: Omit<History<S>, 'aliases'> = {},
+  ) {
+    this.#initial = encode(initial, 'the initial state');
+    this.form = new Form(name, history);
+  }
+
+  /** The id of the subject of this kind with that name. */
+  subject(site: string, name: string): string {
+    return `${site}/${this.name}/${name}`;
+  }
+
+  /** Defines an event. `apply` changes the state in place. It runs again whenever that is rebuilt, so it must depend on its arguments alone. */
+  event<E>(name: string, apply: (state: S, event: E) => undefined, history: History<E> = {}): Event<E> {
+    return this.#register(this.events, new Event(this.name, new Form(name, history), apply), history.aliases);
+  }
+
+  /**
+   * Defines a command. `schema` is from any Standard Schema library, such as Zod, and what it rejects is refused as `invalid`.
+   * The handler does no I/O, and may run more than once. It returns the reply, or throws a Refusal.
+   */
+  command<C, Checked, R = void>(
+    name: string,
+    schema: StandardSchemaV1<C, Checked>,
+    handle: (d: Decision, state: Frozen<S>, command: Checked) => R,
+    history: { aliases?: string[] } = {},
+  ): Command<C, R> {
+    if (!schema?.['~standard'] || typeof handle !== 'function') throw new TypeError(`command "${name}" needs a schema and a handler`);
+    return this.#register(this.commands, new Command(this.name, name, schema, handle), history.aliases);
+  }
+
+  /** Defines an action, whose payload is an A. */
+  action<A>(name: string, options: ActionOptions<S, A>): Action<A> {
+    return this.#register(this.actions, new Action<A>(this.name, name, options), options.aliases);
+  }
+
+  #register<T extends { name: string }>(table: Map<string, unknown>, definition: T, aliases: string[] = []): T {
+    for (const name of [definition.name, ...aliases]) {
+      if (table.has(name)) throw new TypeError(`kind "${this.name}" uses the name "${name}" twice`);
+      table.set(name, definition);
+    }
+    return definition;
+  }
+
+  /** @internal */
+  describe() {
+    return {
+      ...this.form.describe(),
+      initial: this.#initial,
+      commands: [...this.commands.keys()],
+      events: [...new Set(this.events.values())].map((event) => event.form.describe()),
+      actions: [...new Set(this.actions.values())].map((action) => action.describe()),
+    };
+  }
+}
+
+export function find<T>(table: Map<string, T>, what: string, name: string): T {
+  const found = table.get(name);
+  if (!found) throw new Error(`there is no ${what} "${name}"`);
+  return found;
+}

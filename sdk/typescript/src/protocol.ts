@@ -1,0 +1,90 @@
+// The lines between a host and its child; see docs/reference/app-protocol.md. States and payloads are JSON text, and times are Unix milliseconds.
+
+export const protocolVersion = 1;
+
+export interface StoredEvent {
+  type: string;
+  version: number;
+  data: string;
+}
+
+export interface Input {
+  subject: string;
+  position: number;
+  now: number;
+  ids: string[];
+  onBoard?: boolean;
+  command?: string;
+  data?: string;
+  from?: string;
+  timer?: string;
+  late?: boolean;
+}
+
+export interface Opening {
+  id: string;
+  action: string;
+  data: string;
+  key?: string;
+  destination?: string;
+  after?: string;
+  deadline?: number;
+  notBefore?: number;
+  notAfter?: number;
+}
+
+export interface Commitment extends Opening {
+  version: number;
+  subject: string;
+  idempotencyKey: string;
+  epoch: number;
+  outcome?: { fulfilled: boolean; expired: boolean; basis: string; by: string; reason: string; answer: string };
+}
+
+export interface Timer {
+  name: string;
+  due?: number;
+  command?: string;
+  data?: string;
+  when?: { subject: string; silent: boolean };
+}
+
+export interface Decided {
+  events: StoredEvent[];
+  opens: Opening[];
+  cancels: string[];
+  messages: { to: string; command: string; data: string }[];
+  timers: Timer[];
+  reply?: string;
+  retire?: boolean;
+}
+
+export interface Result {
+  ending: 'done' | 'failed' | 'notSent' | 'unknown';
+  reason?: string;
+  answer?: string;
+  retryAfterMs?: number;
+  unreadable?: boolean;
+}
+
+interface AboutState {
+  id: number;
+  kind: string;
+  state: string;
+  events?: StoredEvent[];
+}
+
+export type Decide = AboutState & { op: 'decide'; input: Input; commitment?: Commitment };
+export type Pure = Decide | (AboutState & ({ op: 'apply' } | { op: 'upgrade'; version: number }));
+export type Perform = { id: number; op: 'do' | 'check'; kind: string; commitment: Commitment };
+export type Request = Pure | Perform | { id: number; op: 'ping' | 'abort' } | { id: number; op: 'lease'; denied?: string };
+
+export interface Answer extends Partial<Decided> {
+  id: number;
+  state?: string;
+  stopped?: string;
+  wantsIds?: number;
+  refusal?: { code: string; reason: string; unreadable?: boolean };
+  wantsLease?: boolean;
+  result?: Result;
+}

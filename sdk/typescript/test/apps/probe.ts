@@ -1,0 +1,79 @@
+// The kind of the conformance tests, as test/conformance/probe_test.go has it in Go.
+import { writeSync } from 'node:fs';
+import { type Call, type Command, type Decision, Failed, Kind, type Outcome, post, Refusal, TryLater } from '@tessel-freight/sdk';
+import { z } from 'zod';
+
+const [flag, span] = [z.boolean().optional(), z.number().optional()];
+const Order = z.object({
+  url: z.string(),
+  harmless: flag,
+  key: z.string().optional(),
+  deadline: span,
+  notBefore: span,
+  notAfter: span,
+  afterPrevious: flag,
+  cancel: flag,
+});
+const Later = z.object({ name: z.string(), in: z.number(), script: z.looseObject({}) });
+const Script = z
+  .strictObject({
+    notes: z.string().array(),
+    refuse: z.string(),
+    fail: z.boolean(),
+    retire: z.boolean(),
+    tell: Later.array(),
+    timers: Later.array(),
+    cancelTimers: z.string().array(),
+    owe: Order.array(),
+    harm: z.enum(['exit', 'hang', 'rubbish']),
+  })
+  .partial();
+
+export const probe = new Kind('probe', { notes: [] as string[] });
+
+const noted = probe.event('noted', (state, note: string) => {
+  state.notes.push(note);
+});
+
+const ask = (query: string) => async (call: Call<string>) => {
+  const { status, body } = await post(call, call.payload + query, { timeoutMs: 120_000 });
+  if (status === 200) return body;
+  throw new (status === 422 ? Failed : status === 429 ? TryLater : Error)(`status ${status}`);
+};
+
+const settled = (d: Decision, _: unknown, o: Outcome<string>) =>
+  noted.record(d, `settled ${o.id}: ${o.fulfilled} ${o.expired} ${o.basis} ${o.answer}`);
+const call = probe.action('call', {
+  do: ask(''),
+  check: ask('?check'),
+  settled,
+  overdue: (d, _, { id }) => noted.record(d, `overdue ${id}`),
+});
+const sense = probe.action('sense', { do: ask(''), settled, repeat: 'harmless' });
+
+const harms = {
+  exit: () => process.exit(3),
+  hang: () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0),
+  rubbish: () => writeSync(4, 'rubbish\n'),
+};
+
+const run: Command<z.input<typeof Script>, object> = probe.command('run', Script, (d, state, script) => {
+  const fromNow = (ms: number) => new Date(d.now.getTime() + ms);
+  const time = (ms?: number) => (ms ? fromNow(ms) : undefined);
+  for (const note of script.notes ?? []) noted.record(d, note + (d.from ?? d.timer ?? ''));
+  for (const message of script.tell ?? []) run.tell(d, message.name, message.script);
+  for (const timer of script.timers ?? []) run.schedule(d, timer.name, fromNow(timer.in), timer.script);
+  for (const name of script.cancelTimers ?? []) d.cancelTimer(name);
+  const ids: string[] = [];
+  for (const o of script.owe ?? []) {
+    const times = { deadline: time(o.deadline), notBefore: time(o.notBefore), notAfter: time(o.notAfter) };
+    const id = (o.harmless ? sense : call).owe(d, o.url, { key: o.key, after: o.afterPrevious ? ids.at(-1) : undefined, ...times });
+    if (o.cancel) d.cancel(id);
+    ids.push(id);
+  }
+  if (script.retire) d.retire();
+  if (script.harm) harms[script.harm]();
+  if (script.fail) throw new Error('as asked');
+  if (script.refuse) throw new Refusal(script.refuse, 'as asked');
+  return { notes: state.notes.length, ids, name: d.name, onBoard: d.onBoard };
+});

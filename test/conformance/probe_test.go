@@ -1,0 +1,154 @@
+//go:build long
+
+package conformance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/tessel-freight/tessel"
+)
+
+// script is the data of the probe's one command, "run". Spans are milliseconds from the step's time.
+type script struct {
+	Notes        []string `json:"notes,omitempty"`
+	Refuse       string   `json:"refuse,omitempty"`
+	Fail         bool     `json:"fail,omitempty"`
+	Tell         []later  `json:"tell,omitempty"`
+	Timers       []later  `json:"timers,omitempty"`
+	CancelTimers []string `json:"cancelTimers,omitempty"`
+	Owe          []order  `json:"owe,omitempty"`
+	Retire       bool     `json:"retire,omitempty"`
+	// Harm has a child exit, hang or write rubbish.
+	Harm string `json:"harm,omitempty"`
+}
+
+// later is a message to a subject, or a timer with a name.
+type later struct {
+	Name   string `json:"name"`
+	In     int    `json:"in"`
+	Script script `json:"script"`
+}
+
+type order struct {
+	URL           string `json:"url"`
+	Harmless      bool   `json:"harmless,omitempty"`
+	Key           string `json:"key,omitempty"`
+	Deadline      int    `json:"deadline,omitempty"`
+	NotBefore     int    `json:"notBefore,omitempty"`
+	NotAfter      int    `json:"notAfter,omitempty"`
+	AfterPrevious bool   `json:"afterPrevious,omitempty"`
+	Cancel        bool   `json:"cancel,omitempty"`
+}
+
+type notebook struct {
+	Notes []string `json:"notes"`
+}
+
+type reply struct {
+	Notes   int      `json:"notes"`
+	IDs     []string `json:"ids"`
+	Name    string   `json:"name"`
+	OnBoard bool     `json:"onBoard"`
+}
+
+var (
+	probe = tessel.Define[notebook]("probe")
+	noted = tessel.Event(probe, "noted", func(n *notebook, note string) { n.Notes = append(n.Notes, note) })
+	call  = tessel.Action(probe, "call", settled).OnOverdue(func(d *tessel.Decision, _ notebook, o tessel.Owed[string]) { noted.Record(d, "overdue "+o.ID) })
+	sense = tessel.Action(probe, "sense", settled).Harmless()
+	run   *tessel.CommandType[script, reply]
+)
+
+func init() { run = tessel.CommandWithReply(probe, "run", runScript) }
+
+func settled(d *tessel.Decision, _ notebook, o tessel.Outcome[string]) {
+	noted.Record(d, fmt.Sprintf("settled %s: %v %v %v %s", o.ID, o.Fulfilled, o.Expired, o.Basis, o.Answer))
+}
+
+func runScript(d *tessel.Decision, n notebook, s script) (reply, error) {
+	for _, note := range s.Notes {
+		noted.Record(d, note+d.From()+d.Timer())
+	}
+	for _, message := range s.Tell {
+		run.Tell(d, message.Name, message.Script)
+	}
+	for _, timer := range s.Timers {
+		run.Schedule(d, timer.Name, fromNow(d, timer.In), timer.Script)
+	}
+	for _, name := range s.CancelTimers {
+		d.CancelTimer(name)
+	}
+	r := reply{Notes: len(n.Notes), Name: d.Name(), OnBoard: d.OnBoard()}
+	for _, o := range s.Owe {
+		r.IDs = append(r.IDs, o.owe(d, r.IDs))
+	}
+	if s.Retire {
+		d.Retire()
+	}
+	if s.Fail {
+		panic("as asked")
+	} else if s.Refuse != "" {
+		return r, tessel.Refuse(s.Refuse, "as asked")
+	}
+	return r, nil
+}
+
+func fromNow(d *tessel.Decision, ms int) time.Time {
+	if ms == 0 {
+		return time.Time{}
+	}
+	return d.Now().Add(time.Duration(ms) * time.Millisecond)
+}
+
+func (o order) owe(d *tessel.Decision, earlier []string) string {
+	terms := []tessel.OweOption{tessel.Deadline(fromNow(d, o.Deadline)), tessel.NotBefore(fromNow(d, o.NotBefore)), tessel.NotAfter(fromNow(d, o.NotAfter))}
+	if o.Key != "" {
+		terms = append(terms, tessel.Key(o.Key))
+	}
+	if o.AfterPrevious {
+		terms = append(terms, tessel.After(earlier[len(earlier)-1]))
+	}
+	action := call
+	if o.Harmless {
+		action = sense
+	}
+	id := action.Owe(d, o.URL, terms...)
+	if o.Cancel {
+		d.Cancel(id)
+	}
+	return id
+}
+
+func boundProbe() (tessel.Hostable, error) {
+	return probe.Bind(call.With(tessel.Performer[string]{Do: post(""), Check: post("?check")}), sense.With(tessel.Performer[string]{Do: post("")}))
+}
+
+func post(query string) func(context.Context, tessel.Call[string]) ([]byte, error) {
+	return func(ctx context.Context, c tessel.Call[string]) ([]byte, error) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.Payload+query, nil)
+		if err != nil {
+			return nil, err
+		}
+		request.Close, request.Header = true, http.Header{"Idempotency-Key": {c.IdempotencyKey}}
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return nil, err
+		}
+		defer response.Body.Close()
+		switch err := errors.New(response.Status); response.StatusCode {
+		case http.StatusOK:
+			return io.ReadAll(response.Body)
+		case http.StatusUnprocessableEntity:
+			return nil, tessel.Failed(err)
+		case http.StatusTooManyRequests:
+			return nil, tessel.TryLater(err, 0)
+		default:
+			return nil, err
+		}
+	}
+}
