@@ -4,6 +4,7 @@ package conformance
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -53,7 +54,8 @@ func deadlyHandlers(r rig) {
 // signals hits both children once the crane has a call, and before it answers.
 func signals(r rig) {
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
-		crane := r.target(sync.OnceFunc(func() { r.signalChildren(signal) }))
+		hit := sync.OnceFunc(func() { r.signalChildren(signal) })
+		crane := r.target(func(http.Header) { hit() })
 		require.Equal(r, "true false LOOKUP lifted", r.outcome(r.owe(order{URL: crane.url})))
 		require.Len(r, crane.calls(), 1)
 	}

@@ -25,7 +25,7 @@ func TestAKindConforms(t *testing.T) {
 		t.Run(command, func(t *testing.T) {
 			startRig(t, command).each(map[string]func(rig){
 				"events": events, "refusals": refusals, "bad input": badInput, "messages": messages, "parking": parking, "timers": timers,
-				"endings": endings, "keys": keys, "terms": terms, "restart": restart, "retiring": retiring,
+				"endings": endings, "keys": keys, "terms": terms, "restart": restart, "retiring": retiring, "long actions": longActions,
 			})
 		})
 	}
@@ -173,4 +173,21 @@ func retiring(r rig) {
 	r.run(script{Notes: []string{"last"}, Retire: true})
 	require.Equal(r, "retired", r.try(script{}).Refusal.GetCode())
 	require.Equal(r, []string{"last"}, r.notes())
+}
+
+func longActions(r rig) {
+	tokens := make(chan string, 10)
+	vehicle := r.target(func(header http.Header) { tokens <- header.Get("Tessel-Token") }, http.StatusAccepted)
+	id := r.owe(order{URL: vehicle.url, Long: true})
+	r.await("the acceptance", func() bool {
+		c, _ := r.client.API().GetCommitment(r.Context(), &tesselv1.GetCommitmentRequest{Subject: r.subject, Id: id})
+		return c.GetAcceptance() != nil
+	})
+	report := &tesselv1.ReportCommitmentRequest{Token: <-tokens, Outcome: tesselv1.ReportCommitmentRequest_DONE, Data: []byte("arrived")}
+	r.await("the report to be taken", func() bool {
+		_, err := r.client.API().ReportCommitment(r.Context(), report)
+		return err == nil
+	})
+	require.Equal(r, "true false OUTSIDE_REPORT arrived", r.outcome(id))
+	require.Len(r, vehicle.calls(), 1)
 }

@@ -37,6 +37,7 @@ type later struct {
 type order struct {
 	URL           string `json:"url"`
 	Harmless      bool   `json:"harmless,omitempty"`
+	Long          bool   `json:"long,omitempty"`
 	Key           string `json:"key,omitempty"`
 	Deadline      int    `json:"deadline,omitempty"`
 	NotBefore     int    `json:"notBefore,omitempty"`
@@ -61,6 +62,7 @@ var (
 	noted = tessel.Event(probe, "noted", func(n *notebook, note string) { n.Notes = append(n.Notes, note) })
 	call  = tessel.Action(probe, "call", settled).OnOverdue(func(d *tessel.Decision, _ notebook, o tessel.Owed[string]) { noted.Record(d, "overdue "+o.ID) })
 	sense = tessel.Action(probe, "sense", settled).Harmless()
+	drive = tessel.Action(probe, "drive", settled).ReportsWithin(time.Hour)
 	run   *tessel.CommandType[script, reply]
 )
 
@@ -116,6 +118,8 @@ func (o order) owe(d *tessel.Decision, earlier []string) string {
 	action := call
 	if o.Harmless {
 		action = sense
+	} else if o.Long {
+		action = drive
 	}
 	id := action.Owe(d, o.URL, terms...)
 	if o.Cancel {
@@ -125,7 +129,8 @@ func (o order) owe(d *tessel.Decision, earlier []string) string {
 }
 
 func boundProbe() (tessel.Hostable, error) {
-	return probe.Bind(call.With(tessel.Performer[string]{Do: post(""), Check: post("?check")}), sense.With(tessel.Performer[string]{Do: post("")}))
+	checked := tessel.Performer[string]{Do: post(""), Check: post("?check")}
+	return probe.Bind(call.With(checked), drive.With(checked), sense.With(tessel.Performer[string]{Do: post("")}))
 }
 
 func post(query string) func(context.Context, tessel.Call[string]) ([]byte, error) {
@@ -134,7 +139,7 @@ func post(query string) func(context.Context, tessel.Call[string]) ([]byte, erro
 		if err != nil {
 			return nil, err
 		}
-		request.Close, request.Header = true, http.Header{"Idempotency-Key": {c.IdempotencyKey}}
+		request.Close, request.Header = true, http.Header{"Idempotency-Key": {c.IdempotencyKey}, "Tessel-Token": {c.Token}}
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			return nil, err
@@ -143,6 +148,8 @@ func post(query string) func(context.Context, tessel.Call[string]) ([]byte, erro
 		switch err := errors.New(response.Status); response.StatusCode {
 		case http.StatusOK:
 			return io.ReadAll(response.Body)
+		case http.StatusAccepted:
+			return nil, tessel.Accepted
 		case http.StatusUnprocessableEntity:
 			return nil, tessel.Failed(err)
 		case http.StatusTooManyRequests:

@@ -191,13 +191,13 @@ type target struct {
 }
 
 // target answers its calls with the statuses in turn, and then with 200. It runs meanwhile during each, if that is not nil.
-func (r rig) target(meanwhile func(), statuses ...int) *target {
+func (r rig) target(meanwhile func(http.Header), statuses ...int) *target {
 	t := &target{status: map[string]int{}}
 	listener := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		check := request.URL.RawQuery == "check"
 		status := t.take(request.Header.Get("Idempotency-Key"), check, statuses)
-		if meanwhile != nil && !check {
-			meanwhile()
+		if meanwhile != nil && !check && status != http.StatusUnprocessableEntity {
+			meanwhile(request.Header)
 		}
 		w.WriteHeader(status)
 		fmt.Fprint(w, "lifted")
@@ -213,6 +213,7 @@ func (t *target) take(key string, check bool, statuses []int) int {
 	switch last := t.status[key]; {
 	case check && (last == http.StatusOK || last == http.StatusBadGateway):
 		return http.StatusOK
+	case check && last == http.StatusAccepted:
 	case check, last == http.StatusUnprocessableEntity:
 		t.status[key] = http.StatusUnprocessableEntity
 	default:

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
@@ -16,14 +17,14 @@ func inputOf(in *kind.Input) *input {
 	}
 }
 
-func commitmentOf(c *tesselv1.Commitment) *commitment {
+func owedOf(c *tesselv1.Commitment) *owed {
 	p := c.Promise
-	return &commitment{
+	return &owed{
 		promise: promise{
 			ID: c.Id, Action: p.Action, Data: string(p.Data), Key: p.Key, Destination: p.Destination, After: p.After,
 			Deadline: millisecondsOf(p.Deadline), NotBefore: millisecondsOf(p.EarliestStart), NotAfter: millisecondsOf(p.LatestStart),
 		},
-		Version: p.Version, Subject: c.Subject, IdempotencyKey: c.IdempotencyKey, Epoch: c.Release.GetEpoch(),
+		Version: p.Version, Subject: c.Subject, IdempotencyKey: c.IdempotencyKey, Epoch: c.Release.GetEpoch(), Token: commitment.TokenOf(c),
 	}
 }
 

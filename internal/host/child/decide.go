@@ -25,7 +25,7 @@ func (s *state) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 		if action != nil && (in.Settled != nil && !action.Settled || in.Overdue != nil && !action.Overdue) {
 			return nil
 		}
-		if r.Commitment = commitmentOf(c); in.Settled != nil {
+		if r.Commitment = owedOf(c); in.Settled != nil {
 			r.Commitment.Outcome = outcomeOf(c)
 		}
 	} else if !utf8.Valid(in.Data) {

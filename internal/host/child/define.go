@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -43,6 +44,7 @@ func (a *App) defineKind(d kindDefinition) (kind.Hosted, error) {
 	hosted := kind.Hosted{
 		Kind: k, Code: code, Build: a.description.Build, Trouble: a.recentTrouble,
 		Performers: map[string]kind.Performer{}, Limits: map[string]kind.Limits{}, Repeats: map[string]tesselv1.Repeat{},
+		ReportWithin: map[string]time.Duration{},
 	}
 	mistakes := []error{subject.CheckLabel("the name", d.Name)}
 	if d.Version == 0 || !json.Valid([]byte(d.Initial)) {
@@ -92,8 +94,12 @@ func (k *childKind) addAction(hosted *kind.Hosted, action actionDefinition) erro
 	if !known || !calls.Valid() {
 		return fmt.Errorf("action %q has an unknown repeat, a negative bound on its calls, or minCalls above maxCalls", action.Name)
 	}
+	within := time.Duration(action.ReportsWithinMS) * time.Millisecond
+	if err := kind.CheckReportWithin(within); within != 0 && err != nil {
+		return fmt.Errorf("action %q: reportsWithinMs: %w", action.Name, err)
+	}
 	for _, name := range action.names() {
-		k.actions[name] = &action
+		k.actions[name], hosted.ReportWithin[name] = &action, within
 		hosted.Performers[name], hosted.Limits[name], hosted.Repeats[name] = performer{k, action.Check}, calls, repeat
 	}
 	return nil

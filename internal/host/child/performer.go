@@ -11,7 +11,7 @@ import (
 )
 
 // endings leaves any other word as kind.Unknown.
-var endings = map[string]kind.Ending{"done": kind.Done, "failed": kind.Failed, "notSent": kind.NotSent}
+var endings = map[string]kind.Ending{"done": kind.Done, "accepted": kind.Accepted, "failed": kind.Failed, "notSent": kind.NotSent}
 
 // performer implements kind.Performer. It gives no call to a second child.
 type performer struct {
@@ -42,7 +42,7 @@ func (p performer) call(ctx context.Context, op operation, c *tesselv1.Commitmen
 	if child == nil {
 		return kind.Result{Ending: kind.NotSent, Reason: "the process of the kind's actions is being started again"}
 	}
-	r := &request{Op: op, Kind: p.kind.Name(), Commitment: commitmentOf(c)}
+	r := &request{Op: op, Kind: p.kind.Name(), Commitment: owedOf(c)}
 	answers, cancelled, ifDead := child.begin(r), ctx.Done(), kind.NotSent
 	for {
 		select {

@@ -32,11 +32,12 @@ type form struct {
 
 type actionDefinition struct {
 	form
-	Repeat        string `json:"repeat"`
-	OnBoard       bool   `json:"onBoard"`
-	StartsOffline bool   `json:"startsOffline"`
-	MinCalls      int    `json:"minCalls"`
-	MaxCalls      int    `json:"maxCalls"`
+	Repeat          string `json:"repeat"`
+	OnBoard         bool   `json:"onBoard"`
+	StartsOffline   bool   `json:"startsOffline"`
+	MinCalls        int    `json:"minCalls"`
+	MaxCalls        int    `json:"maxCalls"`
+	ReportsWithinMS int64  `json:"reportsWithinMs"`
 	// These say which of the optional functions it has.
 	Check   bool `json:"check"`
 	Settled bool `json:"settled"`
@@ -59,14 +60,14 @@ const (
 
 // request is a line from the host.
 type request struct {
-	ID         uint64      `json:"id"`
-	Op         operation   `json:"op"`
-	Kind       string      `json:"kind,omitempty"`
-	State      string      `json:"state,omitempty"`
-	Version    uint32      `json:"version,omitempty"`
-	Events     []event     `json:"events,omitempty"`
-	Input      *input      `json:"input,omitempty"`
-	Commitment *commitment `json:"commitment,omitempty"`
+	ID         uint64    `json:"id"`
+	Op         operation `json:"op"`
+	Kind       string    `json:"kind,omitempty"`
+	State      string    `json:"state,omitempty"`
+	Version    uint32    `json:"version,omitempty"`
+	Events     []event   `json:"events,omitempty"`
+	Input      *input    `json:"input,omitempty"`
+	Commitment *owed     `json:"commitment,omitempty"`
 	// Denied is why there is no lease.
 	Denied string `json:"denied,omitempty"`
 }
@@ -103,12 +104,13 @@ type promise struct {
 	NotAfter    *int64 `json:"notAfter,omitempty"`
 }
 
-type commitment struct {
+type owed struct {
 	promise
 	Version        uint32   `json:"version"`
 	Subject        string   `json:"subject"`
 	IdempotencyKey string   `json:"idempotencyKey"`
 	Epoch          uint64   `json:"epoch"`
+	Token          string   `json:"token,omitempty"`
 	Outcome        *outcome `json:"outcome,omitempty"`
 }
 

@@ -25,7 +25,7 @@ export interface Owed<A> extends Terms {
 }
 
 /** How a commitment's end is known. */
-export type Basis = 'REPORT' | 'LOOKUP' | 'RULING' | 'UNSTARTED' | 'KEY_CLOSED' | 'GIVEN_UP';
+export type Basis = 'REPORT' | 'LOOKUP' | 'RULING' | 'UNSTARTED' | 'KEY_CLOSED' | 'GIVEN_UP' | 'OUTSIDE_REPORT';
 
 /** How a commitment ended. */
 export interface Outcome<A> extends Owed<A> {
@@ -48,14 +48,20 @@ export interface Call<A> extends Owed<A> {
   idempotencyKey: string;
   /** An outside system can refuse a call below the subject's highest epoch so far. */
   epoch: number;
+  /** What the outside system reports with, if the action has `reportsWithinMs`. */
+  token?: string;
   /** Aborts when the host stops waiting. */
   signal: AbortSignal;
   /** Throws NotSent unless the action may still start. A `do` that first connects or waits should call it just before it sends. */
   checkLease(): Promise<void>;
 }
 
+/** A long action returns this once the outside system has taken the work on, and has the token to report with. */
+export const accepted = Object.freeze({ accepted: true as const });
+
 // biome-ignore lint/suspicious/noConfusingVoidType: a function with no return statement must fit.
-type Performer<A> = (call: Call<A>) => Promise<string | void> | string | void;
+type Ending = string | typeof accepted | void;
+type Performer<A> = (call: Call<A>) => Ending | Promise<Ending>;
 
 export interface ActionOptions<S, A> extends History<A> {
   /**
@@ -78,6 +84,8 @@ export interface ActionOptions<S, A> extends History<A> {
   onBoard?: boolean;
   /** A tractor starts it with no link and no lease. It implies `onBoard` and `repeat: 'harmless'`. */
   startsOffline?: boolean;
+  /** Makes it a long action, whose accepted work is in doubt if no report comes for so long. */
+  reportsWithinMs?: number;
   /** Bounds on each host's calls at once to each destination. */
   minCalls?: number;
   maxCalls?: number;
@@ -139,7 +147,7 @@ export class Action<A> {
 
   /** @internal */
   describe() {
-    const { repeat, onBoard, startsOffline, minCalls, maxCalls, check, settled, overdue } = this.options;
+    const { reportsWithinMs, repeat, onBoard, startsOffline, minCalls, maxCalls, check, settled, overdue } = this.options;
     return {
       ...this.#form.describe(),
       repeat,
@@ -147,6 +155,7 @@ export class Action<A> {
       startsOffline,
       minCalls,
       maxCalls,
+      reportsWithinMs,
       check: !!check,
       settled: !!settled,
       overdue: !!overdue,

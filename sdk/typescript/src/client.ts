@@ -63,6 +63,8 @@ interface Body extends Omit<Settlement, 'answer'> {
   data?: unknown;
   data_base64?: string;
   provisional?: boolean;
+  pending?: boolean;
+  cancel_requested?: boolean;
   provisional_run?: string;
   commitments?: string[];
   settlements?: Body[];
@@ -130,6 +132,17 @@ export class Client {
     return { state, position: Number(body.position), provisional: body.provisional ?? false };
   }
 
+  /** Reports on accepted work, and says whether that is no longer wanted. It is safe to repeat. */
+  async report(
+    token: string,
+    outcome: 'DONE' | 'FAILED' | 'WORKING',
+    details: { reason?: string; data?: unknown } = {},
+  ): Promise<{ cancelRequested: boolean }> {
+    const { body } = await this.#call('/v1/commitments/report', encode({ ...details, token, outcome }, 'the report'));
+    if (body.code) throw refusalIn(body);
+    return { cancelRequested: body.cancel_requested ?? false };
+  }
+
   /** Closes its connections. */
   close(): void {
     this.#agent.destroy();
@@ -171,7 +184,9 @@ export class Client {
       });
       const body = (await json(response)) as Body;
       const ours =
-        response.statusCode === 200 || response.statusCode === 202 ? body.status || body.position : typeof body.code === 'string';
+        response.statusCode === 200 || response.statusCode === 202
+          ? body.status || body.position || body.state || body.pending || body.provisional
+          : typeof body.code === 'string';
       if (!ours) throw new Error(`status ${response.statusCode} is not Tessel's answer`);
       return body;
     } catch (error) {

@@ -1,4 +1,5 @@
 export type { Action, ActionOptions, Basis, Call, Outcome, Owed, Terms } from './action.js';
+export { accepted } from './action.js';
 export { Client, type ClientOptions, type Receipt, type SendOptions, type Settlement, type SubjectState } from './client.js';
 export type { Command } from './command.js';
 export type { Decision } from './decision.js';

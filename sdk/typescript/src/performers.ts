@@ -1,5 +1,5 @@
 // The calls that reach the outside world.
-import type { Call, Owed } from './action.js';
+import { accepted, type Call, type Owed } from './action.js';
 import { explain, Failed, NotSent, TryLater } from './errors.js';
 import { find, type Kind } from './kind.js';
 import { hasPosted } from './post.js';
@@ -34,6 +34,10 @@ export class Performance {
       const perform = action.options[op];
       if (!perform) throw new Error('the action has no check');
       const answer = await perform(call);
+      if (answer === accepted) {
+        if (!call.token) throw new TypeError('an action that accepts needs reportsWithinMs');
+        return { ending: 'accepted' };
+      }
       return { ending: 'done', answer: typeof answer === 'string' ? answer : undefined };
     } catch (error) {
       return classify(error, hasPosted(call));
@@ -55,13 +59,14 @@ export class Performance {
   }
 
   #callOf(owed: Owed<unknown>): Call<unknown> {
-    const { subject, idempotencyKey, epoch } = this.request.commitment;
+    const { subject, idempotencyKey, epoch, token } = this.request.commitment;
     const signal = () => this.aborter.signal;
     return {
       ...owed,
       subject,
       idempotencyKey,
       epoch,
+      token,
       checkLease: () => this.#checkLease(),
       get signal() {
         return signal();

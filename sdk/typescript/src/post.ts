@@ -44,6 +44,7 @@ export async function post(call: Call<unknown>, url: string | URL, options: Post
       'Tessel-Subject': escaped(call.subject),
       'Tessel-Commitment': call.id,
       'Tessel-Epoch': call.epoch,
+      ...(call.token && { 'Tessel-Token': call.token }),
       ...(call.destination && { 'Tessel-Destination': escaped(call.destination) }),
       ...options.headers,
     },

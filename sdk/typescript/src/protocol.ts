@@ -38,6 +38,7 @@ export interface Commitment extends Opening {
   subject: string;
   idempotencyKey: string;
   epoch: number;
+  token?: string;
   outcome?: { fulfilled: boolean; expired: boolean; basis: string; by: string; reason: string; answer: string };
 }
 
@@ -60,7 +61,7 @@ export interface Decided {
 }
 
 export interface Result {
-  ending: 'done' | 'failed' | 'notSent' | 'unknown';
+  ending: 'done' | 'accepted' | 'failed' | 'notSent' | 'unknown';
   reason?: string;
   answer?: string;
   retryAfterMs?: number;

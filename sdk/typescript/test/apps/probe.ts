@@ -1,12 +1,13 @@
 // The kind of the conformance tests, as test/conformance/probe_test.go has it in Go.
 import { writeSync } from 'node:fs';
-import { type Call, type Command, type Decision, Failed, Kind, type Outcome, post, Refusal, TryLater } from '@tessel-freight/sdk';
+import { accepted, type Call, type Command, type Decision, Failed, Kind, type Outcome, post, Refusal, TryLater } from '@tessel-freight/sdk';
 import { z } from 'zod';
 
 const [flag, span] = [z.boolean().optional(), z.number().optional()];
 const Order = z.object({
   url: z.string(),
   harmless: flag,
+  long: flag,
   key: z.string().optional(),
   deadline: span,
   notBefore: span,
@@ -38,6 +39,7 @@ const noted = probe.event('noted', (state, note: string) => {
 const ask = (query: string) => async (call: Call<string>) => {
   const { status, body } = await post(call, call.payload + query, { timeoutMs: 120_000 });
   if (status === 200) return body;
+  if (status === 202) return accepted;
   throw new (status === 422 ? Failed : status === 429 ? TryLater : Error)(`status ${status}`);
 };
 
@@ -50,6 +52,7 @@ const call = probe.action('call', {
   overdue: (d, _, { id }) => noted.record(d, `overdue ${id}`),
 });
 const sense = probe.action('sense', { do: ask(''), settled, repeat: 'harmless' });
+const drive = probe.action('drive', { do: ask(''), check: ask('?check'), settled, reportsWithinMs: 3_600_000 });
 
 const harms = {
   exit: () => process.exit(3),
@@ -67,7 +70,11 @@ const run: Command<z.input<typeof Script>, object> = probe.command('run', Script
   const ids: string[] = [];
   for (const o of script.owe ?? []) {
     const times = { deadline: time(o.deadline), notBefore: time(o.notBefore), notAfter: time(o.notAfter) };
-    const id = (o.harmless ? sense : call).owe(d, o.url, { key: o.key, after: o.afterPrevious ? ids.at(-1) : undefined, ...times });
+    const id = (o.long ? drive : o.harmless ? sense : call).owe(d, o.url, {
+      key: o.key,
+      after: o.afterPrevious ? ids.at(-1) : undefined,
+      ...times,
+    });
     if (o.cancel) d.cancel(id);
     ids.push(id);
   }
