@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -35,7 +36,7 @@ func (s appSystem) Append(a Append, done func(Answer)) {
 		request.AwaitSettlementMs = uint32(settleTime.Milliseconds())
 	}
 	request.Data, _ = json.Marshal(command) // It cannot fail.
-	s.client.SendAsync(request, a.Due.Add(patience), func(receipt *tesselv1.Receipt) {
+	s.client.SendAsync(request, a.Due.Add(cmp.Or(a.Patience, patience)), func(receipt *tesselv1.Receipt) {
 		// What does not decode is left empty, which the checks find wrong.
 		answer := answerOf(receipt)
 		answer.Events, _ = strconv.ParseUint(string(receipt.Data), 10, 64)
