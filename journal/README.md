@@ -78,6 +78,8 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Claims in batches](claims-in-batches.md): what a chosen key costs, and what is left.
 - [Open commitments, written back](commitments-written-back.md): no rows until they are needed, and loads from memory.
 - [Folding commitments](commitments-fold.md): a fulfilled one is read from the journal.
+- [Shedding](shedding.md): the other settled ones follow after a week.
+- [Retiring subjects](retiring.md): a last entry, and a tombstone.
 - [Releasing again](releasing-again.md): how a commitment that never ran leaves doubt.
 - [Many rulings](many-rulings.md): ruling on many doubts at once.
 - [Destinations](destinations.md): a breaker for each, and one executor.

@@ -20,7 +20,7 @@ Stubs were only designed, not built. Both they and this need the id to name its 
 - **Only the plain case folds:** fulfilled by a report, with no doubt, echo or failed handler. Every change that is in no journal goes through `amend`, which makes the record lasting. So what folds is what the journal folds to.
 - **No command can change such a commitment.** So the machine need not know whether one exists: an id with no row, at a position that the journal has passed, is judged as fulfilled.
   The first design sent the folded record through the log, as an excerpt. That would only have improved the words of a refusal, and the gateway reads the commitment before it posts anyway.
-- **Cancelled ones keep their rows.** Operators list those in an incident, which must not need the archive.
+- **Cancelled ones keep their rows,** [for a week](shedding.md). Operators list those in an incident, which must not need the archive.
 - **A listing needs no ordinals.** Those that the index skips are the journal's openings that have no row, in order. One signpost in 256 entries spares it a tractor's millions of others.
   A page token has a place in the journal, so each page gets further even if the archive is slow.
 - **An open one has its own table.** Sorted runs keep their deletions, so deleting there would have left two rows for each commitment that outlives a checkpoint. In real use that is most of them.
@@ -40,7 +40,7 @@ Three servers, in turn, on an overloaded machine: 88, 108 and 91 µs before, and
 
 ## What it costs
 
-- **Listing fulfilled commitments reads journals.** 20,100 of them on 100 subjects, in an archive that answers in 20 ms, took 9.6 s and 400 calls. From rows that took under a second. Many idle subjects will be slower still; that was not measured.
+- **Listing fulfilled commitments reads journals.** 20,100 of them on 100 subjects, in an archive that answers in 20 ms, took 9.6 s and 400 calls. From rows that took under a second. It now [reads ahead](shedding.md#listings).
   While the archive is down, such a listing or lookup is refused.
 - **A lookup** from memory took 15 to 18 µs of CPU from a row, and 33 to 41 from two entries. With 160 entries in between it took 107 µs, and with 1,000 it took 438.
   Decoding only those that hold the id, and not hashing them, made that 54 and 98. Leaving out the hashes was a mistake, so each entry that is decoded, after the first, is checked against its chain again.
@@ -71,4 +71,4 @@ Of about 8 µs on a replica, commitments' own code takes 2. The rest is what any
 The copy is now prefetched, and an origin checked once; those gains are below this machine's noise. The floor is about 0.5 µs: four misses of the processor's cache, and one copy of 200 bytes.
 A record with no pointers would be a third of the size, and might save 0.2. The lookup could go if hosts were trusted. It stays, since a faulty one could have used that id before format 5, or in a rejected step.
 
-A chosen key still leaves its row in `K`, and its claim. Lasting commitments still pile up, among them any that a busy subject settles over 1,024 entries late.
+A chosen key still leaves its row in `K`, and its claim. Lasting commitments are [shed later](shedding.md).

@@ -185,7 +185,7 @@ func (c *cluster) applyTo(r *replica, command *pb.Command) (_ *pb.Result, stirre
 	if c.commands++; c.commands > c.allowed {
 		c.check(fmt.Errorf("one call led to over %d writes; do subjects or timers set each other off for ever?", c.allowed))
 	}
-	applied, err := r.apply(c.batchOf(command))
+	applied, err := r.applySupplying(c.batchOf(command))
 	if c.check(err); len(applied.Results) == 0 || len(applied.Results[0]) == 0 {
 		return pb.Accepted, applied.Stirred
 	}

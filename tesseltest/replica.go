@@ -39,3 +39,20 @@ func (r *replica) apply(batch *pb.Batch) (shard.Applied, error) {
 	r.log = append(r.log, batch)
 	return r.Apply([]*pb.Batch{batch}, store.Mark{Index: uint64(len(r.log)), Term: 1})
 }
+
+// applySupplying applies a batch of one command again with what it lacked, as a leader does.
+func (r *replica) applySupplying(batch *pb.Batch) (shard.Applied, error) {
+	applied, err := r.apply(batch)
+	if err != nil || !applied.Lacking {
+		return applied, err
+	}
+	batch = batch.CloneVT()
+	for _, lack := range applied.Results[0][0].Lacks {
+		excerpt, err := r.Excerpt(store.Near, lack)
+		if err != nil {
+			return applied, err
+		}
+		batch.Excerpts = append(batch.Excerpts, excerpt)
+	}
+	return r.apply(batch)
+}

@@ -121,7 +121,7 @@ func (s *site) sweep() {
 // lead fires timers, delivers parcels and repeats wakes.
 func (s *site) lead() {
 	for tick := 1; sleep(s.ctx, 100*time.Millisecond); tick++ {
-		if due, ok := s.shard.NextDue(); ok && due <= time.Now().UnixMilli() || s.shard.NextRetry() <= uint64(s.clock.Uptime().Milliseconds()) {
+		if due, ok := s.shard.NextDue(); ok && due <= time.Now().UnixMilli() || s.shard.NextChore() <= uint64(s.clock.Uptime().Milliseconds()) {
 			s.apply()
 		}
 		if !s.stuck.Load() {

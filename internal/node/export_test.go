@@ -1,5 +1,7 @@
 package node
 
+import "github.com/tessel-freight/tessel/internal/routing/route"
+
 // Applied is the index of the last entry that a server has applied of a shard's log.
 func (p *Process) Applied(shard uint32) uint64 {
 	return p.life.Load().groups.Raft(shard).Status().Applied
@@ -10,3 +12,6 @@ func (p *Process) SubjectsInMemory() int64 {
 	stats := p.life.Load().host.Stats()
 	return stats.Awake + stats.Standbys
 }
+
+// Router is the way that a host's commands take.
+func (p *Process) Router() *route.Router { return p.life.Load().router }

@@ -5,17 +5,27 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // lookUpCommitment is find for a query, which may read the journal.
 func (v *view) lookUpCommitment(h *head, id string) *commitment.Record {
 	row := v.commitments.find(h.subject, id)
 	// A rejected step is listed without a look at the journal, so a faulty tractor's could have the id of one that is folded.
-	if row != nil && !commitment.OfRejectedStep(row.Commitment) || !h.hasReached(id) {
+	if row != nil && !commitment.OfRejectedStep(row.Commitment) {
+		return row
+	}
+	if v.commitments.mayBeShed(h.subject, id) != nil && checkCommitmentID(id) == nil {
+		if card := v.card(h.subject, id); card != nil {
+			return card
+		}
+	}
+	if !h.hasReached(id) {
 		return row
 	}
 	at := commitment.OriginOf(id).Position
@@ -29,7 +39,7 @@ func (v *view) lookUpCommitment(h *head, id string) *commitment.Record {
 	return f.found[0].record
 }
 
-// changeAt is a place among the changes to commitments in a journal.
+// changeAt is a place among the openings in a journal. Its index counts those of the same entry.
 type changeAt struct{ position, index uint64 }
 
 // folder reads the folded commitments that a stretch of a journal opens.
@@ -41,10 +51,14 @@ type folder struct {
 	last uint64
 	left int
 	only string
+	// shed says which may have cards, or rows that came back.
+	shed *pb.ShedRow
 
 	// found is in order of opening. Those in unsettled have yet to meet their settlements.
 	found     []folded
 	unsettled map[string]*commitment.Record
+	// So many of the first need no card, or have had it looked for.
+	carded    int
 	bytesRead int
 	decoder   entryDecoder
 }
@@ -73,6 +87,7 @@ func (f *folder) fold() *SealedError {
 			return f.seeks(link.Position+1) || len(f.unsettled) > 0 && link.Position < f.last+reach
 		})
 	})
+	f.takeCards(func(*commitment.Record) bool { return true })
 	for i, one := range f.found {
 		if id := one.record.Commitment.Id; f.unsettled[id] != nil {
 			f.found, f.next = f.found[:i], one.opening
@@ -80,6 +95,29 @@ func (f *folder) fold() *SealedError {
 		}
 	}
 	return unread
+}
+
+// A commitment that took over slowSpan may have its entries in many segments, so its card is the quicker way.
+const slowSpan = time.Minute
+
+// takeCards ends the search for the first settlements that are overdue, where a card can be read.
+func (f *folder) takeCards(overdue func(*commitment.Record) bool) {
+	for ; f.carded < len(f.found); f.carded++ {
+		one := &f.found[f.carded]
+		id := one.record.Commitment.Id
+		if f.unsettled[id] == nil {
+			continue
+		}
+		if one.opening.position > f.shed.GetOpenedAt() || !overdue(one.record) {
+			return
+		}
+		_ = stopsAtSealed(func() {
+			if card := f.card(f.of.subject, id); card != nil {
+				one.record = card
+				delete(f.unsettled, id)
+			}
+		})
+	}
 }
 
 func (f *folder) seeks(position uint64) bool { return f.left > 0 && position <= f.last }
@@ -98,9 +136,13 @@ func (f *folder) read(link Link) {
 		damaged("entry %d of %q: %v", link.Position, f.of.subject, err)
 	}
 	var entry *tesselv1.Entry
+	var openings uint64
 	for i, change := range borrowed.Commitments {
-		if change.GetOpen() != nil && f.seeks(link.Position) && uint64(i) >= f.next.index {
-			f.meet(change.Id, changeAt{link.Position, uint64(i)})
+		if change.GetOpen() != nil {
+			if f.seeks(link.Position) && openings >= f.next.index {
+				f.meet(change.Id, changeAt{link.Position, openings})
+			}
+			openings++
 		}
 		record := f.unsettled[change.Id]
 		if record == nil {
@@ -112,24 +154,34 @@ func (f *folder) read(link Link) {
 		if change.GetOpen() != nil {
 			record.OpenedUnixNs = entry.Time.AsTime().UnixNano()
 		}
-		if commitment.Apply(record, nil, f.of.subject, entry.Commitments[i], entry); !isUnsettled(record) {
+		if commitment.Apply(record, nil, f.of.subject, entry.Commitments[i], entry); !isUnsettled(record) && record.Commitment.HandlerFailures == 0 {
 			delete(f.unsettled, change.Id)
 		}
 	}
 	if f.seeks(link.Position) {
 		f.next = changeAt{position: link.Position + 1}
 	}
+	f.takeCards(func(r *commitment.Record) bool {
+		return link.Position > r.Commitment.OpenedAt+fewEntries && borrowed.Time.AsTime().Sub(time.Unix(0, r.OpenedUnixNs)) > slowSpan
+	})
 }
 
-// meet takes an opening, unless its commitment is lasting.
+// meet takes an opening, unless the index of openings lists it.
 func (f *folder) meet(id string, at changeAt) {
 	if f.only != "" && id != f.only {
 		return
 	}
-	if row := f.commitments.lasting(f.of.subject, id); row != nil && !commitment.OfRejectedStep(row.Commitment) {
+	// The index lists none between the first that it lacks and the last that is sought.
+	var record *commitment.Record
+	if len(f.found) == 0 || f.shed.GetContestable() && at.position <= f.shed.OpenedAt {
+		record = f.commitments.lasting(f.of.subject, id)
+	}
+	switch {
+	case record == nil || commitment.OfRejectedStep(record.Commitment):
+		record = &commitment.Record{Commitment: new(tesselv1.Commitment)}
+		f.unsettled[strings.Clone(id)] = record
+	case !wasShed(record):
 		return
 	}
-	record := &commitment.Record{Commitment: new(tesselv1.Commitment)}
-	f.unsettled[strings.Clone(id)] = record
-	f.found, f.next, f.left = append(f.found, folded{at, record}), changeAt{at.position, at.index + 1}, f.left-1
+	f.found, f.next, f.left = append(f.found, folded{opening: at, record: record}), changeAt{at.position, at.index + 1}, f.left-1
 }

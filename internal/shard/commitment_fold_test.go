@@ -63,7 +63,7 @@ func allCommitments(t testing.TB, tables shard.Reader, q *tesselv1.ListCommitmen
 }
 
 // busyStep opens a few commitments, and takes some others a stage on. Most are fulfilled, in no order.
-func busyStep(r *rig, subject string, random *rand.Rand) *pb.Command {
+func busyStep(r *rig, subject string, random *rand.Rand, asVersion4 bool) *pb.Command {
 	e := &entry{Time: timestamppb.New(time.Unix(1+random.Int64N(100), 0))}
 	for _, c := range r.image(subject).Commitments {
 		switch n := random.IntN(24); {
@@ -80,6 +80,9 @@ func busyStep(r *rig, subject string, random *rand.Rand) *pb.Command {
 	}
 	for i := range random.IntN(3) {
 		id := r.newID(subject, fmt.Sprint("c", i))
+		if asVersion4 {
+			id += "."
+		}
 		promise := &tesselv1.Promise{Action: fmt.Sprint("act", random.IntN(2)), Data: []byte(id)}
 		if random.IntN(4) == 0 {
 			promise.Key = "key of " + id
@@ -89,50 +92,68 @@ func busyStep(r *rig, subject string, random *rand.Rand) *pb.Command {
 	return r.step(subject, e)
 }
 
-// Format 4 keeps a row for every commitment, so it says what the journal must give.
+// busyDay returns a shard that took its first steps under format 4, and one that took all so. That keeps a row for every commitment, so it says what the other must give.
+func busyDay(t *testing.T, random *rand.Rand, earlierSteps int) (r *rig, rows shard.Reader) {
+	r, reference := newRig(t), newDeferrer(t, 0)
+	var log [][]byte
+	do := func(command *pb.Command) *pb.Result {
+		batch := st.Batch(0, 0, command)
+		batch.Format = 4
+		if log = append(log, pb.Encode(batch)); earlierSteps > 0 {
+			return r.apply(batch)[0]
+		}
+		return r.ok(command)
+	}
+	do(r.begin(job, runA))
+	do(r.begin(other, runA))
+	for range 450 {
+		subject := []string{job, job, job, other}[random.IntN(4)]
+		do(busyStep(r, subject, random, earlierSteps > 0))
+		for _, front := range r.fronts() {
+			do(st.Delivered(shard.DeliverHere(front, do, r.Query)))
+		}
+		for _, item := range r.inbox(subject) {
+			do(r.take(subject, st.Grant(item.GetVerdict().Commitment)))
+		}
+		earlierSteps--
+	}
+	reference.catchUp(log)
+	return r, reference.tables
+}
+
+func someListings() []*tesselv1.ListCommitmentsRequest {
+	return []*tesselv1.ListCommitmentsRequest{
+		{}, {Subject: other}, {NamePrefix: "1"}, {Action: "act1"}, {OpenedBefore: timestamppb.New(time.Unix(50, 0))},
+		{States: []tesselv1.CommitmentState{fulfilled}}, {States: []tesselv1.CommitmentState{cancelled}}, {States: []tesselv1.CommitmentState{open, cancelled}},
+	}
+}
+
+// requireReadAs returns how many settled commitments there are, and how many of those have rows.
+func (r *rig) requireReadAs(rows shard.Reader, random *rand.Rand) (settled, withRows int) {
+	lists := someListings()
+	for _, c := range allCommitments(r, rows, new(tesselv1.ListCommitmentsRequest)) {
+		require.True(r, same(c, r.Query(askCommitment(c.Subject, c.Id)).GetCommitment()), "%v", c)
+		lists = append(lists, &tesselv1.ListCommitmentsRequest{
+			Key: c.IdempotencyKey, Subject: []string{"", job}[random.IntN(2)], States: []tesselv1.CommitmentState{c.State}[:random.IntN(2)],
+		})
+		if c.State.Settled() {
+			settled, withRows = settled+1, withRows+min(len(r.tables.rows["c"+c.Subject+"\x00"+c.Id]), 1)
+		}
+	}
+	for _, q := range lists {
+		q.Limit = uint32(random.IntN(8))
+		require.True(r, slices.EqualFunc(allCommitments(r, rows, q), allCommitments(r, r.tables, q), same), "%v", q)
+	}
+	return settled, withRows
+}
+
 func TestFoldedCommitmentsReadAsTheirRowsWould(t *testing.T) {
 	t.Parallel()
 	for seed := range min(uint64(propertySeeds)/8, 50) {
-		r, rows, random := newRig(t), newDeferrer(t, 0), rand.New(rand.NewPCG(seed, 4))
-		var log [][]byte
-		do := func(command *pb.Command) *pb.Result {
-			batch := st.Batch(0, 0, command)
-			batch.Format = 4
-			log = append(log, pb.Encode(batch))
-			return r.ok(command)
-		}
-		do(r.begin(job, runA))
-		do(r.begin(other, runA))
-		for range 450 {
-			subject := []string{job, job, job, other}[random.IntN(4)]
-			do(busyStep(r, subject, random))
-			for _, front := range r.fronts() {
-				do(st.Delivered(shard.DeliverHere(front, do, r.Query)))
-			}
-			for _, item := range r.inbox(subject) {
-				do(r.take(subject, st.Grant(item.GetVerdict().Commitment)))
-			}
-		}
-		rows.catchUp(log)
-
-		all := allCommitments(t, rows.tables, new(tesselv1.ListCommitmentsRequest))
-		lists := []*tesselv1.ListCommitmentsRequest{
-			{}, {Subject: other}, {NamePrefix: "1"}, {Action: "act1"}, {OpenedBefore: timestamppb.New(time.Unix(50, 0))},
-			{States: []tesselv1.CommitmentState{fulfilled}}, {States: []tesselv1.CommitmentState{cancelled}}, {States: []tesselv1.CommitmentState{open, cancelled}},
-		}
-		folded := 0
-		for _, c := range all {
-			require.True(t, same(c, r.Query(askCommitment(c.Subject, c.Id)).GetCommitment()), "%v", c)
-			lists = append(lists, &tesselv1.ListCommitmentsRequest{Key: c.IdempotencyKey, Subject: []string{"", job}[random.IntN(2)]})
-			if r.tables.rows["c"+c.Subject+"\x00"+c.Id] == nil {
-				folded++
-			}
-		}
-		require.Greater(t, folded, len(all)/2)
-		for _, q := range lists {
-			q.Limit = uint32(random.IntN(8))
-			require.True(t, slices.EqualFunc(allCommitments(t, rows.tables, q), allCommitments(t, r.tables, q), same), "seed %d: %v", seed, q)
-		}
+		random := rand.New(rand.NewPCG(seed, 4))
+		r, rows := busyDay(t, random, 0)
+		settled, withRows := r.requireReadAs(rows, random)
+		require.Less(t, withRows, settled/2, "seed %d", seed)
 	}
 }
 

@@ -29,15 +29,15 @@ func (k rowKey) record(row *commitment.Record) rowKey {
 }
 
 func (k rowKey) opened(row *commitment.Record) rowKey {
-	if row == nil || isTransient(row) {
+	if row == nil || isTransient(row) || wasShed(row) {
 		return nil
 	}
 	return k.tag(byte(openedTable)).text(row.Commitment.Subject).number(row.Ordinal)
 }
 
-// listedKey is the idempotency key that a commitment needs a row under, or "". The runtime's own key leads to a transient one by its origin.
+// listedKey is the idempotency key that a commitment needs a row under, or "". The runtime's first key leads to one that has an origin.
 func listedKey(row *commitment.Record) string {
-	if isTransient(row) && row.Commitment.Promise.Key == "" {
+	if c := row.GetCommitment(); wasShed(row) || (isTransient(row) || row.GetByOrigin()) && c.Promise.Key == "" && c.FreshKeys == 0 {
 		return ""
 	}
 	return row.GetCommitment().GetIdempotencyKey()

@@ -21,6 +21,7 @@ type commitmentStore struct {
 	history *history
 	// refillFrom is how far the unsettled commitments have been read since the machine was opened. It is nil at the end.
 	refillFrom rowKey
+	shedding   shedding
 }
 
 // expect is a hint that a commitment will be changed shortly. It returns what openCommitments.prefetch needs, a little later.
@@ -99,6 +100,7 @@ func (s *commitmentStore) store(h *head, before, after *commitment.Record) {
 	}
 	if !isUnsettled(after) {
 		s.applied.Settled = append(s.applied.Settled, subject.HashOf(c.Id))
+		s.shedLater(after)
 	}
 	if listedKey(after) != listedKey(before) {
 		s.history.keys.count()
@@ -160,7 +162,8 @@ func (s *commitmentStore) amend(row *commitment.Record) {
 	if s.open.drop(held); held != nil && held.unwritten != nil {
 		written = nil
 	}
-	row.FoldBefore = 0
+	makeLasting(row)
+	s.shedLater(row)
 	s.out.noteRow(keyRoom().record(row), s.out.encode(row))
 	s.write(name, written, row)
 	s.open.trim(s.writeUnwritten)

@@ -6,7 +6,7 @@ import (
 )
 
 // A commitment whose id has its origin is transient: it has rows only while it is open. If a report then fulfils it,
-// it folds, and readers fold it from the journal. Anything else makes it lasting, with the rows that earlier formats give to all.
+// it folds, and readers fold it from the journal. Anything else makes it lasting, with the rows that earlier formats give to all, until it is shed.
 //
 // Nothing can change a folded commitment, and no inbox item needs one. So applying never reads it, and nor does a takeover.
 
@@ -45,15 +45,20 @@ func (s *commitmentStore) classify(h *head, before, after *commitment.Record) {
 	// An outside report may contradict any settlement.
 	reported := c.ReportWithinMs > 0 || c.StrayReport != nil
 	if troubled || reported || c.State.Settled() && !s.mayFold(after, h.position) {
-		after.FoldBefore = 0
+		if makeLasting(after); c.State.Settled() {
+			after.ChangedAt = h.position
+		}
 	}
+}
+
+func makeLasting(row *commitment.Record) {
+	row.ByOrigin, row.FoldBefore = row.ByOrigin || isTransient(row), 0
 }
 
 func (s *commitmentStore) mayFold(row *commitment.Record, settledAt uint64) bool {
 	c := row.Commitment
 	entries := settledAt - c.OpenedAt
-	return c.State == tesselv1.CommitmentState_FULFILLED && c.Settlement.Basis == tesselv1.Basis_REPORT &&
-		(entries <= fewEntries || entries <= foldEntries && s.history.segments < row.FoldBefore)
+	return isTransient(row) && plainlyFulfilled(c) && (entries <= fewEntries || entries <= foldEntries && s.history.segments < row.FoldBefore)
 }
 
 // signpost lets listings and searches find the commitment that is being opened.
@@ -61,9 +66,14 @@ func (s *commitmentStore) signpost(h *head, ordinal uint64) {
 	if h.Signpost == 0 {
 		s.out.put(taggedKey(commitment.TagOf(h.subject)).last(h.subject), nil)
 	}
-	if h.Signpost == 0 || h.position >= h.Signpost+signpostEntries {
-		h.Signpost = h.position
-		s.out.put(signpostKey(h.subject, ordinal), encodeNumber(h.position))
+	s.placeSignpost(h.subject, ordinal, h.position, &h.Signpost)
+}
+
+// placeSignpost writes one for an opening, unless the last is near enough.
+func (s *commitmentStore) placeSignpost(subject string, ordinal, position uint64, last *uint64) {
+	if *last == 0 || position >= *last+signpostEntries {
+		*last = position
+		s.out.put(signpostKey(subject, ordinal), encodeNumber(position))
 	}
 }
 

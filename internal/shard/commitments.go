@@ -22,6 +22,9 @@ func (s *commitmentStore) draft(d *draft) *tesselv1.Refusal {
 	step, opened := d.facts(), d.head.Opened
 	for i, change := range d.entry.Commitments {
 		e := s.edit(d, change.Id)
+		if change.GetOpen() == nil && e.after.GetCommitment().GetPromise() == nil && !s.bringBack(d.head, e) {
+			return wrongState("commitment %s has yet to be read", change.Id)
+		}
 		if reason := step.Forbids(e.after, change); reason != "" {
 			return wrongState("change %d, to commitment %s, is not allowed: %s", i, change.Id, reason)
 		}
@@ -34,7 +37,7 @@ func (s *commitmentStore) draft(d *draft) *tesselv1.Refusal {
 			opened++
 			e.after.Ordinal, e.after.OpenedUnixNs = opened, s.openingTime(d.entry)
 			if s.folds() {
-				e.after.OpeningIndex = uint32(i)
+				e.after.OpeningIndex = uint32(opened - d.head.Opened - 1)
 			}
 		}
 		d.draftClaim(i, change, e.after.Commitment)

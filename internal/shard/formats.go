@@ -37,7 +37,7 @@ const (
 	failuresAreNoted rule = commitment.NotesFailures
 	// A promise's destination is a name.
 	destinationsAreNames rule = commitment.HasDestinations
-	// A commitment that is fulfilled without trouble leaves no row, and is read from the journal.
+	// A commitment that is fulfilled without trouble leaves no row, and is read from the journal. Others are shed later.
 	fulfilledCommitmentsFold rule = commitment.HasOrigins
 	// A promise may have terms for its start, and a step may fire a timer without taking an item.
 	startsHaveTerms rule = commitment.KnowsTerms

@@ -8,12 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
 func TestLiveStateDoesNotGrowWithSettledCommitments(t *testing.T) {
-	knownbug.Expect(t, "rows are left")
 	const commitments = 200
 	r := newRig(t)
 	r.ok(r.begin(job, runA))
@@ -27,5 +25,6 @@ func TestLiveStateDoesNotGrowWithSettledCommitments(t *testing.T) {
 		r.wall += (24 * time.Hour).Milliseconds()
 		r.tick()
 	}
-	require.Less(t, len(r.tables.rows), commitments, "a month later, their rows are left")
+	require.Less(t, len(r.tables.rows), 15, "a month later, their rows are left")
+	require.Len(t, allCommitments(t, r.tables, &tesselv1.ListCommitmentsRequest{States: []tesselv1.CommitmentState{cancelled}}), commitments/2)
 }

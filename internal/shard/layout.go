@@ -38,6 +38,8 @@ const (
 	transientTable  table = '_' // subject, id → CommitmentRow, while it is transient and open
 	openedTable     table = 'o' // subject, ordinal → id, if it is lasting; and with a zero byte, a signpost → the position that opens the next ordinal
 	unsettledTable  table = 'u' // subject, ordinal → id
+	shedTable       table = '[' // subject → ShedRow
+	sheddingTable   table = '`' // → SheddingRow; and the shard's clock at which it may be shed, subject, commitment id →
 
 	doubtTable    table = 'b' // subject, ordinal → id
 	deadlineTable table = 'e' // deadline, subject, ordinal → id

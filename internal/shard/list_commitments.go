@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -25,9 +26,8 @@ func (v *view) listCommitments(q *tesselv1.ListCommitmentsRequest) *pb.Answer {
 	if from == nil {
 		return Refused(invalid("the page token is not from this list"))
 	}
-	if at.position != 0 {
-		owner, ordinal := cutText(from[1:])
-		l.h, l.next, l.at = v.head(owner), decodeNumber(ordinal), at
+	if q.GetPageToken() != "" && table(from[0]) == openedTable {
+		from = l.resume(from, at)
 	}
 	if q.GetKey() == "" {
 		v.scan(from, l.index.to, l.visit)
@@ -50,10 +50,37 @@ type commitmentPager struct {
 	token        string
 
 	// h is the subject that it has come to. In openedTable, next is that one's next ordinal, and each that the table skips is of a
-	// transient commitment. Those are opened from at onwards, which is zero if none is wanted.
+	// transient or shed commitment. Those are opened from at onwards, which is zero if none is wanted.
 	h    *head
+	shed *pb.ShedRow
 	next uint64
 	at   changeAt
+	// Earlier pages have passed the subject's ordinals before this one.
+	listed uint64
+}
+
+// adrift is the place of a pager that has skipped some openings unread.
+var adrift = changeAt{position: math.MaxUint64}
+
+func (l *commitmentPager) turnTo(owner string) {
+	l.h, l.shed, l.at, l.listed = l.head(owner), l.commitments.shedOf(owner), changeAt{}, 0
+}
+
+// resume returns the key to go on from. The last page may have needed no place in the journal for rows that were shed since. This one then goes back to a signpost.
+func (l *commitmentPager) resume(from rowKey, at changeAt) rowKey {
+	owner, ordinal := cutText(from[1:])
+	l.turnTo(owner)
+	if l.next, l.at = decodeNumber(ordinal), at; at.position != 0 && at != adrift || l.next > l.shed.GetOrdinal() || !l.wantsFolded() {
+		return from
+	}
+	l.listed, l.at = l.next, changeAt{}
+	l.scan(openedTable.of(owner), slices.Clone(from), func(key, _ []byte) bool {
+		if isSignpost(key) {
+			from = append(from[:0], key...)
+		}
+		return true
+	})
+	return from
 }
 
 func (l *commitmentPager) visit(key, value []byte) bool {
@@ -62,13 +89,16 @@ func (l *commitmentPager) visit(key, value []byte) bool {
 		if !l.endSubject() {
 			return false
 		}
-		l.h, l.at = l.head(owner), changeAt{}
+		l.turnTo(owner)
 	}
 	ordinal, tag := cutNumber(rest)
 	if len(tag) > 0 {
 		return l.addTransient(ordinal) && l.follow(ordinal+1, decodeNumber(value))
 	}
-	if !l.addTransient(ordinal-1) || !l.addNamed(key, string(value)) {
+	if !l.addTransient(ordinal - 1) {
+		return false
+	}
+	if l.next = ordinal; !l.addNamed(key, string(value)) {
 		return false
 	}
 	l.next = ordinal + 1
@@ -86,7 +116,7 @@ func (l *commitmentPager) endBefore(key rowKey) bool {
 
 // stopAt fails if the page has got nowhere. Otherwise it only ends the page, which keeps the work so far.
 func (l *commitmentPager) stopAt(key rowKey, unread *SealedError, progressed bool) bool {
-	if !progressed {
+	if !progressed || l.next < l.listed {
 		must(unread)
 	}
 	return l.endBefore(key)
@@ -94,7 +124,7 @@ func (l *commitmentPager) stopAt(key rowKey, unread *SealedError, progressed boo
 
 // follow takes a signpost.
 func (l *commitmentPager) follow(ordinal, position uint64) bool {
-	if l.next, l.at = ordinal, (changeAt{}); l.wants(tesselv1.CommitmentState_FULFILLED) || l.wants(tesselv1.CommitmentState_OPEN) && l.h.UnsettledItems > 0 {
+	if l.next, l.at = ordinal, (changeAt{}); l.wantsFolded() || l.wants(tesselv1.CommitmentState_OPEN) && l.h.UnsettledItems > 0 {
 		l.at.position = position
 	}
 	return l.effort.fits(0) || l.endBefore(l.nextKey())
@@ -103,6 +133,11 @@ func (l *commitmentPager) follow(ordinal, position uint64) bool {
 // wants reports whether the filters may pass one of the subject's transient commitments in some state.
 func (l *commitmentPager) wants(state tesselv1.CommitmentState) bool {
 	return passes(&tesselv1.Commitment{Subject: l.h.subject, State: state, Promise: &tesselv1.Promise{Action: l.q.GetAction()}}, l.q)
+}
+
+// wantsFolded reports whether they may pass one from next on that is settled and has no row.
+func (l *commitmentPager) wantsFolded() bool {
+	return l.wants(tesselv1.CommitmentState_FULFILLED) || l.shed.GetCancelled() && l.next <= l.shed.Ordinal && l.wants(tesselv1.CommitmentState_CANCELLED)
 }
 
 // addTransient lists the commitments from next through an ordinal, none of which is lasting.
@@ -128,9 +163,13 @@ func (l *commitmentPager) addOpen(row *commitment.Record) bool {
 
 // addFolded is addTransient where none is open.
 func (l *commitmentPager) addFolded(through uint64) bool {
-	for l.at.position != 0 && l.next <= through && l.wants(tesselv1.CommitmentState_FULFILLED) {
+	for l.at.position != 0 && l.next <= through {
+		if !l.wantsFolded() {
+			l.at = adrift
+			break
+		}
 		from := l.at
-		f := folder{view: l.view, of: l.h, next: from, last: from.position + signpostEntries, left: int(min(through-l.next, limits.PageItems)) + 1}
+		f := folder{view: l.view, of: l.h, next: from, last: from.position + signpostEntries, left: int(min(through-l.next, limits.PageItems)) + 1, shed: l.shed}
 		unread := f.fold()
 		for _, one := range f.found {
 			if l.at = one.opening; !l.add(l.nextKey(), one.record) {
@@ -148,10 +187,10 @@ func (l *commitmentPager) addFolded(through uint64) bool {
 	return true
 }
 
-// addNamed lists a commitment that has a row in the index. Only under a chosen key can it be folded.
+// addNamed lists a commitment that has a row in the index. Only under a key can it have no row of its own.
 func (l *commitmentPager) addNamed(key rowKey, id string) bool {
 	if l.q.GetKey() == "" {
-		return l.add(key, l.commitments.named(l.h.subject, id))
+		return l.addLasting(key, l.commitments.named(l.h.subject, id))
 	}
 	var row *commitment.Record
 	if unread := stopsAtSealed(func() { row = l.lookUp(id) }); unread != nil {
@@ -160,9 +199,24 @@ func (l *commitmentPager) addNamed(key rowKey, id string) bool {
 	return row == nil || l.add(key, row)
 }
 
+// addLasting moves on in the journal too, since the row may be shed before the next page.
+func (l *commitmentPager) addLasting(key rowKey, row *commitment.Record) bool {
+	if !l.add(key, row) {
+		return false
+	}
+	switch c := row.Commitment; {
+	case l.at.position == 0 || commitment.OfRejectedStep(c):
+	case l.at.position < c.OpenedAt:
+		l.at = changeAt{c.OpenedAt, 1}
+	case l.at.position == c.OpenedAt:
+		l.at.index++
+	}
+	return true
+}
+
 // lookUp reads the journal only if what is folded is wanted.
 func (l *commitmentPager) lookUp(id string) *commitment.Record {
-	if l.wants(tesselv1.CommitmentState_FULFILLED) {
+	if l.wantsFolded() {
 		return l.lookUpCommitment(l.h, id)
 	}
 	return l.commitments.find(l.h.subject, id)
@@ -179,7 +233,8 @@ func (l *commitmentPager) addByOrigin() {
 		if l.q.Subject != "" && l.q.Subject != string(owner) {
 			return true
 		}
-		l.h = l.head(string(owner))
+		l.turnTo(string(owner))
+		l.next = 0
 		row := l.lookUp(id)
 		if row == nil || row.Commitment.Promise.GetKey() != "" {
 			return true
@@ -191,6 +246,9 @@ func (l *commitmentPager) addByOrigin() {
 
 // add lists a commitment, if it passes the filters.
 func (l *commitmentPager) add(key rowKey, row *commitment.Record) bool {
+	if l.next < l.listed {
+		return true
+	}
 	c, progressed := commitment.Shown(row), l.effort.used
 	if !l.effort.fits(c.SizeVT()) {
 		return l.endBefore(key)

@@ -135,6 +135,7 @@ func Open(tables Reader) (*Machine, error) {
 		m.restored = m.restoration()
 		m.alarms.tighten()
 		m.retries.findNext()
+		m.commitments.loadShedding(&m.clock)
 		m.tables = nil
 	})
 	return m, err
@@ -149,7 +150,7 @@ func (m *Machine) assemble(v *view) {
 	m.alarms = alarmIndex{rows, dueBound{unixMS: earliest, loose: true}}
 	m.retries = retryIndex{rowStore: rows, clock: &v.clock}
 	m.keys = keyRegistry{keyRows: keyRows{rows, &v.history}, applying: &m.applying}
-	m.commitments = commitmentStore{v.commitments, &m.rowWriter, &m.applying, &m.alarms, &m.retries, &v.history, unsettledTable.key()}
+	m.commitments = commitmentStore{v.commitments, &m.rowWriter, &m.applying, &m.alarms, &m.retries, &v.history, unsettledTable.key(), shedding{}}
 	m.deferrers = append(m.deferrers, &m.commitments)
 	c := &m.common
 	m.inboxes = inboxStore{common: c}
@@ -247,6 +248,9 @@ func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []cha
 	if !oldDeliveriesAreSought.isIn(earlierRules) && m.follows(oldDeliveriesAreSought) {
 		m.outboxes.markSentByFirstRelease()
 	}
+	if !fulfilledCommitmentsFold.isIn(earlierRules) && m.follows(fulfilledCommitmentsFold) {
+		m.commitments.beginShedding()
+	}
 	if batch.GetRestore() != nil {
 		if m.applied.Restoring = !m.recovery.restore(batch.Restore, earlierRules); m.applied.Restoring {
 			return
@@ -269,6 +273,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []cha
 	if most := mostAlarms(batch); most > 0 && (batch.GetCompare() == nil || !m.follows(comparisonsFireNothing)) {
 		m.alarms.fireDue(m.wallUnixMS-int64(batch.WallDoubtMs), most, m.schedule.fire)
 		m.fireRetries()
+		m.shedSome()
 	}
 	m.heads.endCommand()
 	m.trim(cacheBytes)

@@ -31,13 +31,14 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	if refused = cmp.Or(checkSubject(p.Subject), refused, checkCommitmentID(id), checkSize("the item", p.Item.SizeVT(), limits.EntryBytes)); refused != nil {
 		return refuse(refused)
 	}
-	h, row := m.head(p.Subject), m.commitments.find(p.Subject, id)
+	h, isReport := m.head(p.Subject), p.Item.GetReport() != nil
+	row, known := m.commitments.findOrRecall(h, id, isReport)
 	if row == nil {
 		switch row = m.commitments.standIn(h, id); {
+		case !known, isReport && (row != nil || m.commitments.mayBeShed(h.subject, id) != nil):
+			return nil
 		case row == nil:
 			return refuse(noCommitment(p.Subject, id))
-		case p.Item.GetReport() != nil:
-			return nil
 		}
 	}
 	var news bool
@@ -62,7 +63,7 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 		m.commitments.takeLateNote(row, p.Item)
 	case news:
 		// The item may still be waiting after the settlement.
-		if p.Item.Needs() != "" && isTransient(row) {
+		if p.Item.Needs() != "" && (isTransient(row) || wasShed(row)) {
 			m.commitments.amend(row)
 		}
 		m.inboxes.enqueueOnce(h, p.Item)

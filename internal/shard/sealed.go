@@ -214,6 +214,10 @@ func Excerpt(tables Reader, lack *pb.Excerpt) (*pb.Excerpt, error) {
 			excerpt = v.sealedRow(lack.Row)
 			return
 		}
+		if lack.Commitment != "" {
+			excerpt = v.excerptOfCommitment(lack)
+			return
+		}
 		v.links(v.head(lack.Subject), lack.First-1, func(link Link) bool {
 			if excerpt.Hashes = append(excerpt.Hashes, slices.Clone(link.Hash[:])); lack.Count == 1 {
 				excerpt.Entry = slices.Clone(link.Entry)

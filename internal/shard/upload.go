@@ -23,6 +23,9 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	h, previous := m.head(u.Subject), chain.Hash{}
 	copy(previous[:], u.PreviousHash)
 	step := &pb.Step{Subject: u.Subject, PreviousHash: previous[:]}
+	if !m.knowsEvidenceIn(h, u.Reports, nil) {
+		return nil
+	}
 	mayWait := m.mayHoldBack(h)
 	defer m.blind(h.position)()
 	for i, entry := range u.Entries {
@@ -47,6 +50,9 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 			}
 			if !u.Anchored || slices.ContainsFunc(u.Entries[i:], func(raw []byte) bool { return m.listable(raw) == nil }) {
 				return answer
+			}
+			if !m.knowsEvidenceIn(h, nil, u.Entries[i:]) {
+				return nil
 			}
 			answer.Listed = true
 			if m.follows(uploadsAreToldMore) {
@@ -147,6 +153,9 @@ func onlyBegins(e *tesselv1.Entry) bool {
 // salvage keeps what a rejected step proves about a commitment.
 func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.CommitmentChange) {
 	row := m.commitments.find(h.subject, change.Id)
+	if row == nil && change.GetOpen() == nil {
+		row = m.commitments.recalled(h, change.Id)
+	}
 	if row == nil {
 		// A history that was lost may have saved such a step, and started the action.
 		if change.GetOpen() != nil && !m.recovery.predatesRestore(entry) && !m.recovery.wasStale(h, entry) {

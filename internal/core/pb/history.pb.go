@@ -109,6 +109,8 @@ type Excerpt struct {
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	First   uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Count   uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// In place of positions: the id of a commitment that has no row. Then entry is its CommitmentRow, if it exists.
+	Commitment string `protobuf:"bytes,7,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	// The rest is unset while the excerpt is only asked for.
 	Hashes [][]byte `protobuf:"bytes,4,rep,name=hashes,proto3" json:"hashes,omitempty"`
 	// The entry itself, if only one was asked for.
@@ -168,6 +170,13 @@ func (x *Excerpt) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *Excerpt) GetCommitment() string {
+	if x != nil {
+		return x.Commitment
+	}
+	return ""
 }
 
 func (x *Excerpt) GetHashes() [][]byte {
@@ -675,11 +684,14 @@ const file_tessel_cluster_history_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x12\n" +
-	"\x04hash\x18\x05 \x01(\fR\x04hash\"\x95\x01\n" +
+	"\x04hash\x18\x05 \x01(\fR\x04hash\"\xbb\x01\n" +
 	"\aExcerpt\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\x12\x16\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12$\n" +
+	"\n" +
+	"commitment\x18\a \x01(\tB\x04\xf8\xf3(\x05R\n" +
+	"commitment\x12\x16\n" +
 	"\x06hashes\x18\x04 \x03(\fR\x06hashes\x12\x14\n" +
 	"\x05entry\x18\x05 \x01(\fR\x05entry\x12\x16\n" +
 	"\x03row\x18\x06 \x01(\fB\x04\xf8\xf3(\x05R\x03row\"\xbb\x01\n" +

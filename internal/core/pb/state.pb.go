@@ -810,7 +810,7 @@ type CommitmentRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As the journal has it.
 	Commitment *tesselv1.Commitment `protobuf:"bytes,1,opt,name=commitment,proto3" json:"commitment,omitempty"`
-	// Counts a subject's commitments from 1, in order of opening.
+	// Counts a subject's commitments from 1, in order of opening. It is 0 in one that was shed, and then brought back.
 	Ordinal uint64 `protobuf:"varint,2,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
 	// If set, why the run that has the release lost it.
 	Orphaned string `protobuf:"bytes,3,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
@@ -823,8 +823,12 @@ type CommitmentRow struct {
 	// Set while the journal alone gives this record, so that it may leave no row once it is fulfilled.
 	// After the shard has this many segments, it may do so only within a few entries of its opening.
 	FoldBefore uint64 `protobuf:"varint,5,opt,name=fold_before,json=foldBefore,proto3" json:"fold_before,omitempty"`
-	// Which of its entry's changes opened it, so that a listing can pass it without reading that entry.
+	// How many others its entry opened before it, so that a listing can pass it without reading that entry.
 	OpeningIndex uint32 `protobuf:"varint,6,opt,name=opening_index,json=openingIndex,proto3" json:"opening_index,omitempty"`
+	// It was transient, so its id leads to its opening.
+	ByOrigin bool `protobuf:"varint,7,opt,name=by_origin,json=byOrigin,proto3" json:"by_origin,omitempty"`
+	// If it is settled: the last position that changed it.
+	ChangedAt uint64 `protobuf:"varint,8,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
 	// When the outside system last said that it is at work. Its holder may not have heard.
 	HeardUnixMs   int64 `protobuf:"varint,60,opt,name=heard_unix_ms,json=heardUnixMs,proto3" json:"heard_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -917,9 +921,157 @@ func (x *CommitmentRow) GetOpeningIndex() uint32 {
 	return 0
 }
 
+func (x *CommitmentRow) GetByOrigin() bool {
+	if x != nil {
+		return x.ByOrigin
+	}
+	return false
+}
+
+func (x *CommitmentRow) GetChangedAt() uint64 {
+	if x != nil {
+		return x.ChangedAt
+	}
+	return 0
+}
+
 func (x *CommitmentRow) GetHeardUnixMs() int64 {
 	if x != nil {
 		return x.HeardUnixMs
+	}
+	return 0
+}
+
+// ShedRow sums up those of a subject's lasting commitments that no longer have rows.
+type ShedRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest of each.
+	OpenedAt  uint64 `protobuf:"varint,1,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
+	Ordinal   uint64 `protobuf:"varint,2,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	Cancelled bool   `protobuf:"varint,3,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// One was not plainly fulfilled, so a late report may be news.
+	Contestable   bool `protobuf:"varint,4,opt,name=contestable,proto3" json:"contestable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShedRow) Reset() {
+	*x = ShedRow{}
+	mi := &file_tessel_cluster_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShedRow) ProtoMessage() {}
+
+func (x *ShedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShedRow.ProtoReflect.Descriptor instead.
+func (*ShedRow) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ShedRow) GetOpenedAt() uint64 {
+	if x != nil {
+		return x.OpenedAt
+	}
+	return 0
+}
+
+func (x *ShedRow) GetOrdinal() uint64 {
+	if x != nil {
+		return x.Ordinal
+	}
+	return 0
+}
+
+func (x *ShedRow) GetCancelled() bool {
+	if x != nil {
+		return x.Cancelled
+	}
+	return false
+}
+
+func (x *ShedRow) GetContestable() bool {
+	if x != nil {
+		return x.Contestable
+	}
+	return false
+}
+
+// SheddingRow is how far a shard has come with shedding.
+type SheddingRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard's clock before which it takes no further step.
+	NextMs uint64 `protobuf:"varint,1,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
+	// While it goes through the rows from before format 5: the key to go on from, and that subject's last signpost.
+	From          []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Signpost      uint64 `protobuf:"varint,3,opt,name=signpost,proto3" json:"signpost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SheddingRow) Reset() {
+	*x = SheddingRow{}
+	mi := &file_tessel_cluster_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SheddingRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SheddingRow) ProtoMessage() {}
+
+func (x *SheddingRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SheddingRow.ProtoReflect.Descriptor instead.
+func (*SheddingRow) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SheddingRow) GetNextMs() uint64 {
+	if x != nil {
+		return x.NextMs
+	}
+	return 0
+}
+
+func (x *SheddingRow) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *SheddingRow) GetSignpost() uint64 {
+	if x != nil {
+		return x.Signpost
 	}
 	return 0
 }
@@ -941,7 +1093,7 @@ type RequestRow struct {
 
 func (x *RequestRow) Reset() {
 	*x = RequestRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[7]
+	mi := &file_tessel_cluster_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1105,7 @@ func (x *RequestRow) String() string {
 func (*RequestRow) ProtoMessage() {}
 
 func (x *RequestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[7]
+	mi := &file_tessel_cluster_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1118,7 @@ func (x *RequestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRow.ProtoReflect.Descriptor instead.
 func (*RequestRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RequestRow) GetSubject() string {
@@ -1014,7 +1166,7 @@ type FormsRow struct {
 
 func (x *FormsRow) Reset() {
 	*x = FormsRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[8]
+	mi := &file_tessel_cluster_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1178,7 @@ func (x *FormsRow) String() string {
 func (*FormsRow) ProtoMessage() {}
 
 func (x *FormsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[8]
+	mi := &file_tessel_cluster_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1191,7 @@ func (x *FormsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormsRow.ProtoReflect.Descriptor instead.
 func (*FormsRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FormsRow) GetForms() []*tesselv1.Form {
@@ -1071,7 +1223,7 @@ type SiteRow struct {
 
 func (x *SiteRow) Reset() {
 	*x = SiteRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[9]
+	mi := &file_tessel_cluster_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1235,7 @@ func (x *SiteRow) String() string {
 func (*SiteRow) ProtoMessage() {}
 
 func (x *SiteRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[9]
+	mi := &file_tessel_cluster_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1248,7 @@ func (x *SiteRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRow.ProtoReflect.Descriptor instead.
 func (*SiteRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteRow) GetEra() uint64 {
@@ -1176,7 +1328,7 @@ type UnkeptRow struct {
 
 func (x *UnkeptRow) Reset() {
 	*x = UnkeptRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[10]
+	mi := &file_tessel_cluster_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1340,7 @@ func (x *UnkeptRow) String() string {
 func (*UnkeptRow) ProtoMessage() {}
 
 func (x *UnkeptRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[10]
+	mi := &file_tessel_cluster_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1353,7 @@ func (x *UnkeptRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnkeptRow.ProtoReflect.Descriptor instead.
 func (*UnkeptRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UnkeptRow) GetEra() uint64 {
@@ -1317,7 +1469,7 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	" \x01(\x04R\x0fextendedUntilMs\x12\x18\n" +
 	"\ayielded\x18n \x01(\bR\ayielded\x12\x1d\n" +
 	"\n" +
-	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xeb\x02\n" +
+	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xb3\x03\n" +
 	"\rCommitmentRow\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
@@ -1329,8 +1481,20 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\x0eopened_unix_ns\x18\xf0\x01 \x01(\x03R\fopenedUnixNs\x12%\n" +
 	"\vfold_before\x18\x05 \x01(\x04B\x04\xf8\xf3(\x05R\n" +
 	"foldBefore\x12)\n" +
-	"\ropening_index\x18\x06 \x01(\rB\x04\xf8\xf3(\x05R\fopeningIndex\x12(\n" +
-	"\rheard_unix_ms\x18< \x01(\x03B\x04\xf8\xf3(\x05R\vheardUnixMs\"\x94\x01\n" +
+	"\ropening_index\x18\x06 \x01(\rB\x04\xf8\xf3(\x05R\fopeningIndex\x12!\n" +
+	"\tby_origin\x18\a \x01(\bB\x04\xf8\xf3(\x05R\bbyOrigin\x12#\n" +
+	"\n" +
+	"changed_at\x18\b \x01(\x04B\x04\xf8\xf3(\x05R\tchangedAt\x12(\n" +
+	"\rheard_unix_ms\x18< \x01(\x03B\x04\xf8\xf3(\x05R\vheardUnixMs\"\x86\x01\n" +
+	"\aShedRow\x12\x1b\n" +
+	"\topened_at\x18\x01 \x01(\x04R\bopenedAt\x12\x18\n" +
+	"\aordinal\x18\x02 \x01(\x04R\aordinal\x12\x1c\n" +
+	"\tcancelled\x18\x03 \x01(\bR\tcancelled\x12 \n" +
+	"\vcontestable\x18\x04 \x01(\bR\vcontestable:\x04\xf8\xf3(\x05\"\\\n" +
+	"\vSheddingRow\x12\x17\n" +
+	"\anext_ms\x18\x01 \x01(\x04R\x06nextMs\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x1a\n" +
+	"\bsignpost\x18\x03 \x01(\x04R\bsignpost:\x04\xf8\xf3(\x05\"\x94\x01\n" +
 	"\n" +
 	"RequestRow\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
@@ -1367,7 +1531,7 @@ func file_tessel_cluster_state_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_state_proto_rawDescData
 }
 
-var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tessel_cluster_state_proto_goTypes = []any{
 	(*SubjectRow)(nil),          // 0: tessel.cluster.SubjectRow
 	(*AbandonedRow)(nil),        // 1: tessel.cluster.AbandonedRow
@@ -1376,26 +1540,28 @@ var file_tessel_cluster_state_proto_goTypes = []any{
 	(*Barrier)(nil),             // 4: tessel.cluster.Barrier
 	(*RunRow)(nil),              // 5: tessel.cluster.RunRow
 	(*CommitmentRow)(nil),       // 6: tessel.cluster.CommitmentRow
-	(*RequestRow)(nil),          // 7: tessel.cluster.RequestRow
-	(*FormsRow)(nil),            // 8: tessel.cluster.FormsRow
-	(*SiteRow)(nil),             // 9: tessel.cluster.SiteRow
-	(*UnkeptRow)(nil),           // 10: tessel.cluster.UnkeptRow
-	(*EraStart)(nil),            // 11: tessel.cluster.EraStart
-	(*Tokens)(nil),              // 12: tessel.cluster.Tokens
-	(*tesselv1.Host)(nil),       // 13: tessel.v1.Host
-	(*tesselv1.Commitment)(nil), // 14: tessel.v1.Commitment
-	(*tesselv1.Form)(nil),       // 15: tessel.v1.Form
-	(*Unkept)(nil),              // 16: tessel.cluster.Unkept
+	(*ShedRow)(nil),             // 7: tessel.cluster.ShedRow
+	(*SheddingRow)(nil),         // 8: tessel.cluster.SheddingRow
+	(*RequestRow)(nil),          // 9: tessel.cluster.RequestRow
+	(*FormsRow)(nil),            // 10: tessel.cluster.FormsRow
+	(*SiteRow)(nil),             // 11: tessel.cluster.SiteRow
+	(*UnkeptRow)(nil),           // 12: tessel.cluster.UnkeptRow
+	(*EraStart)(nil),            // 13: tessel.cluster.EraStart
+	(*Tokens)(nil),              // 14: tessel.cluster.Tokens
+	(*tesselv1.Host)(nil),       // 15: tessel.v1.Host
+	(*tesselv1.Commitment)(nil), // 16: tessel.v1.Commitment
+	(*tesselv1.Form)(nil),       // 17: tessel.v1.Form
+	(*Unkept)(nil),              // 18: tessel.cluster.Unkept
 }
 var file_tessel_cluster_state_proto_depIdxs = []int32{
-	11, // 0: tessel.cluster.SubjectRow.eras:type_name -> tessel.cluster.EraStart
+	13, // 0: tessel.cluster.SubjectRow.eras:type_name -> tessel.cluster.EraStart
 	2,  // 1: tessel.cluster.SubjectRow.ouster:type_name -> tessel.cluster.Ouster
 	4,  // 2: tessel.cluster.SubjectRow.barriers:type_name -> tessel.cluster.Barrier
-	12, // 3: tessel.cluster.DecisionRow.tokens:type_name -> tessel.cluster.Tokens
-	13, // 4: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
-	14, // 5: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
-	15, // 6: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
-	16, // 7: tessel.cluster.UnkeptRow.stretches:type_name -> tessel.cluster.Unkept
+	14, // 3: tessel.cluster.DecisionRow.tokens:type_name -> tessel.cluster.Tokens
+	15, // 4: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
+	16, // 5: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
+	17, // 6: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
+	18, // 7: tessel.cluster.UnkeptRow.stretches:type_name -> tessel.cluster.Unkept
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1417,7 +1583,7 @@ func file_tessel_cluster_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_state_proto_rawDesc), len(file_tessel_cluster_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

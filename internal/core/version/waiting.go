@@ -7,7 +7,7 @@ var Waiting = []string{
 	"A commitment can name a destination, so that a dead crane holds up no other of its action.",
 	"A commitment shows why its last call or check failed.",
 	"An outside system can accept a long action and report on it later. Until then such an action does not start.",
-	"Steps and commitments cost less, and a commitment that is fulfilled without trouble leaves the live state.",
+	"Steps and commitments cost less, and settled commitments leave the live state.",
 	"Old keys leave the live state, so that rebuilding a server takes no longer as they pile up.",
 	"A wait that a target asks of a linked tractor outlasts a takeover or a lapse.",
 

@@ -33,9 +33,9 @@ type excerpts struct {
 
 // excerptKey leaves out the count, which grows with a tractor's backlog.
 type excerptKey struct {
-	subject, row string
-	first        uint64
-	whole        bool
+	subject, row, commitment string
+	first                    uint64
+	whole                    bool
 }
 
 type excerptFetch struct {
@@ -99,7 +99,7 @@ func (r *Replica) awaitExcerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excer
 
 // fetchExcerpt returns nil if there is no room for another fetch.
 func (r *Replica) fetchExcerpt(lack *pb.Excerpt) *excerptFetch {
-	all, key := &r.excerpts, excerptKey{lack.Subject, string(lack.Row), lack.First, lack.Count == 1}
+	all, key := &r.excerpts, excerptKey{lack.Subject, string(lack.Row), lack.Commitment, lack.First, lack.Count == 1}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if f := all.fetches[key]; f != nil {

@@ -131,6 +131,8 @@ func unsupplied(command []byte, result *pb.Result) *pb.Result {
 		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unavailable, "it must be compared with old entries, which cannot be read now")}
 	case c.GetDeliver() != nil, c.GetClaims() != nil:
 		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unavailable, "it must be compared with sealed keys, which have yet to be read")}
+	case c.GetPost() != nil:
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unavailable, "its commitment was settled long ago, and cannot be read now")}
 	}
 	return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unknown, "it may repeat an old entry, which cannot be read now")}
 }

@@ -155,14 +155,6 @@ func TestOnlyFoldedCommitmentsNeedTheArchiveToBeListedByAge(t *testing.T) {
 			_, err := s.client.Send(t.Context(), request)
 			require.NoError(t, err)
 		}
-		list := func(q *tesselv1.ListCommitmentsRequest) (count int, _ error) {
-			for {
-				page, err := s.Direct("s1").ListCommitments(t.Context(), q)
-				if count, q.PageToken = count+len(page.GetCommitments()), page.GetNextPageToken(); q.PageToken == "" {
-					return count, err
-				}
-			}
-		}
 		open()
 		s.write(60)
 		between := timestamppb.Now()
@@ -170,13 +162,13 @@ func TestOnlyFoldedCommitmentsNeedTheArchiveToBeListedByAge(t *testing.T) {
 		time.Sleep(time.Second)
 		open()
 		s.archive.Set(hung)
-		count, err := list(&tesselv1.ListCommitmentsRequest{OpenedBefore: between, States: []tesselv1.CommitmentState{tesselv1.CommitmentState_CANCELLED}})
+		count, err := s.countCommitments(&tesselv1.ListCommitmentsRequest{OpenedBefore: between, States: []tesselv1.CommitmentState{tesselv1.CommitmentState_CANCELLED}})
 		require.NoError(t, err)
 		require.Equal(t, 1, count)
-		_, err = list(&tesselv1.ListCommitmentsRequest{OpenedBefore: between})
+		_, err = s.countCommitments(&tesselv1.ListCommitmentsRequest{OpenedBefore: between})
 		require.ErrorContains(t, err, "old entries cannot be read now")
 		s.archive.Set(fault.ArchiveFaults{})
-		count, err = list(&tesselv1.ListCommitmentsRequest{OpenedBefore: between})
+		count, err = s.countCommitments(&tesselv1.ListCommitmentsRequest{OpenedBefore: between})
 		require.NoError(t, err)
 		require.Equal(t, 2, count)
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/storage/store/memtable"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
 // pin returns the shard as it stands. The caller must unpin it.
@@ -213,6 +214,9 @@ func (s *Shard) warmFrom(now *state, d *disk, subject string) {
 
 // query ends its read with unpin.
 func (s *Shard) query(ctx context.Context, q *pb.Query, unpin func(*state, *disk, error) error) (answer *pb.Answer, _ error) {
+	if list := q.GetCommitments(); list != nil && list.Key == "" {
+		ctx = segment.ReadingAhead(ctx)
+	}
 	if err := s.readWritten(shard.ScopeOf(q), func(p pinned) (err error) {
 		p.disk.ctx, p.disk.paged = ctx, q.GetJournal() != nil
 		answer, err = p.memo.Query(p.tables(), q)

@@ -60,7 +60,7 @@ type state struct {
 	rules     uint32
 	live      []*pb.Run
 	nextDue   int64
-	nextRetry uint64
+	nextChore uint64
 	archived  uint64
 	memo      shard.Memo
 	anyDue    bool
@@ -130,7 +130,7 @@ func (s *Shard) summarize(next *state, mark Mark) {
 	next.rules, next.memo = s.machine.Rules(), s.machine.Memo()
 	next.clock, next.live = s.machine.Clock(), s.machine.Runs()
 	next.nextDue, next.anyDue = s.machine.NextDue()
-	next.nextRetry, next.generations = s.machine.NextRetry(), s.machine.KeyGenerations()
+	next.nextChore, next.generations = s.machine.NextChore(), s.machine.KeyGenerations()
 	next.archived, next.trail = s.machine.Archived(), s.machine.Trail()
 	next.headBytes, next.unwritten = s.machine.HeadBytes(), s.machine.Unwritten()
 }
@@ -248,8 +248,8 @@ func (s *Shard) Archived() uint64 { return s.state.Load().archived }
 // Runs lists the runs that have not ended, by id. The list must not be changed.
 func (s *Shard) Runs() []*pb.Run { return s.state.Load().live }
 
-// NextRetry returns a reading of the shard's clock before which no retry is due.
-func (s *Shard) NextRetry() uint64 { return s.state.Load().nextRetry }
+// NextChore returns a reading of the shard's clock before which no retry is due, and nothing is to be shed.
+func (s *Shard) NextChore() uint64 { return s.state.Load().nextChore }
 
 // NextDue returns the time of the first timer or deadline that has not fired.
 func (s *Shard) NextDue() (unixMS int64, ok bool) {

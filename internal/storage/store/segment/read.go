@@ -68,10 +68,11 @@ func (r *Reader) try(ctx context.Context, segment Info, patience time.Duration, 
 			if !isArchive || patience != wholeTime {
 				ctx, cancel = context.WithTimeout(ctx, patience)
 			}
-			failed := read(ctx, source)
+			failed := read(ctx, farSource{source})
 			if cancel(); failed == nil {
 				return nil
 			}
+			delete(readAheadOf(ctx), segment.Hash)
 			if isArchive && errors.Is(failed, ErrDamaged) {
 				archive.Suspect(segment, failed)
 			}
@@ -287,7 +288,7 @@ func (j *journal) readBlock(ctx context.Context, from Source, segment Info, p pa
 		return errMalformed
 	}
 	j.packed = slices.Grow(j.packed[:0], int(p.size))[:p.size]
-	if err := from.ReadAt(ctx, segment, j.packed, int64(p.at)); err != nil {
+	if err := readAheadOf(ctx).readAt(ctx, from, segment, j.packed, int64(p.at)); err != nil {
 		return err
 	}
 	if err := j.unpack(j.packed); err != nil {
