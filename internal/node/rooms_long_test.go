@@ -186,3 +186,27 @@ func TestDistanceIsNoSlowness(t *testing.T) {
 		load.Verify()
 	})
 }
+
+func TestServersRestartWhileARoomIsAway(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newRoomedSite(t, "aaabbbz")
+		s.Found()
+		s.awaitSafety()
+		load := s.StartLoad(6, 200*time.Millisecond)
+		s.Kill(s.in("a")...)
+		for _, name := range []string{"s4", "s7"} {
+			time.Sleep(time.Second)
+			s.Await("two copies, and witnesses that run", func(status *tesselv1.SiteStatus) bool {
+				return !slices.ContainsFunc(append(status.Shards, status.Control), func(group *tesselv1.ShardStatus) bool {
+					return group.GetCopies() < 2 || slices.ContainsFunc(group.Witnesses, func(witness string) bool { return s.rooms[witness] == "a" })
+				})
+			})
+			time.Sleep(time.Second)
+			s.Kill(name)
+			s.Start(name)
+			s.slowestSave()
+		}
+		load.Verify()
+	})
+}
