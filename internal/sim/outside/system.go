@@ -20,7 +20,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/record"
 )
 
-const service = "Outside"
+const service = "Desk"
 
 // Request is an action, or a question about one.
 type Request struct {
@@ -65,7 +65,7 @@ func Start(machine env.Env, address string, evidence *record.Record) (*System, e
 	s := &System{listener: listener, group: syncx.NewGroup(), part: part}
 	server := rpc.NewServer()
 	s.desk = &desk{ctx: s.group.Context(), group: s.group, clock: machine.Clock, part: part, ran: map[string]bool{}}
-	if err := server.RegisterName(service, s.desk); err != nil {
+	if err := errors.Join(server.RegisterName(service, s.desk), server.RegisterName(previousService, previousDesk{s.desk})); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.group.Go(func(context.Context) { s.accept(server) })
