@@ -21,11 +21,14 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
-func startFake(t *testing.T) *App {
+func startFake(t *testing.T, files ...string) *App {
 	t.Parallel()
 	self, err := os.Executable()
 	require.NoError(t, err)
 	dir := t.TempDir()
+	for _, name := range files {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), nil, 0o600))
+	}
 	require.NoError(t, os.Symlink(self, filepath.Join(dir, "app")))
 	app, err := Start(Config{Path: filepath.Join(dir, "app"), DataDir: dir, Log: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
@@ -124,6 +127,10 @@ func TestAnActionThatMayHaveStartedIsNeverCalledUnsent(t *testing.T) {
 			require.Equal(t, 1, strings.Count(string(calls), "do\n"))
 		})
 	}
+}
+
+func TestAChildThatIsKilledAsItsHostStartsIsStartedAgain(t *testing.T) {
+	require.NoError(t, step(startFake(t, "killed once").Kinds()[0].Kind.New(), "sound"))
 }
 
 func TestAChildWithOtherCodeEndsItsHost(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -21,6 +22,9 @@ func TestMain(m *testing.M) {
 
 // playApp has a kind whose state counts its events. Its folder may hold the text of its build, and gets a line for each call.
 func playApp() {
+	if os.Remove("killed once") == nil {
+		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+	}
 	requests, out := json.NewDecoder(os.NewFile(3, "requests")), os.NewFile(4, "answers")
 	build, _ := os.ReadFile("build")
 	calls, _ := os.OpenFile("calls", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
