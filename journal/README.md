@@ -25,7 +25,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Sealed history](sealed-history.md): segments, their codec and who makes them.
 - [Sorted runs](sorted-runs.md): ids, keys and commitments that pile up.
 - [Cliffs](cliffs.md): filters, copies, restores, drains and searches on an old site.
-- [Sealed keys](sealed-keys.md): a design that takes old keys out of live state.
+- [Sealed keys](sealed-keys.md): taking old keys out of live state, and what that costs.
 - [Cold loads](cold-loads.md): reading a subject's tail from the disk.
 - [Exact snapshots](exact-snapshots.md): a state that comes back as it was.
 - [The archive](archive.md): moving history to object storage, and checking it there.

@@ -96,7 +96,7 @@ func (s *site) stage(ctx context.Context, total int, out io.Writer) error {
 	if err := s.reuseKeys(ctx); err != nil {
 		return err
 	}
-	kept, err := s.measure()
+	kept, err := s.measure(ctx)
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 
 const (
 	localHistoryMiB = 64
+	steadyTime      = 3 * time.Second
 	wellTime        = 5 * time.Minute
 )
 
@@ -135,8 +136,21 @@ func (s *site) withoutArchive(work func() error) error {
 // kept is what a server cannot leave to the archive.
 type kept struct{ liveBytes, digestBytes, digestFiles int64 }
 
-// measure leaves out the tapes, which swing by hundreds of megabytes at any age.
-func (s *site) measure() (k kept, _ error) {
+// measure waits until the rebuilt server has stopped fetching digests.
+func (s *site) measure(ctx context.Context) (kept, error) {
+	var last kept
+	for syncx.Sleep(ctx, steadyTime) {
+		now, err := s.look()
+		if err != nil || now.digestBytes == last.digestBytes {
+			return now, err
+		}
+		last = now
+	}
+	return last, ctx.Err()
+}
+
+// look leaves out the tapes, which swing by hundreds of megabytes at any age.
+func (s *site) look() (k kept, _ error) {
 	store, err := devcluster.FolderBytes(s.path(s.rebuilt(), "store"))
 	tapes, failed := devcluster.FolderBytes(s.path(s.rebuilt(), "store/tapes"))
 	files, unlisted := os.ReadDir(s.path(s.rebuilt(), "segments"))

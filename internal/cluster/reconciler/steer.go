@@ -142,10 +142,11 @@ func (s steering) caughtUp(id multiraft.NodeID) bool {
 	return slices.ContainsFunc(s.status.Followers, func(f multiraft.Follower) bool { return f.ID == id && f.CaughtUp })
 }
 
-// lacksHistory says that a replica would have to read old entries from the others.
+// lacksHistory says that a replica would have to read old entries from the others, or ask them about every claim.
 func (s steering) lacksHistory(id multiraft.NodeID) bool {
 	member, _ := s.member(id)
-	return member.GetHistory().GetShards()[s.group].GetMissing() > 0
+	history := member.GetHistory().GetShards()[s.group]
+	return history.GetMissing() > 0 || history.GetLacksDigests()
 }
 
 func (s steering) couldLead(id multiraft.NodeID) bool {

@@ -281,3 +281,28 @@ func TestAClaimBehindOneThatGoesByItselfIsDelivered(t *testing.T) {
 		}
 	})
 }
+
+func TestARebuiltServerIsGivenItsShardOnlyOnceItHasTheDigests(t *testing.T) {
+	longtest.Only(t)
+	onKeyedSite(t, true, func(t *testing.T, s *keyedSite) {
+		s.Found()
+		s.useKeys()
+		s.awaitFiles(isRows, 0, 0)
+		time.Sleep(30 * time.Second)
+		s.awaitFiles(segment.Info.IsDigests, 1, 4)
+		leader, adjust := s.AwaitHealth().Shards[0].Leader, s.Adjust
+		s.Adjust = func(cfg *node.Config) {
+			adjust(cfg)
+			cfg.CopyRate = 350
+		}
+		digests := s.files(leader, segment.Info.IsDigests)
+		s.Kill(leader)
+		delete(s.Disks, leader)
+		s.Await("another leader", func(status *tesselv1.SiteStatus) bool { return slices.Contains(s.Servers(), status.Shards[0].Leader) })
+		s.Start(leader)
+		s.Await("the shard's return", func(status *tesselv1.SiteStatus) bool {
+			return len(status.Shards) > 0 && status.Shards[0].Leader == leader
+		})
+		require.ElementsMatch(t, digests, s.files(leader, segment.Info.IsDigests))
+	})
+}

@@ -35,8 +35,8 @@ type survey struct {
 	missing                    uint32
 	missingBytes, waitingBytes int64
 	// held is the last entry before the first segment that is neither here nor archived.
-	held   uint64
-	strays bool
+	held                 uint64
+	strays, lacksDigests bool
 	// digested is the shard's list if this server has all its digests, but for those that are replaced. Otherwise it is empty.
 	digested segment.List
 	// incomplete says that some segment within the limit on local history is elsewhere, archived or not.
@@ -125,7 +125,7 @@ func (k *Keeper) count(of inventory, last *survey, now time.Duration) *survey {
 		s.lack(info, k.archived(info))
 	}
 	s.strays, s.digested = of.held > 0, list
-	if len(digests) > 0 {
+	if s.lacksDigests = len(digests) > 0; s.lacksDigests {
 		s.digested = segment.List{}
 	}
 	return s
@@ -162,7 +162,7 @@ func (k *Keeper) unmadeIndexes(shard uint32) []segment.Info {
 func (k *Keeper) report(m *pb.SiteMap) *pb.HistoryReport {
 	report := &pb.HistoryReport{Shards: map[uint32]*pb.ShardHistory{}}
 	for shard, s := range k.surveys {
-		said := &pb.ShardHistory{Missing: s.missing, MissingBytes: s.missingBytes, WaitingBytes: s.waitingBytes, Held: s.held}
+		said := &pb.ShardHistory{Missing: s.missing, MissingBytes: s.missingBytes, WaitingBytes: s.waitingBytes, Held: s.held, LacksDigests: s.lacksDigests}
 		// This lets former holders delete their copies. Only history past the limit may rest on the archive.
 		if place := m.Groups[shard]; len(place.Formers) > 0 && s.of.replica.IsCurrent() && !s.incomplete {
 			said.Since = place.Since
@@ -206,7 +206,7 @@ func newsAfter(before, after *pb.HistoryReport) time.Duration {
 	for _, report := range []*pb.HistoryReport{before, after} {
 		for shard := range report.GetShards() {
 			a, b := before.GetShards()[shard], after.GetShards()[shard]
-			if a.GetSince() != b.GetSince() || (a.GetMissing() == 0) != (b.GetMissing() == 0) || b.GetHeld() < a.GetHeld() {
+			if a.GetSince() != b.GetSince() || (a.GetMissing() == 0) != (b.GetMissing() == 0) || a.GetLacksDigests() != b.GetLacksDigests() || b.GetHeld() < a.GetHeld() {
 				return 0
 			}
 			if b.GetMissing() > 0 {
