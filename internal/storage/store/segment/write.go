@@ -55,11 +55,12 @@ func (x *index) endPage() {
 func (x *index) finish(blocks []byte) File {
 	x.endPage()
 	footer := append(appendNumbers(appendNumbers(nil, x.heading()...), uint64(len(blocks))), x.fences...)
-	data := x.pages
-	if len(blocks) > 0 {
-		data = append(blocks, x.pages...)
+	if len(blocks) == 0 {
+		blocks = x.pages
+	} else {
+		blocks = append(blocks, x.pages...)
 	}
-	data = binary.BigEndian.AppendUint32(appendChecked(data, footer), uint32(len(footer)+checksumBytes))
+	data := binary.BigEndian.AppendUint32(appendChecked(blocks, footer), uint32(len(footer)+checksumBytes))
 	x.Bytes, x.Hash = int64(len(data)), sha256.Sum256(data)
 	return File{Info: x.Info, Data: data}
 }
