@@ -351,13 +351,19 @@ type Commitment struct {
 	OpenedAt uint64 `protobuf:"varint,6,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
 	// True until the site grants a key that the application chose.
 	AwaitingKey bool `protobuf:"varint,7,opt,name=awaiting_key,json=awaitingKey,proto3" json:"awaiting_key,omitempty"`
+	// If not 0, its release is of a long action: the outside system may accept the work, and must then report at least this often.
+	ReportWithinMs uint32 `protobuf:"varint,60,opt,name=report_within_ms,json=reportWithinMs,proto3" json:"report_within_ms,omitempty"`
 	// Absent while the commitment waits.
 	Release *Release `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
 	// Why it is, or was, in doubt.
-	Doubt           string      `protobuf:"bytes,9,opt,name=doubt,proto3" json:"doubt,omitempty"`
-	CancelRequested bool        `protobuf:"varint,10,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
-	Overdue         bool        `protobuf:"varint,11,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	Settlement      *Settlement `protobuf:"bytes,12,opt,name=settlement,proto3" json:"settlement,omitempty"`
+	Doubt           string `protobuf:"bytes,9,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	CancelRequested bool   `protobuf:"varint,10,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
+	Overdue         bool   `protobuf:"varint,11,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// The commitment that its promise names in `after` is fulfilled.
+	PriorFulfilled bool `protobuf:"varint,50,opt,name=prior_fulfilled,json=priorFulfilled,proto3" json:"prior_fulfilled,omitempty"`
+	// With cancel_requested: nobody asked, but this term of its promise can no longer be met.
+	Unmet      Term        `protobuf:"varint,51,opt,name=unmet,proto3,enum=tessel.v1.Term" json:"unmet,omitempty"`
+	Settlement *Settlement `protobuf:"bytes,12,opt,name=settlement,proto3" json:"settlement,omitempty"`
 	// Evidence that arrived after an operator's ruling and disagrees with it, or a long action's report that disagrees with any settlement.
 	Contradiction *Settlement `protobuf:"bytes,13,opt,name=contradiction,proto3" json:"contradiction,omitempty"`
 	// Why the subject's handler for its settlement or missed deadline last failed. It runs again until it succeeds, which clears both fields.
@@ -366,12 +372,12 @@ type Commitment struct {
 	HandlerFailures uint32 `protobuf:"varint,15,opt,name=handler_failures,json=handlerFailures,proto3" json:"handler_failures,omitempty"`
 	// Its overdue handler was skipped or cut short for no fault of its own, as by a stop. It runs before the outcome handler.
 	OverduePutOff bool `protobuf:"varint,16,opt,name=overdue_put_off,json=overduePutOff,proto3" json:"overdue_put_off,omitempty"`
+	// It has left a doubt under its present key, since that release was proved never to have started.
+	HandedBack bool `protobuf:"varint,24,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
 	// How many times it has gone on under a fresh key.
 	FreshKeys uint32 `protobuf:"varint,20,opt,name=fresh_keys,json=freshKeys,proto3" json:"fresh_keys,omitempty"`
 	// How many times it was released under its present key although it may have run. See Repeat.
 	Repeats uint32 `protobuf:"varint,21,opt,name=repeats,proto3" json:"repeats,omitempty"`
-	// It has left a doubt under its present key, since that release was proved never to have started.
-	HandedBack bool `protobuf:"varint,24,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
 	// Why it has not started, if it is open and not released. It is worked out for each read, and is in no journal.
 	Wait *Wait `protobuf:"bytes,22,opt,name=wait,proto3" json:"wait,omitempty"`
 	// If not 0, the action may have run in steps that a restore or an abandonment lost, so only a harmless one is started. See Entry.
@@ -387,12 +393,6 @@ type Commitment struct {
 	NotBefore *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	// Why its last call was not carried out, or its last check decided nothing. A settlement clears it.
 	LastFailure string `protobuf:"bytes,25,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
-	// The commitment that its promise names in `after` is fulfilled.
-	PriorFulfilled bool `protobuf:"varint,50,opt,name=prior_fulfilled,json=priorFulfilled,proto3" json:"prior_fulfilled,omitempty"`
-	// With cancel_requested: nobody asked, but this term of its promise can no longer be met.
-	Unmet Term `protobuf:"varint,51,opt,name=unmet,proto3,enum=tessel.v1.Term" json:"unmet,omitempty"`
-	// If not 0, its release is of a long action: the outside system may accept the work, and must then report at least this often.
-	ReportWithinMs uint32 `protobuf:"varint,60,opt,name=report_within_ms,json=reportWithinMs,proto3" json:"report_within_ms,omitempty"`
 	// Set once the outside system has accepted the work under the present key. It stays through a doubt and a settlement.
 	Acceptance *Acceptance `protobuf:"bytes,61,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
 	// The last report that matched no saved release, and so settled nothing. Its data is not kept.
@@ -480,6 +480,13 @@ func (x *Commitment) GetAwaitingKey() bool {
 	return false
 }
 
+func (x *Commitment) GetReportWithinMs() uint32 {
+	if x != nil {
+		return x.ReportWithinMs
+	}
+	return 0
+}
+
 func (x *Commitment) GetRelease() *Release {
 	if x != nil {
 		return x.Release
@@ -506,6 +513,20 @@ func (x *Commitment) GetOverdue() bool {
 		return x.Overdue
 	}
 	return false
+}
+
+func (x *Commitment) GetPriorFulfilled() bool {
+	if x != nil {
+		return x.PriorFulfilled
+	}
+	return false
+}
+
+func (x *Commitment) GetUnmet() Term {
+	if x != nil {
+		return x.Unmet
+	}
+	return Term_TERM_UNSPECIFIED
 }
 
 func (x *Commitment) GetSettlement() *Settlement {
@@ -543,6 +564,13 @@ func (x *Commitment) GetOverduePutOff() bool {
 	return false
 }
 
+func (x *Commitment) GetHandedBack() bool {
+	if x != nil {
+		return x.HandedBack
+	}
+	return false
+}
+
 func (x *Commitment) GetFreshKeys() uint32 {
 	if x != nil {
 		return x.FreshKeys
@@ -555,13 +583,6 @@ func (x *Commitment) GetRepeats() uint32 {
 		return x.Repeats
 	}
 	return 0
-}
-
-func (x *Commitment) GetHandedBack() bool {
-	if x != nil {
-		return x.HandedBack
-	}
-	return false
 }
 
 func (x *Commitment) GetWait() *Wait {
@@ -618,27 +639,6 @@ func (x *Commitment) GetLastFailure() string {
 		return x.LastFailure
 	}
 	return ""
-}
-
-func (x *Commitment) GetPriorFulfilled() bool {
-	if x != nil {
-		return x.PriorFulfilled
-	}
-	return false
-}
-
-func (x *Commitment) GetUnmet() Term {
-	if x != nil {
-		return x.Unmet
-	}
-	return Term_TERM_UNSPECIFIED
-}
-
-func (x *Commitment) GetReportWithinMs() uint32 {
-	if x != nil {
-		return x.ReportWithinMs
-	}
-	return 0
 }
 
 func (x *Commitment) GetAcceptance() *Acceptance {
@@ -1674,24 +1674,27 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\apromise\x18\x04 \x01(\v2\x12.tessel.v1.PromiseR\apromise\x12'\n" +
 	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
 	"\topened_at\x18\x06 \x01(\x04R\bopenedAt\x12!\n" +
-	"\fawaiting_key\x18\a \x01(\bR\vawaitingKey\x12,\n" +
+	"\fawaiting_key\x18\a \x01(\bR\vawaitingKey\x12.\n" +
+	"\x10report_within_ms\x18< \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x12,\n" +
 	"\arelease\x18\b \x01(\v2\x12.tessel.v1.ReleaseR\arelease\x12\x14\n" +
 	"\x05doubt\x18\t \x01(\tR\x05doubt\x12)\n" +
 	"\x10cancel_requested\x18\n" +
 	" \x01(\bR\x0fcancelRequested\x12\x18\n" +
-	"\aoverdue\x18\v \x01(\bR\aoverdue\x125\n" +
+	"\aoverdue\x18\v \x01(\bR\aoverdue\x12-\n" +
+	"\x0fprior_fulfilled\x182 \x01(\bB\x04\xf8\xf3(\x05R\x0epriorFulfilled\x12+\n" +
+	"\x05unmet\x183 \x01(\x0e2\x0f.tessel.v1.TermB\x04\xf8\xf3(\x05R\x05unmet\x125\n" +
 	"\n" +
 	"settlement\x18\f \x01(\v2\x15.tessel.v1.SettlementR\n" +
 	"settlement\x12;\n" +
 	"\rcontradiction\x18\r \x01(\v2\x15.tessel.v1.SettlementR\rcontradiction\x12'\n" +
 	"\x0fhandler_failure\x18\x0e \x01(\tR\x0ehandlerFailure\x12)\n" +
 	"\x10handler_failures\x18\x0f \x01(\rR\x0fhandlerFailures\x12&\n" +
-	"\x0foverdue_put_off\x18\x10 \x01(\bR\roverduePutOff\x12\x1d\n" +
+	"\x0foverdue_put_off\x18\x10 \x01(\bR\roverduePutOff\x12\x1f\n" +
+	"\vhanded_back\x18\x18 \x01(\bR\n" +
+	"handedBack\x12\x1d\n" +
 	"\n" +
 	"fresh_keys\x18\x14 \x01(\rR\tfreshKeys\x12\x18\n" +
-	"\arepeats\x18\x15 \x01(\rR\arepeats\x12\x1f\n" +
-	"\vhanded_back\x18\x18 \x01(\bR\n" +
-	"handedBack\x12#\n" +
+	"\arepeats\x18\x15 \x01(\rR\arepeats\x12#\n" +
 	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12\x1a\n" +
@@ -1700,10 +1703,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\x129\n" +
 	"\n" +
 	"not_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\x12+\n" +
-	"\flast_failure\x18\x19 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\vlastFailure\x12-\n" +
-	"\x0fprior_fulfilled\x182 \x01(\bB\x04\xf8\xf3(\x05R\x0epriorFulfilled\x12+\n" +
-	"\x05unmet\x183 \x01(\x0e2\x0f.tessel.v1.TermB\x04\xf8\xf3(\x05R\x05unmet\x12.\n" +
-	"\x10report_within_ms\x18< \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x12;\n" +
+	"\flast_failure\x18\x19 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\vlastFailure\x12;\n" +
 	"\n" +
 	"acceptance\x18= \x01(\v2\x15.tessel.v1.AcceptanceB\x04\xf8\xf3(\x05R\n" +
 	"acceptance\x12A\n" +
@@ -1867,12 +1867,12 @@ var file_tessel_v1_commitment_proto_depIdxs = []int32{
 	1,  // 0: tessel.v1.Commitment.state:type_name -> tessel.v1.CommitmentState
 	9,  // 1: tessel.v1.Commitment.promise:type_name -> tessel.v1.Promise
 	11, // 2: tessel.v1.Commitment.release:type_name -> tessel.v1.Release
-	12, // 3: tessel.v1.Commitment.settlement:type_name -> tessel.v1.Settlement
-	12, // 4: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
-	10, // 5: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
-	12, // 6: tessel.v1.Commitment.pending_ruling:type_name -> tessel.v1.Settlement
-	15, // 7: tessel.v1.Commitment.not_before:type_name -> google.protobuf.Timestamp
-	0,  // 8: tessel.v1.Commitment.unmet:type_name -> tessel.v1.Term
+	0,  // 3: tessel.v1.Commitment.unmet:type_name -> tessel.v1.Term
+	12, // 4: tessel.v1.Commitment.settlement:type_name -> tessel.v1.Settlement
+	12, // 5: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
+	10, // 6: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
+	12, // 7: tessel.v1.Commitment.pending_ruling:type_name -> tessel.v1.Settlement
+	15, // 8: tessel.v1.Commitment.not_before:type_name -> google.protobuf.Timestamp
 	6,  // 9: tessel.v1.Commitment.acceptance:type_name -> tessel.v1.Acceptance
 	8,  // 10: tessel.v1.Commitment.stray_report:type_name -> tessel.v1.OutsideReport
 	15, // 11: tessel.v1.Acceptance.report_by:type_name -> google.protobuf.Timestamp

@@ -35,18 +35,21 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.IdempotencyKey = m.IdempotencyKey
 	r.OpenedAt = m.OpenedAt
 	r.AwaitingKey = m.AwaitingKey
+	r.ReportWithinMs = m.ReportWithinMs
 	r.Release = m.Release.CloneVT()
 	r.Doubt = m.Doubt
 	r.CancelRequested = m.CancelRequested
 	r.Overdue = m.Overdue
+	r.PriorFulfilled = m.PriorFulfilled
+	r.Unmet = m.Unmet
 	r.Settlement = m.Settlement.CloneVT()
 	r.Contradiction = m.Contradiction.CloneVT()
 	r.HandlerFailure = m.HandlerFailure
 	r.HandlerFailures = m.HandlerFailures
 	r.OverduePutOff = m.OverduePutOff
+	r.HandedBack = m.HandedBack
 	r.FreshKeys = m.FreshKeys
 	r.Repeats = m.Repeats
-	r.HandedBack = m.HandedBack
 	r.Wait = m.Wait.CloneVT()
 	r.EchoMs = m.EchoMs
 	r.EchoUntilUnixMs = m.EchoUntilUnixMs
@@ -55,9 +58,6 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.PendingRuling = m.PendingRuling.CloneVT()
 	r.NotBefore = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.NotBefore).CloneVT())
 	r.LastFailure = m.LastFailure
-	r.PriorFulfilled = m.PriorFulfilled
-	r.Unmet = m.Unmet
-	r.ReportWithinMs = m.ReportWithinMs
 	r.Acceptance = m.Acceptance.CloneVT()
 	r.StrayReport = m.StrayReport.CloneVT()
 	if len(m.unknownFields) > 0 {

@@ -2,6 +2,7 @@ package commitment_test
 
 import (
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -63,4 +64,9 @@ func TestOnlyAWholeTokenNamesACall(t *testing.T) {
 			require.Error(t, err, damaged)
 		}
 	}
+}
+
+// A host allocates one for each change. The order of the message's small fields decides how much is padding.
+func TestACommitmentStaysInItsSizeClass(t *testing.T) {
+	require.LessOrEqual(t, unsafe.Sizeof(tesselv1.Commitment{}), uintptr(288))
 }
