@@ -5,6 +5,7 @@ package test
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -95,4 +96,33 @@ func TestAcceptedActionsOutlastKillsAndARollingRestart(t *testing.T) {
 		assert.Equal(t, [2]int{1, 1}, [2]int{len(g.calls(id)), settlements[id]}, "calls and settlements of %s", id)
 	}
 	t.Logf("%d commitments of %d subjects, in %d epochs", len(ids), len(subjects), epochs)
+}
+
+func TestTheConsoleMetricsAndStatusShowLongActions(t *testing.T) {
+	_, targets := startGarage(t)
+	s, b := startSiteWith(t, targets), startBrowser(t)
+	const job = "yard/log/job"
+	s.append(job, `{"commitments":[{"target":"drive"}]}`)
+	await(t, "it is accepted", func() bool { return commitment.Accepted.Has(s.describe(job).Owes[0]) })
+	c := s.describe(job).Owes[0]
+	_, err := s.client.ReportWorking(s.context(), commitment.TokenOf(c), "<b>half way</b>")
+	require.NoError(t, err)
+	c.Release.Epoch++
+	_, err = s.client.ReportFailed(s.context(), commitment.TokenOf(c), "a flat tyre")
+	require.ErrorContains(t, err, "settles nothing")
+
+	b.open(s.Servers[0].API, subjectPage(job))
+	b.awaitText(card("What it owes"), "accepted by the outside system", "report due", "<b>half way</b>", "stray report", "a flat tyre")
+	b.awaitText(card("What it did"), "accepted, report due", "had a stray report: failed")
+	await(t, "the status warns", func() bool {
+		status, _ := s.client.Admin().GetSite(s.context(), new(tesselv1.GetSiteRequest))
+		return strings.Contains(strings.Join(status.GetWarnings(), "\n"), "matches no saved release, on commitment "+c.Id)
+	})
+	await(t, "the metrics count them", func() bool {
+		var all string
+		for _, server := range s.Servers {
+			all += s.fetchFrom(server.API, "/metrics")
+		}
+		return strings.Contains(all, "\ntessel_commitments_accepted 1\n") && regexp.MustCompile("\ntessel_stray_reports_total [1-9]").MatchString(all)
+	})
 }

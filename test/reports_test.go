@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/node/config"
 )
 
@@ -83,9 +85,9 @@ func TestATargetAcceptsCallsAndReportsOnBoardOrToAServer(t *testing.T) {
 		await(t, "the drive is accepted", func() bool { return strings.Contains(command("describe", subject, id), "[accepted]") })
 		return id, g.calls(id)[0]
 	}
-	report := func(address, token, outcome string) (status int, answer string) {
+	report := func(address, token string) (status int, answer string) {
 		await(t, "the report is answered", func() bool {
-			status, answer = postReport(t, address, fmt.Sprintf(`{"token":%q,"outcome":%q}`, token, outcome))
+			status, answer = postReport(t, address, fmt.Sprintf(`{"token":%q,"outcome":"DONE","data":{"metres":412}}`, token))
 			return status < http.StatusInternalServerError
 		})
 		return status, answer
@@ -94,16 +96,53 @@ func TestATargetAcceptsCallsAndReportsOnBoardOrToAServer(t *testing.T) {
 	const job = "yard/log/job"
 	id, token := accepted(job)
 	require.Contains(t, command("describe", job, id), token)
-	status, _ := report(s.Addresses()[1], token[1:], "DONE")
+	status, _ := report(s.Addresses()[1], token[1:])
 	require.Equal(t, http.StatusBadRequest, status)
 	command("report", token, "failed", "--reason", "a flat tyre")
 	require.Equal(t, "a flat tyre", s.awaitCommitment(job, id, settled).Settlement.Reason)
 
 	id, token = accepted(tractor.Subject)
 	tractor.SetWiFi(false)
-	_, answer := report(tractor.API, token, "DONE")
+	_, answer := report(tractor.API, token)
 	require.JSONEq(t, `{"state":"FULFILLED","provisional":true}`, answer)
 	tractor.SetWiFi(true)
-	s.awaitCommitment(tractor.Subject, id, settled)
+	require.JSONEq(t, `{"metres":412}`, string(s.awaitCommitment(tractor.Subject, id, settled).Settlement.Data))
 	require.Contains(t, command("describe", tractor.Subject, id), "fulfilled (outside")
+}
+
+// Only workers run washes.
+var (
+	washes = tessel.Define[tessel.None]("wash")
+	rinse  = tessel.Action[tessel.None, string](washes, "rinse", nil).Harmless().ReportsWithin(time.Hour)
+	begin  = tessel.Command(washes, "begin", func(d *tessel.Decision, _ tessel.None, box string) error {
+		rinse.Owe(d, box)
+		return nil
+	})
+)
+
+// boundWashes gives each call's token as the reason for its acceptance.
+func boundWashes() tessel.Hostable {
+	bound, err := washes.Bind(rinse.With(tessel.Performer[string]{Do: func(_ context.Context, call tessel.Call[string]) ([]byte, error) {
+		return nil, fmt.Errorf("%s %w", call.Token, tessel.Accepted)
+	}}))
+	if err != nil {
+		panic(err)
+	}
+	return bound
+}
+
+func TestAcceptedWorkOutlastsItsOnlyWorker(t *testing.T) {
+	s := startSite(t)
+	first := s.startWorker("worker1")
+	const wash = "yard/wash/1"
+	id := order(s, begin, wash, "K-1").Commitments[0]
+	await(t, "it is accepted", func() bool { return s.describe(wash).Owes[0].Acceptance != nil })
+	token, _, _ := strings.Cut(s.describe(wash).Owes[0].Acceptance.Reason, " ")
+	first.Kill()
+	await(t, "its worker is fenced", func() bool { return s.describe(wash).Holder == nil })
+	answer, err := s.client.ReportDone(s.context(), token, nil)
+	require.NoError(t, err)
+	require.Equal(t, []any{tessel.Open, true}, []any{answer.State, answer.Pending})
+	s.startWorker("worker2")
+	require.Equal(t, tessel.ByOutsideReport, s.awaitCommitment(wash, id, settled).Settlement.Basis)
 }

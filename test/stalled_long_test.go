@@ -62,8 +62,10 @@ func (s *site) allLogs() (logs string) {
 	return logs
 }
 
-func (s *site) fetch(path string) string {
-	response, err := http.Get("http://" + s.Servers[0].API + path)
+func (s *site) fetch(path string) string { return s.fetchFrom(s.Servers[0].API, path) }
+
+func (s *site) fetchFrom(api, path string) string {
+	response, err := http.Get("http://" + api + path)
 	require.NoError(s.t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)

@@ -72,7 +72,7 @@ func work(args []string) {
 	if err := errors.Join(loadErr, bindErr); err != nil {
 		log.Fatal(err)
 	}
-	log.Fatal(worker.Run(context.Background(), settings, kind, vehicles))
+	log.Fatal(worker.Run(context.Background(), settings, kind, vehicles, boundWashes()))
 }
 
 // servePads is a server's main function. Its arguments are: --config PATH.

@@ -1229,6 +1229,8 @@ type HostStatus struct {
 	PeerAddress string `protobuf:"bytes,23,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	// The actions that it holds back because their targets fail.
 	Breakers []*Breaker `protobuf:"bytes,30,rep,name=breakers,proto3" json:"breakers,omitempty"`
+	// What its last report that matched no saved release was on, if that came within ten minutes.
+	StrayReport string `protobuf:"bytes,60,opt,name=stray_report,json=strayReport,proto3" json:"stray_report,omitempty"`
 	// Absent unless it lacks some history.
 	Repair *Repair `protobuf:"bytes,160,opt,name=repair,proto3" json:"repair,omitempty"`
 	// Of the shards that it leads and the handlers that it runs. Absent if nothing is stalled.
@@ -1405,6 +1407,13 @@ func (x *HostStatus) GetBreakers() []*Breaker {
 		return x.Breakers
 	}
 	return nil
+}
+
+func (x *HostStatus) GetStrayReport() string {
+	if x != nil {
+		return x.StrayReport
+	}
+	return ""
 }
 
 func (x *HostStatus) GetRepair() *Repair {
@@ -2100,7 +2109,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"decided_in\x18\xac\x01 \x01(\x04R\tdecidedIn\x123\n" +
 	"\aupgrade\x18\xf4\x03 \x01(\v2\x12.tessel.v1.UpgradeB\x04\xf8\xf3(\x05R\aupgrade\x126\n" +
 	"\x05rooms\x18\xfe\x03 \x03(\v2\x15.tessel.v1.RoomStatusB\b\xf8\xf3(\x05\x80\xf4(\x01R\x05rooms\x12.\n" +
-	"\rrooms_relaxed\x18\xff\x03 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\froomsRelaxed\"\x9b\x06\n" +
+	"\rrooms_relaxed\x18\xff\x03 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\froomsRelaxed\"\xc8\x06\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
@@ -2127,7 +2136,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"started_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12=\n" +
 	"\fsilent_since\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x12+\n" +
 	"\fpeer_address\x18\x17 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\vpeerAddress\x12.\n" +
-	"\bbreakers\x18\x1e \x03(\v2\x12.tessel.v1.BreakerR\bbreakers\x12*\n" +
+	"\bbreakers\x18\x1e \x03(\v2\x12.tessel.v1.BreakerR\bbreakers\x12+\n" +
+	"\fstray_report\x18< \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\vstrayReport\x12*\n" +
 	"\x06repair\x18\xa0\x01 \x01(\v2\x11.tessel.v1.RepairR\x06repair\x12,\n" +
 	"\astalled\x182 \x01(\v2\x12.tessel.v1.StalledR\astalled\"\xac\x01\n" +
 	"\x06Repair\x12\x1a\n" +

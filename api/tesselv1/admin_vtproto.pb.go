@@ -374,6 +374,7 @@ func (m *HostStatus) CloneVT() *HostStatus {
 	r.StartedAt = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.StartedAt).CloneVT())
 	r.SilentSince = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.SilentSince).CloneVT())
 	r.PeerAddress = m.PeerAddress
+	r.StrayReport = m.StrayReport
 	r.Repair = m.Repair.CloneVT()
 	r.Stalled = m.Stalled.CloneVT()
 	if rhs := m.SetAside; rhs != nil {
@@ -1538,6 +1539,15 @@ func (m *HostStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if len(m.StrayReport) > 0 {
+		i -= len(m.StrayReport)
+		copy(dAtA[i:], m.StrayReport)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StrayReport)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Stalled != nil {
 		size, err := m.Stalled.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2686,6 +2696,10 @@ func (m *HostStatus) SizeVT() (n int) {
 	}
 	if m.Stalled != nil {
 		l = m.Stalled.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.StrayReport)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Repair != nil {
@@ -5909,6 +5923,38 @@ func (m *HostStatus) UnmarshalVT(dAtA []byte) error {
 			if err := m.Stalled.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrayReport", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StrayReport = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 160:
 			if wireType != 2 {
@@ -10517,6 +10563,42 @@ func (m *HostStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Stalled.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrayReport", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.StrayReport = stringValue
 			iNdEx = postIndex
 		case 160:
 			if wireType != 2 {

@@ -15,6 +15,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/pki/pkitest"
 )
 
 const reportWithin = 5 * time.Minute
@@ -304,4 +306,43 @@ func TestALongActionWaitsForTheUpgradesFinish(t *testing.T) {
 		y.Finish()
 		ashore.awaitAccepted(id)
 	}, func(y *yard) { y.Unfinished() })
+}
+
+func TestAcceptedWorkOutlastsAnAbandonmentThatLosesItsReport(t *testing.T) {
+	inYard(t, 1, func(_ *testing.T, y *yard) {
+		owners := []*tractor{y.park("job"), y.tractor("t1")}
+		var ids, tokens [2]string
+		for i, owner := range owners {
+			ids[i], tokens[i] = owner.accepted("to the crane", "")
+		}
+		reportAll := func() {
+			for _, token := range tokens {
+				y.told(y.client.ReportDone(y.ctx, token, nil))
+			}
+		}
+		y.loseWhatFollows(reportAll)
+		reportAll()
+		for i, owner := range owners {
+			owner.awaitState(ids[i], fulfilled)
+			owner.requireOneCalmCall(ids[i])
+		}
+	})
+}
+
+func TestAReportersCredentialDoesNothingElse(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.dock()
+		tr.awaitAshore()
+		agv := y.Client(client.WithCredential(pkitest.File(t, y.Authority.Issue(pki.Identity{Role: pki.Report, Name: "agv"}))))
+		for name, through := range map[string]*client.Client{"agv": agv, "t1": tr.onBoard()} {
+			id, token := tr.accepted(name, "")
+			y.told(through.ReportDone(y.ctx, token, nil))
+			require.Equal(t, name, tr.awaitState(id, fulfilled).Settlement.By)
+		}
+		_, err := agv.Send(y.ctx, tr.request("sent"))
+		require.True(t, refusal.Is(err, refusal.Forbidden), err)
+		_, err = agv.API().Describe(y.ctx, &tesselv1.DescribeRequest{Subject: tr.subject})
+		require.True(t, refusal.Is(err, refusal.Forbidden), err)
+	}, withTLS)
 }

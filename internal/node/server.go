@@ -87,10 +87,14 @@ func (n *lifetime) openDisk() (*diskhealth.FS, *datadir.Folder, *store.Store, er
 func (n *lifetime) serveAPI(api net.Listener, tractors *relay.Relay) (err error) {
 	cfg := &n.cfg
 	requests := metrics.NewRequests()
+	strayed := func(subject, commitment string) {
+		requests.CountStrayReport()
+		n.upkeep.NoteStrayReport(subject, commitment)
+	}
 	n.gateway, err = gateway.Start(gateway.Config{
 		Site: cfg.Site, Shards: cfg.Shards, Backend: n.backend(), Operator: n.backend(), Visit: n.visitSite,
 		Addresses: []string{cfg.APIListen, cfg.APIAdvertise, cfg.PeerAdvertise, cfg.addresses()[cfg.Name]}, Hosts: cfg.APIHosts, Connections: cfg.shares.Callers,
-		Monitor: &gateway.Monitor{Requests: requests, Metrics: n.metrics(requests), Profile: metrics.Profile, Ready: n.ready, Stoppable: n.stoppable},
+		Monitor: &gateway.Monitor{Requests: requests, Metrics: n.metrics(requests), Profile: metrics.Profile, Ready: n.ready, Stoppable: n.stoppable, StrayReport: strayed},
 		Uplink:  tractors.Serve, Backup: n.groups.backups.Take, Listener: api, Keys: cfg.keys, Env: n.onSiteTime(), Log: cfg.Log,
 	})
 	if err != nil {

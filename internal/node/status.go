@@ -104,8 +104,18 @@ func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.Site
 	status.Warnings = slices.Concat(status.Warnings, commandWarnings(view), n.expiryWarnings())
 	status.Warnings = append(status.Warnings, oldTractorWarnings(n.fleet.AwaitingUpgrade())...)
 	status.Warnings = append(status.Warnings, fullTractorWarnings(status.Tractors)...)
+	status.Warnings = append(status.Warnings, strayReportWarnings(status.Hosts)...)
 	status.OtherSites = slices.Sorted(maps.Keys(n.cfg.Others))
 	return status
+}
+
+func strayReportWarnings(hosts []*tesselv1.HostStatus) (warnings []string) {
+	for _, host := range hosts {
+		if host.StrayReport != "" {
+			warnings = append(warnings, host.Name+" lately had a report that matches no saved release, on "+host.StrayReport)
+		}
+	}
+	return warnings
 }
 
 func fullTractorWarnings(tractors []*tesselv1.TractorStatus) []string {

@@ -50,7 +50,6 @@ type guarded struct {
 
 type calmMonitor struct{}
 
-func (calmMonitor) CountStrayReport()            {}
 func (calmMonitor) End(time.Time, []reply.Reply) {}
 
 // idleOperator makes the operator's calls get as far as the backend.

@@ -18,9 +18,10 @@ import (
 type Monitor struct {
 	Requests interface {
 		End(began time.Time, replies []reply.Reply)
-		CountStrayReport()
 	}
 	Metrics http.Handler
+	// StrayReport is told of each report that matches no saved release. It may be nil.
+	StrayReport func(subject, commitment string)
 	// Profile gives one of the process's profiles. Only the processor's takes a span.
 	Profile func(ctx context.Context, name string, span time.Duration, debug int) ([]byte, error)
 	// Ready says why callers should go to another server, if they should.
@@ -42,9 +43,9 @@ func (m *Monitor) end(began time.Time, replies []reply.Reply) {
 	}
 }
 
-func (m *Monitor) countStray() {
-	if m != nil {
-		m.Requests.CountStrayReport()
+func (m *Monitor) noteStray(subject, commitment string) {
+	if m != nil && m.StrayReport != nil {
+		m.StrayReport(subject, commitment)
 	}
 }
 

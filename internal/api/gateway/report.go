@@ -73,7 +73,7 @@ func (s *service) reportAtSite(ctx context.Context, subject string, report *tess
 	first, err := s.GetCommitment(ctx, about)
 	if refusal.Is(err, refusal.NotFound) || err == nil && commitment.BearingOf(first, outside) == commitment.Strays {
 		outside.Stray = true
-		s.monitor.countStray()
+		s.monitor.noteStray(subject, report.Commitment)
 		// After a restore there may be no commitment to show it on.
 		s.log.Warn("a report matches no saved release", "subject", subject, "commitment", report.Commitment, "state", outside.State, "by", outside.By)
 	}

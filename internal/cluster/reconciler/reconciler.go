@@ -74,7 +74,8 @@ type Keeper struct {
 	// yielded counts the runs that have given their subjects up, and may still have actions under way.
 	yielded atomic.Int64
 	// slow says how the server is slower than its peers, if it is.
-	slow atomic.Pointer[Slowness]
+	slow  atomic.Pointer[Slowness]
+	stray atomic.Pointer[strayReport]
 	// drains counts those that have begun. Between two, the host may have taken work.
 	drains atomic.Uint64
 	// emptied is what the latest pass over the host's subjects found, if it was draining.

@@ -100,6 +100,7 @@ func (k *Keeper) count(last counts, m *pb.SiteMap, now time.Duration) counts {
 
 func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 	status := &tesselv1.HostStatus{HandedOver: counted.handedOver, FencedWrites: counted.fencedWrites, Stalled: counted.stalled, Breakers: k.Host.Breakers()}
+	status.StrayReport = k.lastStrayReport()
 	groups := map[uint32]*pb.GroupReport{}
 	stopping := k.leaving.Load()
 	draining, self := stopping || k.HomeDrains != nil && k.HomeDrains(), m.ID(k.Roster.Name())

@@ -1,5 +1,5 @@
 // What one journal entry holds, a line for each part.
-import { settlement, stateBadge, unmet } from './commitments.js';
+import { acceptance, settlement, stateBadge, strayReport, unmet } from './commitments.js';
 import { badge, el, said, soft } from './dom.js';
 import { host, moment, named, payload, subjectLink } from './words.js';
 
