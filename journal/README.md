@@ -83,6 +83,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Releasing again](releasing-again.md): how a commitment that never ran leaves doubt.
 - [Many rulings](many-rulings.md): ruling on many doubts at once.
 - [Destinations](destinations.md): a breaker for each, and one executor.
+- [Long actions](long-actions.md): work that is accepted, and reported on later.
 - [Breakers](breakers.md): calling a target that fails.
 - [Calls at once](calls-at-once.md): a limit that finds where a target queues.
 - [Final refusals](a-proxys-refusals.md): which HTTP statuses cancel a commitment.
