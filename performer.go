@@ -46,7 +46,7 @@ type Call[A any] struct {
 
 // Accepted is returned for an action that is declared [ActionType.ReportsWithin], once the outside system has taken the work on, and has the call's Token.
 // The commitment stays open, through any failover, until the report comes. Wrap it to say more.
-var Accepted error = &classified{ending: kind.Accepted, cause: errors.New("the outside system has accepted the work")} //nolint:staticcheck,errname // Like fs.SkipDir, it is no failure.
+var Accepted error = &classified{ending: kind.Accepted, cause: errors.New("the outside system has accepted the work")}
 
 // Failed marks an error as proof that the action had no effect, and never will.
 func Failed(err error) error { return &classified{ending: kind.Failed, cause: err} }
