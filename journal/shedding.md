@@ -24,6 +24,10 @@ Three things make those harder. A late report can be news of one. Version 4's id
 - **Version 4's rows get signposts as they go,** so a listing reads them as it does the new.
 - That one row is not in the subject's own, which must stay within 63 bytes to be cached beside its head.
 
+## Evidence
+
+A seeded day sheds only what an upgrade sheds at once. So 30 days were also run with the week cut to 50 ms, and passed. A planted bug that dropped late reports then failed one of 16.
+
 ## What went wrong
 
 A page token had a place in the journal only if its listing had needed one. Rows that were shed between two pages were then skipped. Such a page now goes back to the last signpost.
@@ -38,6 +42,8 @@ Three servers of version 4 made 100,256 fulfilled commitments and as many cancel
 | From the tape | 2.9 | 1.9 s |
 
 So the slowness that folding brought was the archive's round trips, one for each block. A segment has its subjects in a listing's order, so a page now fetches 256 KiB at a time.
-With 20 ms for a call, in simulated time, 600 subjects took 12.4 s before and 0.9 s after. Asking several shards at once would gain more, but would take the turns of other readers.
+With 20 ms for a call, in simulated time, 600 subjects took 12.4 s before and 0.9 s after. On real servers, 20,100 commitments of 100 subjects took 3.8 s and 108 calls, down from 9.6 s and 400.
+Asking several shards at once would gain more, but would take the turns of other readers.
 
 Looking for a lasting row at each opening was over a quarter of a listing's CPU in the shard. Only the first of a stretch now needs that.
+A filter that matches nothing costs the servers 7.5 µs for each folded commitment, where it cost 10, and 4.4 for a row.
