@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,5 +57,29 @@ func TestALeaderWhoseApplierIsStuckStillHandsOver(t *testing.T) {
 		require.Equal(t, b, cl.status(b).Leader)
 		resume()
 		cl.converge()
+	})
+}
+
+func TestACampaignDoesNotReadTheLogThatIsYetToBeReplayed(t *testing.T) {
+	simulate(t, options{budget: 64 << 20}, func(cl *cluster) {
+		const size, entries = 64 << 10, 100
+		resume := cl.node(b).stall("apply")
+		cl.isolate(c) // So that b must lead next.
+		cl.write(0, entries, size)
+		time.Sleep(3 * tickInterval)
+		follower := cl.node(b).group(0)
+		follower.post(func() { follower.log.evict(follower.log.lastIndex()) })
+		var reads atomic.Int64
+		cl.node(b).on("read", func() error {
+			if follower.Status().Leader != b {
+				reads.Add(1)
+			}
+			return nil
+		})
+		cl.crash(a)
+		cl.heal()
+		cl.await("b to lead", func() bool { return cl.status(b).Leader == b })
+		resume()
+		require.Zero(t, reads.Load())
 	})
 }

@@ -31,6 +31,8 @@ type election struct {
 	ledSince, heardAt time.Duration
 	campaignAt        time.Duration
 	yieldUntil        time.Duration
+	// beginning is set while Raft begins a campaign. It then reads the entries that are not applied, only to look for a change of members.
+	beginning bool
 	// refused says that a voter has turned down this term's candidacy.
 	refused bool
 	// early is the last pre-vote that came while this replica still had a leader, at earlyAt.
@@ -160,7 +162,9 @@ func (g *Group) campaignIfDue() {
 	g.handleReady()
 	if g.leadership.Leader == 0 && !g.electionUnderWay() && g.quorumAlive() {
 		e.campaignAt = now + min(max((now-e.ledSince)/4, minRetry), maxRetry)
+		e.beginning = true
 		must(g.raft().Campaign())
+		e.beginning = false
 	}
 }
 

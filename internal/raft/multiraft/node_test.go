@@ -93,6 +93,9 @@ func (n *node) hookedFS() vfs.FS {
 		if op.Kind == errorfs.OpFileSyncData {
 			return n.reach("sync")
 		}
+		if op.Kind == errorfs.OpFileReadAt {
+			return n.reach("read")
+		}
 		return nil
 	}))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,6 +34,10 @@ func (s raftStorage) Term(index uint64) (uint64, error) {
 func (s raftStorage) Entries(from, to, maxSize uint64) ([]*raftpb.Entry, error) {
 	if from <= s.log.base.index {
 		return nil, raft.ErrCompacted
+	}
+	// After a restart those are the whole replay, and every group would wait while they were read.
+	if s.election.beginning && !slices.ContainsFunc(s.log.changes, func(m members) bool { return m.index >= from }) {
+		return slices.Repeat([]*raftpb.Entry{{}}, int(to-from)), nil
 	}
 	allowance, limited := s.catchUpAllowance(from)
 	if limited && allowance <= 0 {
