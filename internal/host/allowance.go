@@ -13,7 +13,8 @@ const (
 	longestFollow = 20 * time.Millisecond
 	// Loads for standbys take one part in warmingShare of one core, or one in spareWarmingShare while cores are free, and save up warmingBurst.
 	warmingShare, spareWarmingShare, warmingBurst = 8, 2, 5 * time.Millisecond
-	// A host that runs no steps, as one that has just returned, has no callers to spare. It loads for idleWarming in each pass.
+	// A host that runs no steps, as one that has just returned, has no callers to spare. It loads for idleWarming in each pass,
+	// unless the replay of its logs needs the cores.
 	idleWarming = 40 * time.Millisecond
 	// A kind's first pause is short, since a burst may have caused it. Each that soon follows another is twice as long.
 	firstPause, longestPause = 2 * time.Second, 10 * time.Second
@@ -36,7 +37,7 @@ func (f *follower) allow() {
 		f.ownSteps, f.steppedAt = steps, now
 	}
 	earned, most := passed/warmingShare, warmingBurst
-	if f.ownSteps == 0 || now-f.steppedAt > time.Second {
+	if (f.ownSteps == 0 || now-f.steppedAt > time.Second) && !h.cores.crowded() {
 		earned, most = idleWarming, idleWarming
 	} else if h.cores.spare() > 0 {
 		earned = passed / spareWarmingShare
@@ -56,6 +57,9 @@ func (f *follower) allow() {
 
 // charge counts the time that one of a kind's steps took.
 func (f *follower) charge(k *hostedKind, took time.Duration) {
+	if f.charged < f.freeFor {
+		return
+	}
 	took = min(took, longestFollow)
 	k.allowance.spent += took
 	if f.following -= took; f.following >= 0 {

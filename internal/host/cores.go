@@ -125,6 +125,15 @@ func (s *coreShare) spare() int {
 	return 0
 }
 
+// crowded reports whether more goroutines wait for cores than there are cores.
+func (s *coreShare) crowded() bool {
+	if s.read == nil {
+		return false
+	}
+	count, waiting := s.read()
+	return waiting > count
+}
+
 func (s *coreShare) longestWait(like likeness, now time.Duration) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -69,6 +69,8 @@ type follower struct {
 	entry   tesselv1.Entry
 	// now is the uptime at which the pass began, and following is how long all kinds' steps may take.
 	now, following time.Duration
+	// freeFor is how much of the pass no kind is charged for. The replay of a start is no sign of a costly one.
+	freeFor time.Duration
 	// The time from began until charged after it is accounted for.
 	began   time.Time
 	charged time.Duration
@@ -120,6 +122,7 @@ func (f *follower) run(ctx context.Context, files *warmfile.Folder) {
 	for await(ctx, f.due); syncx.Sleep(ctx, followEvery); await(ctx, f.due) {
 		f.mu.Lock()
 		taken, f.waiting, f.bytes = f.waiting, taken, 0
+		f.freeFor = time.Until(f.catchesUpUntil)
 		f.mu.Unlock()
 		f.inKindsCode(func() { f.pass(ctx, taken) })
 		for shard, commands := range taken {

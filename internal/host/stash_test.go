@@ -135,3 +135,16 @@ func TestTheEndOfALongReplayReachesTheStandbysThatAreRestoredMeanwhile(t *testin
 		require.EqualValues(t, 2, applied.Load())
 	})
 }
+
+func TestTheReplayOfAStartPausesNoKind(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		disk := vfs.NewMem()
+		a := s.stash(disk)
+		var applied atomic.Int64
+		s.standBy("b", scripted{applied: &applied, applyTakes: 20 * time.Millisecond}, new(replicas), stashingOn(disk, "code"))
+		pass(time.Millisecond)
+		a.note(box, 100)
+		pass(3 * time.Second)
+		require.EqualValues(t, 100, applied.Load())
+	})
+}
