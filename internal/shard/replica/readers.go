@@ -24,6 +24,8 @@ const (
 // readers gives turns to the pages that callers read from all of a server's shards. Loads and short lookups need none.
 type readers struct {
 	turns, far chan struct{}
+	// search is the turn of the searches that follow a failover. All shards begin theirs together, and would take every core from callers.
+	search chan struct{}
 
 	mu sync.Mutex
 	// lines keep one subject's readers to half of the turns, so that a crowd delays no other subject's.
@@ -37,7 +39,7 @@ type line struct {
 
 func newReaders() *readers {
 	turns := max(threads.Most()/2, leastTurns)
-	return &readers{turns: make(chan struct{}, turns), far: make(chan struct{}, farPages), lines: map[string]*line{}}
+	return &readers{turns: make(chan struct{}, turns), far: make(chan struct{}, farPages), search: make(chan struct{}, 1), lines: map[string]*line{}}
 }
 
 // ask puts a query to a store, in turn if it is for a caller's page.
@@ -94,6 +96,16 @@ func (r *readers) await(ctx context.Context, subject string) (end func()) {
 	}
 	r.leave(subject, l)
 	return nil
+}
+
+// awaitSearch returns the function that ends a search's turn. A search goes on without one that is slow to come.
+func (r *readers) awaitSearch(ctx context.Context) (end func()) {
+	ctx, cancel := context.WithTimeout(ctx, turnWait)
+	defer cancel()
+	if !take(ctx, r.search) {
+		return func() {}
+	}
+	return func() { <-r.search }
 }
 
 // take reports whether it got a turn before ctx ended.

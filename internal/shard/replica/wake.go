@@ -60,8 +60,10 @@ func (r *Replica) search(ctx context.Context, t *tenure, first bool) *sleepers {
 	default:
 	}
 	for after := ""; ; {
+		end := r.readers.awaitSearch(ctx)
 		began := r.Clock.Uptime()
 		page, last := r.pending(after, searchPage, first)
+		end()
 		for _, p := range page {
 			if to := awaited(p); p.Holder == nil || p.HasInbox {
 				found.lines[to] = append(found.lines[to], p.Subject)
