@@ -46,3 +46,47 @@ since a replay of 130 MiB would lose just the newest ones, which the stored stan
 - **A request that backed off waited out its back-off,** up to 40 ms, though its shard had a new leader. That was found by reading.
 - **A server that thawed waited 10 s for its first shard,** and 2 s for each next, as if it were cold. So later victims led 12 to 19 shards and not 8. A process that was well for 10 s and away for less now waits 1 s.
   If it fails again within 10 s it waits as before, so one that comes and goes costs one more failover.
+
+## Results
+
+One run each on a quiet machine of 32 cores, with four for each server, 50,000 events a second and traces. The median fault and the worst, in ms. The first two columns had two sites side by side, which short-changed both, and the last had one.
+So the columns do not isolate the changes; the counts above do.
+
+| Faults | Before | With the home stretch, the detector and the back-off | And warm heads and standbys, and the quick return |
+| --- | --- | --- | --- |
+| Kills 5 s apart: 20, 9, 9 | 151, 859 | 230, 771 | 100, 129 |
+| With a cold page cache: 20, 9, 10 | 742, 1,661 | 492, 2,169 | 119, 168 |
+| Freezes: 6, 4, 4 | 99, 101 | 84, 92 | 77, 90, on a starved host |
+| Four with 100,000 open commitments | | 502, 629 | 165, 335, once [a bug](bugs/a-fenced-host-searched-its-queue-for-each-subject.md) was fixed too |
+| Four with 1,200 states of 1 MiB | | 290, 301 | |
+| All servers killed four times: until calm | | 4,251, 4,398 | 3,097, 3,577 |
+
+In the last column no victim of a kill led over 16 shards, and the last tenure began within 6 ms of the last election. The best freeze took 58 ms: suspected at 31, elected at 34, fenced at 39, and the last shard's first step at 50.
+
+## Later changes, not timed on a quiet machine
+
+- **Raft read the whole replay to begin a campaign,** only to look for a change of members, on the loop that all groups share. The log knows where those are, so it now reads nothing. That was 75 ms for each server in a profile.
+- **Loads for standbys competed with the replay,** since a server that runs no steps counted as idle. They now wait while the cores are crowded.
+- **The replay could pause a kind as costly.** Four cold kills of ten had about 1,700 stale standbys among their loads, and the rest under 500. That the pause caused those is a guess. No kind is now charged in a start's first 5 s.
+- **Every shard searched for pending work at once** after a failover. With 100,000 open commitments that was 16% of the CPU in the first 120 ms. A server's searches now take turns, and it is 6%. The last of those subjects may wake later.
+
+## What is left
+
+- After all servers start, about 0.5 s goes on opening, 0.3 s on [listening for other servers](two-forgetful-disks.md), 0.5 s on the replay, and 1.5 s on the requests that have piled up. The listening guards against a second history, so it was left alone.
+- About one kill in six meets [the following mark](bugs/two-kills-turned-standbys-off.md), and more on starved cores. Three in a row still leave a server cold.
+- A subject's next action starts 150 ms after its next step at the median kill, and up to 330. That was not traced. It may wait for the dead host's lease, which slow saves make longer.
+
+## Starved cores
+
+`tessel bench --server-cores 1 --concurrency 4096 --action process` had shown needless fences and a wait of 35 s on a busy machine. **That is no regression.**
+Each run's longest wait in seconds, with the machine at three to six times its cores:
+
+| | Version 4 | Version 5, before these changes | With some or all of them |
+| --- | --- | --- | --- |
+| Nothing more | 0.6, 3.5 | 1.0, 0.5 | |
+| A server paused for 400 ms about every 3 s | 2.4, 2.7 | 2.5 | 2.0 |
+| Bursts of up to 13 busy loops on a core | **35.9**, 14.3 | 8.5, 2.3, 7.1 | 6.1, 6.6 |
+| Twice as many bursts | | | 8.1, 11.3, 4.9, 17.4 |
+
+In the run of 35.9 s, 3,178 commitments were in doubt or could not be read, and the load waits 20 s for each of those. No run of version 5 had an error. With bursts it had 27 to 47 fences, and version 4 had 162 and 173.
+A server that gets a tenth of its core falls silent for 350 ms, and cannot be told from one that froze. The waits that are left were not traced, and nothing was changed for them.
