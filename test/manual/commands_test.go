@@ -98,3 +98,16 @@ func TestEveryCommandAndFlagThatTheDocsGiveExists(t *testing.T) {
 		}
 	}
 }
+
+func TestEverySettingIsDescribed(t *testing.T) {
+	texts := help(t, "tessel")
+	for command, page := range map[string]string{"tessel serve": "docs/reference/configuration.md", "tessel edge": "docs/reference/tractors.md"} {
+		var described []string
+		for _, row := range rows(read(t, page)) {
+			described = append(described, matches("`(\\w+)`", row[0])...)
+		}
+		settings := matches(`\[\$tessel_(\w+)\]`, strings.ToLower(texts[command]))
+		require.NotEmpty(t, settings)
+		assert.Subset(t, described, settings, page)
+	}
+}
