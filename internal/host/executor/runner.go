@@ -11,6 +11,9 @@ import (
 const (
 	// mostAhead is how many more releases than calls at once a destination can earn, for each of those calls.
 	mostAhead = 15
+	// While the slots are half idle, one is lost for every idleCallsPerSlot calls. Releases come in bursts,
+	// and one that finds no slot costs a step of its own.
+	idleCallsPerSlot = 8
 	// longestQueue is how long a saved release may wait for its call. It is then handed back, since a crash would put it in doubt.
 	longestQueue = 250 * time.Millisecond
 )
@@ -39,14 +42,18 @@ type runner struct {
 
 // earn counts a call that its target has answered.
 func (d *destination) earn(c *Call, now time.Duration) {
-	switch calls := d.limit.calls; {
+	calls := d.limit.calls
+	switch {
 	case d.catchUp.on:
 		d.ahead = 0
-	case now-c.savedAt < c.saveTook && d.used >= (calls+d.ahead)/2:
-		d.ahead = min(d.ahead+1, mostAhead*calls)
-	default:
-		d.ahead = max(min(d.ahead-1, mostAhead*calls), 0)
+	case now-c.savedAt >= c.saveTook:
+		d.ahead--
+	case d.used >= (calls+d.ahead)/2:
+		d.ahead++
+	case c.number%idleCallsPerSlot == 0:
+		d.ahead--
 	}
+	d.ahead = max(min(d.ahead, mostAhead*calls), 0)
 }
 
 // Start makes the calls of some saved releases, each as soon as its destination has room. A tractor has Call.Enter instead.
