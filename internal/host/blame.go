@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
@@ -16,7 +18,9 @@ func suspectDigest(subject string, input pb.TrialInput) uint32 {
 
 // blamed reports whether a server died in the code of a subject's state. Only young hosts ask, so that a bystander gets its standbys back.
 func (h *Host) blamed(subject string) bool {
-	return h.diedIn != nil && h.young() && h.diedIn(suspectDigest(subject, pb.TrialInput_JOURNAL_INPUT))
+	// This runs for each standby that is weighed, and only young reads the clock.
+	mayBeYoung := time.Duration(h.sweptAt.Load()) < h.startedAt+youngFor
+	return h.diedIn != nil && mayBeYoung && h.diedIn(suspectDigest(subject, pb.TrialInput_JOURNAL_INPUT)) && h.young()
 }
 
 // wary reports whether standbys must be named. f may be nil.
