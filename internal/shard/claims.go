@@ -3,9 +3,12 @@ package shard
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
+	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
 // LoneClaim is a claim that is all its queue holds, as nearly every claim is.
@@ -38,8 +41,12 @@ func (c *LoneClaim) Granted() *pb.Delivered {
 	}
 }
 
-func (c *LoneClaim) parcel() *pb.Parcel {
-	return &pb.Parcel{Position: c.Position, Index: c.Index, Era: c.era, Content: &pb.Parcel_Claim{Claim: c.Commitment}}
+func (c *LoneClaim) parcel() *pb.Parcel { return c.parcelIn(new(claimParts)) }
+
+func (c *LoneClaim) parcelIn(p *claimParts) *pb.Parcel {
+	p.parcel.Position, p.parcel.Index, p.parcel.Era = c.Position, c.Index, c.era
+	p.content.Claim, p.parcel.Content = c.Commitment, &p.content
+	return &p.parcel
 }
 
 // More claims than these, in a shard or of one subject, are a backlog. It is left to the tables.
@@ -48,22 +55,40 @@ const (
 	mostClaimsOfOne     = 128
 )
 
+type unwrittenClaim struct {
+	LoneClaim
+	// keyHash spares a search the text of each other key, which has left the processor's cache.
+	keyHash uint64
+}
+
 // unwrittenClaims has the lone claims whose rows are deferred. Most are granted before those are ever written.
 type unwrittenClaims struct {
 	out       *rowWriter
-	bySubject hashmap.Map[[]LoneClaim]
+	bySubject hashmap.Map[[]unwrittenClaim]
 	count     int
 	// spare has emptied lists, which are still in the processor's cache.
-	spare [][]LoneClaim
+	spare [][]unwrittenClaim
 }
 
 const mostSpareLists = 64
 
-func (u *unwrittenClaims) of(subject hashmap.Print) []LoneClaim {
+func (u *unwrittenClaims) of(subject hashmap.Print) []unwrittenClaim {
 	if claims := u.bySubject.Get(subject); claims != nil {
 		return *claims
 	}
 	return nil
+}
+
+// prefetch starts to fetch a subject's oldest claim, or at depth 1 its text.
+func (u *unwrittenClaims) prefetch(subject hashmap.Print, depth int) {
+	switch claims := u.of(subject); {
+	case len(claims) == 0:
+	case depth == 0:
+		prefetch.Value(&claims[0])
+	default:
+		prefetch.Text(claims[0].Key)
+		prefetch.Text(claims[0].Commitment)
+	}
 }
 
 func (u *unwrittenClaims) add(h *head, c LoneClaim) {
@@ -71,17 +96,19 @@ func (u *unwrittenClaims) add(h *head, c LoneClaim) {
 	if last := len(u.spare) - 1; *claims == nil && last >= 0 {
 		*claims, u.spare = u.spare[last], u.spare[:last]
 	}
-	*claims = append(*claims, c)
+	*claims = append(*claims, unwrittenClaim{c, xxhash.Sum64String(c.Key)})
 	if u.count++; u.count > mostUnwrittenClaims || len(*claims) > mostClaimsOfOne {
 		u.writeBack(Scope{All: u.count > mostUnwrittenClaims, Subject: c.From})
 	}
 }
 
 // take removes a queue's claim, if that is here and is this commitment's. An empty id stands for any.
-func (u *unwrittenClaims) take(h *head, q queue, id string) (taken LoneClaim, found bool) {
-	claims := u.of(h.print)
-	i := slices.IndexFunc(claims, func(c LoneClaim) bool { return c.Key == q.to })
-	if q.kind != toKey || i < 0 || id != "" && id != claims[i].Commitment {
+func (u *unwrittenClaims) take(h *head, q queue, id string) (taken unwrittenClaim, found bool) {
+	claims, hash, i := u.of(h.print), xxhash.Sum64String(q.to), 0
+	for i < len(claims) && (claims[i].keyHash != hash || claims[i].Key != q.to) {
+		i++
+	}
+	if q.kind != toKey || i == len(claims) || id != "" && id != claims[i].Commitment {
 		return taken, false
 	}
 	taken = claims[i]
@@ -100,7 +127,7 @@ func (u *unwrittenClaims) remove(subject hashmap.Print, from, to int) {
 	u.bySubject.Delete(subject)
 }
 
-func (u *unwrittenClaims) write(claims ...LoneClaim) {
+func (u *unwrittenClaims) write(claims ...unwrittenClaim) {
 	for _, c := range claims {
 		u.out.writeParcel(queue{c.From, toKey, c.Key}, nil, c.parcel(), true)
 	}
@@ -113,7 +140,7 @@ func (u *unwrittenClaims) writeBack(scope Scope) {
 		for _, claims := range u.bySubject.From(hashmap.Print{}) {
 			u.write(*claims...)
 		}
-		u.bySubject, u.count = hashmap.Map[[]LoneClaim]{}, 0
+		u.bySubject, u.count = hashmap.Map[[]unwrittenClaim]{}, 0
 	} else if subject := hashmap.OfString(scope.Subject); u.of(subject) != nil {
 		u.write(u.of(subject)...)
 		u.remove(subject, 0, len(u.of(subject)))

@@ -36,7 +36,7 @@ func (ob *outboxStore) commitGrant(d *draft) {
 	}
 	q := queue{d.head.subject, toKey, e.after.Commitment.Promise.Key}
 	if c, found := ob.claims.take(d.head, q, d.granted); found {
-		ob.count(d.head, q, c.parcel(), -1)
+		ob.count(d.head, q, c.parcelIn(d.claims.take()), -1)
 		return
 	}
 	ends := ob.ends(d.head, q)

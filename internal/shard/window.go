@@ -83,6 +83,7 @@ func (m *Machine) decodeAhead(commands [][]byte) []*decoded {
 		if changed := next.prepared.changed; changed != (hashmap.Print{}) {
 			m.commitments.open.prefetch(changed)
 		}
+		m.prefetchClaim(&next.prepared, 0)
 		switch s := &next.prepared; {
 		case s.Step == nil || !s.hashable():
 		case unpaired == nil:
@@ -95,7 +96,16 @@ func (m *Machine) decodeAhead(commands [][]byte) []*decoded {
 	if unpaired != nil {
 		unpaired.hash = chain.Next(*unpaired.previous(), unpaired.Entry)
 	}
+	for _, next := range list {
+		m.prefetchClaim(&next.prepared, 1)
+	}
 	return list
+}
+
+func (m *Machine) prefetchClaim(s *preparedStep, depth int) {
+	if s.GetGranted() != "" {
+		m.outboxes.claims.prefetch(s.print, depth)
+	}
 }
 
 // The fields of a Command that get memory which is used again.
