@@ -13,7 +13,7 @@ import (
 
 // commitments is a subject's work on what it owes, besides its calls.
 type commitments struct {
-	grants  []*grant
+	grants  grantList
 	orphans []*tesselv1.Commitment
 	// retries is keyed by commitment: when to release it again or, in doubt, to check it.
 	retries  map[string]retry

@@ -80,12 +80,14 @@ func (a *incarnation) flightsFull() bool {
 	return a.inFlight.Len() >= maxFlights || a.inFlight.bytes >= maxFlightBytes
 }
 
-// flightFor returns an empty flight. A request or an attempt has one step under way at most, so that is part of its record.
+// flightFor returns an empty flight. A request, a grant or an attempt has one step under way at most, so that is part of its record.
 func flightFor(cause any) (f *flight) {
 	switch cause := cause.(type) {
 	case *request:
 		f = &cause.flight
 	case *attempt:
+		f = &cause.flight
+	case *grant:
 		f = &cause.flight
 	default:
 		return new(flight)

@@ -5,6 +5,8 @@ package host
 type grant struct {
 	commitment string
 	done       func(recorded bool)
+	next       *grant
+	flight     flight
 }
 
 // Grant has a subject that is held here record that a commitment was granted its key. It never blocks. If it
@@ -18,14 +20,13 @@ func (h *Host) Grant(subject, commitment string, done func(recorded bool)) bool 
 		return false
 	}
 	t.schedule(a)
-	a.mail.notes = append(a.mail.notes, func() { a.grants = append(a.grants, &grant{commitment, done}) })
+	a.mail.grants.push(&grant{commitment: commitment, done: done})
 	return true
 }
 
 // stepGrant leaves a grant to the inbox if that holds anything, such as a wish to cancel, which must come first.
 func (a *incarnation) stepGrant() {
-	g := a.grants[0]
-	a.grants = a.grants[1:]
+	g := a.grants.pop()
 	c := a.view.Commitment(g.commitment)
 	if !c.GetAwaitingKey() || c.EchoMs > 0 || a.view.Begins() || a.moreItems || a.wakesRead != a.wakes {
 		g.done(false)
@@ -38,10 +39,9 @@ func (a *incarnation) stepGrant() {
 
 // declineGrants ends a turn. No grant waits for a later one, since the inbox will do as well.
 func (a *incarnation) declineGrants() {
-	for _, g := range a.grants {
-		g.done(false)
+	for !a.grants.empty() {
+		a.grants.pop().done(false)
 	}
-	a.grants = nil
 }
 
 // reportGrant says what became of a step, if it was for a grant.

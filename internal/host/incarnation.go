@@ -89,6 +89,7 @@ func (a *incarnation) receive(m mail) {
 	for at := m.called.pop(); at != nil; at = m.called.pop() {
 		a.end(at, at.result)
 	}
+	a.grants.extend(m.grants)
 	for _, note := range m.notes {
 		note()
 	}
@@ -140,7 +141,7 @@ func (a *incarnation) step() bool {
 		return true
 	case a.items.Len() > 0:
 		return a.stepInbox()
-	case len(a.grants) > 0:
+	case !a.grants.empty():
 		a.stepGrant()
 		return true
 	case len(a.findings) > 0:

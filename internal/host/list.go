@@ -13,11 +13,13 @@ type linked[T any] interface {
 type (
 	requestList = list[request, *request]
 	attemptList = list[attempt, *attempt]
+	grantList   = list[grant, *grant]
 )
 
 func (r *request) link() **request  { return &r.next }
 func (f *flight) link() **flight    { return &f.next }
 func (at *attempt) link() **attempt { return &at.next }
+func (g *grant) link() **grant      { return &g.next }
 
 func (l *list[T, P]) empty() bool { return l.first == nil }
 

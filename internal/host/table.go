@@ -60,6 +60,7 @@ type mail struct {
 	requests requestList
 	// called has the attempts whose calls have ended.
 	called attemptList
+	grants grantList
 	// notes run in the subject's turn.
 	notes []func()
 	// invited is the run during which Handle or Wake was last called.
