@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/reply"
+	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
 // listeners has a table's newly opened commitments whose callers wait, and whom to tell when each is settled.
@@ -12,7 +13,7 @@ import (
 // or for two sweeps at most. So whoever finds it here cannot have missed the settlement.
 type listeners struct {
 	mu           sync.Mutex
-	young, older map[string]reply.Listener
+	young, older hashmap.Map[reply.Listener]
 }
 
 // OnSettled implements settle.Notifier. A commitment has one listener at most.
@@ -20,18 +21,18 @@ func (h *Host) OnSettled(subject, id string, tell reply.Listener) bool {
 	l := &h.table(subject).listeners
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	earlier, in := l.find(id)
-	if in == nil || earlier != nil {
+	listener, _ := l.find(hashmap.OfString(id))
+	if listener == nil || *listener != nil {
 		return false
 	}
-	in[id] = tell
+	*listener = tell
 	return true
 }
 
-// find returns no map for a commitment that is not here.
-func (l *listeners) find(id string) (_ reply.Listener, in map[string]reply.Listener) {
-	for _, in := range [...]map[string]reply.Listener{l.young, l.older} {
-		if listener, found := in[id]; found {
+// find returns nils for a commitment that is not here.
+func (l *listeners) find(id hashmap.Print) (_ *reply.Listener, in *hashmap.Map[reply.Listener]) {
+	for _, in := range [...]*hashmap.Map[reply.Listener]{&l.young, &l.older} {
+		if listener := in.Get(id); listener != nil {
 			return listener, in
 		}
 	}
@@ -55,17 +56,18 @@ func (l *listeners) noteSaved(f *flight, replies *reply.Buffer) {
 func (l *listeners) open(id string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.young == nil {
-		l.young = map[string]reply.Listener{}
-	}
-	l.young[id] = nil
+	*l.young.Add(hashmap.OfString(id)) = nil
 }
 
 // tell forgets a commitment. A nil settlement sends its listener to the shard.
 func (l *listeners) tell(id string, s *tesselv1.Settlement, replies *reply.Buffer) {
+	var listener reply.Listener
+	key := hashmap.OfString(id)
 	l.mu.Lock()
-	listener, in := l.find(id)
-	delete(in, id)
+	if found, in := l.find(key); found != nil {
+		listener = *found
+		in.Delete(key)
+	}
 	l.mu.Unlock()
 	if listener != nil {
 		listener.Settled(s, replies)
@@ -76,11 +78,11 @@ func (l *listeners) tell(id string, s *tesselv1.Settlement, replies *reply.Buffe
 func (l *listeners) age() {
 	l.mu.Lock()
 	oldest := l.older
-	l.young, l.older = nil, l.young
+	l.young, l.older = hashmap.Map[reply.Listener]{}, l.young
 	l.mu.Unlock()
-	for _, listener := range oldest {
-		if listener != nil {
-			listener.Settled(nil, nil)
+	for _, listener := range oldest.From(hashmap.Print{}) {
+		if *listener != nil {
+			(*listener).Settled(nil, nil)
 		}
 	}
 }
