@@ -40,6 +40,7 @@ const (
 	epochTag    = 2<<3 | byte(protowire.VarintType)
 	runTag      = 3<<3 | byte(protowire.Fixed64Type)
 	timeTag     = 4<<3 | byte(protowire.BytesType)
+	beginTag    = 5<<3 | byte(protowire.BytesType)
 	requestTag  = 6<<3 | byte(protowire.BytesType)
 	eventTag    = 7<<3 | byte(protowire.BytesType)
 	changeTag   = 8<<3 | byte(protowire.BytesType)
@@ -79,7 +80,7 @@ func (d *entryDecoder) field(tag byte, rest []byte) (size int) {
 		e.Epoch, size = protowire.ConsumeVarint(rest)
 	case runTag:
 		e.Run, size = protowire.ConsumeFixed64(rest)
-	case timeTag, requestTag, eventTag, changeTag:
+	case timeTag, beginTag, requestTag, eventTag, changeTag:
 		var value []byte
 		if value, size = protowire.ConsumeBytes(rest); size >= 0 && d.message(tag, value) != nil {
 			return -1
@@ -97,6 +98,11 @@ func (d *entryDecoder) message(tag byte, value []byte) error {
 			d.time, e.Time = timestamppb.Timestamp{}, &d.time
 		}
 		return (*vttime.Timestamp)(e.Time).UnmarshalVTUnsafe(value)
+	case beginTag:
+		if e.Begin == nil {
+			e.Begin = new(tesselv1.Begin)
+		}
+		return e.Begin.UnmarshalVTUnsafe(value)
 	case requestTag:
 		if e.Request == nil {
 			d.handled, d.id, e.Request = tesselv1.Handled{}, tesselv1.RequestID{}, &d.handled
