@@ -88,6 +88,8 @@ func (o *outgoing) allot(size int) (command []byte) {
 		o.room = make([]byte, proposalBytes)
 	}
 	command, o.room = o.room[:size:size], o.room[size:]
+	// The table's lock is not let go until the next command has reached this memory.
+	prefetch.Bytes(o.room[:min(2*size, len(o.room))])
 	return command
 }
 
