@@ -40,6 +40,9 @@ func (v *View) Follow(entry *tesselv1.Entry, hash chain.Hash) error {
 		v.forms.AddEvents(entry.Events)
 	}
 	v.position, v.hash = entry.Position, hash
+	if len(entry.Events) == 0 {
+		return nil // Apply would read the clock twice.
+	}
 	return v.Apply(entry.Position, entry.Events)
 }
 
