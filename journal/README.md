@@ -92,7 +92,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 ## Overload and access
 
 - [Overload](overload.md): what a site did when offered more than it could save.
-- [Commitments under overload](commitments-under-overload.md): why a busy server reads less, and refuses nothing more.
+- [Commitments under overload](commitments-under-overload.md): why a busy server reads less, settles first, and leaves the surplus with its callers.
 - [Callers first](callers-first.md): pacing backlogs behind live requests.
 - [Callers' shares](callers-shares.md): a share of an inbox for each caller.
 - [Costly requests](costly-requests-for-many-subjects.md): a limit on like requests that run at once.

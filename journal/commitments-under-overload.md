@@ -19,7 +19,7 @@ Each figure is from one run on a busy machine, with 5,000 subjects and four call
 | That, and 1,024 requests at once | 0.5, and later 0.15 | 0.7, and later 0.13 |
 | Both, and a refusal holds its stream back for 100 ms | 0.7 over 10 s | 0.75 over 12 s |
 | Only 1,024 at once | 0.6 | 0.65, and later 0.13 |
-| As many as are answered in 100 ms, while the cores are full. Chosen. | | 0.55 over 33 s, with up to 78,000 open, and none 4 s after the callers had gone |
+| As many as are answered in 100 ms, while the cores are full. Kept, and built on below. | | 0.55 over 33 s, with up to 78,000 open, and none 4 s after the callers had gone |
 
 I expected the refusals to be the cure, since they bound what is open. They made it worse: each refused request came back several times, as a retry that is looked up. A stream that is not read costs nothing.
 My first sign of a target with room, few goroutines making calls, was wrong too, since under overload they all wait for leases.
@@ -27,7 +27,43 @@ My first sign of a target with room, few goroutines making calls, was wrong too,
 A fixed 1,024 would cap a site whose disks or links are slow. So the number shrinks only while goroutines wait for cores. Requests count as stuck in proportion to it.
 Settling has its own, larger window, so a small one for requests finishes what is open first. A backlog that waits for a target fills no cores, and is accepted as before.
 
+## Callers who give up
+
+Those callers waited for a minute. `tessel bench --patience 2s` showed that ones who give up got almost nothing: 133 keyed commitments a second in time, from a site whose peak was 22,000.
+Its cores were full of work that nobody waited for any more.
+
+- A stream's window holds 4 MiB, which was two seconds of requests, or ten of small ones. A request there can be neither dropped nor sent elsewhere.
+- The client sent the oldest request that still had any time. Its wait for a settlement was then over, and each such wait ends in a read of the shard by a goroutine of its own.
+- A request stopped counting once its first step was saved, with two of its three steps to go.
+
+Three servers of one core, 20,000 subjects, 50,000 keyed commitments offered a second. Each row adds to the one above, and is one run on a busy machine. The peak was 22,000 before these runs and 15,000 after them.
+
+| | Settled in time, a second | Late, over the run | p50, ms |
+| --- | --- | --- | --- |
+| Before | 133 | 208,000 in 15 s | 2,030 |
+| A stream that is held back gets a `send_limit`, and its client turns to the newest once the oldest has spent half its time | 3,950 | 105,000 in 15 s | 860 |
+| Open commitments count in the crowd: those opened less those settled, capped by a second's openings | 11,100 and 13,800 | 56,000 in 15 s, 25,000 in 10 s | 860 |
+| Only the young ones count, as told by the numbers in their ids. Chosen. | 21,800 | 5 in 10 s | 305 |
+
+The capped difference was a wrong guess. It forgot the backlog of the first second, and each of those that settled then made room for a new one. So the backlog stayed for good, unseen.
+
+Commitments count whether or not this server's cores are full, since a key's shard or a follower may be the one that is short. They count for a second at most, so a backlog that waits for a target is still accepted.
+It arrives more slowly once a server has opened 8,192 in that second: a stream then has about 256 requests in flight.
+
+Not built:
+- Counting only the commitments whose callers wait. The gateway knows those, but callers who do not wait would go unchecked, and long actions would count for a minute.
+- Refusing old requests at the server. That is the second row of the first table.
+- A smaller window for all streams. HTTP/2 counts bytes, and large requests on long links need them.
+
+On four cores each, a site under overload ran beside one at its peak, for 30 s. The machine's host withheld over a third of the CPU, so the offer came to five times the peak. One pair each:
+
+| | Peak | Offered | Settled in time | Late, in all | New ones afterwards, ms |
+| --- | --- | --- | --- | --- | --- |
+| Without keys | 51,400 | 260,000 | 54,600 | 3,753 | 27 |
+| With keys | 29,800 | 160,000 | 31,900 | 2,057 | 41 |
+
 ## Still wrong
 
-- The rate is well under the peak. After about 10 s, requests have grown too old in their streams' buffers, and are refused and sent again.
-- Only streams are held back, and only by the cores of the server that reads them. Overload of a worker, or by messages and timers, was not tried.
+- A server first takes 8,192, and learns its own size in half a second. On one core that first crowd is over a second of work.
+- A client that ignores `send_limit` still fills its window, though what is open stays bounded.
+- Only streams are held back, and only by the cores and the host of the server that reads them. Overload of a worker, or by messages and timers, was not tried.
