@@ -51,7 +51,7 @@ func newMember() *member {
 
 func (h *Host) watchHandlers() {
 	for syncx.Sleep(h.ctx, watchEvery) {
-		h.settling.age(h.lastCommitment.Load())
+		h.settling.age(h.lastCommitment.Load(), h.cores.read.Full())
 		stalled := new(tesselv1.Stalled)
 		var named []*member
 		for _, t := range h.tables {

@@ -12,6 +12,8 @@ type settling struct {
 	// Both have the present span first. A span's commitments have numbers above its mark.
 	marks [2]atomic.Uint64
 	open  [2]atomic.Int64
+	// ticks counts those of the present span.
+	ticks int
 }
 
 // turnover is how many more of each span's commitments were opened than settled.
@@ -39,13 +41,20 @@ func (s *settling) add(t turnover) {
 	s.open[1].Add(t[1])
 }
 
-// age begins a span, after the commitment with a number.
-func (s *settling) age(last uint64) {
+// While the cores are full, commitments may wait for those and not for their targets, so a span lasts up to busySpanTicks.
+const busySpanTicks = 10
+
+// age is a tick, which may begin a span after the commitment with a number.
+func (s *settling) age(last uint64, coresFull bool) {
+	if s.ticks++; coresFull && s.ticks < busySpanTicks {
+		return
+	}
+	s.ticks = 0
 	s.marks[1].Store(s.marks[0].Swap(last))
 	s.open[1].Store(s.open[0].Swap(0))
 }
 
 func (s *settling) young() int64 { return max(s.open[0].Load()+s.open[1].Load(), 0) }
 
-// Settling is about how many of the commitments that the host opened in the last second are still unsettled.
+// Settling is about how many of the commitments that the host has just opened are still unsettled.
 func (h *Host) Settling() int64 { return h.settling.young() }

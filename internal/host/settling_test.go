@@ -25,10 +25,10 @@ func TestSettlingAnOldCommitmentMakesNoRoomForANewOne(t *testing.T) {
 		save(&commitment.Change{Id: id, Change: &tesselv1.CommitmentChange_Settle{Settle: new(tesselv1.Settlement)}})
 	}
 	old := open()
-	h.settling.age(h.lastCommitment.Load())
+	h.settling.age(h.lastCommitment.Load(), false)
 	middling := open()
 	require.EqualValues(t, 2, h.Settling())
-	h.settling.age(h.lastCommitment.Load())
+	h.settling.age(h.lastCommitment.Load(), false)
 	young := open()
 	require.EqualValues(t, 2, h.Settling())
 	settle(old)
@@ -36,5 +36,12 @@ func TestSettlingAnOldCommitmentMakesNoRoomForANewOne(t *testing.T) {
 	settle(middling)
 	require.EqualValues(t, 1, h.Settling())
 	settle(young)
+	require.Zero(t, h.Settling())
+
+	open()
+	for range 2 * busySpanTicks {
+		require.EqualValues(t, 1, h.Settling(), "one that waits for a core still counts")
+		h.settling.age(h.lastCommitment.Load(), true)
+	}
 	require.Zero(t, h.Settling())
 }

@@ -19,8 +19,9 @@ const (
 	// leases lapse and callers try again, which is more work. See journal/commitments-under-overload.md.
 	crowdTime  = 100 * time.Millisecond
 	leastCrowd = 1024
-	// That is forgotten after calmTime with no crowd.
-	calmTime = 2 * time.Second
+	// That is forgotten after calmTime with no crowd. The first crowd has crowdPerCore, since more could keep a core from its heartbeats.
+	calmTime     = 2 * time.Second
+	crowdPerCore = 2048
 	// A stream with under fewRequests in flight is held back only for commitments, and one with under fewestRequests never.
 	fewRequests, fewestRequests = 256, 16
 	// Between them, the streams that wait look for room every crowdPoll, and each at least every longPoll.
@@ -38,8 +39,9 @@ type crowd struct {
 	counted atomic.Pointer[tally]
 	// waiting counts the streams that are held back.
 	waiting atomic.Int64
-	// size is how many requests make a crowd.
-	size atomic.Int64
+	// size is how many requests make a crowd, and first is where that starts.
+	size  atomic.Int64
+	first int64
 	// These may be nil.
 	cores   env.Cores
 	settler Settler
@@ -53,8 +55,12 @@ type crowd struct {
 }
 
 func newCrowd(cores env.Cores) *crowd {
-	c := &crowd{cores: cores}
-	c.size.Store(crowdRequests)
+	c := &crowd{cores: cores, first: crowdRequests}
+	if cores != nil {
+		count, _ := cores()
+		c.first = min(c.first, crowdPerCore*int64(count))
+	}
+	c.size.Store(c.first)
 	c.counted.Store(new(tally))
 	return c
 }
@@ -121,19 +127,11 @@ func (cr *credit) after(started int, held bool, c *crowd) uint64 {
 // piece is how many of a stream's requests start together.
 func (c *crowd) piece() int { return int(max(c.size.Load()-c.settling(), fewRequests) / 2) }
 
-func (c *crowd) coresFull() bool {
-	if c.cores == nil {
-		return false
-	}
-	count, waiting := c.cores()
-	return waiting >= count
-}
-
 // look sizes the crowd, and gives it up if it is stuck.
 func (c *crowd) look(answered int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.coresFull() {
+	if c.cores.Full() {
 		c.full++
 	} else {
 		c.full--
@@ -142,13 +140,13 @@ func (c *crowd) look(answered int64) {
 	if since < stuckTime {
 		return
 	}
-	size, lately := int64(crowdRequests), answered-c.answered
+	size, lately := c.first, answered-c.answered
 	// After a longer time the server was not crowded all along, which says nothing.
 	if since < 2*stuckTime && lately < c.size.Load()/stuckShare {
 		c.counted.Store(new(tally))
 	}
 	if since < calmTime {
-		size = min(size, 2*c.size.Load())
+		size = min(crowdRequests, 2*c.size.Load())
 		if c.full > 0 {
 			size = min(size, max(lately*int64(crowdTime)/int64(since), leastCrowd))
 		}

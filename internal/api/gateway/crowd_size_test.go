@@ -63,3 +63,17 @@ func TestOnlyAStreamThatWasLatelyHeldBackHasALimit(t *testing.T) {
 		require.Zero(t, stream.after(100, false, c))
 	})
 }
+
+func TestASmallServersCrowdStartsSmallAndGrowsWhileItsCoreIsFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(func() (int, int) { return 1, 0 })
+		for _, want := range []int64{crowdPerCore, 2 * crowdPerCore, crowdRequests, crowdRequests} {
+			c.look(0)
+			require.Equal(t, want, c.size.Load())
+			time.Sleep(stuckTime)
+		}
+		time.Sleep(calmTime)
+		c.look(0)
+		require.EqualValues(t, crowdPerCore, c.size.Load())
+	})
+}

@@ -14,3 +14,12 @@ func cores() (count, waiting int) {
 	metrics.Read(samples)
 	return threads.Most(), int(samples[0].Value.Uint64())
 }
+
+// Full reports whether as many goroutines wait as can run. It is false for a nil Cores.
+func (c Cores) Full() bool {
+	if c == nil {
+		return false
+	}
+	count, waiting := c()
+	return waiting >= count
+}
