@@ -24,10 +24,9 @@ const (
 	// its room earns a multiple of the excess. Go's count of scanned bytes would not do: it includes garbage.
 	usualLive   = 1<<30 - maxRoom
 	roomPerLive = 2
-	// A process that keeps filling its room in under a second gets flatOutSeconds of the excess too, up to flatOutRoom.
-	// That raises a server's peak, and costs memory only while it lasts; see journal/batches.md and journal/four-cores-at-their-peak.md.
-	flatOutRoom    = 768 << 20
-	flatOutSeconds = 4
+	// A process that keeps filling its room in under a second gets a second's, up to flatOutRoom. That
+	// raises a server's peak by a quarter, and costs memory only while it lasts; see journal/batches.md.
+	flatOutRoom = 768 << 20
 	// steadyLooks is about how many looks it takes to believe a rate, so that a burst earns little.
 	steadyLooks = 8
 	// smallestHeap is the heap below which Go counts its percentage from this size instead.
@@ -62,8 +61,7 @@ type roomBounds struct{ usual, large float64 }
 // of also takes the bytes that the process allocates in a second.
 func (b roomBounds) of(heap reading, rate float64) float64 {
 	forSize := b.usual + roomPerLive*max(0, float64(heap.live)-usualLive)
-	forRate := b.usual + flatOutSeconds*(rate-b.usual)
-	return min(max(forSize, min(forRate, flatOutRoom)), b.large)
+	return min(max(forSize, min(rate, flatOutRoom)), b.large)
 }
 
 func tune(ctx context.Context, spacing time.Duration, bounds roomBounds) {

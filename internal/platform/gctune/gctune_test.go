@@ -31,7 +31,7 @@ func TestALargeHeapEarnsRoomUpToABound(t *testing.T) {
 func TestOnlyAProcessThatRunsFlatOutEarnsRoomForItsRate(t *testing.T) {
 	bounds, heap := roomBounds{usual: maxRoom, large: 2 << 30}, reading{live: 300 << 20}
 	require.EqualValues(t, maxRoom, bounds.of(heap, 200<<20))
-	require.EqualValues(t, 656<<20, bounds.of(heap, 356<<20))
+	require.EqualValues(t, 500<<20, bounds.of(heap, 500<<20))
 	require.EqualValues(t, flatOutRoom, bounds.of(heap, 4<<30))
 	require.EqualValues(t, 300<<20, roomBounds{usual: maxRoom, large: 300 << 20}.of(heap, 4<<30), "a small machine's bound holds")
 }
