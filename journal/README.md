@@ -138,6 +138,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Batches](batches.md): carrying requests from the stream to the proposal.
 - [The host in batches](the-host-in-batches.md): a commitment's stages, and what each change gained.
 - [Where a commitment's CPU goes](where-a-commitment-goes.md): the whole profile, seven small gains, and the roofline.
+- [Four cores at their peak](four-cores-at-their-peak.md): only CPU limits them, and what did not help.
 - [The size of a crew](the-size-of-a-crew.md): when a shard's turns get another goroutine.
 - [A round's cost](cost-of-a-round.md): what is paid for each round and wake-up.
 - [The quiet server](the-quiet-server.md): threads that follow the load, and an idle server's wakings.

@@ -47,23 +47,35 @@ Three servers of one core, 20,000 subjects, 50,000 keyed commitments offered a s
 
 The capped difference was a wrong guess. It forgot the backlog of the first second, and each of those that settled then made room for a new one. So the backlog stayed for good, unseen.
 
-Commitments count whether or not this server's cores are full, since a key's shard or a follower may be the one that is short. They count for a second at most, so a backlog that waits for a target is still accepted.
-It arrives more slowly once a server has opened 8,192 in that second: a stream then has about 256 requests in flight.
+Commitments count whether or not this server's cores are full, since a key's shard or a follower may be the one that is short. They count for a second, or ten while its cores are full, so a backlog that waits for a target is still accepted.
+It arrives more slowly once a server has opened a crowd of them in that time: a stream then has about 256 requests in flight.
 
 Not built:
 - Counting only the commitments whose callers wait. The gateway knows those, but callers who do not wait would go unchecked, and long actions would count for a minute.
 - Refusing old requests at the server. That is the second row of the first table.
 - A smaller window for all streams. HTTP/2 counts bytes, and large requests on long links need them.
 
-On four cores each, a site under overload ran beside one at its peak, for 30 s. The machine's host withheld over a third of the CPU, so the offer came to five times the peak. One pair each:
+On four cores each, a site under overload ran beside one at its peak, for 30 s. One pair for each row. In the last two the machine's host withheld over a third of the CPU.
 
 | | Peak | Offered | Settled in time | Late, in all | New ones afterwards, ms |
 | --- | --- | --- | --- | --- | --- |
-| Without keys | 51,400 | 260,000 | 54,600 | 3,753 | 27 |
-| With keys | 29,800 | 160,000 | 31,900 | 2,057 | 41 |
+| Without keys | 102,400 | 250,000 | 95,700 | 39,961 | 393 |
+| With keys | 58,600 | 140,000 | 58,600 | 225 | 27 |
+| Without keys, starved | 51,400 | 260,000 | 54,600 | 3,753 | 27 |
+| With keys, starved | 29,800 | 160,000 | 31,900 | 2,057 | 41 |
+
+A freeze at 30,000 keyed commitments a second cost 178 and 187 ms. Beside those, with neither the count nor the limit, it cost 174 and 244.
+
+## The first crowd
+
+With those changes, a site of one-core servers that shared its cores with another still came to hold 71,000 open, and needed 12 s. Each server first took 8,192 requests, which was seconds of work.
+In like runs they then lost their leaders. A second later they had forgotten those commitments, and took more.
+
+So the first crowd is 2,048 for each core, and commitments are forgotten ten times more slowly while the cores are full. The two were not tried apart.
+Two such sites on four cores then held under 7,000 open each, and settled a new one within a second.
 
 ## Still wrong
 
-- A server first takes 8,192, and learns its own size in half a second. On one core that first crowd is over a second of work.
+- Three such sites on four cores, on a machine with five runnable threads for each core, still stalled, with up to 26,000 open where they had 49,000. Those runs were cut off after 100 s.
 - A client that ignores `send_limit` still fills its window, though what is open stays bounded.
 - Only streams are held back, and only by the cores and the host of the server that reads them. Overload of a worker, or by messages and timers, was not tried.

@@ -16,7 +16,7 @@ however quick the action. Past that, a commitment waits and is released by an en
 | Count only running calls, and queue the rest released | A burst for a slow target would all be in doubt after a crash. |
 | An action earns slots while its calls are quicker than saves, and calls at once keep their limit | Chosen. |
 
-An earned slot is lost when a call is slow or the slots are half idle, and all go when the breaker opens. If a target hangs, what cannot start in 250 ms is handed back.
+An earned slot is lost when a call is slow or, [more slowly](four-cores-at-their-peak.md), while the slots are half idle, and all go when the breaker opens. If a target hangs, what cannot start in 250 ms is handed back.
 A crash still puts in doubt whatever is released and not settled, which is the rate times about two rounds.
 
 ## The host's other costs

@@ -24,6 +24,8 @@ The first runs' machine was not measured again, so this is the likely cause, and
 "After" also has other changes of the same hour. In most of version 5's runs that took over 0.8 s, a starved server was fenced. None was in version 4's.
 With one server paused for 300 ms, version 4 had a p99 of 73 ms and version 5 of 604, in one run each while the load average rose to 100. Neither was traced.
 
+On a machine of 32 cores that ran nothing else, version 5 later passed with a worst p99 of 14 ms, and fenced nobody. That is one run.
+
 Wrong guesses:
 - Trials of repeated requests on a young host. Version 4 saves a note for each, and passes all the same when it has its cores.
 - Huge pages. The first touch of 2 MiB took 0.07 ms at some times and 5 ms at others, so a heap that grows is costly here, and clearing memory is 12% of the profile.
