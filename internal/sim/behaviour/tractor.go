@@ -29,7 +29,7 @@ func TractorConfig(plan *scenario.Plan, number uint32, apis []string) edge.Confi
 // StartTractor adds the kind to cfg, and starts a tractor.
 func StartTractor(cfg edge.Config, plan *scenario.Plan, outsideAddress string) (*Tractor, error) {
 	system := outside.NewClient(cfg.Env.Net, outsideAddress)
-	var link firstLink
+	link := firstLink{siteTime: serverTime(plan)}
 	kind, err := hosted(plan, system, link.now)
 	if err != nil {
 		return nil, err
@@ -47,6 +47,8 @@ func StartTractor(cfg edge.Config, plan *scenario.Plan, outsideAddress string) (
 type firstLink struct {
 	tractor atomic.Pointer[edge.Tractor]
 	made    atomic.Bool
+	// siteTime is as on a server, since a linked tractor follows its site's time wherever that goes.
+	siteTime func(*tessel.Decision) time.Time
 }
 
 // now is the handler's time once there has been a link. Until then nothing on board can tell a wrong clock from a long stop,
@@ -56,7 +58,7 @@ func (l *firstLink) now(d *tessel.Decision) time.Time {
 		return time.Now()
 	}
 	l.made.Store(true)
-	return d.Now()
+	return l.siteTime(d)
 }
 
 // Close stops the tractor as a crash would.
