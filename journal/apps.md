@@ -36,6 +36,27 @@ The lock is on the folder itself, so no new file can upset an earlier release.
 **A changed file ends the host.** The site knows what each host reads, and standbys on disk are trusted by build. So the build includes a hash of the app's files, and a later child must describe itself as the first did.
 Node.js lists loaded ES modules only to a debugger, so the SDK attaches one while it imports.
 
+## Numbers
+
+Three servers of four cores, children included, 50,000 subjects, 8 s. Go is the built-in kind, which also decodes no JSON. Three runs each, in turn, two sites at a time on 32 cores. No run had an error or a wrong answer.
+
+| | Go | TypeScript |
+| --- | --- | --- |
+| p50 at 8,300 events/s, ms | 3.0, 2.4, 2.2 | 3.9, 3.5, 3.1 |
+| p99 there, ms | 11.3, 6.3, 7.1 | 10.4, 8.7, 7.5 |
+| Time away in a freeze there, ms | 54, 57, 56 | 59, 65, 56 |
+| Steps a second with 1,024 in flight, thousands | 117, 130, 127 | 65, 65, 78 |
+| Their CPU, µs | 51, 44, 44 | 146, 148, 131 |
+| Their p99, ms | 24, 18, 19 | 102, 104, 89 |
+| Commitments a second with 1,024 in flight, thousands | 56, 63, 60 | 29, 29, 34 |
+| Their CPU, µs | 132, 118, 122 | 347, 347, 304 |
+| Their p99, ms | 46, 36, 38 | 167, 170, 166 |
+
+The aim was 8,300 events a second with a p99 under 20 ms. One child for handlers and JSON lines give about eight times that rate, so neither a pool of children nor a binary protocol was tried.
+On one busy core for each server, a single run kept the rate with a p99 of 122 ms, against Go's 36.
+
+The black-box check passed with seeds 1 and 2. The first had 408 faults, of which 89 were aimed at children.
+
 ## What failed
 
 - The first black-box run lost servers within 20 s. A child that was killed during its host's own start was taken for a broken app, and the host exited. A death by a signal is now tried again.
