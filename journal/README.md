@@ -35,6 +35,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [The control group](control-group.md): placement that no step waits for.
 - [Shards](many-shards.md): how many a site has.
 - [Even leaders](even-leaders.md): after a failure, and on large sites.
+- [Server rooms](rooms.md): losing a whole room, and no step.
 - [Peer links](peer-links.md): frames between servers, and how silence is found.
 - [Leases](lease-scheme.md): who may act for a subject, and for how long.
 - [Quick failover](quick-failover.md): suspecting a server before it is found silent.
