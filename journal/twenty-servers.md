@@ -20,3 +20,33 @@ A terminal has 20 servers, and version 5's takeovers and costs had been measured
 3. Does each of 20 servers keep 0.8 as many commitments as each of three? Here the machine was full first.
 
 Those need 20 machines of 4 cores, and two of 8 for the load.
+
+## On twenty machines
+
+These were virtual machines that spend their own cores on their network, with round trips of about 3 ms. They differ in speed by up to two. At the peak their hosts withheld up to 1.8 of a machine's four cores, and 0.3 in the median.
+The build had [the mended restart](repeated-kills.md). Each figure is of one run, on a new site. The loads that gave figures had no error or wrong answer.
+
+| The longest wait, at 50,000 requests a second | Version 4 | Version 5 | The aim |
+| --- | --- | --- | --- |
+| Eight power losses 9 s apart; the six that hit a leader, ms | 113, 122, 170, 196, 370, 1,171 | 59, 84, 93, 94, 111, **207** | 90 in the median, 150 at worst |
+| A rack of seven loses power | 839 | **321** | 250 |
+| A rack of six freezes | 612 | **656** | 250 |
+| All lose power, and start 2.3 s later, s | Not run | **6.8, 6.9** | 3 after the start |
+| The calm median, ms | 14 | 11 | |
+
+| Commitments, thousands a second | Version 4 | Version 5 | Each server's, over that of three | The aim |
+| --- | --- | --- | --- | --- |
+| Three servers, 12,000 in flight, 30 s | Not run | 65 | | |
+| The same with keys, 15 s | Not run | 34 | | |
+| Twenty, 72,000 in flight, 30 s | 178; p99 6.2 s | 279; p99 3.4 s | **0.64** | 0.8 |
+| The same with keys, 15 s | The load failed, and its message was not kept | 132; p99 4.5 s | **0.59** | 0.65 |
+| Twenty, offered 200 | | p50 42 ms, **p99 520 ms** | | 250 ms |
+
+## The answers
+
+1. **The waits are the servers' own.** The guess that one machine's cores caused them was wrong. With 80 cores the start took as long as with 32, and a frozen rack took twice as long.
+   One server had its first link 0.1 s after its start and its last after 0.7 s, so most of the 4.5 s comes later. The frozen were suspected after 30 ms, and the longest wait ended soon after they "fell silent", at 500 ms.
+   That suggests that something waits for silence where suspicion would do. Neither is traced.
+2. **A loss of power costs about what a kill does**, plus the round trips. These machines come back at once and reset their connections, so a freeze is the harder fault.
+3. **No.** At the peak the median wait is 60 ms and the p99 over 3 s, so a few shards hold most of what is in flight. The machines were 55 to 70% busy. Servers called themselves slow 15 times and gave their shards up,
+   after which one led three and another none. The profile is as flat as on one machine, with system calls at 11%.
