@@ -63,17 +63,29 @@ So the columns do not isolate the changes; the counts above do.
 
 In the last column no victim of a kill led over 16 shards, and the last tenure began within 6 ms of the last election. The best freeze took 58 ms: suspected at 31, elected at 34, fenced at 39, and the last shard's first step at 50.
 
-## Later changes, not timed on a quiet machine
+## Later changes
 
 - **Raft read the whole replay to begin a campaign,** only to look for a change of members, on the loop that all groups share. The log knows where those are, so it now reads nothing. That was 75 ms for each server in a profile.
 - **Loads for standbys competed with the replay,** since a server that runs no steps counted as idle. They now wait while the cores are crowded.
 - **The replay could pause a kind as costly.** Four cold kills of ten had about 1,700 stale standbys among their loads, and the rest under 500. That the pause caused those is a guess. No kind is now charged in a start's first 5 s.
 - **Every shard searched for pending work at once** after a failover. With 100,000 open commitments that was 16% of the CPU in the first 120 ms. A server's searches now take turns, and it is 6%. The last of those subjects may wake later.
 
+With those four, and other work of the same hour, one site on the quiet machine gave:
+
+| Faults | Median and worst, ms | Aim |
+| --- | --- | --- |
+| 20 kills with a cold page cache | 117, 290 | 120, 300 |
+| Six freezes | 61, 256. The others took 54 to 61, and in the worst every shard had saved a step by 45. | 60 |
+| Four with 100,000 open commitments | 100, 243 | Twice a plain freeze |
+| All servers killed five times: until calm | **3,364, 4,177** | 3,000 every time |
+
+So the first two changes showed no gain when all servers start together. Those kills were 7 s apart, and the earlier ones 8.
+
 ## What is left
 
 - After all servers start, about 0.5 s goes on opening, 0.3 s on [listening for other servers](two-forgetful-disks.md), 0.5 s on the replay, and 1.5 s on the requests that have piled up. The listening guards against a second history, so it was left alone.
-- About one kill in six meets [the following mark](bugs/two-kills-turned-standbys-off.md), and more on starved cores. Three in a row still leave a server cold.
+- One survivor still wins every shard when the last frame reached only it. Two victims of the 20 led all 24, and cost 192 and 290 ms.
+- About one kill in eight meets [the following mark](bugs/two-kills-turned-standbys-off.md), and more on starved cores. Three in a row still leave a server cold.
 - A subject's next action starts 150 ms after its next step at the median kill, and up to 330. That was not traced. It may wait for the dead host's lease, which slow saves make longer.
 
 ## Starved cores
