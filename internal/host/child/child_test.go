@@ -166,6 +166,26 @@ func TestAWrongDefinitionIsRefused(t *testing.T) {
 	}
 }
 
+func TestAStateThatHasDroppedAFieldIsRestored(t *testing.T) {
+	define := func(initial string) kind.Hosted {
+		hosted, err := (&App{description: new(description)}).defineKind(kindDefinition{Name: "k", Initial: initial, Version: 1})
+		require.NoError(t, err)
+		return hosted
+	}
+	hosted := define(`{"a":0,"b":null}`)
+	s := hosted.Kind.New().(*state)
+	s.set(`{"a":1}`)
+	_, data, err := s.Snapshot()
+	require.NoError(t, err)
+	require.JSONEq(t, `{"a":1}`, string(hosted.Show(data)))
+	restored, err := hosted.Kind.Restore(1, data)
+	require.NoError(t, err)
+	require.Equal(t, s.text, restored.(*state).text)
+
+	_, err = define(`{"a":0,"b":null,"c":0}`).Kind.Restore(1, data)
+	require.ErrorContains(t, err, `lacks the field "c"`)
+}
+
 func TestASnapshotOfAnotherShapeIsPassedOver(t *testing.T) {
 	hosted, err := (&App{description: new(description)}).defineKind(kindDefinition{Name: "k", Initial: `{"a":0,"b":null}`, Version: 2})
 	require.NoError(t, err)
