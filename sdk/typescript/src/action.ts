@@ -56,8 +56,13 @@ export interface Call<A> extends Owed<A> {
   checkLease(): Promise<void>;
 }
 
+/** Its protected member keeps any other object from passing for it. */
+class Accepted {
+  protected readonly accepted = true;
+}
+
 /** A long action returns this once the outside system has taken the work on, and has the token to report with. */
-export const accepted = Object.freeze({ accepted: true as const });
+export const accepted = new Accepted();
 
 // biome-ignore lint/suspicious/noConfusingVoidType: a function with no return statement must fit.
 type Ending = string | typeof accepted | void;

@@ -38,7 +38,9 @@ export class Performance {
         if (!call.token) throw new TypeError('an action that accepts needs reportsWithinMs');
         return { ending: 'accepted' };
       }
-      return { ending: 'done', answer: typeof answer === 'string' ? answer : undefined };
+      if (answer === undefined) return { ending: 'done' };
+      if (typeof answer === 'string') return { ending: 'done', answer };
+      throw new TypeError(`${op} must return a string, accepted or nothing, and throw if it fails`);
     } catch (error) {
       return classify(error, hasPosted(call));
     } finally {

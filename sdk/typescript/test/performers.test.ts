@@ -1,18 +1,24 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
-import { type Call, Kind, post } from '../src/index.js';
+import { type Call, Failed, Kind, post } from '../src/index.js';
 import { Performance } from '../src/performers.js';
 import { answer, hangUp, serve } from './server.js';
 
 /** Runs an action for a host whose word on the lease is that of `lease`. */
 function perform(action: (call: Call<unknown>) => Promise<unknown>, lease: () => Promise<string | undefined> = async () => undefined) {
   const kind = new Kind('k', {});
-  kind.action('a', { do: async (call) => void (await action(call)) });
+  kind.action('a', { do: async (call) => (await action(call)) as string });
   const commitment = { id: 'c', action: 'a', version: 1, data: '1', subject: 'yard/k/é', idempotencyKey: 'yard/k/a b', epoch: 1 };
   const running: Performance = new Performance({ id: 1, op: 'do', kind: 'k', commitment }, async () => running.leased(await lease()));
   return running.run(kind);
 }
+
+test('an answer that may not mean done is in doubt', async () => {
+  for (const returned of [{ accepted: true }, new Failed('no'), false]) {
+    assert.equal((await perform(async () => returned)).ending, 'unknown');
+  }
+});
 
 test('a grant that was held up is not believed', async () => {
   let asked = 0;
