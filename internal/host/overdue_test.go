@@ -9,8 +9,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host"
 )
 
 // endLateRefusing has a call's outcome overtake the notice of its deadline, while the shard refuses every step with a note.
@@ -45,4 +47,52 @@ func TestAnOverdueHandlerWhoseDecisionIsRefusedDoesNotHoldUpTheOutcome(t *testin
 		s.endLateRefusing("overdue")
 		require.Equal(t, []string{"FULFILLED"}, s.notes(box))
 	})
+}
+
+// elsewhere is a kind whose code is in a process that is away for some inputs.
+type elsewhere struct {
+	scripted
+	away func(*kind.Input) bool
+}
+
+func (k elsewhere) New() kind.State { return stateElsewhere{k.scripted.New(), k.away} }
+
+type stateElsewhere struct {
+	kind.State
+	away func(*kind.Input) bool
+}
+
+func (s stateElsewhere) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	if out.Undecided = s.away(in); out.Undecided {
+		return refusal.New(refusal.Unavailable, "no child")
+	}
+	return s.State.Decide(in, out)
+}
+
+func TestAnOverdueHandlerWhoseCodeIsAwayRunsOnceAheadOfTheOutcome(t *testing.T) {
+	const deadline, end, later = 2 * time.Second, 2500 * time.Millisecond, 20 * time.Second
+	for name, c := range map[string]struct{ overdueBack, outcomeBack, busy time.Duration }{
+		"both are away":                    {later, later, 0},
+		"only the outcome's could run":     {later, 0, 0},
+		"the outcome's is away for longer": {later, 2 * later, 0},
+		"the outcome overtakes the notice": {later, 0, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				began := time.Now()
+				a := s.start("a", func(config *host.Config) {
+					config.Kinds[0].Kind = elsewhere{away: func(in *kind.Input) bool {
+						return in.Overdue != nil && time.Since(began) < c.overdueBack || in.Settled != nil && time.Since(began) < c.outcomeBack
+					}}
+				})
+				s.crane.busy.shut()
+				a.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Deadline: timestamppb.New(time.Now().Add(deadline))}}})
+				time.AfterFunc(end, s.crane.busy.open)
+				pass(1500 * time.Millisecond)
+				a.save(box, script{Sleep: c.busy})
+				pass(3 * time.Minute)
+				require.Equal(t, []string{"overdue", "FULFILLED"}, s.notes(box))
+			})
+		})
+	}
 }

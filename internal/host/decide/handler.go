@@ -96,6 +96,10 @@ func (d *Draft) handle() (refused *tesselv1.Refusal, own bool) {
 	if refused != nil && !d.vetoed() && d.failed(refused, own) {
 		d.host.HandlerFailed(Failure{Handler: d.Handler(), Why: refused, Stack: stackOf(err)})
 	}
+	if d.in.Overdue != nil && d.out.Undecided && refused.Retryable() {
+		// Its code is away, so it has not failed. The veto puts it off, and keeps the outcome handler behind it.
+		d.veto, d.spared = refused, ""
+	}
 	return refused, own
 }
 
