@@ -14,7 +14,8 @@ import (
 
 type hostedKind struct {
 	kind.Kind
-	// show and trouble are as in kind.Hosted.
+	// copiesState, show and trouble are as in kind.Hosted.
+	copiesState    bool
 	show           func([]byte) []byte
 	trouble        func() string
 	code           *tesselv1.KindCode
@@ -35,7 +36,7 @@ type action struct {
 }
 
 func newHostedKind(hosted kind.Hosted, e *executor.Executor) *hostedKind {
-	k := &hostedKind{Kind: hosted.Kind, code: hosted.Code, show: hosted.Show, trouble: hosted.Trouble, actions: map[string]*action{}}
+	k := &hostedKind{Kind: hosted.Kind, code: hosted.Code, copiesState: hosted.CopiesState, show: hosted.Show, trouble: hosted.Trouble, actions: map[string]*action{}}
 	for name, performer := range hosted.Performers {
 		calls, checks := e.Add(k.Name(), name, hosted.Limits[name], hosted.CallsAtOnce)
 		within := hosted.ReportWithin[name]

@@ -21,6 +21,8 @@ const (
 	// for each. So a tail that spans slowSpan is due at slowEntries.
 	slowEntries = 16
 	slowSpan    = time.Minute
+	// Where each event copies the state, a tail is due once its replay would copy this much, which takes about half a second.
+	maxCopiedBytes = 256 << 20
 )
 
 // Callers' steps queue behind snapshots. So while this many bytes of them are on their way, others are put off to their subjects' next steps.
@@ -31,7 +33,7 @@ const (
 
 // tail is the journal since the last snapshot.
 type tail struct {
-	entries, bytes int
+	entries, events, bytes int
 	// first and last are the Unix times of its ends.
 	first, last int64
 	// stateBytes is the state's encoded size, and grownBytes that of the entries since it was measured.
@@ -56,7 +58,7 @@ func (t *tail) add(entry *tesselv1.Entry, bytes int) (doubled bool) {
 	if t.last = entry.Time.GetSeconds(); t.entries == 0 {
 		t.first = t.last
 	}
-	t.changed = t.changed || len(entry.Events) > 0
+	t.changed, t.events = t.changed || len(entry.Events) > 0, t.events+len(entry.Events)
 	t.entries, t.bytes, t.grownBytes = t.entries+1, t.bytes+bytes, t.grownBytes+bytes
 	return bits.Len(uint(t.bytes)) > bits.Len(uint(t.bytes-bytes))
 }
@@ -70,7 +72,8 @@ func (t *tail) due() bool {
 // is safe: it follows its step to the shard, which checks its hash.
 func (a *incarnation) grow(step *decide.Step) {
 	doubled := a.tail.add(&step.Entry, len(step.Raw))
-	if a.tail.due() && a.table.hasRoomForSnapshot(&a.tail) {
+	costly := a.kind.copiesState && int64(a.tail.events)*int64(a.tail.stateBytes) >= maxCopiedBytes
+	if (costly || a.tail.due()) && a.table.hasRoomForSnapshot(&a.tail) {
 		a.snapshot()
 	} else if a.tail.worthMeasuring(a.view, doubled) && !a.table.measure(a.kind, a.id, a.view, &a.tail) {
 		a.discard()

@@ -159,3 +159,19 @@ func TestALargeStandbyThatALaterEventBuildsQuicklyCountsAgainstTheCache(t *testi
 		require.EqualValues(t, 5, b.Stats().Standbys)
 	})
 }
+
+func TestAStateThatIsCopiedAtEachEventKeepsAShortTail(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		var applied atomic.Int64
+		copying := func(c *host.Config) {
+			c.Kinds[0].Kind, c.Kinds[0].CopiesState = scripted{padding: 2 << 20, applied: &applied}, true
+		}
+		a := s.start("a", copying)
+		a.note(box, 200)
+		synctest.Wait()
+		s.fence(a, true)
+		applied.Store(0)
+		s.start("b", copying).save(box, script{})
+		require.EqualValues(t, 200-128, applied.Load())
+	})
+}

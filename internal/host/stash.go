@@ -167,7 +167,7 @@ func (t *table) restoreStandby(k *hostedKind, id string, n stashedNumbers, image
 	defer t.standbys.release(s)
 	s.view, s.steppedAt = newStandbyView(k, id, image), steppedAt
 	s.tail = tail{
-		entries: int(n.entries), bytes: int(n.bytes), first: n.first, last: n.last,
+		entries: int(n.entries), events: int(n.entries), bytes: int(n.bytes), first: n.first, last: n.last,
 		snapshotBytes: int(n.snapshotBytes), stateBytes: len(image.Snapshot.Data), sized: true,
 	}
 }

@@ -138,6 +138,8 @@ type Hosted struct {
 	ReportWithin map[string]time.Duration
 	// Show turns a snapshot's data into what readers get. It is nil if that is the same.
 	Show func(snapshot []byte) []byte
+	// CopiesState says that each event takes time in proportion to the whole state.
+	CopiesState bool
 	// Build and Trouble are set for code that runs in another process. Trouble says how that has lately failed, if it has.
 	Build   string
 	Trouble func() string

@@ -104,6 +104,27 @@ func TestEventsGoToTheChildTogether(t *testing.T) {
 	require.True(t, refusal.Is(step(s, "sound"), refusal.Stopped), "a request is not refused for good for an earlier event's sake")
 }
 
+func TestEventsThatAChildLeavesAreSentAgain(t *testing.T) {
+	s := startFake(t).Kinds()[0].Kind.New()
+	for range 100 {
+		require.NoError(t, s.Apply(0, &tesselv1.Event{Type: "e", Version: 1, Data: []byte("slow")}))
+	}
+	var out kind.Output
+	require.Nil(t, s.Decide(&kind.Input{NewID: func() string { return "id" }}, &out))
+	require.Len(t, out.Events, 1)
+	require.NoError(t, s.Apply(0, out.Events[0]))
+	require.Equal(t, "101", textOf(t, s))
+}
+
+func TestALargeStateHoldsFewEventsBack(t *testing.T) {
+	s := startFake(t).Kinds()[0].Kind.New().(*state)
+	s.set(strings.Repeat("0", 1<<20))
+	for range 100 {
+		require.NoError(t, s.Apply(0, &tesselv1.Event{Type: "e", Version: 1}))
+	}
+	require.Less(t, len(s.held), 64)
+}
+
 func TestAnActionThatMayHaveStartedIsNeverCalledUnsent(t *testing.T) {
 	for name, c := range map[string]struct {
 		beforeLease, afterLease string

@@ -42,7 +42,7 @@ func (a *App) defineKind(d kindDefinition) (kind.Hosted, error) {
 	k := &childKind{app: a, definition: d, code: code, actions: map[string]*actionDefinition{}}
 	_ = json.Unmarshal([]byte(d.Initial), &k.fields) // A state that is no object has none.
 	hosted := kind.Hosted{
-		Kind: k, Code: code, Build: a.description.Build, Trouble: a.recentTrouble, Show: show,
+		Kind: k, Code: code, Build: a.description.Build, Trouble: a.recentTrouble, Show: show, CopiesState: true,
 		Performers: map[string]kind.Performer{}, Limits: map[string]kind.Limits{}, Repeats: map[string]tesselv1.Repeat{},
 		ReportWithin: map[string]time.Duration{},
 	}

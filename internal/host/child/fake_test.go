@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -54,6 +55,10 @@ func playApp() {
 			fmt.Fprintln(calls, r.Op)
 		}
 		count, _ := strconv.Atoi(r.State)
+		if slow := 1 + slices.IndexFunc(r.Events, func(e event) bool { return e.Data == "slow" }); slow > 0 && slow < len(r.Events) {
+			send(answer{ID: r.ID, State: strconv.Itoa(count + slow), Left: len(r.Events) - slow})
+			continue
+		}
 		for _, e := range r.Events {
 			misbehave(e.Data)
 		}

@@ -129,6 +129,8 @@ type answer struct {
 	// Stopped is why the request's state could not be built.
 	Stopped string `json:"stopped"`
 	State   string `json:"state"`
+	// Left is how many of the request's events State lacks, because the child has let other calls go first. It has then decided nothing.
+	Left int `json:"left"`
 	decision
 	// WantsLease is no answer yet: it asks whether the action may start.
 	WantsLease bool    `json:"wantsLease"`

@@ -16,6 +16,9 @@ import (
 // A state's events go to the child once they outweigh both the state and heldEventBytes. Each weighs its data and eventBytes.
 const heldEventBytes, eventBytes = 4 << 10, 64
 
+// They go sooner if the child, which copies the state at each, would copy heldCopyBytes. A standby's first step waits for that.
+const heldCopyBytes = 64 << 20
+
 // childKind implements kind.Kind.
 type childKind struct {
 	app        *App
@@ -95,7 +98,7 @@ func (s *state) Apply(_ uint64, e *tesselv1.Event) error {
 		return errors.New(why)
 	}
 	s.held = append(s.held, event{Type: strings.Clone(e.Type), Version: e.Version, Data: string(e.Data)})
-	if s.heldBytes += len(e.Data) + eventBytes; s.heldBytes > max(heldEventBytes, len(s.text)) {
+	if s.heldBytes += len(e.Data) + eventBytes; s.heldBytes > max(heldEventBytes, len(s.text)) || len(s.held)*len(s.text) >= heldCopyBytes {
 		return s.catchUp()
 	}
 	return nil
@@ -136,6 +139,15 @@ func (s *state) replace(r *request) error {
 }
 
 func (s *state) ask(r *request) (*answer, *tesselv1.Refusal) {
-	r.Kind, r.State, r.Events = s.kind.Name(), s.text, s.held
-	return s.kind.app.ask(r)
+	for {
+		r.Kind, r.State, r.Events = s.kind.Name(), s.text, s.held
+		got, refused := s.kind.app.ask(r)
+		if refused != nil || got.Left == 0 {
+			return got, refused
+		}
+		if got.Left < 0 || got.Left >= len(s.held) || got.State == "" {
+			return &answer{Stopped: fmt.Sprintf("the app left %d of %d events, and must apply one and give the state", got.Left, len(s.held))}, nil
+		}
+		s.text, s.held = got.State, s.held[len(s.held)-got.Left:]
+	}
 }

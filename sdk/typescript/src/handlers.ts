@@ -1,36 +1,45 @@
 // The pure calls: each takes a state as text, and gives the next.
 import { Decision } from './decision.js';
 import { explain, Refusal, Unreadable } from './errors.js';
-import { encode, synchronous } from './json.js';
+import { copy, encode, synchronous } from './json.js';
 import { find, type Kind } from './kind.js';
 import type { Answer, Decide, Pure, StoredEvent } from './protocol.js';
+
+/** A replay lets other subjects' calls go first after this long. It is far from what the host takes for a hang. */
+const replayTurnMs = 100;
 
 export function answerPure(kind: Kind<object>, request: Pure): Answer {
   let state: string;
   try {
-    state =
-      request.op === 'upgrade'
-        ? encode(kind.form.read(request.version, request.state), 'the state')
-        : apply(kind, request.state, request.events);
+    if (request.op === 'upgrade') return { id: request.id, state: encode(kind.form.read(request.version, request.state), 'the state') };
+    const replayed = apply(kind, request.state, request.events, replayTurnMs);
+    if (request.op === 'apply' || replayed.left > 0) return { id: request.id, ...replayed };
+    state = replayed.state;
   } catch (error) {
     return { id: request.id, stopped: explain(error) };
   }
   try {
-    return request.op === 'decide' ? decide(kind, state, request) : { id: request.id, state };
+    return decide(kind, state, request);
   } catch (error) {
     const { code, reason } = error instanceof Refusal ? error : { code: 'handler_failed', reason: explain(error) };
     return { id: request.id, refusal: { code: String(code), reason: String(reason), unreadable: error instanceof Unreadable } };
   }
 }
 
-/** The state goes through its encoding at each event, so that it cannot matter where a snapshot or a call ends. */
-function apply(kind: Kind<object>, from: string, events: StoredEvent[] = []): string {
-  return events.reduce((text, stored) => {
+/** Applies events until their time is up, and at least one. Each gets the state as if just decoded, so it cannot matter where a snapshot or a call ends. */
+function apply(kind: Kind<object>, from: string, events: StoredEvent[] = [], ms = Infinity): { state: string; left: number } {
+  let left = events.length;
+  if (left === 0) return { state: from, left };
+  let state = JSON.parse(from);
+  const until = performance.now() + ms;
+  for (const stored of events) {
     const event = find(kind.events, 'event', stored.type);
-    const state = JSON.parse(text);
     synchronous(event.apply(state as never, event.form.read(stored.version, stored.data) as never), 'an event');
-    return encode(state, 'the state');
-  }, from);
+    state = copy(state, 'the state');
+    left--;
+    if (performance.now() > until) break;
+  }
+  return { state: JSON.stringify(state), left };
 }
 
 function decide(kind: Kind<object>, state: string, { id, input, commitment }: Decide): Answer {
@@ -47,5 +56,5 @@ function decide(kind: Kind<object>, state: string, { id, input, commitment }: De
     command.decide(d, JSON.parse(state), input.data);
   }
   if (d.decided.opens.length > input.ids.length) return { id, wantsIds: d.decided.opens.length };
-  return { id, state: apply(kind, state, d.decided.events), ...d.decided };
+  return { id, state: apply(kind, state, d.decided.events).state, ...d.decided };
 }

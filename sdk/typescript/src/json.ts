@@ -3,29 +3,56 @@ export type Frozen<T> = T extends object ? { readonly [K in keyof T]: Frozen<T[K
 
 /** Encodes a value, and throws if JSON would give back another, as for a Map, a Date or NaN. */
 export function encode(value: unknown, what: string): string {
-  const flaw = flawIn(value);
-  if (flaw) throw new TypeError(`${what}${flaw}, which JSON does not keep`);
-  return JSON.stringify(value);
+  return JSON.stringify(copy(value, what));
 }
 
-/** Returns the path to the first such part, and what it is. */
-function flawIn(value: unknown): string | undefined {
-  if (value === null || typeof value === 'string' || typeof value === 'boolean' || Number.isFinite(value)) return undefined;
-  if (typeof value !== 'object') return ` is ${typeof value === 'number' ? value : `of type ${typeof value}`}`;
-  if (Array.isArray(value)) {
-    for (let i = 0; i < value.length; i++) {
-      const flaw = flawIn(value[i]);
-      if (flaw) return `[${i}]${flaw}`;
+/** Gives what decoding a value's encoding would, several times as fast. It throws as `encode` does. */
+export function copy(value: unknown, what: string): unknown {
+  try {
+    return copyPart(value);
+  } catch (error) {
+    throw error instanceof Flaw ? new TypeError(`${what}${error.message}, which JSON does not keep`) : error;
+  }
+}
+
+/** Its message is the path to a part that JSON does not keep, and what that is. */
+class Flaw extends Error {}
+
+const within = (step: string, error: unknown) => (error instanceof Flaw ? new Flaw(step + error.message) : error);
+
+function copyPart(value: unknown): unknown {
+  if (value === null || typeof value === 'string' || typeof value === 'boolean') return value;
+  if (typeof value === 'object') return Array.isArray(value) ? copyArray(value) : copyObject(value as Record<string, unknown>);
+  if (Number.isFinite(value)) return value || 0; // JSON has no -0.
+  throw new Flaw(` is ${typeof value === 'number' ? value : `of type ${typeof value}`}`);
+}
+
+function copyArray(from: unknown[]): unknown[] {
+  const to: unknown[] = [];
+  try {
+    while (to.length < from.length) to.push(copyPart(from[to.length]));
+  } catch (error) {
+    throw within(`[${to.length}]`, error);
+  }
+  return to;
+}
+
+function copyObject(from: Record<string, unknown>): object {
+  const prototype = Object.getPrototypeOf(from);
+  if (prototype !== Object.prototype && prototype !== null) throw new Flaw(` is an instance of ${from.constructor?.name}`);
+  let to: Record<string, unknown> = {};
+  for (const key of Object.keys(from)) {
+    const field = from[key];
+    if (field === undefined) continue;
+    try {
+      // Assigning to this key would set the prototype.
+      if (key === '__proto__') to = { ...to, [key]: copyPart(field) };
+      else to[key] = copyPart(field);
+    } catch (error) {
+      throw within(`.${key}`, error);
     }
-    return undefined;
   }
-  const prototype = Object.getPrototypeOf(value);
-  if (prototype !== Object.prototype && prototype !== null) return ` is an instance of ${value.constructor?.name}`;
-  for (const [key, field] of Object.entries(value)) {
-    const flaw = field === undefined ? undefined : flawIn(field);
-    if (flaw) return `.${key}${flaw}`;
-  }
-  return undefined;
+  return to;
 }
 
 /** Throws if a function that must be pure turns out to be async. */

@@ -83,6 +83,7 @@ export type Request = Pure | Perform | { id: number; op: 'ping' | 'abort' } | { 
 export interface Answer extends Partial<Decided> {
   id: number;
   state?: string;
+  left?: number;
   stopped?: string;
   wantsIds?: number;
   refusal?: { code: string; reason: string; unreadable?: boolean };

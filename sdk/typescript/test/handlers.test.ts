@@ -1,12 +1,14 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { inspect } from 'node:util';
 import { z } from 'zod';
 import { answerPure } from '../src/handlers.js';
 import { Kind } from '../src/index.js';
+import type { StoredEvent } from '../src/protocol.js';
 
 const about = { id: 1, kind: 'k', state: '{}' };
-const decide = (kind: Kind<object>, data?: string) =>
-  answerPure(kind, { ...about, op: 'decide', input: { subject: 'yard/k/a', position: 0, now: 0, ids: [], command: 'c', data } });
+const decide = (kind: Kind<object>, data?: string, events?: StoredEvent[]) =>
+  answerPure(kind, { ...about, op: 'decide', events, input: { subject: 'yard/k/a', position: 0, now: 0, ids: [], command: 'c', data } });
 
 test('a state that JSON would change is refused, and the reason says where', () => {
   for (const value of [new Map(), new Set(), new Date(), Number.NaN, 1n, [undefined], () => {}]) {
@@ -47,4 +49,69 @@ test('earlier names and versions are read', () => {
     { type: 'loaded', version: 2, data: '5' },
   ];
   assert.equal(answerPure(kind, { ...about, op: 'apply', state, events }).state, '{"kg":3005}');
+});
+
+const numbered = (count: number) => Array.from({ length: count }, (_, i) => ({ type: 'e', version: 1, data: `${i}` }));
+
+/** Applies events as a host does. */
+function replay(kind: Kind<object>, from: string, events: StoredEvent[]): string {
+  const { state, left, stopped } = answerPure(kind, { ...about, op: 'apply', state: from, events });
+  assert.ok(state, stopped);
+  return left ? replay(kind, state, events.slice(-left)) : state;
+}
+
+test('a replay ends as if the state had been stored after each event', () => {
+  type Cell = Record<string, unknown>;
+  const constant = { n: 0 };
+  const steps: ((s: { a: Cell; b: Cell; list: number[]; saw: string[] }) => unknown)[] = [
+    (s) => Object.assign(s, { b: s.a }),
+    (s) => Object.assign(s, { a: constant }),
+    (s) => Object.assign(s, { a: Object.freeze({ n: -0 }) }),
+    (s) => Object.assign(s, { a: Object.create(null) }),
+    (s) => Object.assign(s, { a: JSON.parse('{"__proto__":{"n":7}}') }),
+    (s) => Object.assign(s.a, { n: s.saw.length }),
+    (s) => Object.assign(s.a, { n: undefined, m: 1, 2: 2, [Symbol()]: 3 }),
+    (s) => Object.assign(s.list, { 0: 1, extra: 1 }),
+  ];
+  const step = (s: Parameters<(typeof steps)[0]>[0], i: number): undefined => {
+    s.saw.push(inspect([s.a, s.b, s.list]));
+    steps[i]?.(s);
+  };
+  const initial = { a: {}, b: {}, list: [], saw: [] };
+  const kind = new Kind('k', initial);
+  kind.event('e', step);
+  const all = numbered(steps.length);
+  for (const events of all.flatMap((a) => all.flatMap((b) => all.map((c) => [a, b, c])))) {
+    const stored = events.reduce((text, { data }) => {
+      const state = JSON.parse(text);
+      step(state, Number(data));
+      return JSON.stringify(state);
+    }, JSON.stringify(initial));
+    assert.equal(replay(kind, JSON.stringify(initial), events), stored);
+  }
+});
+
+test('a replay encodes the state once', (t) => {
+  t.mock.method(performance, 'now', () => 0);
+  const kind = new Kind('k', {});
+  kind.event('e', () => {});
+  const stringify = t.mock.method(JSON, 'stringify');
+  replay(kind, '{}', numbered(100));
+  assert.equal(stringify.mock.callCount(), 1);
+});
+
+test('a slow replay gives way to other calls, and nothing is decided until it ends', (t) => {
+  let now = 0;
+  t.mock.method(performance, 'now', () => now);
+  const kind = new Kind<{ last?: number }>('k', {});
+  const event = kind.event('e', (state, i: number) => {
+    state.last = i;
+    now += 1000;
+  });
+  kind.command('c', z.object({}), (d) => {
+    event.record(d, 8);
+    event.record(d, 9);
+  });
+  assert.deepEqual(decide(kind, '{}', numbered(3)), { id: 1, state: '{"last":0}', left: 2 });
+  assert.equal(decide(kind, '{}', numbered(1)).state, '{"last":9}');
 });
