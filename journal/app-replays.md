@@ -20,6 +20,7 @@ Milliseconds for each event on that state, in sketches, one run each on a busy m
 | **A deep copy that also checks** | 0.65 | 0.65 | Chosen. Events get plain objects, and one test compares it with JSON itself. |
 
 The guess was that a copy would be 20 times as fast as JSON. It is five. Spreading each object gained nothing.
+With its checks the real one takes 0.91, 0.93 and 1.12 ms, so by itself it would leave the vessel a replay of 5 s.
 
 ## Bounds
 
@@ -29,4 +30,5 @@ A copy still takes time in proportion to the state, so three bounds go with it:
 - The host holds back at most 64 MiB of copying, which bounds a standby's first step.
 - The child ends a replay's turn after 100 ms, and says how many events are left. No bound on size could do that for an `apply` that is sound but slow.
 
+With all of them, the read took 1.0 s and the first step after the restart 1.2 s, and no child died.
 A load that passes over every snapshot still copies the state at each event of the journal.

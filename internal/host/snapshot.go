@@ -21,7 +21,7 @@ const (
 	// for each. So a tail that spans slowSpan is due at slowEntries.
 	slowEntries = 16
 	slowSpan    = time.Minute
-	// Where each event copies the state, a tail is due once its replay would copy this much, which takes about half a second.
+	// Where each event copies the state, a tail is due once its replay would copy this much, which takes about a second.
 	maxCopiedBytes = 256 << 20
 )
 

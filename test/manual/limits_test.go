@@ -162,7 +162,9 @@ var limitSources = map[string]string{
 	"Silence of the actions' child, or of a call that runs alone": "host/child.longPatience",
 	"A call that runs alone":    "host/child.aloneTries host/child.mostAlone",
 	"A call's wait for a child": "host/child.childWait",
-	"A line from a child":       "host/child.maxLineBytes",
+	"Replays that have failed alone, and are `subject_stopped` without a try": "host/child.mostDeadly host/child.verdictStands",
+	"Events since a snapshot, times the state's size":                         "host.maxCopiedBytes",
+	"A line from a child": "host/child.maxLineBytes",
 
 	"Reads a second for followers that are new or idle": "api/gateway.leastPolls",
 	"Lines that wait for the log's reader":              "platform/logqueue.mostWaiting platform/logqueue.flushTime",

@@ -46,6 +46,7 @@ type App struct {
 	handlers, actions *keeper
 	// alone has a token for each child that runs one suspected call.
 	alone   chan struct{}
+	deadly  deadlyRebuilds
 	lock    *os.File
 	tasks   *syncx.Group
 	failed  syncx.Failure

@@ -104,6 +104,44 @@ func TestEventsGoToTheChildTogether(t *testing.T) {
 	require.True(t, refusal.Is(step(s, "sound"), refusal.Stopped), "a request is not refused for good for an earlier event's sake")
 }
 
+func TestADeadlyJournalKillsTheSharedChildOnce(t *testing.T) {
+	app := startFake(t)
+	build := func(data string) kind.State {
+		s := app.Kinds()[0].Kind.New()
+		require.NoError(t, s.Apply(0, &tesselv1.Event{Type: "e", Version: 1, Data: []byte(data)}))
+		return s
+	}
+	require.True(t, refusal.Is(step(build("exit"), "sound"), refusal.Stopped))
+	require.NoError(t, step(build("sound"), "sound"))
+	shared := app.handlers.current.Load()
+	for range 2 {
+		_, _, err := build("exit").Snapshot()
+		require.ErrorContains(t, err, "exited")
+		require.True(t, refusal.Is(step(build("exit"), "sound"), refusal.Stopped))
+		require.False(t, shared.isDead())
+		for key := range app.deadly.known {
+			app.deadly.put(key, verdict{}) // Its time is up.
+		}
+	}
+}
+
+func TestAJournalThatAwaitsItsTryAloneIsAlreadySuspected(t *testing.T) {
+	app := startFake(t)
+	var readers sync.WaitGroup
+	for range mostAlone {
+		app.alone <- struct{}{}
+	}
+	r := request{Op: opApply, Events: []event{{Data: "exit"}}}
+	key := keyOf(&r)
+	readers.Go(func() { _, _ = app.ask(&r) })
+	assert.Eventually(t, func() bool {
+		_, suspected := app.deadly.get(key)
+		return suspected
+	}, time.Minute, time.Millisecond)
+	<-app.alone
+	readers.Wait()
+}
+
 func TestEventsThatAChildLeavesAreSentAgain(t *testing.T) {
 	s := startFake(t).Kinds()[0].Kind.New()
 	for range 100 {

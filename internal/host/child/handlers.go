@@ -2,6 +2,7 @@ package child
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -21,17 +22,56 @@ const (
 
 var errNoChild = refusal.New(refusal.Unavailable, "the process of the kind's handlers is being started again")
 
-// ask runs a pure call. A child answers in order, so at its death only the oldest call can be at fault. That one
-// goes to a child of its own, and the others to the next. The refusal is retryable unless the call itself is deadly.
+// ask runs a pure call. The refusal is retryable unless the call itself is deadly.
+// A rebuild that was deadly stays out of the shared child until it has succeeded alone.
 func (a *App) ask(r *request) (*answer, *tesselv1.Refusal) {
+	if r.Op == opDecide && len(r.Events) == 0 {
+		return a.askOnce(r, noRebuild)
+	}
+	key := keyOf(r)
+	if last, _ := a.deadly.get(key); time.Now().Before(last.until) {
+		return &answer{Stopped: last.why}, nil
+	}
+	got, refused := a.askInTurns(r, key)
+	if refused == nil {
+		a.deadly.forget(key)
+	} else if !refused.Retryable() && r.Op != opDecide { // A decision's death may be its handler's doing.
+		a.deadly.put(key, verdict{refused.Error(), time.Now().Add(verdictStands)})
+	}
+	return got, refused
+}
+
+// askInTurns asks until the child leaves no event, and moves the request on as it goes.
+func (a *App) askInTurns(r *request, key rebuildKey) (*answer, *tesselv1.Refusal) {
+	for {
+		got, refused := a.askOnce(r, key)
+		if refused != nil || got.Left == 0 {
+			return got, refused
+		}
+		if got.Left < 0 || got.Left >= len(r.Events) || got.State == "" {
+			return &answer{Stopped: fmt.Sprintf("the app left %d of %d events, and must apply one and give the state", got.Left, len(r.Events))}, nil
+		}
+		r.State, r.Events = got.State, r.Events[len(r.Events)-got.Left:]
+	}
+}
+
+// askOnce relies on a child's answering in order: at its death only the oldest call can be at fault.
+// That one goes to a child of its own, and the others to the next.
+func (a *App) askOnce(r *request, key rebuildKey) (*answer, *tesselv1.Refusal) {
 	for until := time.Now().Add(childWait); time.Now().Before(until); {
 		p := a.handlers.await(a.tasks.Context(), until)
 		if p == nil {
 			break
 		}
+		if _, suspected := a.deadly.get(key); suspected {
+			return a.askAlone(r, until)
+		}
 		if got := p.call(r); got != nil {
 			return got, nil
 		} else if p.suspect == r.ID {
+			if r.Op != opDecide {
+				a.deadly.put(key, verdict{})
+			}
 			return a.askAlone(r, until)
 		}
 	}

@@ -139,15 +139,10 @@ func (s *state) replace(r *request) error {
 }
 
 func (s *state) ask(r *request) (*answer, *tesselv1.Refusal) {
-	for {
-		r.Kind, r.State, r.Events = s.kind.Name(), s.text, s.held
-		got, refused := s.kind.app.ask(r)
-		if refused != nil || got.Left == 0 {
-			return got, refused
-		}
-		if got.Left < 0 || got.Left >= len(s.held) || got.State == "" {
-			return &answer{Stopped: fmt.Sprintf("the app left %d of %d events, and must apply one and give the state", got.Left, len(s.held))}, nil
-		}
-		s.text, s.held = got.State, s.held[len(s.held)-got.Left:]
+	r.Kind, r.State, r.Events = s.kind.Name(), s.text, s.held
+	got, refused := s.kind.app.ask(r)
+	if refused == nil { // After a failure it must start where it did, to be known again.
+		s.text, s.held = r.State, r.Events
 	}
+	return got, refused
 }

@@ -1,0 +1,62 @@
+package child
+
+import (
+	"hash/maphash"
+	"sync"
+	"time"
+)
+
+// A rebuild that has failed alone is not run for verdictStands. A host remembers mostDeadly.
+const verdictStands, mostDeadly = time.Minute, 4096
+
+// deadlyRebuilds has the replays and upgrades that have killed a child. Every reader and load of their subjects asks for them again.
+type deadlyRebuilds struct {
+	mu    sync.Mutex
+	known map[rebuildKey]verdict
+}
+
+// verdict is zero for a rebuild that is only suspected.
+type verdict struct {
+	why   string
+	until time.Time
+}
+
+// rebuildKey is a hash of all that a request's state is built from.
+type rebuildKey uint64
+
+const noRebuild rebuildKey = 0
+
+var rebuildSeed = maphash.MakeSeed()
+
+func keyOf(r *request) rebuildKey {
+	var h maphash.Hash
+	h.SetSeed(rebuildSeed)
+	maphash.WriteComparable(&h, [...]string{r.Kind, r.State})
+	maphash.WriteComparable(&h, r.Version)
+	for _, e := range r.Events {
+		maphash.WriteComparable(&h, e)
+	}
+	return rebuildKey(h.Sum64())
+}
+
+func (d *deadlyRebuilds) get(key rebuildKey) (verdict, bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	v, found := d.known[key]
+	return v, found
+}
+
+func (d *deadlyRebuilds) put(key rebuildKey, v verdict) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.known == nil || len(d.known) >= mostDeadly {
+		d.known = map[rebuildKey]verdict{}
+	}
+	d.known[key] = v
+}
+
+func (d *deadlyRebuilds) forget(key rebuildKey) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.known, key)
+}
