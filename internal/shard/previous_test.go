@@ -26,3 +26,13 @@ func TestALeaderScreensOutANewerFieldInsideAnEntry(t *testing.T) {
 	require.Nil(t, Screen(pb.Encode(&listed), version.Previous))
 	require.NotNil(t, listed.GetUpload().Forbidden, "what was changed must never be saved")
 }
+
+func TestAnUploadIsListedWithoutItsNewerValues(t *testing.T) {
+	for _, basis := range []tesselv1.Basis{tesselv1.Basis_OUTSIDE_REPORT, tesselv1.Basis_GIVEN_UP} {
+		settle := &tesselv1.CommitmentChange_Settle{Settle: &tesselv1.Settlement{State: tesselv1.CommitmentState_CANCELLED, Basis: basis}}
+		entry := pb.Encode(&tesselv1.Entry{Commitments: []*tesselv1.CommitmentChange{{Id: "c", Change: settle}}})
+		upload := pb.Encode(&pb.Command{Command: &pb.Command_Upload{Upload: &pb.Upload{Entries: [][]byte{entry}}}})
+		require.NotNil(t, Screen(upload, version.Previous), basis)
+		require.Nil(t, Screen(ListOnly(upload), version.Previous), basis)
+	}
+}
