@@ -68,10 +68,30 @@ func (s *service) ReportCommitment(ctx context.Context, req *tesselv1.ReportComm
 	return &tesselv1.ReportCommitmentResponse{Pending: true, Provisional: true}, nil
 }
 
+// refuseIfUnsynced is for a release that the site lacks. A tractor that started the action offline may yet bring it.
+func (s *service) refuseIfUnsynced(ctx context.Context, subject string, release *tesselv1.Release) error {
+	switch d, err := s.Describe(ctx, &tesselv1.DescribeRequest{Subject: subject}); {
+	case err != nil:
+		return err
+	case d.Holder.IsTractor() && release.Epoch >= d.Epoch && release.Position > d.Position:
+		return refusal.New(refusal.Unavailable, "tractor %s has not synced the step that made this call; repeat the report, or send it to the tractor", d.Holder.Name)
+	default:
+		return nil
+	}
+}
+
 func (s *service) reportAtSite(ctx context.Context, subject string, report *tesselv1.Report) (*tesselv1.ReportCommitmentResponse, error) {
 	about, outside := &tesselv1.GetCommitmentRequest{Subject: subject, Id: report.Commitment}, report.GetOutside()
+	strays := func(c *tesselv1.Commitment, err error) bool {
+		return refusal.Is(err, refusal.NotFound) || err == nil && commitment.BearingOf(c, outside) == commitment.Strays
+	}
 	first, err := s.GetCommitment(ctx, about)
-	if refusal.Is(err, refusal.NotFound) || err == nil && commitment.BearingOf(first, outside) == commitment.Strays {
+	if strays(first, err) && (first == nil || first.Promise.GetStartsOffline()) {
+		if err = s.refuseIfUnsynced(ctx, subject, outside.Token.Release); err == nil {
+			first, err = s.GetCommitment(ctx, about) // It may have synced meanwhile.
+		}
+	}
+	if strays(first, err) {
 		outside.Stray = true
 		s.monitor.noteStray(subject, report.Commitment)
 		// After a restore there may be no commitment to show it on.
