@@ -145,6 +145,7 @@ func Destination(name string) OweOption {
 func (a *ActionType[S, A]) Owe(d *Decision, payload A, options ...OweOption) string {
 	data, _ := encodeOwn(d, a.schema, payload)
 	open := kind.Open{ID: d.in.NewID(), Promise: &tesselv1.Promise{Action: a.Name(), Version: a.schema.version, Data: data, OnBoard: a.onBoard, Repeat: a.repeat, StartsOffline: a.startsOffline}}
+	open.Promise.ReportWithinMs = uint32(a.within.Milliseconds())
 	for _, option := range options {
 		d.check(option(open.Promise))
 	}

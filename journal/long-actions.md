@@ -34,6 +34,8 @@ A report goes through the inbox as a run's report does. It so got ordering, waki
 - **The size of a commitment.** Three fields took it from 288 bytes to the allocator's 320. Declaring the small fields together brought it back.
 - **The console** failed on a journal with an acceptance, for want of an import. Only a real browser showed it.
 
+Later faults, and two of the choices above that they reversed, are in [bugs/long-actions-beside-other-hosts.md](bugs/long-actions-beside-other-hosts.md).
+
 ## Evidence
 
 On three server processes, 12,300 accepted actions of 1,230 subjects went through 20 kills and a rolling restart, in 17,629 epochs. 10,000 stayed accepted throughout, and 100 were reported on during each fault.

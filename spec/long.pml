@@ -31,7 +31,7 @@ bit touched[RELEASES + 1];
 byte effects;
 bit succeeded, late, notice, restored;
 
-#define earlierCall(r) (DEDUPLICATED && c.repeated && r < c.release && !c.echo)
+#define earlierCall(r) (DEDUPLICATED && c.repeated && r < c.release)
 #define matches(r) (keyOf[r] == c.key && c.release && (r == c.release || earlierCall(r)))
 
 inline hear(r, state) {
@@ -87,7 +87,7 @@ end:	do
 		:: CHOSEN -> settle(CANCELLED)
 		:: else -> c.key++; c.phase = WAITING; c.release = 0; c.repeated = 0; c.accepted = 0
 		fi }
-	:: d_step { c.phase == DOUBTED -> settle(CANCELLED); c.ruled = 1 }
+	:: d_step { c.phase == DOUBTED || c.phase == ACCEPTED -> settle(CANCELLED); c.ruled = 1 }	/* The shard may have shown a silence. */
 
 	:: d_step { !restored -> copy(backup, c) }
 	:: d_step { !restored -> restored = 1; copy(c, backup); c.echo = !settled; notice = 0 }

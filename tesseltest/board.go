@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -59,7 +60,20 @@ func (b *board) query(q *pb.Query) *pb.Answer {
 	if inbox := cmp.Or(answer.GetInbox(), answer.GetImage().GetInbox()); inbox != nil {
 		inbox.Items, inbox.More = nil, false
 	}
+	b.hideSilence(answer.GetCommitment())
 	return answer
+}
+
+// hideSilence takes back a doubt that only a site would show, since the report may be waiting there. c may be nil.
+func (b *board) hideSilence(c *tesselv1.Commitment) {
+	if !commitment.InDoubt.Has(c) || c.Acceptance == nil {
+		return
+	}
+	for _, own := range b.Query(&pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: c.Subject}}}).GetImage().GetCommitments() {
+		if own.Id == c.Id {
+			c.State, c.Doubt = own.State, own.Doubt
+		}
+	}
 }
 
 // restartBoards gives each the fence that the site has just applied.

@@ -882,8 +882,10 @@ type Promise struct {
 	LatestStart   *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=latest_start,json=latestStart,proto3" json:"latest_start,omitempty"`
 	// A tractor starts it from a provisional step, with no lease. It must be on board and harmless, and have no key.
 	StartsOffline bool `protobuf:"varint,13,opt,name=starts_offline,json=startsOffline,proto3" json:"starts_offline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, the action was long when it was promised. It is then long on every host, with this span unless the host has its own.
+	ReportWithinMs uint32 `protobuf:"varint,14,opt,name=report_within_ms,json=reportWithinMs,proto3" json:"report_within_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Promise) Reset() {
@@ -1005,6 +1007,13 @@ func (x *Promise) GetStartsOffline() bool {
 		return x.StartsOffline
 	}
 	return false
+}
+
+func (x *Promise) GetReportWithinMs() uint32 {
+	if x != nil {
+		return x.ReportWithinMs
+	}
+	return 0
 }
 
 // Wait says why a commitment has not started.
@@ -1723,7 +1732,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x14\n" +
-	"\x05stray\x18\x06 \x01(\bR\x05stray:\x04\xf8\xf3(\x05\"\xf9\x03\n" +
+	"\x05stray\x18\x06 \x01(\bR\x05stray:\x04\xf8\xf3(\x05\"\xa9\x04\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -1738,7 +1747,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	" \x01(\tB\x04\xf8\xf3(\x05R\x05after\x12G\n" +
 	"\x0eearliest_start\x18\v \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x05R\rearliestStart\x12C\n" +
 	"\flatest_start\x18\f \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x05R\vlatestStart\x12+\n" +
-	"\x0estarts_offline\x18\r \x01(\bB\x04\xf8\xf3(\x05R\rstartsOffline\"\x80\x02\n" +
+	"\x0estarts_offline\x18\r \x01(\bB\x04\xf8\xf3(\x05R\rstartsOffline\x12.\n" +
+	"\x10report_within_ms\x18\x0e \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\"\x80\x02\n" +
 	"\x04Wait\x12+\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x15.tessel.v1.Wait.CauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +

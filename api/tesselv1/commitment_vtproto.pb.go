@@ -151,6 +151,7 @@ func (m *Promise) CloneVT() *Promise {
 	r.EarliestStart = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.EarliestStart).CloneVT())
 	r.LatestStart = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.LatestStart).CloneVT())
 	r.StartsOffline = m.StartsOffline
+	r.ReportWithinMs = m.ReportWithinMs
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -947,6 +948,11 @@ func (m *Promise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReportWithinMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportWithinMs))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.StartsOffline {
 		i--
@@ -1944,6 +1950,9 @@ func (m *Promise) SizeVT() (n int) {
 	}
 	if m.StartsOffline {
 		n += 2
+	}
+	if m.ReportWithinMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportWithinMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4041,6 +4050,25 @@ func (m *Promise) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StartsOffline = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportWithinMs", wireType)
+			}
+			m.ReportWithinMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportWithinMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7245,6 +7273,25 @@ func (m *Promise) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StartsOffline = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportWithinMs", wireType)
+			}
+			m.ReportWithinMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportWithinMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

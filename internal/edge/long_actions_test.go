@@ -14,7 +14,10 @@ import (
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/schema"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/pki/pkitest"
 )
@@ -294,10 +297,33 @@ func TestARestoreKeepsAcceptedWorkAndShowsReportsOnWhatItLost(t *testing.T) {
 	})
 }
 
-func TestALongActionWaitsForTheUpgradesFinish(t *testing.T) {
+// setReportWithin restarts the servers with another setting.
+func (y *yard) setReportWithin(span time.Duration) {
+	y.reportWithin = span
+	for _, server := range y.Servers() {
+		y.Kill(server)
+		y.Start(server)
+		y.AwaitHealth()
+	}
+}
+
+func TestALongActionIsNotOwedWhileAHostOfTheLastReleaseCouldCallIt(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		ashore := y.park("job")
+		_, err := y.client.Send(y.ctx, ashore.request("early", &tesselv1.Call{Target: "drive"}))
+		require.True(t, refusal.IsAwaitingFinish(err), err)
+		require.Empty(t, ashore.describe().Owes)
+		y.Finish()
+		ashore.accepted("to the crane", "")
+	}, func(y *yard) { y.Unfinished() })
+}
+
+func TestAnOwedActionThatBecomesLongWaitsForTheUpgradesFinish(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		ashore := y.park("job")
 		id := ashore.call("job", &tesselv1.Call{Target: "drive"}).Commitments[0]
+		y.vehicle = &vehicle{tokens: map[string][]string{}}
+		y.setReportWithin(reportWithin)
 		y.await("the status says why", func() bool {
 			status, _ := y.client.Admin().GetSite(y.ctx, new(tesselv1.GetSiteRequest))
 			return strings.Contains(status.String(), "a long action needs version 5")
@@ -305,7 +331,78 @@ func TestALongActionWaitsForTheUpgradesFinish(t *testing.T) {
 		require.Empty(t, y.vehicle.calls(id))
 		y.Finish()
 		ashore.awaitAccepted(id)
-	}, func(y *yard) { y.Unfinished() })
+	}, func(y *yard) { y.Unfinished(); y.vehicle, y.reportWithin = nil, 0 })
+}
+
+func TestAnActionThatWasPromisedAsLongIsLongOnEveryHost(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		ashore := y.park("job")
+		id := ashore.call("job", &tesselv1.Call{Target: "drive"}).Commitments[0]
+		promise := ashore.commitment(id).Promise
+		require.NotEmpty(t, schema.ForHost(promise, version.Previous).Newer(pb.Encode(promise)), "an older tractor could be given it")
+		y.vehicle = &vehicle{tokens: map[string][]string{}}
+		y.setReportWithin(0)
+		y.await("it is released", func() bool { return ashore.commitment(id).Release != nil })
+		require.EqualValues(t, reportWithin.Milliseconds(), ashore.commitment(id).ReportWithinMs)
+	}, func(y *yard) { y.vehicle = nil })
+}
+
+func TestTheSiteShowsSilenceWhileTheTractorIsAway(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		reported, done := tr.accepted("reported", "")
+		onBoard := tr.record(saved, "on board", &tesselv1.Call{Target: "coast"}).Commitments[0]
+		tr.awaitAccepted(onBoard)
+		silent, token := tr.accepted("silent", "")
+		tr.awaitHolding().goOffline()
+		y.told(y.client.ReportDone(y.ctx, done, nil))
+		require.Contains(t, tr.awaitState(silent, inDoubt).Doubt, "no report came within 20s")
+		require.Equal(t, open, tr.commitment(reported).State)
+		require.Equal(t, open, tr.commitment(onBoard).State)
+
+		require.Equal(t, open, y.told(y.client.ReportWorking(y.ctx, token, "")).State)
+		tr.awaitState(silent, inDoubt)
+		tr.heal()
+		tr.awaitState(reported, fulfilled)
+		tr.requireOneCalmCall(reported)
+	}, func(y *yard) { y.reportWithin = 20 * time.Second })
+}
+
+func TestAReportThatOvertakesAnOfflineReleaseIsNotRefusedForGood(t *testing.T) {
+	for name, takenOver := range map[string]bool{"synced": false, "taken over": true} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr, later := y.tractor("t1"), within("later", 20*time.Second, 0)
+				later.Target = "coast"
+				known := tr.record(saved, "known", later).Commitments[0]
+				tr.awaitHolding().goOffline()
+				unknown := tr.record(provisional, "unknown", &tesselv1.Call{Target: "coast"}).Commitments[0]
+				finals := map[string]refusal.Code{known: refusal.WrongState, unknown: refusal.NotFound}
+				report := func(id string) error {
+					y.await("it starts offline", func() bool { return len(y.vehicle.calls(id)) > 0 })
+					_, err := y.direct().ReportCommitment(y.ctx, &tesselv1.ReportCommitmentRequest{Token: y.vehicle.calls(id)[0], Outcome: tesselv1.ReportCommitmentRequest_DONE})
+					return err
+				}
+				for id := range finals {
+					require.ErrorContains(t, report(id), string(refusal.Unavailable)+": tractor t1 has not synced")
+				}
+				if takenOver {
+					tr.takeOver()
+					for id, final := range finals {
+						require.ErrorContains(t, report(id), string(final))
+					}
+					return
+				}
+				tr.heal()
+				y.await("the steps are saved", func() bool { return tr.describe().OwesCount == 2 })
+				for id := range finals {
+					tr.awaitAccepted(id)
+					require.NoError(t, report(id))
+					require.Nil(t, tr.awaitState(id, fulfilled).StrayReport)
+				}
+			})
+		})
+	}
 }
 
 func TestAcceptedWorkOutlastsAnAbandonmentThatLosesItsReport(t *testing.T) {

@@ -69,8 +69,12 @@ func inYard(t *testing.T, seed uint64, test func(*testing.T, *yard), prepare ...
 func (y *yard) kinds() []kind.Hosted {
 	hosted := builtin.Log(map[string]builtin.Target{
 		"crane": {URL: "http://crane.invalid"}, "brake": {Counts: true, StartsOffline: true}, "drive": {Counts: true, ReportWithin: y.reportWithin},
+		"coast": {Counts: true, StartsOffline: true, ReportWithin: y.reportWithin},
 	}).Hosted()
-	hosted.Performers = map[string]kind.Performer{"crane": y.crane, "brake": y.crane, "drive": y.vehicle}
+	hosted.Performers = map[string]kind.Performer{"crane": y.crane, "brake": y.crane}
+	if y.vehicle != nil {
+		hosted.Performers["drive"], hosted.Performers["coast"] = y.vehicle, y.vehicle
+	}
 	return []kind.Hosted{hosted}
 }
 

@@ -20,7 +20,7 @@ func (a *incarnation) ReportWithin(c *tesselv1.Commitment) time.Duration {
 
 var errLongActionsWait = refusal.AwaitsFinish("a long action")
 
-// awaitsFinish holds a long action back while its acceptance could not be saved.
+// awaitsFinish holds back an action that became long after it was promised, while its acceptance could not be saved.
 func (a *incarnation) awaitsFinish(c *tesselv1.Commitment, action *action) bool {
 	if action.reportWithin == 0 || a.Format() >= commitment.KnowsLongActions {
 		return false

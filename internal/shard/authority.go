@@ -126,6 +126,9 @@ func (v *view) oustedTractor(h *head) string {
 }
 
 func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
+	if h.InboxItems > 0 && entry.Begin.Host.IsTractor() && m.follows(actionsMayBeLong) && !m.mirrors {
+		m.inboxes.requeueScreened(h, m.run(h.Run).GetHost(), entry.Begin.Host)
+	}
 	now := m.authority(h.SubjectRow)
 	if now.Holder != nil {
 		m.runs.endRun(h.Run, &pb.RunRow{Host: now.Holder.Host, Ended: true, Stopped: !entry.Begin.Unvouched, Rebooted: true}, "the tractor started again")

@@ -190,6 +190,13 @@ func (s *commitmentStore) orphan(row *commitment.Record, reason string) {
 	s.out.put(doubtKey(row), []byte(row.Commitment.Id))
 }
 
+// reassure undoes orphan.
+func (s *commitmentStore) reassure(row *commitment.Record) {
+	s.out.reindex(doubtKey(row), nil, nil)
+	row.Orphaned = ""
+	s.amend(row)
+}
+
 // openingTime is for the row of a commitment that an entry opens.
 func (s *commitmentStore) openingTime(entry *tesselv1.Entry) int64 {
 	if !s.follows(openingsAreTimed) {

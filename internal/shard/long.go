@@ -18,11 +18,23 @@ const acceptedTopic = 'a'
 
 // aboutOutside gives each state its own topic, so that a report which contradicts another is kept. Strays share one, since they can name any release.
 func aboutOutside(id string, report *tesselv1.OutsideReport) topic {
-	t := topic{'o', byte(report.State)}
+	t := aboutReportsOn(id).tag(byte(report.State))
 	if report.Stray {
-		return t.number(0).last(id)
+		return t.number(0)
 	}
-	return t.number(report.Token.Release.Position).last(id)
+	return t.number(report.Token.Release.Position)
+}
+
+func aboutReportsOn(id string) topic { return topic{'o'}.text(id) }
+
+// endingWaits reports whether the inbox has an outside report that will settle a commitment.
+func (v *view) endingWaits(c *tesselv1.Commitment) (waits bool) {
+	v.scanUnder(waitingKey(c.Subject, aboutReportsOn(c.Id)), func(_, sequence []byte) bool {
+		item := read[tesselv1.InboxItem](v, inboxKey(c.Subject, decodeNumber(sequence)))
+		waits = commitment.BearingOf(c, item.GetReport().GetOutside()) == commitment.Settles
+		return !waits
+	})
+	return waits
 }
 
 // judgeOutside says whether a report is news for the inbox.
@@ -30,6 +42,9 @@ func (m *Machine) judgeOutside(row *commitment.Record, report *tesselv1.OutsideR
 	c := row.Commitment
 	bearing := commitment.BearingOf(c, report)
 	report.Stray = bearing == commitment.Strays
+	if row.Orphaned != "" && commitment.Accepted.Has(c) && (bearing == commitment.Renews || bearing == commitment.Settles) {
+		m.commitments.reassure(row)
+	}
 	if bearing == commitment.Renews {
 		// The inbox holds one such report, which an offline tractor may have taken long ago.
 		old := silenceKey(row)
@@ -62,8 +77,14 @@ func aboutSilence(notice *tesselv1.Silence) topic {
 	return topic{'l'}.number(uint64(notice.ReportByUnixMs)).last(notice.Commitment)
 }
 
+// noteSilence shows the doubt at once, since the holder may be out of reach. Only a tractor knows what it has heard on board.
 func (sc *timerStore) noteSilence(h *head, id string) {
-	notice := &tesselv1.Silence{Commitment: id, ReportByUnixMs: commitment.ReportBy(sc.commitments.named(h.subject, id).Commitment)}
+	row := sc.commitments.named(h.subject, id)
+	c := row.Commitment
+	notice := &tesselv1.Silence{Commitment: id, ReportByUnixMs: commitment.ReportBy(c)}
+	if !c.Promise.GetOnBoard() && !sc.endingWaits(c) {
+		sc.commitments.orphan(row, commitment.WhySilent(c))
+	}
 	sc.inboxes.enqueueOnce(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Silence{Silence: notice}})
 	sc.save(h)
 }

@@ -96,3 +96,43 @@ func TestATractorOfTheLastReleaseIsGivenOnlyTheItemsThatItCanRead(t *testing.T) 
 		require.Len(t, r.inbox(job), 2)
 	}
 }
+
+func TestAnUpgradedTractorIsGivenTheItemsThatItWentPast(t *testing.T) {
+	r := newRig(t)
+	boot := func(run, epoch uint64, runs uint32, list ...*st.Change) {
+		tractor := hostOf(run)
+		tractor.Version = runs
+		r.ok(r.step(job, &entry{Run: run, Epoch: epoch, Begin: &tesselv1.Begin{Host: tractor}, Commitments: list}))
+	}
+	given := func(after uint64) []*tesselv1.InboxItem {
+		return r.Query(&pb.Query{Query: &pb.Query_Standing{Standing: &pb.GetStanding{Subject: job, InboxAfter: after}}}).GetStanding().Inbox.Items
+	}
+	boot(firstBoot, 1, version.Previous, plain("c"))
+	r.ok(posted(commitment.FromOutside("c", &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: new(tesselv1.Release)}, State: fulfilled})))
+	r.ok(st.Wish(job, "c"))
+	stocked := given(0)[0].Sequence
+	boot(secondBoot, 2, version.Current)
+	require.Len(t, given(stocked), 1)
+	require.NotNil(t, given(stocked)[0].GetReport().GetOutside())
+	require.Len(t, r.inbox(job), 2)
+	require.Equal(t, stocked, r.inbox(job)[0].Sequence, "an unsynced step may have taken it")
+}
+
+func TestSilenceShowsUntilThereIsWordAndCanBeRuledOn(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, firstBoot, plain("c"), longRelease(), acceptedUntil(withinMS)))
+	r.firedBy(withinMS)
+	r.ok(r.change(job, commitment.RequestCancel(r.commitment("c"), "operator")))
+	require.Equal(t, tesselv1.CommitmentState_IN_DOUBT, r.commitment("c").State)
+	ruling := &tesselv1.Ruling{Commitment: "c", Settlement: &tesselv1.Settlement{State: cancelled, Basis: tesselv1.Basis_RULING, By: "operator"}}
+	r.ok(st.Post(job, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}}))
+
+	// The tractor had word on board, so the notice is stale. The ruling was accepted, and stands.
+	heard := acceptedUntil(5 * withinMS)
+	heard.Token = r.outside(tesselv1.CommitmentState_OPEN).Token
+	r.ok(r.change(job, heard))
+	require.Equal(t, tesselv1.CommitmentState_OPEN, r.commitment("c").State)
+	r.ok(r.take(job))
+	r.ok(r.take(job, commitment.OnRuling(r.commitment("c"), ruling)))
+	require.Equal(t, cancelled, r.commitment("c").State)
+}

@@ -158,7 +158,7 @@ func (m *Machine) assemble(v *view) {
 	m.requests = requestStore{common: c, parking: &m.parking, retries: &m.retries}
 	m.outboxes = outboxStore{common: c, commitments: &m.commitments, inboxes: &m.inboxes, claims: unwrittenClaims{out: &m.rowWriter}}
 	m.deferrers = append(m.deferrers, &m.outboxes.claims)
-	m.schedule = timerStore{common: c, alarms: &m.alarms, inboxes: &m.inboxes, parking: &m.parking}
+	m.schedule = timerStore{common: c, commitments: &m.commitments, alarms: &m.alarms, inboxes: &m.inboxes, parking: &m.parking}
 	m.runs = runStore{common: c, commitments: &m.commitments, inboxes: &m.inboxes, retries: &m.retries}
 	m.recovery = recovery{common: c, commitments: &m.commitments, inboxes: &m.inboxes, outboxes: &m.outboxes, parking: &m.parking, runs: &m.runs, schedule: &m.schedule}
 }

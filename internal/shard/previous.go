@@ -42,6 +42,25 @@ func itemScreenFor(tractor *tesselv1.Host) *schema.Screen {
 	return nil
 }
 
+// requeueScreened puts the items that an older tractor was not given at the inbox's end, since it never reads behind those that it has had.
+// No step can have taken one: they are screened until the step that begins a newer run is saved.
+func (ib *inboxStore) requeueScreened(h *head, before, now *tesselv1.Host) {
+	if !before.IsTractor() || itemScreenFor(before) == nil || itemScreenFor(now) != nil {
+		return
+	}
+	var screened []*tesselv1.InboxItem
+	ib.inboxRows(h, h.InboxFloor, func(_, value []byte) bool {
+		if newerItem.Newer(value) != "" {
+			screened = append(screened, decode[tesselv1.InboxItem](value))
+		}
+		return true
+	})
+	for _, item := range screened {
+		ib.dequeue(h, item)
+		ib.enqueue(h, item)
+	}
+}
+
 // ListOnly returns a tractor's upload that has newer fields in a form that the last format takes, or else the command as it is.
 // A site that is restored to before its finish gets such steps. They must be rejected and listed, and cannot be saved.
 func ListOnly(command []byte) []byte {

@@ -15,9 +15,10 @@ func (v *view) timers(h *head, visit func(*tesselv1.SetTimer) bool) {
 // timerStore keeps timers, and puts what falls due in inboxes.
 type timerStore struct {
 	*common
-	alarms  *alarmIndex
-	inboxes *inboxStore
-	parking *parkingStore
+	commitments *commitmentStore
+	alarms      *alarmIndex
+	inboxes     *inboxStore
+	parking     *parkingStore
 }
 
 func (sc *timerStore) editTimer(d *draft, name string) *edit[tesselv1.SetTimer] {

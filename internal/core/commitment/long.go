@@ -61,9 +61,10 @@ func speaksFor(c *tesselv1.Commitment, token *tesselv1.Token, state tesselv1.Com
 	case SameRelease(release, c.Release):
 		return true
 	default:
-		earlierCall := c.Repeats > 0 && c.EchoMs == 0 && release.GetPosition() >= c.OpenedAt && release.GetPosition() < c.Release.GetPosition()
+		earlierCall := c.Repeats > 0 && release.GetPosition() >= c.OpenedAt && release.GetPosition() < c.Release.GetPosition()
 		// A system that drops repeats has one piece of work for all of them.
-		return earlierCall && (repeat == tesselv1.Repeat_DEDUPLICATED || state == tesselv1.CommitmentState_FULFILLED)
+		// A harmless echo is released anew, so an earlier position may be one of the lost steps.
+		return earlierCall && (repeat == tesselv1.Repeat_DEDUPLICATED || state == tesselv1.CommitmentState_FULFILLED && c.EchoMs == 0)
 	}
 }
 
@@ -147,7 +148,12 @@ func OnSilence(c *tesselv1.Commitment, reportBy int64) *Change {
 	if !Accepted.Has(c) || ReportBy(c) != reportBy {
 		return nil
 	}
-	return Doubt(c.Id, "the work was accepted, but no report came within "+(time.Duration(c.ReportWithinMs)*time.Millisecond).String())
+	return Doubt(c.Id, WhySilent(c))
+}
+
+// WhySilent is the reason for that doubt.
+func WhySilent(c *tesselv1.Commitment) string {
+	return "the work was accepted, but no report came within " + (time.Duration(c.ReportWithinMs) * time.Millisecond).String()
 }
 
 // takesAcceptance reports whether a run's word that its call was accepted is news.

@@ -26,18 +26,19 @@ func TestWhichCallsAReportSpeaksFor(t *testing.T) {
 		c                     *tesselv1.Commitment
 		working, done, failed commitment.Bearing
 	}{
-		"its release":          {long(after(plain, "release"), 7), renews, settles, settles},
-		"in doubt":             {long(after(plain, "release", "doubt"), 7), renews, settles, settles},
-		"settled":              {long(after(plain, "release", "fulfil"), 7), commitment.Outlasts, commitment.Agrees, commitment.Disagrees},
-		"not long":             {after(plain, "release"), strays, strays, strays},
-		"not released":         {restored(after(plain)), strays, strays, strays},
-		"handed back":          {long(after(plain, "release", "hand back", "release"), 9), strays, strays, strays},
-		"under a fresh key":    {long(after(deduplicated, "release", "doubt", "fresh key", "release", "doubt", "release"), 9), strays, strays, strays},
-		"deduplicated repeat":  {repeated(deduplicated), renews, settles, settles},
-		"harmless repeat":      {repeated(harmless), strays, settles, strays},
-		"restored repeat":      {restored(repeated(harmless)), strays, strays, strays},
-		"restored":             {restored(long(after(plain, "release"), 7)), renews, settles, strays},
-		"restored, chosen key": {restored(long(after(keyed, "grant", "release"), 7)), renews, settles, settles},
+		"its release":            {long(after(plain, "release"), 7), renews, settles, settles},
+		"in doubt":               {long(after(plain, "release", "doubt"), 7), renews, settles, settles},
+		"settled":                {long(after(plain, "release", "fulfil"), 7), commitment.Outlasts, commitment.Agrees, commitment.Disagrees},
+		"not long":               {after(plain, "release"), strays, strays, strays},
+		"not released":           {restored(after(plain)), strays, strays, strays},
+		"handed back":            {long(after(plain, "release", "hand back", "release"), 9), strays, strays, strays},
+		"under a fresh key":      {long(after(deduplicated, "release", "doubt", "fresh key", "release", "doubt", "release"), 9), strays, strays, strays},
+		"deduplicated repeat":    {repeated(deduplicated), renews, settles, settles},
+		"harmless repeat":        {repeated(harmless), strays, settles, strays},
+		"restored repeat":        {restored(repeated(harmless)), strays, strays, strays},
+		"restored, deduplicated": {restored(repeated(deduplicated)), renews, settles, strays},
+		"restored":               {restored(long(after(plain, "release"), 7)), renews, settles, strays},
+		"restored, chosen key":   {restored(long(after(keyed, "grant", "release"), 7)), renews, settles, settles},
 	} {
 		for state, want := range map[tesselv1.CommitmentState]commitment.Bearing{tesselv1.CommitmentState_OPEN: row.working, fulfilled: row.done, cancelled: row.failed} {
 			assert.Equal(t, want, commitment.BearingOf(row.c, &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: theRelease}, State: state}), "%s, %v", name, state)

@@ -9,7 +9,7 @@ import (
 type Record = pb.CommitmentRow
 
 // Shown returns a commitment as the public sees it: in doubt from the moment
-// that its run ends, before any holder has written that down.
+// that its run ends or its report is late, before any holder has written that down.
 func Shown(r *Record) *tesselv1.Commitment {
 	if r.Orphaned == "" || !Open.Has(r.Commitment) {
 		return r.Commitment

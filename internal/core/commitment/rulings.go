@@ -11,7 +11,10 @@ import (
 func ruled(c *tesselv1.Commitment) bool { return c.Settlement.GetBasis() == tesselv1.Basis_RULING }
 
 // takesRuling holds for one that has left doubt too. The ruling was accepted while it was in doubt, and comes before any new release.
-func takesRuling(c *tesselv1.Commitment) bool { return InDoubt.Has(c) || c.GetDoubt() != "" }
+// The doubt of accepted work may have been known to its shard alone.
+func takesRuling(c *tesselv1.Commitment) bool {
+	return InDoubt.Has(c) || c.GetDoubt() != "" || c.GetAcceptance() != nil
+}
 
 func sameRuling(a, b *tesselv1.Settlement) bool {
 	return a.State == b.State && a.By == b.By && a.Reason == b.Reason

@@ -180,7 +180,7 @@ func Fold(c *tesselv1.Commitment, owner string, change *Change, entry *tesselv1.
 // Apply is Fold for a record, in place. It leaves alone what the commitment points to, and uses room, unless that is nil, for a new release.
 func Apply(r *Record, room *tesselv1.Release, owner string, change *Change, entry *tesselv1.Entry) {
 	fold(r.Commitment, room, owner, change, entry)
-	if change.GetRelease() || r.Commitment.Release == nil || r.Commitment.Acceptance != nil {
+	if change.GetRelease() || r.Commitment.Release == nil || change.GetAccept() != nil {
 		r.Orphaned = ""
 	}
 }

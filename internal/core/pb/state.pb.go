@@ -812,7 +812,7 @@ type CommitmentRow struct {
 	Commitment *tesselv1.Commitment `protobuf:"bytes,1,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	// Counts a subject's commitments from 1, in order of opening. It is 0 in one that was shed, and then brought back.
 	Ordinal uint64 `protobuf:"varint,2,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
-	// If set, why the run that has the release lost it.
+	// If set, why the run that has the release lost it, or that the report on accepted work is late.
 	Orphaned string `protobuf:"bytes,3,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
 	// When its handler is to run again, by the leader's wall clock, if that has failed.
 	RetryUnixMs int64 `protobuf:"varint,4,opt,name=retry_unix_ms,json=retryUnixMs,proto3" json:"retry_unix_ms,omitempty"`

@@ -6,7 +6,7 @@ var Waiting = []string{
 	// Commitments and their actions.
 	"A commitment can name a destination, so that a dead crane holds up no other of its action.",
 	"A commitment shows why its last call or check failed.",
-	"An outside system can accept a long action and report on it later. Until then such an action does not start.",
+	"An outside system can accept a long action and report on it later. Until then a request that owes one is refused.",
 	"Steps and commitments cost less, and settled commitments leave the live state.",
 	"Old keys leave the live state, so that rebuilding a server takes no longer as they pile up.",
 	"A wait that a target asks of a linked tractor outlasts a takeover or a lapse.",

@@ -55,7 +55,7 @@ func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Ou
 	for _, call := range request.Commitments {
 		promise := &tesselv1.Promise{
 			Action: call.Target, Destination: call.Destination, Data: call.Data, Key: call.Key, Deadline: call.Deadline, Repeat: s.kind.repeats[call.Target],
-			After: call.After, EarliestStart: call.EarliestStart, LatestStart: call.LatestStart,
+			After: call.After, EarliestStart: call.EarliestStart, LatestStart: call.LatestStart, ReportWithinMs: uint32(s.kind.within[call.Target].Milliseconds()),
 		}
 		if s.kind.offline[call.Target] {
 			promise.OnBoard, promise.StartsOffline = true, true

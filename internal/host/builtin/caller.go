@@ -66,7 +66,7 @@ func (c *caller) Do(ctx context.Context, commitment *tesselv1.Commitment) kind.R
 	}
 	result := kind.Result{Ending: ending(answer.status), Reason: answer.String(), Data: answer.body}
 	switch {
-	case answer.status == http.StatusAccepted && c.target.ReportWithin > 0:
+	case answer.status == http.StatusAccepted && commitment.ReportWithinMs > 0:
 		result.Ending = kind.Accepted
 	case slices.Contains(c.target.TryLater, answer.status):
 		result.Ending = kind.NotSent

@@ -127,6 +127,13 @@ func TestStatusDecidesTheEndingAndNoRedirectIsFollowed(t *testing.T) {
 	}
 }
 
+func TestA202AcceptsALongActionEvenWhereTheTargetLacksTheSetting(t *testing.T) {
+	server, _ := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusAccepted) })
+	long := owedWith("x")
+	long.ReportWithinMs = 1000
+	require.Equal(t, kind.Accepted, newCaller(Target{URL: server.URL}).Do(t.Context(), long).Ending)
+}
+
 func TestATargetSaysWhichRefusalsAreFinal(t *testing.T) {
 	for status, want := range map[int]kind.Ending{400: kind.Failed, 403: kind.Failed, 404: kind.NotSent} {
 		server, _ := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })

@@ -38,7 +38,7 @@ func outcomeOf(c *tesselv1.Commitment) *outcome {
 
 func (a *actionDefinition) promise(p promise) *tesselv1.Promise {
 	return &tesselv1.Promise{
-		Action: a.Name, Version: a.Version, Repeat: repeats[a.Repeat], OnBoard: a.OnBoard, StartsOffline: a.StartsOffline,
+		Action: a.Name, Version: a.Version, Repeat: repeats[a.Repeat], OnBoard: a.OnBoard, StartsOffline: a.StartsOffline, ReportWithinMs: uint32(a.ReportsWithinMS),
 		Data: []byte(p.Data), Key: p.Key, Destination: p.Destination, After: p.After,
 		Deadline: timestampOf(p.Deadline), EarliestStart: timestampOf(p.NotBefore), LatestStart: timestampOf(p.NotAfter),
 	}

@@ -33,6 +33,9 @@ func (d *Draft) admit(out *kind.Output) *tesselv1.Refusal {
 	if slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Destination != "" }) && d.host.Format() < commitment.HasDestinations {
 		return refusal.AwaitsFinish("a commitment's destination")
 	}
+	if slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.ReportWithinMs > 0 }) && d.host.Format() < commitment.KnowsLongActions {
+		return refusal.AwaitsFinish("a long action") // An older host would call it, and take its acceptance for success.
+	}
 	bytes := d.bytes + size(out)
 	if bytes > decisionBytes {
 		return refusal.New(refusal.TooLarge, "the step has about %d bytes; the limit is %d", bytes, decisionBytes)

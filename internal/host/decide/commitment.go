@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -117,7 +119,7 @@ func (d *Draft) release(c *tesselv1.Commitment) {
 		return !d.host.RunEnding(d.view.run) && d.host.MayRelease(c)
 	})
 	if change != nil {
-		change.ReportWithinMs = uint32(d.host.ReportWithin(c).Milliseconds())
+		change.ReportWithinMs = cmp.Or(uint32(d.host.ReportWithin(c).Milliseconds()), c.Promise.ReportWithinMs)
 		d.take(change)
 	}
 }
