@@ -6,15 +6,17 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func TestAFollowerThatIsFarBehindGainsSteadilyUnlessItIsNeeded(t *testing.T) {
 	const size, missed = 32 << 10, 256
-	groups, stretch := 1, int64(0)
+	groups := 1
 	catchUp := func(meanwhile func(*cluster)) (took time.Duration) {
 		simulate(t, options{groups: groups}, func(cl *cluster) {
 			leader := cl.node(a).group(0)
-			leader.post(func() { leader.engine.homeStretch = stretch })
+			leader.post(func() { leader.engine.homeStretch = 0 })
 			cl.isolate(c)
 			cl.write(0, missed, size)
 			lacked := cl.status(a).Commit
@@ -42,8 +44,29 @@ func TestAFollowerThatIsFarBehindGainsSteadilyUnlessItIsNeeded(t *testing.T) {
 	}), paced/3, "when the group cannot save without it")
 	groups = 4
 	require.InEpsilon(t, paced, catchUp(func(cl *cluster) { cl.write(0, 1, 100) }), 0.25, "beside groups that need no share")
-	stretch = homeStretch
-	require.InEpsilon(t, paced/(homeStretchRate/catchUpRate), catchUp(func(cl *cluster) { cl.write(0, 1, 100) }), 0.25, "on the home stretch")
+}
+
+func TestAFollowerGainsFasterOnlyOnTheHomeStretch(t *testing.T) {
+	longtest.Only(t)
+	const size, beyond = 32 << 10, 16 << 20
+	simulate(t, options{budget: 4 * homeStretch}, func(cl *cluster) {
+		cl.isolate(c)
+		cl.write(0, (homeStretch+beyond)/size, size)
+		lacked := cl.status(a).Commit
+		cl.heal()
+		untilLacks := func(bytes uint64) time.Duration {
+			began := time.Now()
+			for cl.status(c).Applied+bytes/size < lacked {
+				cl.write(0, 1, 100)
+			}
+			return time.Since(began)
+		}
+		untilLacks(homeStretch + beyond*7/8)
+		before, stretch := untilLacks(homeStretch), untilLacks(0)
+		require.InEpsilon(t, beyond*7/8*time.Second/catchUpRate, before, 0.25)
+		require.InEpsilon(t, homeStretch*time.Second/homeStretchRate, stretch, 0.25)
+		cl.converge()
+	})
 }
 
 func TestALeaderWhoseApplierIsStuckStillHandsOver(t *testing.T) {
