@@ -15,8 +15,6 @@ import (
 const (
 	// excerptTime bounds how long a command waits for entries from elsewhere. Its sender's later commands wait too.
 	excerptTime = 250 * time.Millisecond
-	// rowTime is that for a sealed row. It allows only for another server, since a claim's courier soon tries again.
-	rowTime = 5 * time.Millisecond
 	// An excerpt is fetched for up to excerptFetchTime, and kept for excerptLife after the last command that asked for it.
 	excerptFetchTime = time.Minute
 	excerptLife      = 10 * time.Second
@@ -33,9 +31,9 @@ type excerpts struct {
 
 // excerptKey leaves out the count, which grows with a tractor's backlog.
 type excerptKey struct {
-	subject, row, commitment string
-	first                    uint64
-	whole                    bool
+	subject, commitment string
+	first               uint64
+	whole               bool
 }
 
 type excerptFetch struct {
@@ -67,6 +65,9 @@ func (r *Replica) excerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, e
 	if excerpt, err := r.state.Excerpt(store.Near, lack); err == nil {
 		return excerpt, nil
 	}
+	if lack.Row != nil {
+		return r.awaitRow(lack)
+	}
 	return r.awaitExcerpt(ctx, lack)
 }
 
@@ -75,12 +76,7 @@ func (r *Replica) awaitExcerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excer
 	if f == nil {
 		return nil, errExcerptPending
 	}
-	if lack.Row != nil {
-		select {
-		case <-f.done:
-		case <-time.After(rowTime):
-		}
-	} else if !r.excerpts.slow.Load() {
+	if !r.excerpts.slow.Load() {
 		select {
 		case <-f.done:
 		case <-ctx.Done():
@@ -99,7 +95,7 @@ func (r *Replica) awaitExcerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excer
 
 // fetchExcerpt returns nil if there is no room for another fetch.
 func (r *Replica) fetchExcerpt(lack *pb.Excerpt) *excerptFetch {
-	all, key := &r.excerpts, excerptKey{lack.Subject, string(lack.Row), lack.Commitment, lack.First, lack.Count == 1}
+	all, key := &r.excerpts, excerptKey{lack.Subject, lack.Commitment, lack.First, lack.Count == 1}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if f := all.fetches[key]; f != nil {
@@ -125,16 +121,16 @@ func (r *Replica) fetchExcerpt(lack *pb.Excerpt) *excerptFetch {
 	return f
 }
 
+func (r *Replica) readExcerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, error) {
+	ctx, cancel := context.WithTimeout(ctx, excerptFetchTime)
+	defer cancel()
+	return r.state.Excerpt(ctx, lack)
+}
+
 func (r *Replica) keepExcerpt(ctx context.Context, f *excerptFetch, lack *pb.Excerpt) {
 	began := time.Now()
-	fetching, cancel := context.WithTimeout(ctx, excerptFetchTime)
-	f.excerpt, f.err = r.state.Excerpt(fetching, lack)
-	cancel()
-	if lack.Row == nil {
-		r.excerpts.slow.Store(time.Since(began) > excerptTime)
-	} else if f.err != nil && ctx.Err() == nil {
-		r.unreadKeys.note(f.err, r.Clock.Uptime())
-	}
+	f.excerpt, f.err = r.readExcerpt(ctx, lack)
+	r.excerpts.slow.Store(time.Since(began) > excerptTime)
 	for close(f.done); f.err == nil; {
 		select {
 		case <-f.asked:

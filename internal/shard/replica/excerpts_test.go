@@ -12,7 +12,7 @@ func TestAnExcerptThatWasUsedMakesRoomForAnother(t *testing.T) {
 	r := newFollower(t).Replica
 	t.Cleanup(r.tasks.Stop)
 	lack := func(first uint64) *pb.Excerpt { return &pb.Excerpt{Subject: "s/job/1", First: first, Count: 1} }
-	key := func(first uint64) excerptKey { return excerptKey{"s/job/1", "", "", first, true} }
+	key := func(first uint64) excerptKey { return excerptKey{"s/job/1", "", first, true} }
 	r.excerpts.fetches = map[excerptKey]*excerptFetch{}
 	for i := range uint64(mostExcerpts) {
 		f := &excerptFetch{done: make(chan struct{}), excerpt: lack(i + 1), dropped: make(chan struct{})}

@@ -34,6 +34,7 @@ type Replica struct {
 	comparison comparison
 	recent     recentLog
 	excerpts   excerpts
+	sealedRows sealedRows
 	watch      stopwatch
 	knowsTime  atomic.Bool
 	// marking says that a batch which marks pending work is under way.

@@ -2,6 +2,7 @@ package archiver_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -305,4 +306,74 @@ func TestARebuiltServerIsGivenItsShardOnlyOnceItHasTheDigests(t *testing.T) {
 		})
 		require.ElementsMatch(t, digests, s.files(leader, segment.Info.IsDigests))
 	})
+}
+
+func TestACrowdOfArchivedKeysIsSoonDecided(t *testing.T) {
+	longtest.Only(t)
+	onKeyedSite(t, true, func(t *testing.T, s *keyedSite) {
+		s.client = s.Found().Client()
+		claimAll := func() time.Duration {
+			for i := range 40 {
+				var calls []*tesselv1.Call
+				for j := range 25 { // Long keys fill many pages.
+					calls = append(calls, &tesselv1.Call{Target: "counter", Key: fmt.Sprintf("%d-%d-%0100d", i, j, 0)})
+				}
+				request := nodetest.Append(subject(i), "")
+				request.Data = pb.Encode(&tesselv1.Append{Commitments: calls})
+				_, err := s.client.Send(t.Context(), request)
+				require.NoError(t, err)
+			}
+			open := &tesselv1.ListCommitmentsRequest{States: []tesselv1.CommitmentState{tesselv1.CommitmentState_OPEN}, Limit: 1}
+			began := time.Now()
+			for ; time.Since(began) < time.Minute; time.Sleep(time.Second) {
+				if page, err := s.client.API().ListCommitments(t.Context(), open); err == nil && page.SizeVT() == 0 {
+					break
+				}
+			}
+			return time.Since(began)
+		}
+		claimAll()
+		s.useKeys()
+		s.awaitFiles(isRows, 0, 0)
+		s.archive.Set(fault.ArchiveFaults{Delay: 50 * time.Millisecond})
+		require.Less(t, claimAll(), 15*time.Second)
+	})
+}
+
+func TestASurvivorWithDamagedKeysNeverListsNone(t *testing.T) {
+	longtest.Only(t)
+	for name, damaged := range map[string]func(segment.Info) bool{"rows": isRows, "rows and digests": segment.Info.OfKeys} {
+		t.Run(name, func(t *testing.T) {
+			onKeyedSite(t, false, func(t *testing.T, s *keyedSite) {
+				s.Found()
+				s.useKeys()
+				s.Kill(s.Servers()...)
+				for _, info := range s.files("s1", damaged) {
+					if info.Through%2 == 0 {
+						file, err := s.Disks["s1"].OpenReadWrite("/data/segments/"+info.Name(), "")
+						require.NoError(t, err)
+						_, err = file.WriteAt([]byte("damage"), info.Bytes/2)
+						require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+					}
+				}
+				s.Start("s1")
+				time.Sleep(10 * time.Second)
+				s.client = s.Client()
+				_, err := s.client.Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s2", "s3"}, Yes: true})
+				require.NoError(t, err)
+				s.write(1)
+				survivor, refused := s.Direct("s1"), 0
+				for key := range usedKeys {
+					page, err := survivor.ListCommitments(t.Context(), &tesselv1.ListCommitmentsRequest{Key: fmt.Sprint("key-", key)})
+					if err == nil {
+						require.Len(t, page.Commitments, 1, "key %d", key)
+						continue
+					}
+					require.ErrorContains(t, err, "sealed keys cannot be read now")
+					refused++
+				}
+				require.NotZero(t, refused)
+			})
+		})
+	}
 }

@@ -156,8 +156,13 @@ func (k KeysReader) eachGeneration(key []byte, visit func(rows Info) (more bool,
 	return nil
 }
 
+// noSource leaves a read with only the footers and pages that are in memory.
+type noSource struct{}
+
+func (noSource) ReadAt(context.Context, Info, []byte, int64) error { return ErrUnavailable }
+
 func (k KeysReader) scan(rows Info, from, to []byte, visit func(key, value []byte) bool) error {
-	return k.reader.try(k.ctx, rows, partTime, func(ctx context.Context, source Source) error {
+	read := func(ctx context.Context, source Source) error {
 		fences, err := k.reader.footer(ctx, source, rows)
 		if err != nil {
 			return err
@@ -175,5 +180,10 @@ func (k KeysReader) scan(rows Info, from, to []byte, visit func(key, value []byt
 			}
 		}
 		return nil
-	})
+	}
+	// Each seal makes a claim read its row again, and on a busy shard those come faster than its tries.
+	if read(k.ctx, noSource{}) == nil {
+		return nil
+	}
+	return k.reader.try(k.ctx, rows, partTime, read)
 }
