@@ -94,6 +94,6 @@ The first model held for a bad reason. A misplaced `else` meant that no key was 
 ## What is left
 
 - No command gives up keys whose every copy is lost. Their shard's claims wait for a restore.
-- Nothing bounds a generation while sealing is held up, and its files are made in memory.
+- A generation's rows stay in the live state while sealing is held up. [Its files are bounded](bugs/a-file-of-keys-had-no-bound.md).
 - Files of keys are not compressed, so that every version makes the same bytes. With no archive, a key therefore takes more disk than it did.
 - Signposts still grow the live state, by a row for every 256 entries of a subject that opens commitments. So does the list of segments, by two or three rows for each generation.

@@ -18,11 +18,9 @@ func shedKey(subject string) rowKey { return shedTable.key().last(subject) }
 // cardsOf files an id as a key that no commitment can have. The card's ordinal follows.
 func cardsOf(subject, id string) rowKey { return keyedTable.of("\x01" + id).text(subject) }
 
-// fileCard counts a card as the keys that it weighs, since a generation's file is made in memory.
 func (s *commitmentStore) fileCard(row *commitment.Record) {
-	const keyBytes = 128
 	keys, card := &s.history.keys, s.out.encode(row)
-	for range 1 + len(card)/keyBytes {
+	for range rowsIn(card) {
 		keys.count()
 	}
 	s.out.put(keys.place(keyRoom(), cardsOf(row.Commitment.Subject, row.Commitment.Id).number(row.Ordinal)), card)

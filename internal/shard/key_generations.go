@@ -12,7 +12,7 @@ import (
 //
 // Until a shard's first cut those rows are in their own tables, as every earlier format has them. It then sheds them into the open generation.
 
-// The levels of the segments that hold keys. Their ranges count generations.
+// The levels of the segments that hold keys. Their ranges count generations, where one that fills several files counts as several.
 const (
 	// KeysLevel has each generation's rows.
 	KeysLevel = 32
@@ -22,6 +22,9 @@ const (
 
 // shedRows is how many rows one step sheds, in a few milliseconds.
 const shedRows = 512
+
+// rowsIn is how many rows a value counts as. A card may weigh as much as hundreds of keys.
+func rowsIn(value []byte) uint64 { return 1 + uint64(len(value))/128 }
 
 // SealsKeys reports whether a shard that follows these rules takes pb.KeyStep.
 func SealsKeys(rules uint32) bool { return keysAreSealed.isIn(rules) }
@@ -108,14 +111,19 @@ func (m *Machine) cutKeys(cut *pb.KeyCut) {
 }
 
 func (m *Machine) sealKeys(seal *pb.KeySeal) {
-	g, files := &m.history.keys, []*pb.Segment{seal.GetRows(), seal.GetDigests()}
-	if !g.AwaitsSeal() || seal.GetCutId() != g.CutID {
+	g, after := &m.history.keys, m.history.covered(KeysLevel)
+	if !g.AwaitsSeal() || seal.GetCutId() != g.CutID || len(seal.GetRows()) == 0 || len(seal.Rows) != len(seal.Digests) {
 		return
 	}
-	for i, file := range files {
-		if file.GetLevel() != uint32(KeysLevel+i) || file.After != g.Sealed || file.Through != g.Sealed+1 || !namesAFile(file) {
-			return
+	var files []*pb.Segment
+	for n, rows := range seal.Rows {
+		for i, file := range []*pb.Segment{rows, seal.Digests[n]} {
+			if file.GetLevel() != uint32(KeysLevel+i) || file.After != after || file.Through != after+1 || !namesAFile(file) {
+				return
+			}
+			files = append(files, file)
 		}
+		after++
 	}
 	for _, file := range files {
 		m.addSegment(file)
@@ -148,19 +156,21 @@ func (m *Machine) shedKeys() {
 		return
 	}
 	var keys, values [][]byte
+	var rows uint64
 	m.scanUncut(g.shedFrom, func(key, value []byte) bool {
-		if len(keys) == shedRows {
+		if rows >= shedRows {
 			next = string(key)
 			return false
 		}
 		keys, values = append(keys, bytes.Clone(key)), append(values, bytes.Clone(value))
+		rows += rowsIn(value)
 		return true
 	})
 	for i, key := range keys {
 		m.remove(key)
 		m.put(g.place(keyRoom(), key), values[i])
 	}
-	g.shedFrom, g.Rows = next, g.Rows+uint64(len(keys))
+	g.shedFrom, g.Rows = next, g.Rows+rows
 }
 
 // HasUncutKeys reports whether a first cut would have any rows to shed.

@@ -15,8 +15,8 @@ import (
 
 const (
 	keptSettled = 7 * 24 * time.Hour
-	// A batch sheds up to shedAtOnce commitments, and the next waits for shedPauseMS.
-	shedAtOnce, shedPauseMS = 128, 50
+	// A batch sheds up to shedAtOnce commitments, or about shedBytes of them, and the next waits for shedPauseMS.
+	shedAtOnce, shedBytes, shedPauseMS = 128, 256 << 10, 50
 	// What falls due within shedTogetherMS goes at once, so that a quiet shard seldom wakes for it.
 	shedTogetherMS = 60_000
 )
@@ -105,12 +105,16 @@ type shedder struct {
 	common *common
 	// needed has the commitments that some subjects' inbox items need.
 	needed map[string][]string
+	// bytes counts the commitments that it has read.
+	bytes int
 }
+
+func (s *shedder) isSpent() bool { return s.bytes >= shedBytes }
 
 type keyAndValue struct{ key, value []byte }
 
 // nextRows returns the rows before the first at which it is to stop, and that one's key or nil.
-func (s shedder) nextRows(from, to rowKey, stop func(key []byte, taken int) bool) (rows []keyAndValue, next rowKey) {
+func (s *shedder) nextRows(from, to rowKey, stop func(key []byte, taken int) bool) (rows []keyAndValue, next rowKey) {
 	s.rows.scan(from, to, func(key, value []byte) bool {
 		if stop(key, len(rows)) {
 			next = slices.Clone(key)
@@ -122,13 +126,17 @@ func (s shedder) nextRows(from, to rowKey, stop func(key []byte, taken int) bool
 	return rows, next
 }
 
-func (s shedder) drainQueue() {
+func (s *shedder) drainQueue() {
 	from, to := sheddingTable.key().number(s.shedding.firstDue), sheddingTable.key().number(s.common.clock).end()
 	due, _ := s.nextRows(from, to, func(_ []byte, taken int) bool { return taken == shedAtOnce })
 	for _, queued := range due {
+		if s.isSpent() {
+			break
+		}
 		s.out.remove(queued.key)
 		subject, id := cutText(queued.key[1+numberBytes:])
 		if row := s.lasting(subject, string(id)); row != nil {
+			s.bytes += row.Commitment.SizeVT()
 			s.shedUnlessNeeded(row)
 		}
 	}
@@ -136,13 +144,17 @@ func (s shedder) drainQueue() {
 }
 
 // passOldRows also gives them the signposts that format 5 would have. A signpost that it meets is from that format, and so is all that follows of its subject.
-func (s shedder) passOldRows() {
+func (s *shedder) passOldRows() {
 	p := s.shedding.progress
 	current, _ := cutText(p.From[1:])
-	for left := shedAtOnce; left > 0 && p.From != nil; left-- {
+	for left := shedAtOnce; left > 0 && p.From != nil && !s.isSpent(); left-- {
 		// No scan goes beyond a signpost, where replicas differ in which rows they have written back.
 		rows, next := s.nextRows(p.From, openedTable.key().end(), func(key []byte, taken int) bool { return taken == left || isSignpost(key) })
-		for _, old := range rows {
+		for i, old := range rows {
+			if s.isSpent() {
+				rows, next = rows[:i], old.key
+				break
+			}
 			if subject, _ := cutText(old.key[1:]); subject != current {
 				current, p.Signpost = subject, 0
 			}
@@ -166,9 +178,9 @@ func isSignpost(key []byte) bool {
 	return len(ordinal) > numberBytes
 }
 
-func (s shedder) passOldRow(row *commitment.Record) {
+func (s *shedder) passOldRow(row *commitment.Record) {
 	c, p := row.Commitment, s.shedding.progress
-	if commitment.OfRejectedStep(c) {
+	if s.bytes += c.SizeVT(); commitment.OfRejectedStep(c) {
 		return
 	}
 	s.placeSignpost(c.Subject, row.Ordinal, c.OpenedAt, &p.Signpost)
@@ -179,7 +191,7 @@ func (s shedder) passOldRow(row *commitment.Record) {
 	}
 }
 
-func (s shedder) shedUnlessNeeded(row *commitment.Record) {
+func (s *shedder) shedUnlessNeeded(row *commitment.Record) {
 	switch c := row.Commitment; {
 	case !sheddable(c):
 	case slices.Contains(s.neededBy(c.Subject), c.Id):
@@ -189,7 +201,7 @@ func (s shedder) shedUnlessNeeded(row *commitment.Record) {
 	}
 }
 
-func (s shedder) neededBy(subject string) []string {
+func (s *shedder) neededBy(subject string) []string {
 	ids, known := s.needed[subject]
 	if known {
 		return ids

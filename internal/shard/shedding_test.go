@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -171,5 +172,39 @@ func TestASlowCommitmentIsReadFromItsCardAndAQuickOneIsNeverSaidToBeMissing(t *t
 	for _, q := range []*pb.Query{askCommitment(job, quick), st.Commitments(&tesselv1.ListCommitmentsRequest{Key: "site/c/" + quick, States: []tesselv1.CommitmentState{cancelled}})} {
 		_, err := shard.Query(away, q)
 		require.ErrorAs(t, err, new(*shard.SealedError))
+	}
+}
+
+func TestLargeCommitmentsAreShedAFewAtATime(t *testing.T) {
+	const count = 40
+	for _, format := range []uint32{4, 5} {
+		r := newRig(t)
+		do := func(command *pb.Command) {
+			batch := st.Batch(0, 0, command)
+			batch.Format = format
+			require.Nil(t, r.apply(batch)[0].Refusal)
+		}
+		do(r.begin(job, runA))
+		for i := range count {
+			id := fmt.Sprint("c", i)
+			do(r.change(job, st.Open(id, &tesselv1.Promise{Action: "act", Data: make([]byte, 60<<10)}), st.Release(id)))
+			do(r.change(job, fulfil(id)))
+		}
+		want, steps := allCommitments(t, r.tables, new(tesselv1.ListCommitmentsRequest)), 0
+		for r.tick(); r.shedStep(); steps++ {
+			r.reopen()
+		}
+		require.GreaterOrEqual(t, steps, count/6, "format %d", format)
+		for _, c := range want {
+			require.True(t, same(c, r.commitment(c.Id)))
+		}
+
+		keyStep := func(step *pb.KeyStep) { r.ok(&pb.Command{Command: &pb.Command_KeyStep{KeyStep: step}}) }
+		keyStep(&pb.KeyStep{Step: &pb.KeyStep_Cut{Cut: &pb.KeyCut{Id: 1}}})
+		for steps = 0; r.machine.KeyGenerations().Sheds(); steps++ {
+			keyStep(&pb.KeyStep{Step: &pb.KeyStep_Shed{Shed: true}})
+		}
+		require.GreaterOrEqual(t, steps, count/2, "cards from before the first cut")
+		require.Greater(t, r.machine.KeyGenerations().Rows, uint64(count*60<<10/128), "each has a card, which counts by its weight")
 	}
 }

@@ -373,10 +373,11 @@ func (x *KeyCut) GetId() uint64 {
 
 // KeySeal drops the generation that a cut ended, and names its files.
 type KeySeal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CutId         uint64                 `protobuf:"fixed64,1,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
-	Rows          *Segment               `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	Digests       *Segment               `protobuf:"bytes,3,opt,name=digests,proto3" json:"digests,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	CutId uint64                 `protobuf:"fixed64,1,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
+	// As many of each. There are several if the generation is too large for one file.
+	Rows          []*Segment `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	Digests       []*Segment `protobuf:"bytes,3,rep,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,14 +419,14 @@ func (x *KeySeal) GetCutId() uint64 {
 	return 0
 }
 
-func (x *KeySeal) GetRows() *Segment {
+func (x *KeySeal) GetRows() []*Segment {
 	if x != nil {
 		return x.Rows
 	}
 	return nil
 }
 
-func (x *KeySeal) GetDigests() *Segment {
+func (x *KeySeal) GetDigests() []*Segment {
 	if x != nil {
 		return x.Digests
 	}
@@ -717,8 +718,8 @@ const file_tessel_cluster_history_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x06R\x02id:\x04\xf8\xf3(\x05\"\x86\x01\n" +
 	"\aKeySeal\x12\x15\n" +
 	"\x06cut_id\x18\x01 \x01(\x06R\x05cutId\x12+\n" +
-	"\x04rows\x18\x02 \x01(\v2\x17.tessel.cluster.SegmentR\x04rows\x121\n" +
-	"\adigests\x18\x03 \x01(\v2\x17.tessel.cluster.SegmentR\adigests:\x04\xf8\xf3(\x05\"X\n" +
+	"\x04rows\x18\x02 \x03(\v2\x17.tessel.cluster.SegmentR\x04rows\x121\n" +
+	"\adigests\x18\x03 \x03(\v2\x17.tessel.cluster.SegmentR\adigests:\x04\xf8\xf3(\x05\"X\n" +
 	"\aFinding\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\rR\acommand\x12\x15\n" +
 	"\x06cut_id\x18\x02 \x01(\x06R\x05cutId\x12\x16\n" +

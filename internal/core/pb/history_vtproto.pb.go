@@ -164,8 +164,20 @@ func (m *KeySeal) CloneVT() *KeySeal {
 	}
 	r := new(KeySeal)
 	r.CutId = m.CutId
-	r.Rows = m.Rows.CloneVT()
-	r.Digests = m.Digests.CloneVT()
+	if rhs := m.Rows; rhs != nil {
+		tmpContainer := make([]*Segment, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Rows = tmpContainer
+	}
+	if rhs := m.Digests; rhs != nil {
+		tmpContainer := make([]*Segment, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Digests = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -597,25 +609,29 @@ func (m *KeySeal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Digests != nil {
-		size, err := m.Digests.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.Digests) > 0 {
+		for iNdEx := len(m.Digests) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Digests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1a
 	}
-	if m.Rows != nil {
-		size, err := m.Rows.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.Rows) > 0 {
+		for iNdEx := len(m.Rows) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Rows[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x12
 	}
 	if m.CutId != 0 {
 		i -= 8
@@ -1004,13 +1020,17 @@ func (m *KeySeal) SizeVT() (n int) {
 	if m.CutId != 0 {
 		n += 9
 	}
-	if m.Rows != nil {
-		l = m.Rows.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.Rows) > 0 {
+		for _, e := range m.Rows {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
-	if m.Digests != nil {
-		l = m.Digests.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.Digests) > 0 {
+		for _, e := range m.Digests {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1871,10 +1891,8 @@ func (m *KeySeal) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Rows == nil {
-				m.Rows = &Segment{}
-			}
-			if err := m.Rows.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Rows = append(m.Rows, &Segment{})
+			if err := m.Rows[len(m.Rows)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1907,10 +1925,8 @@ func (m *KeySeal) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Digests == nil {
-				m.Digests = &Segment{}
-			}
-			if err := m.Digests.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Digests = append(m.Digests, &Segment{})
+			if err := m.Digests[len(m.Digests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3345,10 +3361,8 @@ func (m *KeySeal) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Rows == nil {
-				m.Rows = &Segment{}
-			}
-			if err := m.Rows.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Rows = append(m.Rows, &Segment{})
+			if err := m.Rows[len(m.Rows)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3381,10 +3395,8 @@ func (m *KeySeal) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Digests == nil {
-				m.Digests = &Segment{}
-			}
-			if err := m.Digests.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Digests = append(m.Digests, &Segment{})
+			if err := m.Digests[len(m.Digests)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -42,9 +42,9 @@ type keyWork struct {
 type offer struct {
 	files  []segment.Info
 	madeAt time.Duration
-	// They were made from the cut with this id, or from these files.
-	cutID uint64
-	from  []segment.Info
+	// They were made from this cut, or from these files.
+	keys store.CutKeys
+	from []segment.Info
 }
 
 func (k *Keeper) sealKeys(ctx context.Context) {
@@ -100,7 +100,7 @@ func (k *Keeper) nextKeyStep(ctx context.Context, w *keyWork, leads bool) (*pb.K
 	}
 	switch {
 	case k.enoughHave(ctx, w, w.cut, g.Rows >= patientGenerations*most):
-		return &pb.KeyStep{Step: &pb.KeyStep_Seal{Seal: &pb.KeySeal{CutId: w.cut.cutID, Rows: store.Seal(w.cut.files[0]), Digests: store.Seal(w.cut.files[1])}}}, nil
+		return w.cut.keys.Seal(), nil
 	case k.enoughHave(ctx, w, w.merged, true):
 		return &pb.KeyStep{Step: &pb.KeyStep_Merged{Merged: store.Seal(w.merged.files[0])}}, nil
 	case g.Open == 0 && w.hasKeys(), g.Rows >= most && !g.AwaitsSeal():
@@ -129,7 +129,7 @@ func (k *Keeper) pacer(ctx context.Context) func(bytes int) error {
 }
 
 func (k *Keeper) offerCut(ctx context.Context, w *keyWork, g shard.KeyGenerations) error {
-	if !g.AwaitsSeal() || w.cut.cutID != g.CutID || slices.ContainsFunc(w.cut.files, k.lacks) {
+	if !g.AwaitsSeal() || w.cut.keys.CutID != g.CutID || slices.ContainsFunc(w.cut.files, k.lacks) {
 		w.cut = offer{}
 	}
 	if !g.AwaitsSeal() || w.cut.files != nil {
@@ -137,13 +137,12 @@ func (k *Keeper) offerCut(ctx context.Context, w *keyWork, g shard.KeyGeneration
 	}
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
-	cut, err := w.State().BuildKeys(*buffer, k.pacer(ctx))
+	cut, err := w.State().BuildKeys(buffer, k.pacer(ctx), k.folder.Keep)
 	if err != nil {
 		return err
 	}
-	*buffer = cut.Rows.Data
-	w.cut = offer{files: []segment.Info{cut.Rows.Info, cut.Digests.Info}, madeAt: k.Clock.Uptime(), cutID: cut.CutID}
-	return errors.Join(k.folder.Keep(cut.Rows), k.folder.Keep(cut.Digests))
+	w.cut = offer{files: slices.Concat(cut.Rows, cut.Digests), madeAt: k.Clock.Uptime(), keys: cut}
+	return nil
 }
 
 func (k *Keeper) offerMerged(ctx context.Context, w *keyWork) error {
@@ -182,7 +181,9 @@ func (k *Keeper) enoughHave(ctx context.Context, w *keyWork, o offer, majorityWi
 }
 
 func (k *Keeper) serverHas(ctx context.Context, name string, files []segment.Info) bool {
-	ctx, cancel := context.WithTimeout(ctx, lookEvery)
-	defer cancel()
-	return !slices.ContainsFunc(files, func(info segment.Info) bool { return k.probe(ctx, name, info) != nil })
+	return !slices.ContainsFunc(files, func(info segment.Info) bool {
+		ctx, cancel := context.WithTimeout(ctx, lookEvery)
+		defer cancel()
+		return k.probe(ctx, name, info) != nil
+	})
 }

@@ -29,14 +29,18 @@ func (s *Shard) HasUncutKeys() (has bool, _ error) {
 // CutKeys is the files of a generation that awaits its seal.
 type CutKeys struct {
 	CutID         uint64
-	Rows, Digests segment.File
+	Rows, Digests []segment.Info
 }
 
 // ErrNoCut says that no generation awaits its seal.
 var ErrNoCut = errors.New("store: no keys are cut")
 
-// BuildKeys makes those files, in buffer's memory if it can. After each segment.PauseBytes it calls pause, whose error ends it.
-func (s *Shard) BuildKeys(buffer []byte, pause func(bytes int) error) (cut CutKeys, stopped error) {
+// A file is made in memory, and a generation grows for as long as the one before is not sealed. So a file ends
+// at either of these, which a usual generation stays under. They are part of the format, since replicas must make the same files.
+const mostRowsInFile, mostRowBytesInFile = 40 << 10, 8 << 20
+
+// BuildKeys makes those files one after another in a buffer, and lends each to keep. After each segment.PauseBytes it calls pause. An error of either ends it.
+func (s *Shard) BuildKeys(buffer *[]byte, pause func(bytes int) error, keep func(segment.File) error) (cut CutKeys, stopped error) {
 	now, d, err := s.pin()
 	if err != nil {
 		return cut, err
@@ -45,17 +49,45 @@ func (s *Shard) BuildKeys(buffer []byte, pause func(bytes int) error) (cut CutKe
 	if !g.AwaitsSeal() {
 		return cut, cmp.Or(s.unpin(now, d, nil), ErrNoCut)
 	}
-	w, size := segment.NewKeysWriter(s.id, g.Sealed+1, s.store.GenerationRows()*5/4, buffer), 0
+	var w *segment.KeysWriter
+	var rowsInFile, bytesInFile, unpaused int
+	begin := func() {
+		number := now.history.Through(shard.KeysLevel) + uint64(len(cut.Rows)) + 1
+		w, rowsInFile, bytesInFile = segment.NewKeysWriter(s.id, number, min(s.store.GenerationRows()*5/4, mostRowsInFile), *buffer), 0, 0
+	}
+	finish := func() error {
+		rows, digests := w.Finish()
+		*buffer, cut.Rows, cut.Digests = rows.Data, append(cut.Rows, rows.Info), append(cut.Digests, digests.Info)
+		return errors.Join(keep(rows), keep(digests))
+	}
+	begin()
 	err = s.unpin(now, d, g.ScanCut(now.over(d), func(key, value []byte) bool {
+		if rowsInFile == mostRowsInFile || bytesInFile >= mostRowBytesInFile {
+			if stopped = finish(); stopped != nil {
+				return false
+			}
+			begin()
+		}
 		w.Add(key, value)
-		if size += len(key) + len(value); size >= segment.PauseBytes {
-			size, stopped = 0, pause(size)
+		size := len(key) + len(value)
+		if rowsInFile, bytesInFile, unpaused = rowsInFile+1, bytesInFile+size, unpaused+size; unpaused >= segment.PauseBytes {
+			unpaused, stopped = 0, pause(unpaused)
 		}
 		return stopped == nil
 	}))
-	cut.CutID = g.CutID
-	cut.Rows, cut.Digests = w.Finish()
-	return cut, cmp.Or(err, stopped)
+	if err = cmp.Or(err, stopped); err == nil {
+		cut.CutID, err = g.CutID, finish()
+	}
+	return cut, err
+}
+
+// Seal is the step that names the files.
+func (c CutKeys) Seal() *pb.KeyStep {
+	seal := &pb.KeySeal{CutId: c.CutID}
+	for i, rows := range c.Rows {
+		seal.Rows, seal.Digests = append(seal.Rows, Seal(rows)), append(seal.Digests, Seal(c.Digests[i]))
+	}
+	return &pb.KeyStep{Step: &pb.KeyStep_Seal{Seal: seal}}
 }
 
 // MergeDigests is as in segment.Reader.

@@ -34,11 +34,9 @@ func (s keySealer) seal() {
 	if !s.KeyGenerations().AwaitsSeal() {
 		return
 	}
-	cut, err := s.BuildKeys(nil, unpaced)
+	cut, err := s.BuildKeys(new([]byte), unpaced, s.store.Segments().Keep)
 	require.NoError(s, err)
-	require.NoError(s, s.store.Segments().Keep(cut.Rows))
-	require.NoError(s, s.store.Segments().Keep(cut.Digests))
-	s.take(&pb.KeyStep{Step: &pb.KeyStep_Seal{Seal: &pb.KeySeal{CutId: cut.CutID, Rows: Seal(cut.Rows.Info), Digests: Seal(cut.Digests.Info)}}})
+	s.take(cut.Seal())
 }
 
 func (s keySealer) mergeDigests() {
@@ -268,4 +266,73 @@ func TestReplicasAgreeThoughOneStillHasTheRowsOfASealedGeneration(t *testing.T) 
 	other.replay(s.log)
 	require.NoError(t, other.Flush())
 	require.Equal(t, other.digest(slice), s.digest(slice))
+}
+
+func TestAGenerationOfTooManyKeysFillsSeveralFiles(t *testing.T) {
+	const atOnce = 512
+	s := keySealer{open(t, vfs.NewMem())}
+	s.sealAll()
+	claimFrom := func(first int, id string) []bool {
+		var claims []shard.LoneClaim
+		for key := range atOnce {
+			claims = append(claims, claimOf(first+key, id))
+		}
+		return s.supplied(st.Batch(0, 0, st.Claims(claims...))).Granted
+	}
+	for first := 0; first <= mostRowsInFile; first += atOnce {
+		require.NotContains(t, claimFrom(first, "first"), false)
+	}
+	before := s.History().Through(shard.KeysLevel)
+	s.cut()
+	s.seal()
+	require.Equal(t, before+2, s.History().Through(shard.KeysLevel))
+	for first := 0; first <= mostRowsInFile; first += atOnce {
+		require.NotContains(t, claimFrom(first, "second"), true)
+	}
+
+	const inSecondFile = 9999
+	require.Equal(t, "first", s.supplied(claimAlone(inSecondFile, "second")).Contested.GetCommitment())
+	s.supplied(unclaim(inSecondFile, "first"))
+	s.sealAll()
+	s.mergeDigests()
+	require.Equal(t, before+4, s.History().Through(shard.KeysLevel))
+	require.True(t, s.supplied(claimAlone(inSecondFile, "second")).Delivered.Verdicts[0].Granted)
+}
+
+func TestAGenerationOfLargeCardsFillsSeveralFiles(t *testing.T) {
+	const count = 150
+	s, w := keySealer{open(t, vfs.NewMem())}, newWriter(job)
+	for i := range count {
+		id := fmt.Sprint("c", i)
+		batch := st.Batch(0, 0, w.write(&tesselv1.Entry{Commitments: []*st.Change{
+			st.Open(id, &tesselv1.Promise{Action: "act", Data: make([]byte, 60<<10)}), st.Release(id), st.Settle(id, tesselv1.CommitmentState_FULFILLED, tesselv1.Basis_REPORT),
+		}}))
+		batch.Format = 4
+		require.Nil(t, s.Do(batch, false).Refusal)
+	}
+	s.cut()
+	for second := range uint64(count) {
+		s.Do(st.Batch(1000*second, 0, &pb.Command{Command: &pb.Command_KeyStep{KeyStep: &pb.KeyStep{Step: &pb.KeyStep_Shed{Shed: true}}}}), false)
+	}
+	s.cut()
+	s.seal()
+	files := s.History().After(shard.KeysLevel, 0, count)
+	require.Len(t, files, 2)
+	require.InDelta(t, mostRowBytesInFile, files[0].Bytes, 128<<10)
+	for i := range count {
+		which := &tesselv1.GetCommitmentRequest{Subject: job, Id: fmt.Sprint("c", i)}
+		require.Len(t, s.Query(&pb.Query{Query: &pb.Query_Commitment{Commitment: which}}).GetCommitment().GetPromise().GetData(), 60<<10)
+	}
+}
+
+func TestARowThatWasReadNeedsNoFileAfterTheNextSeal(t *testing.T) {
+	s := keySealer{open(t, vfs.NewMem())}
+	s.supplied(claimAlone(1, "a"))
+	s.sealAll()
+	require.NotNil(t, s.supplied(claimAlone(1, "b")).Contested)
+	for _, rows := range s.History().After(shard.KeysLevel, 0, 2) {
+		require.NoError(t, s.store.Segments().Remove(rows))
+	}
+	s.sealAll()
+	require.Equal(t, "a", s.supplied(claimAlone(1, "b")).Contested.GetCommitment())
 }
