@@ -11,6 +11,6 @@
 | One seal names several pairs of files | Chosen. They share no row, so readers, merges and backups take each pair for a generation. |
 
 **Fix.** A file ends at 40,960 rows or 8 MiB, and is written before the next is begun. A batch sheds about 256 KiB of commitments, and a card that is moved into a generation counts by its weight.
-In one run the same upgrade then made ten files of 5 or 6 MiB. Servers peaked at 357 to 377 MiB, the slowest step took 28 ms, and no host was fenced.
+In two runs the same upgrade then made files of 4 to 6 MiB. Servers peaked at 357 to 423 MiB, the slowest step took 28 ms, and no host was fenced. The rest of that rise was not traced.
 
 **Tests.** `shard.TestLargeCommitmentsAreShedAFewAtATime`, `store.TestAGenerationOfTooManyKeysFillsSeveralFiles` and `store.TestAGenerationOfLargeCardsFillsSeveralFiles`.
