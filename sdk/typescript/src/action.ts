@@ -11,7 +11,7 @@ export interface Terms {
   destination?: string;
   /** The commitment is overdue if it is unsettled then. */
   deadline?: Date;
-  /** The action starts only once this unsettled commitment of the same subject is fulfilled. */
+  /** The action starts only once this unsettled commitment of the same subject is fulfilled. An empty id means none. */
   after?: string;
   notBefore?: Date;
   /** The action starts before this, or never. */
@@ -127,7 +127,7 @@ export class Action<A> {
       data: encode(payload, this.name),
       key: optional(terms.key, (key) => text(key, 'a key')),
       destination: optional(terms.destination, (name) => text(name, 'a destination')),
-      after: optional(terms.after, (prior) => text(prior, "a commitment's id")),
+      after: terms.after === '' ? undefined : optional(terms.after, (prior) => text(prior, "a commitment's id")),
       deadline: optional(terms.deadline, milliseconds),
       notBefore: optional(terms.notBefore, milliseconds),
       notAfter: optional(terms.notAfter, milliseconds),

@@ -34,7 +34,9 @@ function apply(kind: Kind<object>, from: string, events: StoredEvent[] = [], ms 
   const until = performance.now() + ms;
   for (const stored of events) {
     const event = find(kind.events, 'event', stored.type);
-    synchronous(event.apply(state as never, event.form.read(stored.version, stored.data) as never), 'an event');
+    const result: unknown = synchronous(event.apply(state as never, event.form.read(stored.version, stored.data) as never), 'an event');
+    if (result instanceof Object && result !== state)
+      throw new TypeError(`event "${event.name}" must change the state in place, and return nothing`);
     state = copy(state, 'the state');
     left--;
     if (performance.now() > until) break;

@@ -33,22 +33,7 @@ const escaped = (value: string) =>
  * It checks the lease once it has connected, and throws NotSent if nothing was sent. The caller judges the status.
  */
 export async function post(call: Call<unknown>, url: string | URL, options: PostOptions = {}): Promise<Posted> {
-  const secure = new URL(url).protocol === 'https:';
-  const request = (secure ? https : http).request(url, {
-    method: 'POST',
-    agent: false,
-    signal: call.signal,
-    headers: {
-      'Content-Type': 'application/json',
-      'Idempotency-Key': escaped(call.idempotencyKey),
-      'Tessel-Subject': escaped(call.subject),
-      'Tessel-Commitment': call.id,
-      'Tessel-Epoch': call.epoch,
-      ...(call.token && { 'Tessel-Token': call.token }),
-      ...(call.destination && { 'Tessel-Destination': escaped(call.destination) }),
-      ...options.headers,
-    },
-  });
+  const { request, secure, body } = prepare(call, url, options);
   const { timeoutMs = 10_000 } = options;
   const timer = setTimeout(() => request.destroy(new Error(`no answer within ${timeoutMs} ms`)), timeoutMs);
   const failed = new Promise<never>((_, reject) => request.on('error', reject));
@@ -62,10 +47,36 @@ export async function post(call: Call<unknown>, url: string | URL, options: Post
       throw new NotSent(cause.message || cause.code, { cause });
     });
     posted.add(call);
-    const [response] = await once(request.end(Buffer.from(options.body ?? JSON.stringify(call.payload))), 'response');
+    const [response] = await once(request.end(body), 'response');
     return { status: response.statusCode, headers: response.headers, body: await text(response) };
   } finally {
     clearTimeout(timer);
     request.destroy();
+  }
+}
+
+/** Starts to connect, and sends nothing. */
+function prepare(call: Call<unknown>, url: string | URL, options: PostOptions) {
+  try {
+    const body = Buffer.from(options.body ?? JSON.stringify(call.payload));
+    const secure = new URL(url).protocol === 'https:';
+    const request = (secure ? https : http).request(url, {
+      method: 'POST',
+      agent: false,
+      signal: call.signal,
+      headers: {
+        'Content-Type': 'application/json',
+        'Idempotency-Key': escaped(call.idempotencyKey),
+        'Tessel-Subject': escaped(call.subject),
+        'Tessel-Commitment': call.id,
+        'Tessel-Epoch': call.epoch,
+        ...(call.token && { 'Tessel-Token': call.token }),
+        ...(call.destination && { 'Tessel-Destination': escaped(call.destination) }),
+        ...options.headers,
+      },
+    });
+    return { request, secure, body };
+  } catch (cause) {
+    throw new NotSent(String(cause), { cause });
   }
 }

@@ -8,7 +8,12 @@ import type { StoredEvent } from '../src/protocol.js';
 
 const about = { id: 1, kind: 'k', state: '{}' };
 const decide = (kind: Kind<object>, data?: string, events?: StoredEvent[]) =>
-  answerPure(kind, { ...about, op: 'decide', events, input: { subject: 'yard/k/a', position: 0, now: 0, ids: [], command: 'c', data } });
+  answerPure(kind, {
+    ...about,
+    op: 'decide',
+    events,
+    input: { subject: 'yard/k/a', position: 0, now: 0, ids: ['c1'], command: 'c', data },
+  });
 
 test('a state that JSON would change is refused, and the reason says where', () => {
   for (const value of [new Map(), new Set(), new Date(), Number.NaN, 1n, [undefined], () => {}]) {
@@ -114,4 +119,18 @@ test('a slow replay gives way to other calls, and nothing is decided until it en
   });
   assert.deepEqual(decide(kind, '{}', numbered(3)), { id: 1, state: '{"last":0}', left: 2 });
   assert.equal(decide(kind, '{}', numbered(1)).state, '{"last":9}');
+});
+
+test('an event that returns a new state fails', () => {
+  const kind = new Kind('k', {});
+  const event = kind.event<null>('e', (state) => ({ ...state, n: 1 }) as never);
+  kind.command('c', z.object({}), (d) => event.record(d, null));
+  assert.match(decide(kind).refusal?.reason ?? '', /must change the state in place/);
+});
+
+test('an empty after means none', () => {
+  const kind = new Kind('k', {});
+  const action = kind.action<null>('a', { do: async () => {} });
+  kind.command('c', z.object({}), (d) => action.owe(d, null, { after: '' }));
+  assert.equal(JSON.stringify(decide(kind).opens), '[{"id":"c1","action":"a","data":"null"}]');
 });
