@@ -87,7 +87,7 @@ func (f *serverFlags) serve(cmd *cobra.Command, file string) error {
 	cfg.PeerListen, cfg.Rack, cfg.Shards = cmp.Or(f.peerListen, cfg.PeerListen), f.rack, f.shards
 	cfg.Env, cfg.Log = env.Real(), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	go gctune.Tune(cmd.Context())
-	server, err := serving.Start(cfg, plan, f.outside)
+	server, err := serving.Start(cfg, plan, f.outside, nil)
 	if err != nil {
 		return err
 	}
@@ -122,5 +122,5 @@ func outsideCommand() *cobra.Command {
 func startSteered(at process.Berth) (process.Server, error) {
 	cfg := serving.Config(at.Plan, at.Number, at.Peers)
 	cfg.DataDir, cfg.APIListen, cfg.Env, cfg.Log, cfg.TLS = at.DataDir, at.APIListen, at.Env, at.Log, at.TLS
-	return serving.Start(cfg, at.Plan, at.OutsideAddress)
+	return serving.Start(cfg, at.Plan, at.OutsideAddress, nil)
 }

@@ -72,6 +72,14 @@ func Start(cfg Config) (*Process, error) {
 // Failed delivers the error after which the process cannot go on, such as a lost disk.
 func (p *Process) Failed() <-chan error { return p.failed }
 
+// SiteTime returns the site's time as this process has it, and how many servers it takes the site to have. Both are zero between lifetimes.
+func (p *Process) SiteTime() (now time.Time, servers int) {
+	if life := p.life.Load(); life != nil {
+		return life.clock.Now(), life.countServers()
+	}
+	return time.Time{}, 0
+}
+
 // Leave hands the process's subjects and shards to others, so that a Close
 // afterwards disturbs nothing. It gives up when ctx ends.
 func (p *Process) Leave(ctx context.Context) error {

@@ -5,7 +5,6 @@ package behaviour
 
 import (
 	"context"
-	"time"
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/sim/outside"
@@ -16,12 +15,11 @@ import (
 const stepCommand = "step"
 
 // Hosted returns the kind, with the state sizes of a plan. Its commitments are carried out on system.
-func Hosted(plan *scenario.Plan, system *outside.Client) (tessel.Hosted, error) {
-	return hosted(plan, system, serverTime(plan))
+func Hosted(plan *scenario.Plan, system *outside.Client, liftTime LiftTime) (tessel.Hosted, error) {
+	return hosted(plan, system, liftTime, func() bool { return true })
 }
 
-// hosted times lifts by now.
-func hosted(plan *scenario.Plan, system *outside.Client, now func(*tessel.Decision) time.Time) (tessel.Hosted, error) {
+func hosted(plan *scenario.Plan, system *outside.Client, liftTime LiftTime, linked func() bool) (tessel.Hosted, error) {
 	kind := tessel.Define[state](scenario.Kind)
 	noted := tessel.Event(kind, "noted", func(s *state, payload blob) {
 		id, _ := record.Tag(payload)
@@ -44,7 +42,7 @@ func hosted(plan *scenario.Plan, system *outside.Client, now func(*tessel.Decisi
 			owed = work.Owe(d, order())
 		}
 		if c.owes&withTerms != 0 {
-			sequel.owe(d, now(d), c.order, owed)
+			sequel.owe(d, liftTime.of(d, linked), c.order, owed)
 		}
 		if c.owes&withHaul != 0 {
 			haul.owe(d, c.order)

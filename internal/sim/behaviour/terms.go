@@ -8,7 +8,6 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/sim/outside"
 	"github.com/tessel-freight/tessel/internal/sim/record"
-	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
 // sequel has the actions that a step with terms owes beside its work.
@@ -33,24 +32,15 @@ func (s sequel) owe(d *tessel.Decision, now time.Time, order record.Order, work 
 	}
 }
 
-// farAhead is too long to wait for a lift at the end of a run.
-const farAhead = scenario.Settling / 2
+// A LiftTime gives the time that a lift goes by, from the handler's and from whether its host has a link.
+// It is for faults that rightly put the handler's so far ahead that the lift would outlast the run. Nil keeps the handler's.
+type LiftTime func(now time.Time, linked bool) time.Time
 
-// serverTime is the handler's time. But several wrong clocks may take the site's far ahead, and a lift
-// that is owed for then would rightly outlast the run. So on a day that has those, it is then the true time.
-func serverTime(plan *scenario.Plan) func(*tessel.Decision) time.Time {
-	wrong := 0
-	for _, f := range plan.Faults {
-		if f.Verb == scenario.Clock && f.By > farAhead {
-			wrong += len(f.Target.Servers) + len(f.Target.Subjects)
-		}
-	}
-	return func(d *tessel.Decision) time.Time {
-		if wrong > 1 && time.Until(d.Now()) > farAhead {
-			return time.Now()
-		}
+func (t LiftTime) of(d *tessel.Decision, linked func() bool) time.Time {
+	if t == nil {
 		return d.Now()
 	}
+	return t(d.Now(), linked())
 }
 
 // timed has the outside system record when a call began, since the network may hold it up for any time.

@@ -35,7 +35,7 @@ type memoryServer struct {
 
 func (s *memoryServer) Start(scenario.Disk) (err error) {
 	s.cfg.Env.Net = s.network.Boot(s.cfg.Name)
-	s.running, err = serving.Start(s.cfg, s.plan, outsideAddress)
+	s.running, err = serving.Start(s.cfg, s.plan, outsideAddress, nil)
 	return err
 }
 

@@ -37,8 +37,12 @@ type machine struct {
 	dice dice
 	// luck is for the extras, which must leave the draws of dice alone.
 	luck dice
-	// boots counts the starts of its kernel.
-	boots int
+	// boots counts the starts of its kernel, whose uptime runs on through restarts of the process.
+	boots  int
+	kernel env.Clock
+	// aheadUntil is when its wall clock last ceased to be far ahead, and misled says that its idea of the site's time was, when last seen.
+	aheadUntil time.Time
+	misled     bool
 	// starts are the times at which its lives began.
 	starts []time.Time
 	// It runs while it is installed in its site, and no fault has killed it.
@@ -65,6 +69,8 @@ type life struct {
 	// server, or a tractor's crew, is nil until it has started. The machine's mutex guards them.
 	server *serving.Server
 	crew   *tractorhost.Crew
+	// bounded says that a tractor's disk has an upper bound on the time, from this boot.
+	bounded atomic.Bool
 }
 
 func (m *machine) locked(change func()) error {
@@ -145,6 +151,9 @@ func (m *machine) SetConditions(now nemesis.Conditions) error {
 		if m.life != nil {
 			m.life.clock.Jump(now.Skew - m.conditions.Skew)
 		}
+		if m.conditions.Skew > farAhead {
+			m.aheadUntil = time.Now()
+		}
 		m.conditions = now
 		m.setDisk()
 	})
@@ -211,14 +220,20 @@ func (m *machine) boot(disk scenario.Disk) {
 	if !m.installed || !m.powered || m.life != nil {
 		return
 	}
-	l := &life{memory: m.restore(disk), clock: fault.NewClock(fault.NewFakeClock())}
+	l := &life{memory: m.restore(disk)}
+	if m.day.has(Reboots) && (disk != scenario.DiskSame || m.luck.oneIn(2)) {
+		m.boots, m.kernel = m.boots+1, nil
+	}
+	if m.kernel == nil {
+		m.kernel = fault.NewFakeClock()
+	} else {
+		l.bounded.Store(disk == scenario.DiskSame && m.last.bounded.Load())
+	}
+	l.clock = fault.NewClock(m.kernel)
 	l.ctx, l.end = context.WithCancel(context.Background())
 	l.disk, l.freezer = newDrive(l.memory, m.damages > 0 && m.day.has(BadSectors)), &freezer{clock: l.clock}
 	l.clock.Jump(m.conditions.Skew)
 	l.freezer.set(m.paused)
-	if m.day.has(Reboots) && (disk != scenario.DiskSame || m.luck.oneIn(2)) {
-		m.boots++
-	}
 	cfg := m.cfg
 	cfg.Env = l.freezer.wrap(env.Env{Machine: fmt.Sprint(cfg.Name, "/", m.boots), Hardware: cfg.Name, FS: l.disk, Net: m.network.Boot(cfg.Name)})
 	cfg.Log = slog.New(processLog{m.log.Handler(), m, l.ctx}).With("server", cfg.Name)
@@ -240,7 +255,7 @@ func (m *machine) live(l *life, work func() error) {
 // serve is the program of a server or a worker.
 func (m *machine) serve(l *life, cfg node.Config) func() error {
 	return func() error {
-		server, err := serving.Start(cfg, m.plan, outsideAddress)
+		server, err := serving.Start(cfg, m.plan, outsideAddress, m.site.liftTime)
 		if err != nil {
 			return err
 		}

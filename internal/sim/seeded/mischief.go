@@ -87,6 +87,7 @@ func (m *meddler) meddle(ctx context.Context, cluster *reach.Cluster) {
 	defer busy.Wait()
 	for i, s := range m.sites {
 		busy.Go(func() { s.watchRepairs(ctx, cluster.Sites[i]) })
+		busy.Go(func() { s.watchClocks(ctx) })
 	}
 	if m.day.retires() {
 		busy.Go(func() { m.errands = m.runErrands(ctx) })

@@ -22,6 +22,8 @@ type site struct {
 	lost atomic.Pointer[loss]
 	// forgetful allows any loss. Whoever sets it knows that a copy of every step survives.
 	forgetful atomic.Bool
+	// misledAt is when its time was last seen to be rightly far ahead, or nil.
+	misledAt atomic.Pointer[time.Time]
 }
 
 type loss struct{ of *machine }

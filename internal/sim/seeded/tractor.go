@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +26,8 @@ type tractor struct {
 	number uint32
 	// told rings when start or finish is set.
 	told syncx.Bell
+	// rightAt is when it last had both a link and the right time, in Unix nanoseconds.
+	rightAt atomic.Int64
 
 	// The machine's mutex guards the rest.
 	crewConfig tractorhost.Config
@@ -53,7 +56,7 @@ func (t *tractor) prepare(l *life, machine node.Config) func() error {
 	cfg := t.crewConfig
 	t.crewConfig.Life++
 	// An ambush must not hear it: the record would not show a disk that it lost.
-	cfg.Seats, cfg.Log = []tractorhost.Seat{{Number: t.number, Env: machine.Env, DataDir: dataDir}}, t.log.With("life", cfg.Life+1)
+	cfg.Seats, cfg.Log = []tractorhost.Seat{{Number: t.number, Env: machine.Env, DataDir: dataDir, LiftTime: t.liftTime(l)}}, t.log.With("life", cfg.Life+1)
 	return func() error {
 		running, err := tractorhost.Start(cfg)
 		if err != nil {

@@ -43,7 +43,7 @@ func (c *Crew) startTractor(seat Seat) (t *tractor, err error) {
 	cfg.DataDir, cfg.Env, cfg.Log = seat.DataDir, seat.Env, c.Log.With("tractor", cfg.Name)
 	cfg.Lease, cfg.TLS = c.Lease, seat.TLS
 	t.servers = (&reach.Site{Env: seat.Env, Addresses: cfg.Servers, Keys: c.Operator}).Operator()
-	if t.host, err = behaviour.StartTractor(cfg, c.Plan, c.OutsideAddress); err != nil {
+	if t.host, err = behaviour.StartTractor(cfg, c.Plan, c.OutsideAddress, seat.LiftTime); err != nil {
 		return nil, err
 	}
 	c.watchers.Go(func(ctx context.Context) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/load"
 	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
@@ -45,6 +46,8 @@ type Seat struct {
 	Env     env.Env
 	DataDir string
 	TLS     pki.Files
+	// LiftTime may be nil.
+	LiftTime behaviour.LiftTime
 }
 
 // Standing is how a crew's work stands.

@@ -27,9 +27,9 @@ func Config(plan *scenario.Plan, number uint32, peers []string) node.Config {
 }
 
 // Start adds the kind to cfg, and starts a node.
-func Start(cfg node.Config, plan *scenario.Plan, outsideAddress string) (*Server, error) {
+func Start(cfg node.Config, plan *scenario.Plan, outsideAddress string, liftTime behaviour.LiftTime) (*Server, error) {
 	system := outside.NewClient(cfg.Env.Net, outsideAddress)
-	kind, err := behaviour.Hosted(plan, system)
+	kind, err := behaviour.Hosted(plan, system, liftTime)
 	if err != nil {
 		return nil, err
 	}
