@@ -69,3 +69,18 @@ It would also change the restart rule and its models, so I narrowed the gap inst
 
 I had guessed twice at what made the gap 50 ms. A trace showed four voters for only 2 ms. **The room had died before the promotion.** A dead learner passes for caught up until it is silent, and the other two rooms saved its promotion.
 Killing either other room, at 50 offsets each, left no shard waiting. A move within the far room has a longer gap, which I did not measure.
+
+## Two rooms lose power, and one returns
+
+The manual said that the site then saves again. On real processes it saved nothing, with rooms of 2, 2 and 1 or of 3, 3 and 1. The manual was wrong, and the wait is the [restart rule](forgetful-disks.md) at work.
+
+A shard has the replicas A, B and F, and the witnesses a and b beside the first two. While F and b are late, A, B and a save a step. Both near rooms then go, and B returns on an old disk.
+Now B, b and F all know nothing of the step, though only one disk has forgotten. They see just what they would after a clean power cut.
+
+| Option | Why, or why not |
+| --- | --- |
+| Go on with the three that are there | One old disk then loses a saved step unnoticed, and its action may run twice. |
+| Have every save reach the far room | Its word would then be enough, but a calm save would take 40 ms in place of 3.5. |
+| Wait, and name the room (kept) | It costs time, and only after two rooms have failed. An operator can abandon the missing servers. |
+
+I reasoned about the first two, and built neither. A room that was only cut off has forgotten nothing, so it waits for no other.

@@ -29,14 +29,16 @@ type RoomStatus struct {
 	Servers []string               `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
 	// How many of them are heard.
 	Heard uint32 `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
-	// The shards that could not save without this room.
+	// The shards that could not save without this room. One with no leader counts for every room.
 	WouldStop []uint32 `protobuf:"varint,5,rep,packed,name=would_stop,json=wouldStop,proto3" json:"would_stop,omitempty"`
 	// The shards that may have saved steps in this room alone.
 	WouldLose []uint32 `protobuf:"varint,6,rep,packed,name=would_lose,json=wouldLose,proto3" json:"would_lose,omitempty"`
 	// The control group could not go on without it.
 	WouldStopControl bool `protobuf:"varint,7,opt,name=would_stop_control,json=wouldStopControl,proto3" json:"would_stop_control,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The shards that save nothing now, since a restarted replica waits for a silent server of this room.
+	AwaitedBy     []uint32 `protobuf:"varint,8,rep,packed,name=awaited_by,json=awaitedBy,proto3" json:"awaited_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoomStatus) Reset() {
@@ -118,6 +120,13 @@ func (x *RoomStatus) GetWouldStopControl() bool {
 	return false
 }
 
+func (x *RoomStatus) GetAwaitedBy() []uint32 {
+	if x != nil {
+		return x.AwaitedBy
+	}
+	return nil
+}
+
 type SetRoomRuleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Defaults to the site of the server that is asked.
@@ -185,7 +194,7 @@ var File_tessel_v1_rooms_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_rooms_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/rooms.proto\x12\ttessel.v1\x1a\x15tessel/v1/since.proto\"\xd4\x01\n" +
+	"\x15tessel/v1/rooms.proto\x12\ttessel.v1\x1a\x15tessel/v1/since.proto\"\xf3\x01\n" +
 	"\n" +
 	"RoomStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -196,7 +205,9 @@ const file_tessel_v1_rooms_proto_rawDesc = "" +
 	"would_stop\x18\x05 \x03(\rR\twouldStop\x12\x1d\n" +
 	"\n" +
 	"would_lose\x18\x06 \x03(\rR\twouldLose\x12,\n" +
-	"\x12would_stop_control\x18\a \x01(\bR\x10wouldStopControl:\x04\xf8\xf3(\x05\"i\n" +
+	"\x12would_stop_control\x18\a \x01(\bR\x10wouldStopControl\x12\x1d\n" +
+	"\n" +
+	"awaited_by\x18\b \x03(\rR\tawaitedBy:\x04\xf8\xf3(\x05\"i\n" +
 	"\x12SetRoomRuleRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\arelaxed\x18\x02 \x01(\bR\arelaxed\x12\x1f\n" +

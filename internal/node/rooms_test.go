@@ -163,6 +163,75 @@ func TestTwoSilentRoomsAreAbandonedOnlyOnTheOperatorsWord(t *testing.T) {
 	})
 }
 
+func TestNoRoomIsCalledSafeWhileOneHasTheLastCopy(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newRoomedSite(t, "abz")
+		s.Found()
+		s.awaitSafety()
+		s.Kill("s2", "s3")
+		delete(s.Disks, "s2")
+		delete(s.Disks, "s3")
+		s.Start("s2", "s3")
+		time.Sleep(3 * time.Second)
+		for _, room := range s.awaitWarning("without the room a, shards 0-5 could lose saved steps").Rooms {
+			require.Len(t, room.WouldStop, nodetest.Shards, room.Name)
+		}
+	})
+}
+
+// The room that is back may have old disks, and the far one may lack the newest steps.
+func TestARoomThatRestartsWaitsForTheOneThatWentWithItAndSaysSo(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*roomedSite){
+		"returns": func(s *roomedSite) { s.Start(s.in("a")...) },
+		"is abandoned": func(s *roomedSite) {
+			_, err := s.Client().Admin().AbandonServers(s.T.Context(), &tesselv1.AbandonRequest{Servers: s.in("a"), Yes: true})
+			require.NoError(s.T, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				s := newRoomedSite(t, "zaabb")
+				s.Found()
+				s.awaitSafety()
+				load := s.StartLoad(6, 500*time.Millisecond)
+				time.Sleep(3 * time.Second)
+				s.awaitSafety()
+				s.Kill(slices.Concat(s.in("a"), s.in("b"))...)
+				s.Start(s.in("b")...)
+				time.Sleep(3 * time.Second)
+				rooms := s.awaitWarning("shards 0-5 cannot save until the room a returns or is abandoned, since replicas have restarted without it").Rooms
+				require.Len(t, rooms[0].WouldStop, nodetest.Shards)
+				require.Empty(t, slices.Concat(rooms[1].AwaitedBy, rooms[2].AwaitedBy))
+				end(s)
+				load.Verify()
+			})
+		})
+	}
+}
+
+func TestARoomThatWasOnlyCutOffWaitsForNoOther(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newRoomedSite(t, "zaabb")
+		s.Found()
+		s.awaitSafety()
+		load := s.StartLoad(6, 500*time.Millisecond)
+		time.Sleep(3 * time.Second)
+		s.awaitSafety()
+		s.around("b", s.Net.CutBoth)
+		s.Kill(s.in("a")...)
+		time.Sleep(3 * time.Second)
+		s.around("b", s.Net.HealBoth)
+		s.Await("a site that goes on without the room a", func(status *tesselv1.SiteStatus) bool {
+			return len(status.Rooms) > 0 && len(status.Rooms[0].WouldStop) == 0
+		})
+		load.Verify()
+	})
+}
+
 func TestRoomsWaitForTheFinishOfAnUpgrade(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -41,5 +41,9 @@ func room(r *tesselv1.RoomStatus) string {
 	if harms == nil {
 		harms = []string{"every shard goes on and loses nothing"}
 	}
-	return fmt.Sprintf("%s: %d of %d servers heard; without it, %s", name, r.Heard, len(r.Servers), strings.Join(harms, ", and "))
+	waiting := ""
+	if len(r.AwaitedBy) > 0 {
+		waiting = placement.ShardList(r.AwaitedBy) + " cannot save until it returns or is abandoned; "
+	}
+	return fmt.Sprintf("%s: %d of %d servers heard; %swithout it, %s", name, r.Heard, len(r.Servers), waiting, strings.Join(harms, ", and "))
 }

@@ -28,7 +28,7 @@ func (r *Replica) setRoomRule(ctx context.Context, current *pb.SiteMap, req *tes
 }
 
 // roomStatuses goes by each group's members as they are now, and not by where the map wants them.
-func roomStatuses(m *pb.SiteMap, view *membership.View) []*tesselv1.RoomStatus {
+func roomStatuses(m *pb.SiteMap, view *membership.View, shards []*tesselv1.ShardStatus) []*tesselv1.RoomStatus {
 	rooms := map[string]*tesselv1.RoomStatus{}
 	for _, server := range m.GetServers() {
 		if server.Room == "" || server.State == tesselv1.ServerState_REMOVED {
@@ -48,31 +48,56 @@ func roomStatuses(m *pb.SiteMap, view *membership.View) []*tesselv1.RoomStatus {
 			if mayBeOnlyIn(m, view, shard, room.Name) {
 				room.WouldLose = append(room.WouldLose, shard)
 			}
+			if awaits(view, shards[shard], room) {
+				room.AwaitedBy = append(room.AwaitedBy, shard)
+			}
 		}
 		room.WouldStopControl = !savesWithout(m, view, uint32(view.Shards()), room.Name)
 	}
 	return slices.SortedFunc(maps.Values(rooms), func(a, b *tesselv1.RoomStatus) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-func savesWithout(m *pb.SiteMap, view *membership.View, group uint32, room string) bool {
-	return membersOf(m, view, group).saveWith(func(id uint64) bool {
-		return m.Server(id).GetRoom() != room && hasRoom(m, view, id) && !slices.Contains(view.Report(group).GetBehind(), id)
+func awaits(view *membership.View, shard *tesselv1.ShardStatus, room *tesselv1.RoomStatus) bool {
+	return shard.Leader == "" && slices.ContainsFunc(shard.WaitingFor, func(name string) bool {
+		_, heard := view.Heard[name]
+		return !heard && slices.Contains(room.Servers, name)
 	})
 }
 
-// mayBeOnlyIn reports whether a room holds a quorum of a shard, or history that has yet to reach any replica elsewhere.
+// upToDate takes a leader's word. Without one, a server that is heard may have lost its copy, or be waiting for any other.
+func upToDate(m *pb.SiteMap, view *membership.View, group uint32, id uint64) bool {
+	_, heard := view.Heard[m.Server(id).GetName()]
+	report := view.Report(group)
+	return heard && len(report.GetVoters()) > 0 && !slices.Contains(report.Behind, id)
+}
+
+func savesWithout(m *pb.SiteMap, view *membership.View, group uint32, room string) bool {
+	return membersOf(m, view, group).saveWith(func(id uint64) bool {
+		return m.Server(id).GetRoom() != room && hasRoom(m, view, id) && upToDate(m, view, group, id)
+	})
+}
+
+// mayBeOnlyIn reports whether a room holds a quorum of a shard, a copy while none elsewhere is known
+// to be up to date, or history that has yet to reach any replica elsewhere.
 func mayBeOnlyIn(m *pb.SiteMap, view *membership.View, shard uint32, room string) bool {
 	inside := func(id uint64) bool { return m.Server(id).GetRoom() == room }
 	voters := membersOf(m, view, shard).voters
 	outside := slices.DeleteFunc(slices.Clone(voters), inside)
-	return 2*len(outside) < len(voters) || slices.ContainsFunc(m.Groups[shard].HistoryHolders(), func(id uint64) bool {
-		return inside(id) && mayHoldOnlyHistory(m, view, shard, id, outside)
+	current := slices.DeleteFunc(slices.Clone(outside), func(id uint64) bool { return !upToDate(m, view, shard, id) })
+	if 2*len(outside) < len(voters) || len(current) == 0 && len(outside) < len(voters) {
+		return true
+	}
+	return slices.ContainsFunc(m.Groups[shard].HistoryHolders(), func(id uint64) bool {
+		return inside(id) && mayHoldOnlyHistory(m, view, shard, id, current)
 	})
 }
 
 // roomWarnings are no problems, since the restarts that mend them must not wait for them to go.
 func roomWarnings(m *pb.SiteMap, view *membership.View, rooms []*tesselv1.RoomStatus) (warnings []string) {
 	for _, room := range rooms {
+		if len(room.AwaitedBy) > 0 {
+			warnings = append(warnings, fmt.Sprintf("%s cannot save until the room %s returns or is abandoned, since replicas have restarted without it", placement.ShardList(room.AwaitedBy), room.Name))
+		}
 		if len(room.WouldLose) > 0 {
 			warnings = append(warnings, fmt.Sprintf("without the room %s, %s could lose saved steps", room.Name, placement.ShardList(room.WouldLose)))
 		}

@@ -79,7 +79,7 @@ func Status(m *pb.SiteMap, view *membership.View, missing []string, tractors []*
 	}
 	status.Warnings = slices.Concat(slownessWarnings(status.Hosts), stalledWarnings(status.Stalled), holdBackNeeded(m, view, status.Hosts), tooFewShards(status))
 	if m != nil {
-		status.Rooms, status.RoomsRelaxed = roomStatuses(m, view), m.RoomsRelaxed
+		status.Rooms, status.RoomsRelaxed = roomStatuses(m, view, status.Shards), m.RoomsRelaxed
 		status.Warnings = append(status.Warnings, roomWarnings(m, view, status.Rooms)...)
 		status.Upgrade = upgradeStatus(m, view, missing)
 		status.Warnings = append(status.Warnings, upgradeWarnings(status.Upgrade, view)...)

@@ -37,9 +37,9 @@ const hostTable = (hosts, site) =>
     [link('subjects', { site, host: h.name }, said(h.name), ' ', soft(word(h.class)))], hostState(h),
     h.api_address ? said(h.api_address) : h.peer_address && soft('peer port ', said(h.peer_address)), said([h.room, h.rack].filter(Boolean).join(' / ')), number(h.replicas), number(h.leads), number(h.fenced_writes))));
 
-function withoutRoom({ would_lose: lose, would_stop: stop, would_stop_control: control }) {
+function withoutRoom({ would_lose: lose, would_stop: stop, would_stop_control: control, awaited_by: waiting }) {
   const harm = (words, tone, shards) => shards && el('div', badge(words, tone), `in ${counted(shards.length, 'shard')}: ${shards.join(', ')}`);
-  if (lose || stop) return [harm('saved steps could be lost', 'bad', lose), harm('saving would stop', 'warn', stop)];
+  if (lose || stop) return [harm('saving waits for it', 'bad', waiting), harm('saved steps could be lost', 'bad', lose), harm('saving would stop', 'warn', stop)];
   return control ? badge('the control group would stop', 'warn') : badge('every shard goes on', 'good');
 }
 
