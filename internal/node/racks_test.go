@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func TestASiteOnThreeRacksSavesWithoutAnyOne(t *testing.T) {
@@ -38,5 +39,26 @@ func TestASiteOnThreeRacksSavesWithoutAnyOne(t *testing.T) {
 			}
 			s.Start(rack...)
 		}
+	})
+}
+
+// A rack holds two of most groups' five servers, so even a shard that keeps its leader must stop waiting for a fourth.
+func TestABusyRackThatIsCutOffCostsAboutWhatOneServerDoes(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 9)
+		s.Adjust = func(cfg *node.Config) { cfg.Rack = fmt.Sprint("rack", (cfg.Name[1]-'1')/3) }
+		s.Found()
+		time.Sleep(12 * time.Second)
+		load := s.StartLoad(24, 5*time.Millisecond)
+		time.Sleep(500 * time.Millisecond)
+		for _, name := range []string{"s1", "s2", "s3"} {
+			s.Net.CutBoth(name, fault.Anyone)
+		}
+		time.Sleep(200 * time.Millisecond)
+		away := load.Verify()
+		t.Log(away)
+		require.Less(t, away, 100*time.Millisecond)
 	})
 }

@@ -25,6 +25,8 @@ type flushes struct {
 	witnesses map[NodeID]witnessRecord
 	// noted is the last index that the witnesses were told is on a quorum. due was that at the last tick, and overdue at the one before.
 	noted, due, overdue uint64
+	// polled is the last index that was on a quorum at the last poll.
+	polled uint64
 	// The witnesses have been sent the entries after tailFrom, up to tailTo.
 	tailFrom, tailTo uint64
 	// noteWaits says that a note goes with the next round.
@@ -181,14 +183,24 @@ func (g *Group) pollServers(tick bool) {
 		g.tellOfForcing()
 		l.overdue, l.due = l.due, l.noted
 	}
-	heard := len(g.members.voters) + len(g.members.witnesses) - g.countSilent(g.members.voters) - g.countSilent(g.members.witnesses)
-	l.thin = heard < positionServers || g.onServers(positionServers) < l.overdue
+	// A suspicion may be false, so it counts only against servers that are late too.
+	reached := g.onServers(positionServers)
+	l.thin = g.tooFewWithout(g.engine.silent) || reached < l.overdue || reached < l.polled && g.tooFewWithout(g.engine.doubted)
+	l.polled = g.onQuorum()
 	g.releaseAcks()
 }
 
-func (g *Group) countSilent(ids []NodeID) (count int) {
+// tooFewWithout reports whether those that are away leave the group under positionServers.
+func (g *Group) tooFewWithout(away func(NodeID) bool) bool {
+	m := &g.members
+	return len(m.voters)+len(m.witnesses)-countIf(m.voters, away)-countIf(m.witnesses, away) < positionServers
+}
+
+func (g *Group) countSilent(ids []NodeID) int { return countIf(ids, g.engine.silent) }
+
+func countIf(ids []NodeID, holds func(NodeID) bool) (count int) {
 	for _, id := range ids {
-		if g.engine.silent(id) {
+		if holds(id) {
 			count++
 		}
 	}
