@@ -46,7 +46,36 @@ The build had [the mended restart](repeated-kills.md). Each figure is of one run
 
 1. **The waits are the servers' own.** The guess that one machine's cores caused them was wrong. With 80 cores the start took as long as with 32, and a frozen rack took twice as long.
    One server had its first link 0.1 s after its start and its last after 0.7 s, so most of the 4.5 s comes later. The frozen were suspected after 30 ms, and the longest wait ended soon after they "fell silent", at 500 ms.
-   That suggests that something waits for silence where suspicion would do. Neither is traced.
+   That suggests that something waits for silence where suspicion would do. The start is not traced; the rack is, [below](#the-frozen-rack).
 2. **A loss of power costs about what a kill does**, plus the round trips. These machines come back at once and reset their connections, so a freeze is the harder fault.
 3. **No.** At the peak the median wait is 60 ms and the p99 over 3 s, so a few shards hold most of what is in flight. The machines were 55 to 70% busy. Servers called themselves slow 15 times and gave their shards up,
    after which one led three and another none. The profile is as flat as on one machine, with system calls at 11%.
+
+## The frozen rack
+
+The logs corrected two things. Silence takes 350 ms, not 500. And the six did not freeze together: three followed the others by about 110 ms, which is part of the 656.
+
+The guesses from reading were a fence that waits for silence, a client that retries at another frozen server, and an election's turn left to a frozen voter. None showed.
+On fake time, with 20 servers, 24 shards, 3 ms round trips and 4,000 requests a second, a trace of every attempt showed that **shards which had kept their leaders stood still too**, up to 22 of the 24, and all went on at one tick.
+
+A step needs [four of its group's five servers](witnesses.md#a-fourth-copy). Three would do only once two were silent, or 100 to 200 ms late. Five servers on three racks are two, two and one, so a rack often takes two.
+One server's failure never meets that wait, and a new leader begins it afresh.
+
+| When three will do | Verdict |
+| --- | --- |
+| After a shorter lateness, whatever its cause | Not built. Two slow flushes would then cost a step its fourth copy. |
+| When the leader itself suspects two | Not built. A new leader's link to a witness was idle, so it has no suspicion. In the logs only 4 to 6 of the 14 survivors suspected each frozen server. |
+| When two are suspects, at once | It would save 10 to 20 ms more, but hearsay would cost the fourth copy though both answer this leader in time. |
+| When two are suspected, by the leader or by any two servers, and the fourth copy is 10 to 20 ms late (kept) | What a restart may rely on is unchanged. The price: two servers that both stall for 30 to 200 ms now leave some steps on three, until either is back. |
+
+| The longest wait, ms | Before | After |
+| --- | --- | --- |
+| Fake time: each rack is cut off | 175, 187, 182 | 65, 72, 55 |
+| The same, its servers 20 ms apart | 203, 235, 240 | 70, 69, 70 |
+| Twenty processes on 32 cores, 50,000 requests a second: each rack freezes for 2 s, in three runs of each build in turn | 312, 353, 258; 236, 242, 193; 256, 236, 197 | 88, 83, 86; 90, 85, 89; 75, 89, 72 |
+| The same, until an action starts: the median and the worst | 250, 418 | 72, 157 |
+
+No answer was wrong, and the runs took the same CPU. Separate machines were not measured again, and this wait and the uneven freeze explain only about half of their 656 ms.
+The rest may have been the backlog of nearly every shard, which is a guess.
+
+By reading, a server that leads nothing and shares no busy shard is suspected by nobody. So in a lull the wait can still be 100 to 200 ms.
