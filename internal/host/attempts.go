@@ -12,6 +12,8 @@ type calls struct {
 	// Those in ready wait only to be launched. Those in ended are of this epoch, and their outcomes need a step.
 	ready, ended attemptList
 	seats        executor.Seats
+	// backlogged has, in order, the numbers of the young commitments that the host does not count as settling.
+	backlogged []uint64
 }
 
 // waitForView reports whether any can go on only with a view.

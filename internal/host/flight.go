@@ -199,7 +199,7 @@ func (a *incarnation) accepted(f *flight, result *pb.Result) {
 		a.quietUntil = max(a.quietUntil, a.quietFor(result.QuietMs))
 		a.notePin(result.Pinned)
 	}
-	a.table.host.settling.count(&a.kit.turnover, f.changes)
+	a.countSettling(&a.kit.turnover, f.changes)
 	a.releasesSaved(f, result)
 	if f.endsEpoch {
 		a.table.ending.pinned.Delete(a.id)

@@ -1,9 +1,11 @@
 package host
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host/executor"
 )
 
 // settling estimates how many young commitments are open. It tells their ages by the numbers in their ids, and forgets
@@ -14,25 +16,47 @@ type settling struct {
 	open  [2]atomic.Int64
 	// ticks counts those of the present span.
 	ticks int
+	// coresFull is as of the last tick.
+	coresFull atomic.Bool
 }
 
 // turnover is how many more of each span's commitments were opened than settled.
 type turnover [2]int64
 
-// count notes a saved step's changes in t.
-func (s *settling) count(t *turnover, changes []*tesselv1.CommitmentChange) {
+// countSettling notes a saved step's changes in t. A commitment that joins a target's backlog is no work for this site yet, and is left out.
+func (a *incarnation) countSettling(t *turnover, changes []*tesselv1.CommitmentChange) {
+	s := &a.table.host.settling
 	for _, change := range changes {
-		more := int64(1)
-		if change.GetSettle() != nil {
-			more = -1
-		} else if change.GetOpen() == nil {
-			continue
+		if promise := change.GetOpen(); promise != nil {
+			if number := numberOf(change.Id); a.joinsBacklog(promise) {
+				aged, _ := slices.BinarySearch(a.backlogged, s.marks[1].Load())
+				a.backlogged = append(a.backlogged[aged:], number)
+			} else {
+				s.count(t, number, 1)
+			}
+		} else if change.GetSettle() != nil {
+			number := numberOf(change.Id)
+			if _, leftOut := slices.BinarySearch(a.backlogged, number); !leftOut {
+				s.count(t, number, -1)
+			}
 		}
-		if number := numberOf(change.Id); number > s.marks[0].Load() {
-			t[0] += more
-		} else if number > s.marks[1].Load() {
-			t[1] += more
-		}
+	}
+}
+
+func (a *incarnation) joinsBacklog(promise *tesselv1.Promise) bool {
+	action := a.kind.actions[promise.Action]
+	if action == nil {
+		return false
+	}
+	backlog := action.calls.Backlog(promise.Destination)
+	return backlog == executor.NoCalls || backlog == executor.SlowCalls && !a.table.host.settling.coresFull.Load()
+}
+
+func (s *settling) count(t *turnover, number uint64, more int64) {
+	if number > s.marks[0].Load() {
+		t[0] += more
+	} else if number > s.marks[1].Load() {
+		t[1] += more
 	}
 }
 
@@ -46,6 +70,7 @@ const busySpanTicks = 10
 
 // age is a tick, which may begin a span after the commitment with a number.
 func (s *settling) age(last uint64, coresFull bool) {
+	s.coresFull.Store(coresFull)
 	if s.ticks++; coresFull && s.ticks < busySpanTicks {
 		return
 	}

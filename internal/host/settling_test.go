@@ -11,13 +11,14 @@ import (
 
 func TestSettlingAnOldCommitmentMakesNoRoomForANewOne(t *testing.T) {
 	h := new(Host)
+	a := &incarnation{table: &table{host: h}, kind: new(hostedKind), work: new(work)}
 	save := func(change *commitment.Change) {
 		var counted turnover
-		h.settling.count(&counted, []*commitment.Change{change})
+		a.countSettling(&counted, []*commitment.Change{change})
 		h.settling.add(counted)
 	}
 	open := func() string {
-		id := commitment.WithOrigin((&incarnation{table: &table{host: h}}).NewID(77), "yard/box/1", 5)
+		id := commitment.WithOrigin(a.NewID(77), "yard/box/1", 5)
 		save(commitment.Promise(id, new(tesselv1.Promise)))
 		return id
 	}

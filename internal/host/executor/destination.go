@@ -28,6 +28,10 @@ type destination struct {
 	moved bool
 	// probeOffers counts those since a probe was last taken.
 	probeOffers uint
+	// slow is as of the last watch, when begunThen calls had begun. behind is as in Pool.Backlog.
+	slow      bool
+	begunThen uint64
+	behind    Backlog
 
 	limit   limit
 	crowd   crowd
@@ -75,6 +79,7 @@ func (d *destination) unlock() {
 	p, load := d.pool, min(d.used, max(d.limit.calls, d.running))
 	p.load, d.load = p.load+load-d.load, load
 	next, promising := d.next()
+	d.noteBacklog()
 	if d.queue.Len() > 0 || d.entering != nil {
 		d.watchLater()
 	}
@@ -203,6 +208,7 @@ func (d *destination) watch() {
 	}
 	d.timerAt, d.moved = 0, false
 	d.saving.age()
+	d.noteSlowness()
 	if d.breaker.open && d.pool.executor.now() >= d.breaker.probeAt {
 		d.admit()
 	}

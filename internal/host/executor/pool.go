@@ -3,6 +3,7 @@ package executor
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -20,6 +21,8 @@ type Pool struct {
 	// most bounds the calls of all its destinations together, and each those of any one.
 	most, each int
 	unnamed    *destination
+	// backlogs counts the destinations that have one.
+	backlogs atomic.Int32
 
 	mu    sync.Mutex
 	named map[string]*destination
