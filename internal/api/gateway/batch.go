@@ -21,6 +21,8 @@ type batch struct {
 	to      *Site
 	crowd   *tally
 	began   time.Time
+	// moving is its stream's span, or nil.
+	moving *tally
 	// tags and sizes have one for each request, and ids too if the gateway had to give any of them its id.
 	tags  []uint64
 	sizes []int32
@@ -44,6 +46,10 @@ func (s *service) submit(from *caller, sent *tesselv1.SendBatch) {
 		b := &batch{service: s, from: from, to: site, began: began, tags: sent.Tags[first:end], sizes: sizes[first:end]}
 		if holds != nil {
 			b.holds = holds[first:end]
+		}
+		if from.moving != nil {
+			b.moving = from.moving.young
+			b.moving.began.Add(int64(len(requests)))
 		}
 		b.crowd, first = s.crowd.join(end-first), end
 		b.start(requests)
@@ -127,6 +133,9 @@ func (b *batch) Receive(replies []reply.Reply) {
 	}
 	count := int64(len(replies))
 	b.crowd.ended.Add(count)
+	if b.moving != nil {
+		b.moving.ended.Add(count)
+	}
 	b.service.load.removeMany(count, bytes)
 	b.from.inFlight.removeMany(count, bytes)
 	b.service.monitor.end(b.began, replies)

@@ -78,12 +78,14 @@ func (c *crowd) share(others int64) int64 { return max(c.size.Load()/(others+1),
 // holdsBack reports whether a stream must wait, with so many others waiting. It may always have its share
 // of the crowd, as if one more stream were busy. So a stream whose requests are slow cannot take all the room.
 // But a request that opens a commitment leaves most of its work behind, so while those crowd the server the shares are small.
-func (c *crowd) holdsBack(stream *load, others int64) bool {
-	share, crowd, size := c.share(others+1), c.counted.Load().open(), c.size.Load()
-	if settling := c.settling(); settling >= size/2 {
-		share, crowd = max(fewRequests/(others+2), fewestRequests), crowd+settling
+// One slow subject could fill such a share, so requests that were overtaken take none of it.
+func (c *crowd) holdsBack(stream *caller, others int64) bool {
+	crowd, size := c.counted.Load().open(), c.size.Load()
+	if crowd >= size && stream.inFlight.requests.open() >= c.share(others+1) {
+		return true
 	}
-	return stream.requests.open() >= share && crowd >= size
+	settling := c.settling()
+	return settling >= size/2 && crowd+settling >= size && stream.moving.open() >= max(fewRequests/(others+2), fewestRequests)
 }
 
 func (c *crowd) settling() int64 {
@@ -94,7 +96,7 @@ func (c *crowd) settling() int64 {
 }
 
 // awaitRoom returns when a stream may start another batch, or ctx ends. It reports whether the stream was held back.
-func (c *crowd) awaitRoom(ctx context.Context, stream, server *load) (held bool) {
+func (c *crowd) awaitRoom(ctx context.Context, stream *caller, server *load) (held bool) {
 	if !c.holdsBack(stream, c.waiting.Load()) {
 		return false
 	}
@@ -102,9 +104,30 @@ func (c *crowd) awaitRoom(ctx context.Context, stream, server *load) (held bool)
 	defer c.waiting.Add(-1)
 	for c.holdsBack(stream, waiting-1) && syncx.Sleep(ctx, min(time.Duration(waiting)*crowdPoll, longPoll)) {
 		c.look(server.requests.ended.Load())
+		stream.moving.age(server.requests.ended.Load(), c.counted.Load().open()-stream.inFlight.requests.open())
 		waiting = c.waiting.Load()
 	}
 	return true
+}
+
+// moving counts a stream's requests in flight, but for those that were overtaken: they have outlasted a whole span.
+// Only the stream's reader uses it.
+type moving struct {
+	young, older *tally
+	// The present span began at since, when the server had answered so many.
+	since    time.Time
+	answered int64
+}
+
+func newMoving() *moving { return &moving{young: new(tally), older: new(tally)} }
+
+func (m *moving) open() int64 { return m.young.open() + m.older.open() }
+
+// age ends a span once the rest of the crowd has been answered twice over. So a server that is slow for all overtakes nothing.
+func (m *moving) age(answered, rest int64) {
+	if time.Since(m.since) >= crowdTime/2 && answered-m.answered >= 2*rest {
+		*m = moving{young: new(tally), older: m.young, since: time.Now(), answered: answered}
+	}
 }
 
 // credit keeps what one stream has unread to about what its server starts in crowdTime.

@@ -40,9 +40,9 @@ func (s *settlingCount) Settling() int64 { return s.open }
 func TestYoungCommitmentsCrowdOutBusyStreams(t *testing.T) {
 	c, host := newCrowd(nil), &settlingCount{crowdRequests / 4}
 	c.settler = host
-	var busy, quiet load
-	busy.requests.began.Store(fewRequests)
-	quiet.requests.began.Store(fewestRequests - 1)
+	busy, quiet := caller{moving: newMoving()}, caller{moving: newMoving()}
+	busy.moving.young.began.Store(fewRequests)
+	quiet.moving.young.began.Store(fewestRequests - 1)
 	c.join(fewRequests + fewestRequests - 1)
 	require.False(t, c.holdsBack(&busy, 0))
 	host.open = crowdRequests
@@ -75,5 +75,24 @@ func TestASmallServersCrowdStartsSmallAndGrowsWhileItsCoreIsFree(t *testing.T) {
 		time.Sleep(calmTime)
 		c.look(0)
 		require.EqualValues(t, crowdPerCore, c.size.Load())
+	})
+}
+
+func TestRequestsThatAreNoSlowerThanTheRestKeepTheirStreamWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rest = 1000
+		stream, answered := newMoving(), int64(0)
+		stream.young.began.Add(100)
+		answer := func(requests int) {
+			for range requests {
+				time.Sleep(time.Millisecond)
+				answered++
+				stream.age(answered, rest)
+			}
+		}
+		answer(4*rest - 1) // Their own span and the next.
+		require.EqualValues(t, 100, stream.open())
+		answer(1)
+		require.Zero(t, stream.open())
 	})
 }

@@ -47,6 +47,8 @@ func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 type caller struct {
 	digest   uint64
 	inFlight load
+	// moving is set for a stream.
+	moving *moving
 	// alone is set for a call with one request. answered is then taken by its receipt or by its deadline, whichever is first.
 	alone    bool
 	answered atomic.Bool

@@ -32,7 +32,7 @@ func (s *service) SendStream(stream tesselv1.Subjects_SendStreamServer) error {
 
 func (s *service) submitInPieces(ctx context.Context, from *caller, batch *tesselv1.SendBatch, credit *credit, out *outbox) {
 	for requests, tags := batch.Requests, batch.Tags; len(requests) > 0; {
-		held := s.crowd.awaitRoom(ctx, &from.inFlight, &s.load)
+		held := s.crowd.awaitRoom(ctx, from, &s.load)
 		n := min(len(requests), s.crowd.piece())
 		batch.Requests, batch.Tags, requests, tags = requests[:n], tags[:n], requests[n:], tags[n:]
 		out.limit(credit.after(n, held, s.crowd))
@@ -41,7 +41,7 @@ func (s *service) submitInPieces(ctx context.Context, from *caller, batch *tesse
 }
 
 func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *outbox) error {
-	from := &caller{digest: connOf(stream.Context()).caller(), answer: out.put}
+	from := &caller{digest: connOf(stream.Context()).caller(), answer: out.put, moving: newMoving()}
 	forbidden := allow(stream.Context(), tesselv1.Subjects_Send_FullMethodName)
 	var credit credit
 	for {

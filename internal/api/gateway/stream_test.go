@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/gateway"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
@@ -172,4 +173,31 @@ func TestAStreamOfSlowRequestsLeavesOthersTheirShare(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	})
+}
+
+// behindOnSettling is a server whose host has a crowd of young commitments.
+type behindOnSettling struct{ gateway.Backend }
+
+func (behindOnSettling) Settling() int64 { return 1 << 20 }
+
+func TestASlowSubjectStallsNoOtherWhileCommitmentsCrowdTheServer(t *testing.T) {
+	// The first leaves its stream room for one request at a time, and the second for none.
+	for _, stuck := range []int{127, 250} {
+		inRig(t, func(r *rig) {
+			r.backend.OnSend(func(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+				if len(req.Data) > 0 {
+					time.AfterFunc(10*time.Millisecond, func() { done(&tesselv1.Receipt{Status: tesselv1.Status_SAVED}) })
+				}
+			})
+			const quick = 500
+			stream := r.openStream()
+			require.NoError(r, stream.Send(batchOf(stuck, 0)))
+			for range quick {
+				require.NoError(r, stream.Send(batchOf(1, 1)))
+				time.Sleep(time.Millisecond)
+			}
+			time.Sleep(20 * time.Millisecond)
+			require.EqualValues(r, stuck+quick, r.backend.Sends.Load())
+		}, func(c *gateway.Config) { c.Backend = behindOnSettling{c.Backend} })
+	}
 }
