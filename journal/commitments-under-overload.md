@@ -74,8 +74,32 @@ In like runs they then lost their leaders. A second later they had forgotten tho
 So the first crowd is 2,048 for each core, and commitments are forgotten ten times more slowly while the cores are full. The two were not tried apart.
 Two such sites on four cores then held under 7,000 open each, and settled a new one within a second.
 
+## An outage is no overload
+
+One client owed 20,000 commitments a second to a target that was down. Another had 250 requests waiting for one slow subject, and its requests to other subjects then took 1.6 s at the median, with 33 of 799 unanswered.
+The backlog counted as a crowd, which cut each stream's share to 128, and the slow subject filled that. With both of these changes all were saved, in 10 ms, and in 59 ms with the final rule below on a machine that also ran tests:
+
+- A commitment does not count if it joins the queue of a destination whose breaker is open, that asked for a wait, or whose calls take 100 ms. Its subject remembers that, so that its settlement makes no room.
+- A request takes none of the small share once it is overtaken: it has outlasted a span of at least 50 ms in which the rest of the crowd was answered twice over. Age alone would let more in just when the server is slow for all.
+  My first version looked only within one wait of the stream. That misses 127 stuck requests, which leave room for one at a time and so make every wait short.
+
+I first left the backlog out whatever the cores did ("Count no commitment that waits for its target as overload"). But opening commitments can fill them by itself.
+Three servers with one thread each were offered 300,000 a second for the dead target, ten to a request, beside the slow subject. Three runs each, on a quiet machine:
+
+| | Requests accepted, thousands | Other subjects' p90, s | Of 799, unanswered |
+| --- | --- | --- | --- |
+| Before | 67, 69, 90 | 3.0, 3.0, 3.0 | 117, 130, 162 |
+| A backlog never counts | 84, 102, 106 | 1.5, 1.4, 0.9 | 11, 0, 0 |
+| It counts while the cores are full. Chosen. | 77, 82, 84 | 0.49, 0.45, 0.46 | 0, 0, 0 |
+
+On a starved machine, the second row's build once did far worse than the first's, with 566 unanswered against 245.
+
+Offered twice their peak for a quick target, one-core servers of the second row's build settled 0.86, 1.03 and 1.10 of it, where they had 0.99, 1.04 and 1.03.
+With keys it was 0.73, 0.89 and 0.93, where they had 0.85, 0.90 and 0.85. Both low figures are from one run, which took 12 s longer than the others for no known reason.
+
 ## Still wrong
 
+- A backlog counts if its target answers within 100 ms but takes few calls at once, or if it waits for earlier commitments or a long action's report. It is accepted with about 256 requests in flight.
 - Three such sites on four cores, on a machine with five runnable threads for each core, still stalled, with up to 26,000 open where they had 49,000. Those runs were cut off after 100 s.
 - A client that ignores `send_limit` still fills its window, though what is open stays bounded.
 - Only streams are held back, and only by the cores and the host of the server that reads them. Overload of a worker, or by messages and timers, was not tried.

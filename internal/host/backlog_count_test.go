@@ -73,3 +73,16 @@ func TestSettlingABacklogMakesNoRoomForOtherCommitments(t *testing.T) {
 		require.EqualValues(t, 1, a.Settling())
 	})
 }
+
+func TestABacklogCountsWhileTheCoresAreFull(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", func(c *host.Config) {
+			c.Kinds[0].Performers["lift"] = steadyCrane{result: tryLater(time.Minute)}
+			c.Cores = func() (int, int) { return 1, 100 }
+		})
+		a.owe()
+		pass(time.Second)
+		a.owe()
+		require.EqualValues(t, 2, a.Settling())
+	})
+}

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/host/executor"
 )
 
 // settling estimates how many young commitments are open. It tells their ages by the numbers in their ids, and forgets
@@ -43,13 +42,13 @@ func (a *incarnation) countSettling(t *turnover, changes []*tesselv1.CommitmentC
 	}
 }
 
+// joinsBacklog is false while the cores are full, since opening commitments is then too much work by itself.
 func (a *incarnation) joinsBacklog(promise *tesselv1.Promise) bool {
-	action := a.kind.actions[promise.Action]
-	if action == nil {
+	if a.table.host.settling.coresFull.Load() {
 		return false
 	}
-	backlog := action.calls.Backlog(promise.Destination)
-	return backlog == executor.NoCalls || backlog == executor.SlowCalls && !a.table.host.settling.coresFull.Load()
+	action := a.kind.actions[promise.Action]
+	return action != nil && action.calls.Backlogged(promise.Destination)
 }
 
 func (s *settling) count(t *turnover, number uint64, more int64) {

@@ -28,10 +28,10 @@ type destination struct {
 	moved bool
 	// probeOffers counts those since a probe was last taken.
 	probeOffers uint
-	// slow is as of the last watch, when begunThen calls had begun. behind is as in Pool.Backlog.
-	slow      bool
-	begunThen uint64
-	behind    Backlog
+	// slow is as of the last watch, when begunThen calls had begun.
+	slow       bool
+	begunThen  uint64
+	backlogged bool
 
 	limit   limit
 	crowd   crowd

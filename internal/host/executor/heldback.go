@@ -18,51 +18,29 @@ func (p *Pool) find(name string) *destination {
 	return p.named[name]
 }
 
-// Backlog says why a destination's queue waits for its target.
-type Backlog uint8
-
-const (
-	// NoBacklog means that nothing waits, or that it may wait for this site.
-	NoBacklog Backlog = iota
-	// SlowCalls take about watchEvery or longer. A host that is short of cores can make them so.
-	SlowCalls
-	// NoCalls are made, since the target is down or has asked for a wait.
-	NoCalls
-)
-
-// Backlog takes no lock while none of the pool's destinations has one.
-func (p *Pool) Backlog(name string) Backlog {
+// Backlogged reports whether a destination's queue waits for a target that is down, slow, or has asked for a wait.
+func (p *Pool) Backlogged(name string) bool {
 	if p.backlogs.Load() == 0 {
-		return NoBacklog
+		return false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if d := p.find(name); d != nil {
-		return d.behind
-	}
-	return NoBacklog
+	d := p.find(name)
+	return d != nil && d.backlogged
 }
 
+// noteSlowness tells whether most slots are in calls that take about watchEvery or longer.
 func (d *destination) noteSlowness() {
 	begun := int(d.crowd.begun - d.begunThen)
 	d.slow, d.begunThen = d.crowd.calls >= begun && 2*d.crowd.calls >= d.calls(), d.crowd.begun
 }
 
 func (d *destination) noteBacklog() {
-	had := d.behind != NoBacklog
-	switch {
-	case d.queue.Len() == 0:
-		d.behind, d.slow = NoBacklog, false
-	case d.breaker.open || d.isHeld():
-		d.behind = NoCalls
-	case d.slow:
-		d.behind = SlowCalls
-	default:
-		d.behind = NoBacklog
-	}
-	if has := d.behind != NoBacklog; has && !had {
+	was, waits := d.backlogged, d.queue.Len() > 0
+	d.slow = d.slow && waits
+	if d.backlogged = waits && (d.slow || d.breaker.open || d.isHeld()); d.backlogged && !was {
 		d.pool.backlogs.Add(1)
-	} else if had && !has {
+	} else if was && !d.backlogged {
 		d.pool.backlogs.Add(-1)
 	}
 }

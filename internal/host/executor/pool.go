@@ -21,7 +21,7 @@ type Pool struct {
 	// most bounds the calls of all its destinations together, and each those of any one.
 	most, each int
 	unnamed    *destination
-	// backlogs counts the destinations that have one.
+	// backlogs counts the destinations that are backlogged.
 	backlogs atomic.Int32
 
 	mu    sync.Mutex
