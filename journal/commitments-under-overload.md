@@ -96,6 +96,7 @@ On a starved machine, the second row's build once did far worse than the first's
 
 Offered twice their peak for a quick target, one-core servers of the second row's build settled 0.86, 1.03 and 1.10 of it, where they had 0.99, 1.04 and 1.03.
 With keys it was 0.73, 0.89 and 0.93, where they had 0.85, 0.90 and 0.85. Both low figures are from one run, which took 12 s longer than the others for no known reason.
+The chosen build, with keys and on a busy machine, settled 0.87, 0.80 and 0.90, in turn with 0.79, 0.89 and 0.85 before.
 
 ## Still wrong
 
