@@ -74,6 +74,7 @@ func (h *Host) Yield(ctx context.Context, shard uint32) (run uint64, err error) 
 		syncx.Sleep(ctx, time.Millisecond)
 	}
 	t.withdrawTrials()
+	defer t.forgetFailures()
 	// Commands keep their order, so the steps in flight are saved first.
 	return run, h.Fence(ctx, shard, &pb.Fence{Run: run, Yield: true})
 }

@@ -88,7 +88,13 @@ func (t *table) endRun(run uint64) {
 	if t.run.CompareAndSwap(run, rand.Uint64()|1) {
 		t.host.log.Warn("the shard fenced this host's run", "shard", t.shard, "run", run)
 		t.listeners.clear()
+		t.forgetFailures()
 	}
+}
+
+// forgetFailures is for the end of a run. The next host shows what still fails.
+func (t *table) forgetFailures() {
+	t.host.executor.ForgetSubjects(func(id string) bool { return t.host.table(id) == t })
 }
 
 func (t *table) query(q *pb.Query) (*pb.Answer, error) {

@@ -55,6 +55,20 @@ func TestACheckThatKeepsFailingShowsAndCostsOneEntry(t *testing.T) {
 	})
 }
 
+func TestAHostThatHasLostAShardWarnsOfNoneOfItsCommitments(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.crane.ends(kind.Unknown)
+		a := s.start("a")
+		a.owe()
+		pass(10 * time.Minute)
+		require.Equal(t, tesselv1.Breaker_CHECKS_FAIL, a.Breakers()[0].Trouble)
+		ended := a.Runs()[0]
+		s.fence(a, false)
+		a.RunEnded(0, ended)
+		require.Empty(t, a.Breakers())
+	})
+}
+
 func TestARunOfCancellationsShowsThoughItIsOver(t *testing.T) {
 	for name, destination := range map[string]func(int) string{"one": func(int) string { return "crane 7" }, "many": func(i int) string { return fmt.Sprint(i) }} {
 		t.Run(name, func(t *testing.T) {

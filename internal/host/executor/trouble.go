@@ -124,6 +124,18 @@ func (e *Executor) ForgetSubject(subject string) {
 	}
 }
 
+// ForgetSubjects is for all that have left together, in memory or not.
+func (e *Executor) ForgetSubjects(left func(subject string) bool) {
+	f := &e.failures
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for key, failed := range f.latest {
+		if left(failed.subject) {
+			f.remove(key)
+		}
+	}
+}
+
 func (f *failures) remove(key failureKey) {
 	failed := f.latest[key]
 	if failed == nil {
