@@ -24,7 +24,7 @@ Those need 20 machines of 4 cores, and two of 8 for the load.
 ## On twenty machines
 
 These were virtual machines that spend their own cores on their network, with round trips of about 3 ms. They differ in speed by up to two. At the peak their hosts withheld up to 1.8 of a machine's four cores, and 0.3 in the median.
-The build had [the mended restart](repeated-kills.md). Each figure is of one run, on a new site. The loads that gave figures had no error or wrong answer.
+The build had [the mended restart](ready-for-the-next-failure.md). Each figure is of one run, on a new site. The loads that gave figures had no error or wrong answer.
 
 | The longest wait, at 50,000 requests a second | Version 4 | Version 5 | The aim |
 | --- | --- | --- | --- |
