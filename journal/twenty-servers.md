@@ -75,6 +75,7 @@ One server's failure never meets that wait, and a new leader begins it afresh.
 | Twenty processes on 32 cores, 50,000 requests a second: each rack freezes for 2 s, in three runs of each build in turn | 312, 353, 258; 236, 242, 193; 256, 236, 197 | 88, 83, 86; 90, 85, 89; 75, 89, 72 |
 | The same, until an action starts: the median and the worst | 250, 418 | 72, 157 |
 
+With one server already dead, a single stall of 30 ms has that price.
 No answer was wrong, and the runs took the same CPU. Separate machines were not measured again, and this wait and the uneven freeze explain only about half of their 656 ms.
 The rest may have been the backlog of nearly every shard, which is a guess.
 
