@@ -37,11 +37,7 @@ func upgradeUnderOldTractors(t *testing.T, version int, old release) {
 		s.hosts[name].Stop()
 		s.hosts[name].Prepare = func(cmd *exec.Cmd) { cmd.Env = append(cmd.Env, "TESSEL_LEASE="+lease.String()) }
 		s.start(old.depot, name)
-		// Until then it would forward a request, and a server might begin its subject.
-		s.await(name+" holds its subject", func() bool {
-			d, _ := s.oldAPI(name).Describe(t.Context(), &tesselv1.DescribeRequest{Subject: id(name)})
-			return d.GetHolder().IsTractor() && int64(d.Holder.LeaseMs) == lease.Milliseconds()
-		})
+		s.awaitOldHolder(name, lease)
 	}
 	orders := []depot.Order{{Note: "before"}}
 	s.await("both are linked", func() bool {
@@ -84,6 +80,14 @@ func (s *realSite) oldAPI(tractor string) tesselv1.SubjectsClient {
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = conn.Close() })
 	return tesselv1.NewSubjectsClient(conn)
+}
+
+// awaitOldHolder must come before a request, which the tractor would otherwise forward, so that a server might begin its subject.
+func (s *realSite) awaitOldHolder(tractor string, lease time.Duration) {
+	s.await(tractor+" holds its subject", func() bool {
+		d, _ := s.oldAPI(tractor).Describe(s.t.Context(), &tesselv1.DescribeRequest{Subject: id(tractor)})
+		return d.GetHolder().IsTractor() && int64(d.Holder.LeaseMs) == lease.Milliseconds()
+	})
 }
 
 func (s *realSite) sendToOld(tractor string, order depot.Order) tesselv1.Status {
@@ -129,9 +133,11 @@ func TestAnOldTractorKeepsItsSubjectWhileTheLastReleaseLeadsItsShard(t *testing.
 	third, last := buildRelease(t, "72dbc1e"), buildRelease(t, lastRelease)
 	s := startSite(t, last.depot)
 	s.addTractor("t1", third.depot)
+	s.await("its first run has begun", func() bool { return s.describe("t1").GetHolder().IsTractor() })
 	s.hosts["t1"].Stop()
 	s.hosts["t1"].Prepare = func(cmd *exec.Cmd) { cmd.Env = append(cmd.Env, "TESSEL_LEASE="+lease.String()) }
 	s.start(third.depot, "t1")
+	s.awaitOldHolder("t1", lease)
 	orders := []depot.Order{{Note: "before"}, {Note: "refused", Lift: true}}
 	s.await("it is linked", func() bool { return s.sendToOld("t1", orders[0]) == tesselv1.Status_SAVED })
 
