@@ -15,6 +15,7 @@ type Kind[S any] struct {
 	snapshots *schema[S]
 	events    map[string]func(*S, *tesselv1.Event) error
 	commands  map[string]func(*Decision, *S) error
+	answers   map[string]func(*Decision, *S) error
 	actions   map[string]actionHandlers[S]
 	// reads and writes list the events and actions.
 	reads, writes kind.Forms
@@ -33,6 +34,7 @@ func Define[S any](name string, options ...Option) *Kind[S] {
 		name:     name,
 		events:   map[string]func(*S, *tesselv1.Event) error{},
 		commands: map[string]func(*Decision, *S) error{},
+		answers:  map[string]func(*Decision, *S) error{},
 		actions:  map[string]actionHandlers[S]{},
 	}
 	k.must(subject.CheckLabel("the name", name))

@@ -96,6 +96,7 @@ var (
 	actionRole   = role{noun: "action", aliased: true, versioned: true, permanent: true}
 	commandRole  = role{noun: "command", aliased: true, strict: true}
 	replyRole    = role{noun: "reply to"}
+	answerRole   = role{noun: "answer handler", aliased: true}
 )
 
 // schema is a type's stored name and form, now and in the past.

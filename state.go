@@ -72,6 +72,11 @@ func (s *state[S]) handle(d *Decision) error {
 		return s.handleAction(d, d.in.Settled, actionHandlers[S].handleSettled)
 	case d.in.Overdue != nil:
 		return s.handleAction(d, d.in.Overdue, actionHandlers[S].handleOverdue)
+	case d.in.Answer != nil:
+		if handle := s.kind.answers[d.in.Command]; handle != nil {
+			return handle(d, &s.value)
+		}
+		return fmt.Errorf("kind %q has no answer handler %q", s.kind.name, d.in.Command)
 	}
 	handle := s.kind.commands[d.in.Command]
 	if handle == nil {

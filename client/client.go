@@ -64,11 +64,9 @@ type Client struct {
 	// awakeAt is when the process was last seen running.
 	awakeAt time.Time
 
-	// Each unanswered call is on one link, in retries, or parked for want of a link.
+	// Each unanswered call is on one link, in retries, or parked.
 	retries retryQueue
-	parked  fifo.Queue[*call]
-	// endedParked is at least the number of parked calls that have ended.
-	endedParked int
+	parked  parking
 	// agenda has them all, but for those that are due.
 	agenda agenda
 	// due holds the calls whose bookings have come, and misplaced those that may be on the wrong link.
@@ -87,6 +85,7 @@ func New(addresses []string, options ...Option) (*Client, error) {
 	c := &Client{
 		settings:    settings{maxInFlight: defaultMaxInFlight},
 		rescheduled: syncx.NewBell(),
+		parked:      parking{queues: map[need]*fifo.Queue[*call]{}, waits: map[need]time.Time{}},
 		leaders:     map[string][]*link{},
 		eras:        map[string]uint64{},
 		abandoned:   map[string]int64{},

@@ -110,8 +110,11 @@ func (c *Client) keepLinked(ctx context.Context, s *server) {
 		if l.conn != nil {
 			_ = l.conn.Close() // It fails only if closed twice.
 		}
-		if !syncx.Sleep(ctx, jitter(syncx.Backoff{First: firstReconnect, Last: longReconnect}.After(failures+1))) {
+		select {
+		case <-ctx.Done():
 			return
+		case <-s.wanted:
+		case <-time.After(jitter(syncx.Backoff{First: firstReconnect, Last: longReconnect}.After(failures + 1))):
 		}
 	}
 }

@@ -130,17 +130,3 @@ func (l *link) suspects(other *link) bool {
 	return l != nil && len(l.routes.Suspects) > 0 && other.routes != nil &&
 		slices.Contains(l.routes.Suspects, int32(slices.Index(l.routes.Servers, ownAddress(other.routes))))
 }
-
-// unpark dispatches a bounded share of the parked calls, if that can get them anywhere, and reports whether more could go.
-func (c *Client) unpark(now time.Time) (more bool) {
-	if c.parked.Len() == 0 || !c.closed && c.findLink(0, anyLink) == nil && c.denial() == nil {
-		return false
-	}
-	for range min(c.parked.Len(), perHold) {
-		if k := c.parked.Pop(); !k.over {
-			k.parked = false
-			c.resume(k, now)
-		}
-	}
-	return c.parked.Len() > 0
-}

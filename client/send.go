@@ -45,7 +45,7 @@ type call struct {
 	// last is the latest answer, and in the end the caller's.
 	last *tesselv1.Receipt
 	over bool
-	// parked says that it waits for any link.
+	// parked says that it waits for any link, or for a leader.
 	parked bool
 	booked booking
 	// avoid is a server that the next attempt should not use if there is another.
@@ -180,15 +180,17 @@ func (c *Client) dispatch(k *call) {
 		if denied := c.denial(); denied != nil {
 			c.end(k, refusal.Receipt(denied))
 		} else {
-			k.parked = true
-			c.parked.Push(k)
-			c.agenda.book(k, k.deadline)
+			c.park(k, need{})
 		}
 		return
 	}
 	k.queuedAt, k.waitsFrom, k.leader = c.ticks, c.ticks, c.leaderOf(to)
 	if k.link == k.leader {
 		c.book(k, c.awakeAt, resendTicks)
+	} else if leader, awaits := c.awaitsLeader(k); awaits {
+		k.link = nil
+		c.park(k, leader)
+		return
 	} else {
 		k.link.strays = true
 		c.book(k, c.awakeAt, 1) // The leader may suspect that server already.
@@ -323,7 +325,7 @@ func (c *Client) end(k *call, receipt *tesselv1.Receipt) {
 	}
 	k.last, k.over = receipt, true
 	if c.agenda.cancel(k); k.parked {
-		c.endedParked++
+		c.parked.ended++
 	}
 	c.inFlight.Add(-1)
 	c.bytesInFlight.Add(-int64(len(k.body)))

@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // maxServers stops the client from learning more.
@@ -22,6 +23,8 @@ type server struct {
 	// learnedFrom is nil if the caller gave the address.
 	learnedFrom *tesselv1.Routes
 	forget      context.CancelFunc
+	// wanted ends the pause before the next attempt to connect.
+	wanted syncx.Bell
 
 	link *link
 	// routes outlasts the link that brought them.
@@ -36,7 +39,7 @@ func (s *server) given() bool { return s.learnedFrom == nil }
 
 func (c *Client) addServer(address string, learnedFrom *tesselv1.Routes) {
 	ctx, forget := context.WithCancel(c.ctx)
-	s := &server{address: address, learnedFrom: learnedFrom, forget: forget}
+	s := &server{address: address, learnedFrom: learnedFrom, forget: forget, wanted: syncx.NewBell()}
 	c.servers = append(c.servers, s)
 	c.running.Go(func() { c.keepLinked(ctx, s) })
 }
@@ -136,6 +139,7 @@ func (c *Client) linksChanged() {
 			}
 		}
 	}
+	c.forgetWaits()
 	close(c.changed)
 	c.changed = make(chan struct{})
 	c.rerouted = true

@@ -58,9 +58,8 @@ func (c *Client) advance(now time.Time) {
 			s.link.tidy()
 		}
 	}
-	if c.endedParked > c.parked.Len()/2 {
-		c.endedParked = 0
-		c.parked.DeleteFunc(func(k *call) bool { return k.over })
+	if c.parked.tidy(); c.ticks%redialTicks == 0 && !c.parked.empty() {
+		c.hurryDials()
 	}
 	c.agenda.takeDue(now, c.due.add)
 }

@@ -34,7 +34,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 
 - [The control group](control-group.md): placement that no step waits for.
 - [Shards](many-shards.md): how many a site has.
-- [Even leaders](even-leaders.md): after a failure, and on large sites.
+- [Even leaders](even-leaders.md): after a failure, on large sites, and on machines of unlike speed.
 - [Server rooms](rooms.md): losing a whole room, and no step.
 - [Peer links](peer-links.md): frames between servers, and how silence is found.
 - [Leases](lease-scheme.md): who may act for a subject, and for how long.
@@ -46,6 +46,8 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [One entry](one-entry-takeover.md): the rounds between an election and a subject's first step.
 - [A freeze, by stages](a-freeze-by-stages.md): what each change costs a failover, and twenty kills in a row.
 - [Ready for the next failure](ready-for-the-next-failure.md): why kills in a row cost more than the first.
+- [After a power cut](after-a-power-cut.md): what held up a site whose servers all started at once.
+- [The next action](the-next-action.md): why it came long after the next step, and was not the lease.
 - [Whom to wake](whom-to-wake.md): subjects that only wait for a dead destination.
 - [Repeated kills](repeated-kills.md): why later failovers took longer than the first.
 - [Slow servers](slow-servers.md): finding and shedding a slow server or a stalling link.
@@ -62,6 +64,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Queued requests](said-to-be-queued.md): when a caller may be told that a request is queued.
 - [Settlements](settlement-with-the-request.md): telling a caller the settlement with its receipt.
 - [Parking](parking.md): where an item waits when its handler fails.
+- [Questions](questions.md): a message and a timer, and discarding what cannot be delivered.
 - [Local trials](local-trials.md): finding deadly code with no round after an ordinary failure.
 - [Deadly handlers](deadly-handlers.md): handlers that hang, or kill their process.
 - [Deadly states](deadly-states.md): decoders and encoders that kill theirs.
@@ -81,6 +84,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Folding commitments](commitments-fold.md): a fulfilled one is read from the journal.
 - [Shedding](shedding.md): the other settled ones follow after a week.
 - [Retiring subjects](retiring.md): a last entry, and a tombstone.
+- [Erasing personal data](erasing.md): callers encrypt it, and an operator destroys the key.
 - [Releasing again](releasing-again.md): how a commitment that never ran leaves doubt.
 - [Many rulings](many-rulings.md): ruling on many doubts at once.
 - [Destinations](destinations.md): a breaker for each, and one executor.
@@ -140,6 +144,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [The host in batches](the-host-in-batches.md): a commitment's stages, and what each change gained.
 - [Where a commitment's CPU goes](where-a-commitment-goes.md): the whole profile, seven small gains, and the roofline.
 - [Four cores at their peak](four-cores-at-their-peak.md): only CPU limits them, and what did not help.
+- [Less work for each key](less-for-each-key.md): nothing serial holds keys back, and small removals gain little.
 - [The size of a crew](the-size-of-a-crew.md): when a shard's turns get another goroutine.
 - [A round's cost](cost-of-a-round.md): what is paid for each round and wake-up.
 - [The quiet server](the-quiet-server.md): threads that follow the load, and an idle server's wakings.
@@ -148,6 +153,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Holding the peak](holding-the-peak.md): long runs on a disk.
 - [Many subjects](many-subjects.md): two million in place of 200,000.
 - [Other interfaces](other-interfaces.md): JSON, HTTP and timers.
+- [The fleet's tail](the-fleets-tail.md): what a returning server does to a shared disk, and why the peak still misses.
 - [The fleet's cost](fleet-cost.md): the whole fleet on one machine.
 - [Separate machines](separate-machines.md): every run, with its commit.
 - [Twenty servers](twenty-servers.md): a large site on one machine.
@@ -156,6 +162,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 ## Tests and the source
 
 - [Simulation](simulation.md): seeded days in one process.
+- [Restores in seeded days](restores-in-seeded-days.md): judging a loss that is allowed.
 - [More faults](seeded-extras.md): what the seeded days did not meet.
 - [Work left undone](work-left-undone.md): what sweeps of fresh seeds found.
 - [The promise checker](promise-checker.md): judging promises from a record alone.

@@ -63,3 +63,15 @@ The black-box check passed with seeds 1 and 2. The first had 408 faults, of whic
 - The second broke "cuts and docking put nothing in doubt", rightly: the new fault had killed a child of the one tractor that the check never kills. It now spares that one.
   That run also stopped a subject whose replay had found no child for 10 s. That is now a load that failed, and is tried again.
 - A guess that an `apply` had returned a new state, as a reducer does, was dropped for a type that forbids any result.
+
+## A check that kills the actions' child
+
+A check that threw in a callback ended the child at each try, every 30 s. In Go such a call rests after four deaths, but those are counted when a host dies, and here none did.
+Beside it ran sound actions of 2 s, two a second, for 150 s.
+
+| Option | Verdict |
+| --- | --- |
+| As it was | 35 sound commitments needed a ruling. |
+| One more child for all checks and repeats | Not built. A deadly one would end every long, sound repeat there. |
+| A child of its own after one death | Not built. One kill from outside would start a process for each of thousands of checks. |
+| The same after two in a row (kept) | 2 needed a ruling. The call goes on killing a process at each try, but only its own. |

@@ -40,7 +40,8 @@ It now marks a page for each batch, and reads no head. The rows are the same, so
 **A restore's CPU still grows faster than its subjects.** With no archive, 1 and 10 million took 6.1 and 117 s, against 7.2 and 120 s before. The guess that the filters caused this too was wrong.
 In the store alone, with nothing sealed, a subject costs about the same at both sizes. A profile of the first third of the real restore has 56% in the census, and over half of that in reading segments.
 Each journal is checked by itself, which searches the indexes and unpacks a block of 8 KiB for one entry. The smaller site's entries were probably all on its tapes.
-Segments are sorted by subject, so checking each in one pass should cure that. It is not built.
+Segments are sorted by subject, so checking each in one pass looked like the cure. A profile of whole restores, at 7.6 and 158 s, shows that it is not enough.
+Reading segments is 57 s, of which keeping each one's last block would save 21. Even with all 57 gone, ten times the subjects would cost 13 times as much, since reading heads grows from 1.9 to 33 s. It is not built.
 
 ## Drains
 

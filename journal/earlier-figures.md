@@ -197,6 +197,23 @@ That PostgreSQL's only fence is a primary key, and its client does the owner's w
 At peak its time goes on [many small costs](many-subjects.md#what-is-left) and on waiting for the shared disk. A slow step is [late at many of twenty hops](slow-steps.md).
 [The journal](peer-benchmark.md) has each peer's settings.
 
+## Plain steps, beside other systems
+
+`bench/run --systems tessel,postgres,postgres-heads,nats,etcd --tests peak,waits`: 200,000 subjects, three runs. Tessel held its peak for 30 s and PostgreSQL for 6, and their waits were taken for 5 s.
+The last three columns are from another day, with 20 s and 15 s, and their p99 is that of the worst 5 s. [The journal](peer-benchmark.md) has each system's settings.
+
+| | Tessel, version 3 | Batched PostgreSQL | PostgreSQL with epochs | NATS JetStream | etcd |
+| --- | --- | --- | --- | --- | --- |
+| Peak, thousands a second | 341, 397, 360 | 347, 423, 377 | 191, 200, 194 | 127, 144, 130 | 55, 60, 56 |
+| CPU an event at peak, µs | 29, 24, 28 | 17, 13, 15 | 28, 26, 27 | 64, 58, 65 | 68, 62, 66 |
+| At 50,000/s: p99, ms | 6.5, 6.8, 4.5 | 5.2, 4.4, 4.8 | 9.1, 7.4, 7.5 | 203, 253, 246 | 98, 856, 76 |
+| The same: CPU an event, µs, median | 132 | 68 | 80 | 135 | 89 |
+| Away after a kill at 5,000/s, s | [See above](#time-away) | No failover | No failover | 4.3, 5.5, 7.0 | 1.3, 1.5, 1.2 |
+| Away after a freeze, s | | No failover | No failover | 6.5, 6.5, 5.0 | 1.1, 1.8, 1.3 |
+
+**Tessel misses its aims of 2.5 times PostgreSQL's peak and half its p99.** The first PostgreSQL's only fence is a primary key, and its client does the owner's work on other cores.
+Tessel's servers also run a handler, remember request ids and chain hashes. Offered twice its capacity, a site [saves at about its peak rate](overload.md) and refuses the rest.
+
 ## Kept commitments
 
 `tessel bench --local --server-cores 4 --concurrency 16384 --warmup 2s --duration 8s --action process`, or `http`. Each request saves an event and opens a

@@ -1,7 +1,7 @@
 # The other interfaces, on fresh inputs
 
 Their benchmarks sent one fixed event to evenly loaded subjects. `BenchmarkVehicles` sends each interface the same load of fresh JSON reports, of about 800 bytes,
-so that they can be compared. [The figures](earlier-figures.md#other-interfaces) are in the manual.
+so that they can be compared. [The figures](earlier-figures.md#other-interfaces) are of version 3.
 
 ## JSON
 
@@ -37,3 +37,25 @@ On a quiet real machine both builds keep up with 10,000 a second, so that shows 
 - Standbys decode each event twice more, which took a typed step from 140 to about 180 µs in these runs.
 - Followers cost about 80 µs for each entry that each gets, as before.
 - A message is four commands and a read of the inbox. Its profile is flat.
+
+## Versions 4 and 5, small and large
+
+Three runs of each in turn, with the servers and callers on four cores of a busy machine. These are the servers' CPU for a report: µs for 800 bytes, and ms for 28 KB.
+Large reads are left out, since the benchmark counts 100 entries for a page, however few fit.
+
+| Interface | Small, version 4 | Version 5 | Large, version 4 | Version 5 |
+| --- | --- | --- | --- | --- |
+| The kind `log`, by the Go client | 70, 84, 67 | 52, 92, 79 | 1.4, 1.7, 1.8 | 1.6, 0.9, 1.1 |
+| By unary gRPC | 158, 157, 162 | 223, 153, 181 | 1.6, 1.5, 1.0 | 1.5, 1.4, 1.2 |
+| By HTTP/JSON | 250, 205, 200 | 245, 187, 167 | 1.6, 1.9, 2.0 | 2.2, 1.6, 1.4 |
+| Read by HTTP, in pages of up to 100 | 30, 27, 17 | 17, 44, 33 | | |
+| A typed kind, on the servers | 147, 154, 203 | 194, 168, 167 | 2.7, 4.0, 4.1 | 3.1, 2.3, 2.8 |
+| On two workers, whose CPU counts too | 227, 189, 166 | 191, 179, 133 | 4.2, 5.4, 3.6 | 5.6, 6.3, 2.8 |
+| Passed on as a message | 410, 427, 353 | 362, 465, 401 | 7.0, 8.7, 7.0 | 6.1, 6.8, 6.2 |
+| Set as a timer, and fired | 576, 488, 437 | 499, 546, 562 | 5.0, 5.9, 4.4 | 5.7, 6.0, 3.6 |
+| Synced from 8 tractors | 97, 83, 62 | 80, 93, 84 | 1.3, 1.6, 1.5 | 1.5, 1.5, 1.0 |
+| By the Go client, with TLS | 86, 70, 65 | 73, 95, 69 | | |
+| By HTTP, with TLS | 279, 273, 273 | 252, 255, 277 | | |
+
+One version's runs differ about as much as the versions do. Timers and messages are still the worst, and **neither was mended**. Of the timers' whole profile, callers included, applying has 19%,
+decoding reports 18% and encoding states 5%. The standbys' 8% is mostly that decoding. For large reports by the Go client, 28% is the kernel clearing fresh pages, and nothing else has 5%.

@@ -97,3 +97,10 @@ The first model held for a bad reason. A misplaced `else` meant that no key was 
 - A generation's rows stay in the live state while sealing is held up. [Its files are bounded](bugs/a-file-of-keys-had-no-bound.md).
 - Files of keys are not compressed, so that every version makes the same bytes. With no archive, a key therefore takes more disk than it did.
 - Signposts still grow the live state, by a row for every 256 entries of a subject that opens commitments. So does the list of segments, by two or three rows for each generation.
+
+## At 100 million
+
+Up to 8 million the live state swung between 21 and 63 MB, and was taken to be level. [A run to 100 million](../docs/reference/performance.md#as-keys-pile-up) shows that it is not: 73 MB at 10 million, and 1,050 at 100.
+Version 4 had 2,827 MB at 10 million. Keys of every age were refused after each rebuild and the restore, and new ones went on with the archive away.
+
+Signposts should account for under a tenth of that. The rest grew in two jumps, with none between 30 and 60 million, which suggests rows that wait for a merge to drop them. It was not traced.

@@ -145,3 +145,16 @@ This is a cause that gives the same signs. The real case left no trace that coul
 
 On real machines, a route between two of five servers was dropped for 100 to 300 ms at a time, for 20 s. The first release relinked five times as often as today's code, but neither had a wait
 over 0.31 s. So the relinking is reproduced and mended, and the 28 s are reproduced only on fake time.
+
+## Busy, and not slow
+
+On twenty machines, servers drained for reasons such as round trips of 33 ms against 6, while they waited 15 ms for a core. Only the neighbours' load had a say, and on a large site they have room while one server is full.
+
+| Option | Verdict |
+| --- | --- |
+| Never drain a server whose cores are busy | Not built. A bad link or disk would be missed at the peak. |
+| Higher thresholds for all | Not built. Packets 40 ms late lie among those figures. |
+| A server that uses 55% of its cores adds its own wait for one to the usual times. It drains at six times that round trip, or three times that flush. Short of it, it [leads fewer shards](even-leaders.md#machines-of-unlike-speed). (kept) | One that is stopped half the time cannot use 55%, and lost packets and starving count as before. |
+
+The 55% was not tuned, and those servers' own use of their cores was not recorded. A machine whose host withholds half its cores is still drained.
+The price: a busy server that waits 5 ms for its cores, and whose packets are also 40 ms late, can take 16 s to be relieved, and on a small site keeps some shards.

@@ -80,3 +80,12 @@ No answer was wrong, and the runs took the same CPU. Separate machines were not 
 The rest may have been the backlog of nearly every shard, which is a guess.
 
 By reading, a server that leads nothing and shares no busy shard is suspected by nobody. So in a lull the wait can still be 100 to 200 ms.
+
+## What is still open apart
+
+The start, the rack and the spread of shards have since been changed, and measured as 20 processes on 32 cores. That leaves questions which one machine cannot answer, since it is full first and loses no power.
+
+1. Do the start and the frozen rack keep their gains, with real losses of power and round trips of 3 ms? One machine explained only half of the rack's 656 ms.
+2. Does each of 20 servers now keep 0.8 of what each of three does?
+3. Does a terminal carry ten times its events and subjects through a storm and a drain?
+4. Suspicion is quicker. How many failovers are needless on a real network?

@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -30,6 +31,8 @@ const (
 	// timerPause makes the callers set about 10,000 timers a second. A burst of them is fired slowly on purpose.
 	timerPause = 200 * time.Millisecond
 )
+
+var mostNodes = flag.Int("nodes", 7, "the most nodes on a vehicle's route, each of which adds about 140 bytes to its report")
 
 // report is shaped like a state message of VDA 5050.
 type report struct {
@@ -94,7 +97,7 @@ func newReport(n int) report {
 		HeaderID: n, Timestamp: time.Now().UTC(), SerialNumber: fmt.Sprint("YT-", rand.N(fleetSize)), OrderID: fmt.Sprintf("%016x", rand.Uint64()),
 		Driving: n%5 > 0, Battery: math.Round(rand.Float64()*1e3) / 10, Position: place(), Information: `lane "B" is clear`,
 	}
-	for i := range 1 + rand.N(7) {
+	for i := range 1 + rand.N(*mostNodes) {
 		r.Nodes = append(r.Nodes, node{fmt.Sprint("n-", rand.N(9000)), 2 * i, i < 3, place()})
 	}
 	return r

@@ -43,6 +43,7 @@ type InboxItem struct {
 	//	*InboxItem_HandlerRetry
 	//	*InboxItem_EndEcho
 	//	*InboxItem_Silence
+	//	*InboxItem_Discarded
 	Item isInboxItem_Item `protobuf_oneof:"item"`
 	// As in Entry.
 	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
@@ -220,6 +221,15 @@ func (x *InboxItem) GetSilence() *Silence {
 	return nil
 }
 
+func (x *InboxItem) GetDiscarded() *DiscardedMessages {
+	if x != nil {
+		if x, ok := x.Item.(*InboxItem_Discarded); ok {
+			return x.Discarded
+		}
+	}
+	return nil
+}
+
 func (x *InboxItem) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
@@ -319,6 +329,10 @@ type InboxItem_Silence struct {
 	Silence *Silence `protobuf:"bytes,14,opt,name=silence,proto3,oneof"`
 }
 
+type InboxItem_Discarded struct {
+	Discarded *DiscardedMessages `protobuf:"bytes,15,opt,name=discarded,proto3,oneof"`
+}
+
 func (*InboxItem_Request) isInboxItem_Item() {}
 
 func (*InboxItem_Message) isInboxItem_Item() {}
@@ -344,6 +358,8 @@ func (*InboxItem_HandlerRetry) isInboxItem_Item() {}
 func (*InboxItem_EndEcho) isInboxItem_Item() {}
 
 func (*InboxItem_Silence) isInboxItem_Item() {}
+
+func (*InboxItem_Discarded) isInboxItem_Item() {}
 
 // HandlerRetry asks for a commitment's failed handler to run again. It counts only while the commitment has so many failures.
 type HandlerRetry struct {
@@ -498,10 +514,13 @@ type Delivery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The sender's entry, and the message's place in it.
-	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Index         uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Command       string `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
-	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Index    uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Command  string `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
+	Data     []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// As in Message. A tractor of version 4 runs a question in its turn, and does not answer.
+	Question      string  `protobuf:"bytes,6,opt,name=question,proto3" json:"question,omitempty"`
+	Answer        *Answer `protobuf:"bytes,7,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +586,20 @@ func (x *Delivery) GetCommand() string {
 func (x *Delivery) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *Delivery) GetQuestion() string {
+	if x != nil {
+		return x.Question
+	}
+	return ""
+}
+
+func (x *Delivery) GetAnswer() *Answer {
+	if x != nil {
+		return x.Answer
 	}
 	return nil
 }
@@ -1230,7 +1263,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xfa\x06\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xbe\a\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -1246,7 +1279,8 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\x04move\x18\v \x01(\v2\x13.tessel.v1.MoveWishH\x00R\x04move\x12>\n" +
 	"\rhandler_retry\x18\r \x01(\v2\x17.tessel.v1.HandlerRetryH\x00R\fhandlerRetry\x123\n" +
 	"\bend_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingH\x00R\aendEcho\x124\n" +
-	"\asilence\x18\x0e \x01(\v2\x12.tessel.v1.SilenceB\x04\xf8\xf3(\x05H\x00R\asilence\x12\x17\n" +
+	"\asilence\x18\x0e \x01(\v2\x12.tessel.v1.SilenceB\x04\xf8\xf3(\x05H\x00R\asilence\x12B\n" +
+	"\tdiscarded\x18\x0f \x01(\v2\x1c.tessel.v1.DiscardedMessagesB\x04\xf8\xf3(\x05H\x00R\tdiscarded\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12\x1f\n" +
 	"\vanswered_at\x18\f \x01(\x04R\n" +
@@ -1267,13 +1301,15 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\aexpires\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x18\n" +
 	"\aseconds\x18\x05 \x01(\rR\aseconds\x12\x1b\n" +
 	"\tqueued_ms\x18\x06 \x01(\x04R\bqueuedMs\x12\x16\n" +
-	"\x06caller\x18\a \x01(\x06R\x06caller\"~\n" +
+	"\x06caller\x18\a \x01(\x06R\x06caller\"\xd5\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x18\n" +
 	"\acommand\x18\x04 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\x90\x01\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12$\n" +
+	"\bquestion\x18\x06 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\bquestion\x12/\n" +
+	"\x06answer\x18\a \x01(\v2\x11.tessel.v1.AnswerB\x04\xf8\xf3(\x05R\x06answer\"\x90\x01\n" +
 	"\bSetTimer\x12&\n" +
 	"\x05timer\x18\x01 \x01(\v2\x10.tessel.v1.TimerR\x05timer\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x17\n" +
@@ -1362,15 +1398,17 @@ var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*MoveWish)(nil),              // 11: tessel.v1.MoveWish
 	(*RunEnded)(nil),              // 12: tessel.v1.RunEnded
 	(*EchoEnding)(nil),            // 13: tessel.v1.EchoEnding
-	(*Refusal)(nil),               // 14: tessel.v1.Refusal
-	(*RequestID)(nil),             // 15: tessel.v1.RequestID
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*Timer)(nil),                 // 17: tessel.v1.Timer
-	(*Release)(nil),               // 18: tessel.v1.Release
-	(*Settlement)(nil),            // 19: tessel.v1.Settlement
-	(*Acceptance)(nil),            // 20: tessel.v1.Acceptance
-	(*OutsideReport)(nil),         // 21: tessel.v1.OutsideReport
-	(*HandOver)(nil),              // 22: tessel.v1.HandOver
+	(*DiscardedMessages)(nil),     // 14: tessel.v1.DiscardedMessages
+	(*Refusal)(nil),               // 15: tessel.v1.Refusal
+	(*RequestID)(nil),             // 16: tessel.v1.RequestID
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*Answer)(nil),                // 18: tessel.v1.Answer
+	(*Timer)(nil),                 // 19: tessel.v1.Timer
+	(*Release)(nil),               // 20: tessel.v1.Release
+	(*Settlement)(nil),            // 21: tessel.v1.Settlement
+	(*Acceptance)(nil),            // 22: tessel.v1.Acceptance
+	(*OutsideReport)(nil),         // 23: tessel.v1.OutsideReport
+	(*HandOver)(nil),              // 24: tessel.v1.HandOver
 }
 var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	2,  // 0: tessel.v1.InboxItem.request:type_name -> tessel.v1.QueuedRequest
@@ -1385,22 +1423,24 @@ var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	1,  // 9: tessel.v1.InboxItem.handler_retry:type_name -> tessel.v1.HandlerRetry
 	13, // 10: tessel.v1.InboxItem.end_echo:type_name -> tessel.v1.EchoEnding
 	7,  // 11: tessel.v1.InboxItem.silence:type_name -> tessel.v1.Silence
-	14, // 12: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
-	15, // 13: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
-	16, // 14: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
-	17, // 15: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
-	18, // 16: tessel.v1.Report.release:type_name -> tessel.v1.Release
-	19, // 17: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
-	20, // 18: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
-	21, // 19: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
-	16, // 20: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
-	19, // 21: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
-	22, // 22: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 12: tessel.v1.InboxItem.discarded:type_name -> tessel.v1.DiscardedMessages
+	15, // 13: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
+	16, // 14: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
+	17, // 15: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
+	18, // 16: tessel.v1.Delivery.answer:type_name -> tessel.v1.Answer
+	19, // 17: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
+	20, // 18: tessel.v1.Report.release:type_name -> tessel.v1.Release
+	21, // 19: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
+	22, // 20: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
+	23, // 21: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
+	17, // 22: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
+	21, // 23: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
+	24, // 24: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_inbox_proto_init() }
@@ -1426,6 +1466,7 @@ func file_tessel_v1_inbox_proto_init() {
 		(*InboxItem_HandlerRetry)(nil),
 		(*InboxItem_EndEcho)(nil),
 		(*InboxItem_Silence)(nil),
+		(*InboxItem_Discarded)(nil),
 	}
 	file_tessel_v1_inbox_proto_msgTypes[6].OneofWrappers = []any{
 		(*Report_Settled)(nil),

@@ -101,6 +101,8 @@ type Entry struct {
 	Cause *Cause `protobuf:"bytes,13,opt,name=cause,proto3" json:"cause,omitempty"`
 	// Set on a retired subject's last entry.
 	Retires *Retirement `protobuf:"bytes,14,opt,name=retires,proto3" json:"retires,omitempty"`
+	// Set if the step records that an operator gave up some of the subject's messages.
+	Discarded *DiscardedMessages `protobuf:"bytes,15,opt,name=discarded,proto3" json:"discarded,omitempty"`
 	// If not 0 the step is an echo: a site that was restored from a backup may have
 	// taken it before, and then run on for up to this long. No action that it opens is started.
 	// So may steps that an abandonment gave up.
@@ -246,6 +248,13 @@ func (x *Entry) GetRetires() *Retirement {
 	return nil
 }
 
+func (x *Entry) GetDiscarded() *DiscardedMessages {
+	if x != nil {
+		return x.Discarded
+	}
+	return nil
+}
+
 func (x *Entry) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
@@ -334,6 +343,101 @@ func (x *Retirement) GetReason() string {
 	return ""
 }
 
+// DiscardedMessages are those to one receiver that an operator took out of their sender's outbox.
+type DiscardedMessages struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Count uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The entries that sent the first and the last.
+	FirstPosition uint64 `protobuf:"varint,3,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	LastPosition  uint64 `protobuf:"varint,4,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	// False if none of them had set out. Otherwise the receiver may have taken some, without the sender's shard hearing of it.
+	MayHaveArrived bool   `protobuf:"varint,5,opt,name=may_have_arrived,json=mayHaveArrived,proto3" json:"may_have_arrived,omitempty"`
+	By             string `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
+	Reason         string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DiscardedMessages) Reset() {
+	*x = DiscardedMessages{}
+	mi := &file_tessel_v1_journal_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardedMessages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardedMessages) ProtoMessage() {}
+
+func (x *DiscardedMessages) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_journal_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardedMessages.ProtoReflect.Descriptor instead.
+func (*DiscardedMessages) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DiscardedMessages) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *DiscardedMessages) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *DiscardedMessages) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *DiscardedMessages) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+func (x *DiscardedMessages) GetMayHaveArrived() bool {
+	if x != nil {
+		return x.MayHaveArrived
+	}
+	return false
+}
+
+func (x *DiscardedMessages) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *DiscardedMessages) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // EchoEnding is an operator's finding that no earlier site did the work that a subject has before it.
 type EchoEnding struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -351,7 +455,7 @@ type EchoEnding struct {
 
 func (x *EchoEnding) Reset() {
 	*x = EchoEnding{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[2]
+	mi := &file_tessel_v1_journal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +467,7 @@ func (x *EchoEnding) String() string {
 func (*EchoEnding) ProtoMessage() {}
 
 func (x *EchoEnding) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[2]
+	mi := &file_tessel_v1_journal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +480,7 @@ func (x *EchoEnding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EchoEnding.ProtoReflect.Descriptor instead.
 func (*EchoEnding) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{2}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EchoEnding) GetBy() string {
@@ -429,7 +533,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[3]
+	mi := &file_tessel_v1_journal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +545,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[3]
+	mi := &file_tessel_v1_journal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +558,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{3}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JournalEntry) GetEntry() *Entry {
@@ -490,7 +594,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[4]
+	mi := &file_tessel_v1_journal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +606,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[4]
+	mi := &file_tessel_v1_journal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +619,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{4}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Event) GetType() string {
@@ -554,7 +658,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[5]
+	mi := &file_tessel_v1_journal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +670,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[5]
+	mi := &file_tessel_v1_journal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +683,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{5}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Begin) GetHost() *Host {
@@ -620,7 +724,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[6]
+	mi := &file_tessel_v1_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +736,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[6]
+	mi := &file_tessel_v1_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +749,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{6}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Host) GetName() string {
@@ -695,7 +799,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[7]
+	mi := &file_tessel_v1_journal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +811,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[7]
+	mi := &file_tessel_v1_journal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +824,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{7}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HandOver) GetTo() string {
@@ -753,7 +857,7 @@ type Handled struct {
 
 func (x *Handled) Reset() {
 	*x = Handled{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	mi := &file_tessel_v1_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +869,7 @@ func (x *Handled) String() string {
 func (*Handled) ProtoMessage() {}
 
 func (x *Handled) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	mi := &file_tessel_v1_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +882,7 @@ func (x *Handled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handled.ProtoReflect.Descriptor instead.
 func (*Handled) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Handled) GetId() *RequestID {
@@ -826,14 +930,16 @@ type Cause struct {
 	// For a timer: its name.
 	Timer string `protobuf:"bytes,4,opt,name=timer,proto3" json:"timer,omitempty"`
 	// For a timer that fired on board, and not through the inbox: the position of the entry that set it.
-	SetAt         uint64 `protobuf:"varint,5,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
+	SetAt uint64 `protobuf:"varint,5,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
+	// For an answer or a timeout: the id of the subject's question. The command is its handler, or empty if the answer came too late.
+	Question      string `protobuf:"bytes,6,opt,name=question,proto3" json:"question,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[9]
+	mi := &file_tessel_v1_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +951,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[9]
+	mi := &file_tessel_v1_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +964,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cause) GetCommand() string {
@@ -896,6 +1002,13 @@ func (x *Cause) GetSetAt() uint64 {
 	return 0
 }
 
+func (x *Cause) GetQuestion() string {
+	if x != nil {
+		return x.Question
+	}
+	return ""
+}
+
 // Parking records a failed try of a message, a timer or a queued request.
 type Parking struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -909,7 +1022,7 @@ type Parking struct {
 
 func (x *Parking) Reset() {
 	*x = Parking{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[10]
+	mi := &file_tessel_v1_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1034,7 @@ func (x *Parking) String() string {
 func (*Parking) ProtoMessage() {}
 
 func (x *Parking) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[10]
+	mi := &file_tessel_v1_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1047,7 @@ func (x *Parking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parking.ProtoReflect.Descriptor instead.
 func (*Parking) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Parking) GetCause() *Cause {
@@ -960,17 +1073,21 @@ func (x *Parking) GetFailure() *Refusal {
 
 // Message is a command for another subject.
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
-	Command       string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	To      string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Command string                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Data    []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// Makes it a question with this id. The step that decides it sends the answer.
+	Question string `protobuf:"bytes,4,opt,name=question,proto3" json:"question,omitempty"`
+	// Makes it an answer. It then has no command, and its data is the reply.
+	Answer        *Answer `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[11]
+	mi := &file_tessel_v1_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1099,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[11]
+	mi := &file_tessel_v1_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1112,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{11}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Message) GetTo() string {
@@ -1019,6 +1136,74 @@ func (x *Message) GetData() []byte {
 	return nil
 }
 
+func (x *Message) GetQuestion() string {
+	if x != nil {
+		return x.Question
+	}
+	return ""
+}
+
+func (x *Message) GetAnswer() *Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+// Answer says how a question was decided.
+type Answer struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Question string                 `protobuf:"bytes,1,opt,name=question,proto3" json:"question,omitempty"`
+	// Absent from a reply.
+	Refusal       *Refusal `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answer) Reset() {
+	*x = Answer{}
+	mi := &file_tessel_v1_journal_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answer) ProtoMessage() {}
+
+func (x *Answer) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_journal_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
+func (*Answer) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Answer) GetQuestion() string {
+	if x != nil {
+		return x.Question
+	}
+	return ""
+}
+
+func (x *Answer) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
 // Timer is a command that a subject will send to itself. Setting one replaces
 // the timer of the same name, and one with no due time only cancels it.
 type Timer struct {
@@ -1028,14 +1213,17 @@ type Timer struct {
 	Command string                 `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
 	Data    []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// If set, a timer that is due also waits for this.
-	When          *TractorPresence `protobuf:"bytes,5,opt,name=when,proto3" json:"when,omitempty"`
+	When *TractorPresence `protobuf:"bytes,5,opt,name=when,proto3" json:"when,omitempty"`
+	// Makes it the timeout of a question to this subject. Its name is then the question's id, its command the handler
+	// of the answer, and its data the question's. The question is open for as long as the timer is set.
+	Asked         string `protobuf:"bytes,6,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[12]
+	mi := &file_tessel_v1_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1235,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[12]
+	mi := &file_tessel_v1_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1248,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{12}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Timer) GetName() string {
@@ -1098,6 +1286,13 @@ func (x *Timer) GetWhen() *TractorPresence {
 	return nil
 }
 
+func (x *Timer) GetAsked() string {
+	if x != nil {
+		return x.Asked
+	}
+	return ""
+}
+
 // TractorPresence says that the tractor of a subject in the same site is silent, or else that it is heard.
 type TractorPresence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1109,7 +1304,7 @@ type TractorPresence struct {
 
 func (x *TractorPresence) Reset() {
 	*x = TractorPresence{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[13]
+	mi := &file_tessel_v1_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1316,7 @@ func (x *TractorPresence) String() string {
 func (*TractorPresence) ProtoMessage() {}
 
 func (x *TractorPresence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[13]
+	mi := &file_tessel_v1_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1329,7 @@ func (x *TractorPresence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TractorPresence.ProtoReflect.Descriptor instead.
 func (*TractorPresence) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{13}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TractorPresence) GetSubject() string {
@@ -1168,7 +1363,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[14]
+	mi := &file_tessel_v1_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1375,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[14]
+	mi := &file_tessel_v1_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1388,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{14}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Snapshot) GetPosition() uint64 {
@@ -1242,7 +1437,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xfe\x05\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xc0\x06\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1258,7 +1453,8 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x05takes\x18\v \x01(\x04R\x05takes\x120\n" +
 	"\thand_over\x18\f \x01(\v2\x13.tessel.v1.HandOverR\bhandOver\x12&\n" +
 	"\x05cause\x18\r \x01(\v2\x10.tessel.v1.CauseR\x05cause\x125\n" +
-	"\aretires\x18\x0e \x01(\v2\x15.tessel.v1.RetirementB\x04\xf8\xf3(\x05R\aretires\x12\x17\n" +
+	"\aretires\x18\x0e \x01(\v2\x15.tessel.v1.RetirementB\x04\xf8\xf3(\x05R\aretires\x12@\n" +
+	"\tdiscarded\x18\x0f \x01(\v2\x1c.tessel.v1.DiscardedMessagesB\x04\xf8\xf3(\x05R\tdiscarded\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12*\n" +
 	"\x06parked\x182 \x01(\v2\x12.tessel.v1.ParkingR\x06parked\x12\x19\n" +
@@ -1267,7 +1463,15 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
 	"Retirement\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason:\x04\xf8\xf3(\x05\"\x94\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason:\x04\xf8\xf3(\x05\"\xdd\x01\n" +
+	"\x11DiscardedMessages\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12%\n" +
+	"\x0efirst_position\x18\x03 \x01(\x04R\rfirstPosition\x12#\n" +
+	"\rlast_position\x18\x04 \x01(\x04R\flastPosition\x12(\n" +
+	"\x10may_have_arrived\x18\x05 \x01(\bR\x0emayHaveArrived\x12\x0e\n" +
+	"\x02by\x18\x06 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason:\x04\xf8\xf3(\x05\"\x94\x01\n" +
 	"\n" +
 	"EchoEnding\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
@@ -1301,27 +1505,34 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12,\n" +
-	"\arefusal\x18\x05 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\"\x8d\x01\n" +
+	"\arefusal\x18\x05 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\"\xaf\x01\n" +
 	"\x05Cause\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\tR\acommand\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12#\n" +
 	"\rfrom_position\x18\x03 \x01(\x04R\ffromPosition\x12\x14\n" +
 	"\x05timer\x18\x04 \x01(\tR\x05timer\x12\x1b\n" +
-	"\x06set_at\x18\x05 \x01(\x04B\x04\xf8\xf3(\x05R\x05setAt\"\x8f\x01\n" +
+	"\x06set_at\x18\x05 \x01(\x04B\x04\xf8\xf3(\x05R\x05setAt\x12 \n" +
+	"\bquestion\x18\x06 \x01(\tB\x04\xf8\xf3(\x05R\bquestion\"\x8f\x01\n" +
 	"\aParking\x12&\n" +
 	"\x05cause\x18\x01 \x01(\v2\x10.tessel.v1.CauseR\x05cause\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.tessel.v1.RequestIDR\arequest\x12,\n" +
-	"\afailure\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"G\n" +
+	"\afailure\x18\x03 \x01(\v2\x12.tessel.v1.RefusalR\afailure\"\x9a\x01\n" +
 	"\aMessage\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xa7\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12 \n" +
+	"\bquestion\x18\x04 \x01(\tB\x04\xf8\xf3(\x05R\bquestion\x12/\n" +
+	"\x06answer\x18\x05 \x01(\v2\x11.tessel.v1.AnswerB\x04\xf8\xf3(\x05R\x06answer\"X\n" +
+	"\x06Answer\x12\x1a\n" +
+	"\bquestion\x18\x01 \x01(\tR\bquestion\x12,\n" +
+	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal:\x04\xf8\xf3(\x05\"\xc3\x01\n" +
 	"\x05Timer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x03due\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03due\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\tR\acommand\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12.\n" +
-	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\"C\n" +
+	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\x12\x1a\n" +
+	"\x05asked\x18\x06 \x01(\tB\x04\xf8\xf3(\x05R\x05asked\"C\n" +
 	"\x0fTractorPresence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06silent\x18\x02 \x01(\bR\x06silent\"\xab\x01\n" +
@@ -1353,57 +1564,62 @@ func file_tessel_v1_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tessel_v1_journal_proto_goTypes = []any{
 	(HostClass)(0),                // 0: tessel.v1.HostClass
 	(*Entry)(nil),                 // 1: tessel.v1.Entry
 	(*Retirement)(nil),            // 2: tessel.v1.Retirement
-	(*EchoEnding)(nil),            // 3: tessel.v1.EchoEnding
-	(*JournalEntry)(nil),          // 4: tessel.v1.JournalEntry
-	(*Event)(nil),                 // 5: tessel.v1.Event
-	(*Begin)(nil),                 // 6: tessel.v1.Begin
-	(*Host)(nil),                  // 7: tessel.v1.Host
-	(*HandOver)(nil),              // 8: tessel.v1.HandOver
-	(*Handled)(nil),               // 9: tessel.v1.Handled
-	(*Cause)(nil),                 // 10: tessel.v1.Cause
-	(*Parking)(nil),               // 11: tessel.v1.Parking
-	(*Message)(nil),               // 12: tessel.v1.Message
-	(*Timer)(nil),                 // 13: tessel.v1.Timer
-	(*TractorPresence)(nil),       // 14: tessel.v1.TractorPresence
-	(*Snapshot)(nil),              // 15: tessel.v1.Snapshot
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*CommitmentChange)(nil),      // 17: tessel.v1.CommitmentChange
-	(*RequestID)(nil),             // 18: tessel.v1.RequestID
-	(*Refusal)(nil),               // 19: tessel.v1.Refusal
+	(*DiscardedMessages)(nil),     // 3: tessel.v1.DiscardedMessages
+	(*EchoEnding)(nil),            // 4: tessel.v1.EchoEnding
+	(*JournalEntry)(nil),          // 5: tessel.v1.JournalEntry
+	(*Event)(nil),                 // 6: tessel.v1.Event
+	(*Begin)(nil),                 // 7: tessel.v1.Begin
+	(*Host)(nil),                  // 8: tessel.v1.Host
+	(*HandOver)(nil),              // 9: tessel.v1.HandOver
+	(*Handled)(nil),               // 10: tessel.v1.Handled
+	(*Cause)(nil),                 // 11: tessel.v1.Cause
+	(*Parking)(nil),               // 12: tessel.v1.Parking
+	(*Message)(nil),               // 13: tessel.v1.Message
+	(*Answer)(nil),                // 14: tessel.v1.Answer
+	(*Timer)(nil),                 // 15: tessel.v1.Timer
+	(*TractorPresence)(nil),       // 16: tessel.v1.TractorPresence
+	(*Snapshot)(nil),              // 17: tessel.v1.Snapshot
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*CommitmentChange)(nil),      // 19: tessel.v1.CommitmentChange
+	(*RequestID)(nil),             // 20: tessel.v1.RequestID
+	(*Refusal)(nil),               // 21: tessel.v1.Refusal
 }
 var file_tessel_v1_journal_proto_depIdxs = []int32{
-	16, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	6,  // 1: tessel.v1.Entry.begin:type_name -> tessel.v1.Begin
-	9,  // 2: tessel.v1.Entry.request:type_name -> tessel.v1.Handled
-	5,  // 3: tessel.v1.Entry.events:type_name -> tessel.v1.Event
-	17, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
-	12, // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
-	13, // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
-	8,  // 7: tessel.v1.Entry.hand_over:type_name -> tessel.v1.HandOver
-	10, // 8: tessel.v1.Entry.cause:type_name -> tessel.v1.Cause
+	18, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	7,  // 1: tessel.v1.Entry.begin:type_name -> tessel.v1.Begin
+	10, // 2: tessel.v1.Entry.request:type_name -> tessel.v1.Handled
+	6,  // 3: tessel.v1.Entry.events:type_name -> tessel.v1.Event
+	19, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
+	13, // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
+	15, // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
+	9,  // 7: tessel.v1.Entry.hand_over:type_name -> tessel.v1.HandOver
+	11, // 8: tessel.v1.Entry.cause:type_name -> tessel.v1.Cause
 	2,  // 9: tessel.v1.Entry.retires:type_name -> tessel.v1.Retirement
-	11, // 10: tessel.v1.Entry.parked:type_name -> tessel.v1.Parking
-	3,  // 11: tessel.v1.Entry.ends_echo:type_name -> tessel.v1.EchoEnding
-	1,  // 12: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
-	7,  // 13: tessel.v1.Begin.host:type_name -> tessel.v1.Host
-	0,  // 14: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
-	18, // 15: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
-	19, // 16: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
-	10, // 17: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
-	18, // 18: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
-	19, // 19: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
-	16, // 20: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
-	14, // 21: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 10: tessel.v1.Entry.discarded:type_name -> tessel.v1.DiscardedMessages
+	12, // 11: tessel.v1.Entry.parked:type_name -> tessel.v1.Parking
+	4,  // 12: tessel.v1.Entry.ends_echo:type_name -> tessel.v1.EchoEnding
+	1,  // 13: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
+	8,  // 14: tessel.v1.Begin.host:type_name -> tessel.v1.Host
+	0,  // 15: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
+	20, // 16: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
+	21, // 17: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
+	11, // 18: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
+	20, // 19: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
+	21, // 20: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
+	14, // 21: tessel.v1.Message.answer:type_name -> tessel.v1.Answer
+	21, // 22: tessel.v1.Answer.refusal:type_name -> tessel.v1.Refusal
+	18, // 23: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	16, // 24: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_journal_proto_init() }
@@ -1420,7 +1636,7 @@ func file_tessel_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_journal_proto_rawDesc), len(file_tessel_v1_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

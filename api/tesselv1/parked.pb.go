@@ -492,7 +492,7 @@ type Undelivered struct {
 	Destination isUndelivered_Destination `protobuf_oneof:"destination"`
 	// How many, counted up to 1,000.
 	Count uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
-	// The command of the first message, and the position of the entry that sent it.
+	// The command of the first message, which an answer lacks, and the position of the entry that sent it.
 	Command  string `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
 	Position uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
 	// Why it does not move. Empty if it is just on its way.
@@ -609,6 +609,137 @@ func (*Undelivered_To) isUndelivered_Destination() {}
 
 func (*Undelivered_Key) isUndelivered_Destination() {}
 
+type DiscardMessagesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender and the receiver.
+	Subject string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	To      string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Messages from the sender's later entries are kept, so a repeat discards no more.
+	Through       uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	By            string `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardMessagesRequest) Reset() {
+	*x = DiscardMessagesRequest{}
+	mi := &file_tessel_v1_parked_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardMessagesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardMessagesRequest) ProtoMessage() {}
+
+func (x *DiscardMessagesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_parked_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardMessagesRequest.ProtoReflect.Descriptor instead.
+func (*DiscardMessagesRequest) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_parked_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DiscardMessagesRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *DiscardMessagesRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *DiscardMessagesRequest) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *DiscardMessagesRequest) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *DiscardMessagesRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type DiscardMessagesResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Discarded *DiscardedMessages     `protobuf:"bytes,1,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	// The sender has retired, so its journal cannot record this.
+	Retired       bool `protobuf:"varint,2,opt,name=retired,proto3" json:"retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardMessagesResponse) Reset() {
+	*x = DiscardMessagesResponse{}
+	mi := &file_tessel_v1_parked_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardMessagesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardMessagesResponse) ProtoMessage() {}
+
+func (x *DiscardMessagesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_parked_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardMessagesResponse.ProtoReflect.Descriptor instead.
+func (*DiscardMessagesResponse) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_parked_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DiscardMessagesResponse) GetDiscarded() *DiscardedMessages {
+	if x != nil {
+		return x.Discarded
+	}
+	return nil
+}
+
+func (x *DiscardMessagesResponse) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
 // Stalled counts the accepted work that is not going on.
 type Stalled struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -655,7 +786,7 @@ type Stalled struct {
 
 func (x *Stalled) Reset() {
 	*x = Stalled{}
-	mi := &file_tessel_v1_parked_proto_msgTypes[8]
+	mi := &file_tessel_v1_parked_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +798,7 @@ func (x *Stalled) String() string {
 func (*Stalled) ProtoMessage() {}
 
 func (x *Stalled) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_parked_proto_msgTypes[8]
+	mi := &file_tessel_v1_parked_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +811,7 @@ func (x *Stalled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stalled.ProtoReflect.Descriptor instead.
 func (*Stalled) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_parked_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_parked_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stalled) GetParked() uint64 {
@@ -855,7 +986,7 @@ var File_tessel_v1_parked_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\n" +
-	"\x16tessel/v1/parked.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xee\x02\n" +
+	"\x16tessel/v1/parked.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xee\x02\n" +
 	"\x06Parked\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12(\n" +
@@ -898,7 +1029,16 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x19\n" +
 	"\bstuck_ms\x18\a \x01(\x04R\astuckMsB\r\n" +
-	"\vdestination\"\x83\b\n" +
+	"\vdestination\"\x8a\x01\n" +
+	"\x16DiscardMessagesRequest\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x0e\n" +
+	"\x02by\x18\x04 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason:\x04\xf8\xf3(\x05\"u\n" +
+	"\x17DiscardMessagesResponse\x12:\n" +
+	"\tdiscarded\x18\x01 \x01(\v2\x1c.tessel.v1.DiscardedMessagesR\tdiscarded\x12\x18\n" +
+	"\aretired\x18\x02 \x01(\bR\aretired:\x04\xf8\xf3(\x05\"\x83\b\n" +
 	"\aStalled\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\x04R\x06parked\x12'\n" +
 	"\x0ffailed_handlers\x18\x02 \x01(\x04R\x0efailedHandlers\x12\x1b\n" +
@@ -941,31 +1081,35 @@ func file_tessel_v1_parked_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_parked_proto_rawDescData
 }
 
-var file_tessel_v1_parked_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tessel_v1_parked_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tessel_v1_parked_proto_goTypes = []any{
-	(*Parked)(nil),                // 0: tessel.v1.Parked
-	(*ListParkedRequest)(nil),     // 1: tessel.v1.ListParkedRequest
-	(*ParkedPage)(nil),            // 2: tessel.v1.ParkedPage
-	(*RetryParkedRequest)(nil),    // 3: tessel.v1.RetryParkedRequest
-	(*RetryParkedResponse)(nil),   // 4: tessel.v1.RetryParkedResponse
-	(*DiscardParkedRequest)(nil),  // 5: tessel.v1.DiscardParkedRequest
-	(*DiscardParkedResponse)(nil), // 6: tessel.v1.DiscardParkedResponse
-	(*Undelivered)(nil),           // 7: tessel.v1.Undelivered
-	(*Stalled)(nil),               // 8: tessel.v1.Stalled
-	(*InboxItem)(nil),             // 9: tessel.v1.InboxItem
-	(*Refusal)(nil),               // 10: tessel.v1.Refusal
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(*Parked)(nil),                  // 0: tessel.v1.Parked
+	(*ListParkedRequest)(nil),       // 1: tessel.v1.ListParkedRequest
+	(*ParkedPage)(nil),              // 2: tessel.v1.ParkedPage
+	(*RetryParkedRequest)(nil),      // 3: tessel.v1.RetryParkedRequest
+	(*RetryParkedResponse)(nil),     // 4: tessel.v1.RetryParkedResponse
+	(*DiscardParkedRequest)(nil),    // 5: tessel.v1.DiscardParkedRequest
+	(*DiscardParkedResponse)(nil),   // 6: tessel.v1.DiscardParkedResponse
+	(*Undelivered)(nil),             // 7: tessel.v1.Undelivered
+	(*DiscardMessagesRequest)(nil),  // 8: tessel.v1.DiscardMessagesRequest
+	(*DiscardMessagesResponse)(nil), // 9: tessel.v1.DiscardMessagesResponse
+	(*Stalled)(nil),                 // 10: tessel.v1.Stalled
+	(*InboxItem)(nil),               // 11: tessel.v1.InboxItem
+	(*Refusal)(nil),                 // 12: tessel.v1.Refusal
+	(*timestamppb.Timestamp)(nil),   // 13: google.protobuf.Timestamp
+	(*DiscardedMessages)(nil),       // 14: tessel.v1.DiscardedMessages
 }
 var file_tessel_v1_parked_proto_depIdxs = []int32{
-	9,  // 0: tessel.v1.Parked.item:type_name -> tessel.v1.InboxItem
-	10, // 1: tessel.v1.Parked.failure:type_name -> tessel.v1.Refusal
-	11, // 2: tessel.v1.Parked.since:type_name -> google.protobuf.Timestamp
+	11, // 0: tessel.v1.Parked.item:type_name -> tessel.v1.InboxItem
+	12, // 1: tessel.v1.Parked.failure:type_name -> tessel.v1.Refusal
+	13, // 2: tessel.v1.Parked.since:type_name -> google.protobuf.Timestamp
 	0,  // 3: tessel.v1.ParkedPage.parked:type_name -> tessel.v1.Parked
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	14, // 4: tessel.v1.DiscardMessagesResponse.discarded:type_name -> tessel.v1.DiscardedMessages
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_parked_proto_init() }
@@ -974,6 +1118,7 @@ func file_tessel_v1_parked_proto_init() {
 		return
 	}
 	file_tessel_v1_inbox_proto_init()
+	file_tessel_v1_journal_proto_init()
 	file_tessel_v1_request_proto_init()
 	file_tessel_v1_since_proto_init()
 	file_tessel_v1_parked_proto_msgTypes[7].OneofWrappers = []any{
@@ -986,7 +1131,7 @@ func file_tessel_v1_parked_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_parked_proto_rawDesc), len(file_tessel_v1_parked_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

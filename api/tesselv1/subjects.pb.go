@@ -502,7 +502,12 @@ type Description struct {
 	Undelivered      []*Undelivered `protobuf:"bytes,52,rep,name=undelivered,proto3" json:"undelivered,omitempty"`
 	UndeliveredCount uint32         `protobuf:"varint,53,opt,name=undelivered_count,json=undeliveredCount,proto3" json:"undelivered_count,omitempty"`
 	// Its last entry has retired it.
-	Retired       bool `protobuf:"varint,54,opt,name=retired,proto3" json:"retired,omitempty"`
+	Retired bool `protobuf:"varint,54,opt,name=retired,proto3" json:"retired,omitempty"`
+	// Outside reports that wait for its tractor to sync their releases, without their data. The count is whole.
+	EarlyReports     []*Report `protobuf:"bytes,55,rep,name=early_reports,json=earlyReports,proto3" json:"early_reports,omitempty"`
+	EarlyReportCount uint32    `protobuf:"varint,56,opt,name=early_report_count,json=earlyReportCount,proto3" json:"early_report_count,omitempty"`
+	// The last of those that never found a commitment.
+	StrayReports  []*Report `protobuf:"bytes,57,rep,name=stray_reports,json=strayReports,proto3" json:"stray_reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +701,27 @@ func (x *Description) GetRetired() bool {
 		return x.Retired
 	}
 	return false
+}
+
+func (x *Description) GetEarlyReports() []*Report {
+	if x != nil {
+		return x.EarlyReports
+	}
+	return nil
+}
+
+func (x *Description) GetEarlyReportCount() uint32 {
+	if x != nil {
+		return x.EarlyReportCount
+	}
+	return 0
+}
+
+func (x *Description) GetStrayReports() []*Report {
+	if x != nil {
+		return x.StrayReports
+	}
+	return nil
 }
 
 type ActionWait struct {
@@ -1916,7 +1942,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"M\n" +
 	"\x0fDescribeRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12 \n" +
-	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\xe9\x06\n" +
+	"\vprovisional\x18\x02 \x01(\bR\vprovisional\"\xa5\b\n" +
 	"\vDescription\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -1944,7 +1970,10 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\fparked_count\x183 \x01(\rR\vparkedCount\x128\n" +
 	"\vundelivered\x184 \x03(\v2\x16.tessel.v1.UndeliveredR\vundelivered\x12+\n" +
 	"\x11undelivered_count\x185 \x01(\rR\x10undeliveredCount\x12\"\n" +
-	"\aretired\x186 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\aretired\"w\n" +
+	"\aretired\x186 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\aretired\x12@\n" +
+	"\rearly_reports\x187 \x03(\v2\x11.tessel.v1.ReportB\b\xf8\xf3(\x05\x80\xf4(\x01R\fearlyReports\x126\n" +
+	"\x12early_report_count\x188 \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\x10earlyReportCount\x12@\n" +
+	"\rstray_reports\x189 \x03(\v2\x11.tessel.v1.ReportB\b\xf8\xf3(\x05\x80\xf4(\x01R\fstrayReports\"w\n" +
 	"\n" +
 	"ActionWait\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12!\n" +
@@ -2054,8 +2083,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\x0fEndEchoResponse\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06ending\x18\x02 \x01(\rR\x06ending\x12\x18\n" +
-	"\astaying\x18\x03 \x01(\rR\astaying2\xdc\n" +
-	"\n" +
+	"\astaying\x18\x03 \x01(\rR\astaying2\xb6\v\n" +
 	"\bSubjects\x122\n" +
 	"\x04Send\x12\x16.tessel.v1.SendRequest\x1a\x12.tessel.v1.Receipt\x12?\n" +
 	"\n" +
@@ -2079,7 +2107,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
 	"ListParked\x12\x1c.tessel.v1.ListParkedRequest\x1a\x15.tessel.v1.ParkedPage\x12L\n" +
 	"\vRetryParked\x12\x1d.tessel.v1.RetryParkedRequest\x1a\x1e.tessel.v1.RetryParkedResponse\x12R\n" +
-	"\rDiscardParked\x12\x1f.tessel.v1.DiscardParkedRequest\x1a .tessel.v1.DiscardParkedResponseB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\rDiscardParked\x12\x1f.tessel.v1.DiscardParkedRequest\x1a .tessel.v1.DiscardParkedResponse\x12X\n" +
+	"\x0fDiscardMessages\x12!.tessel.v1.DiscardMessagesRequest\x1a\".tessel.v1.DiscardMessagesResponseB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_subjects_proto_rawDescOnce sync.Once
@@ -2128,22 +2157,25 @@ var file_tessel_v1_subjects_proto_goTypes = []any{
 	(*TractorStatus)(nil),                // 29: tessel.v1.TractorStatus
 	(*Parked)(nil),                       // 30: tessel.v1.Parked
 	(*Undelivered)(nil),                  // 31: tessel.v1.Undelivered
-	(*timestamppb.Timestamp)(nil),        // 32: google.protobuf.Timestamp
-	(*Snapshot)(nil),                     // 33: tessel.v1.Snapshot
-	(*RejectedStep)(nil),                 // 34: tessel.v1.RejectedStep
-	(CommitmentState)(0),                 // 35: tessel.v1.CommitmentState
-	(*GetStateRequest)(nil),              // 36: tessel.v1.GetStateRequest
-	(*FollowFeedRequest)(nil),            // 37: tessel.v1.FollowFeedRequest
-	(*ListSubjectsRequest)(nil),          // 38: tessel.v1.ListSubjectsRequest
-	(*ListParkedRequest)(nil),            // 39: tessel.v1.ListParkedRequest
-	(*RetryParkedRequest)(nil),           // 40: tessel.v1.RetryParkedRequest
-	(*DiscardParkedRequest)(nil),         // 41: tessel.v1.DiscardParkedRequest
-	(*SubjectState)(nil),                 // 42: tessel.v1.SubjectState
-	(*FeedPage)(nil),                     // 43: tessel.v1.FeedPage
-	(*SubjectPage)(nil),                  // 44: tessel.v1.SubjectPage
-	(*ParkedPage)(nil),                   // 45: tessel.v1.ParkedPage
-	(*RetryParkedResponse)(nil),          // 46: tessel.v1.RetryParkedResponse
-	(*DiscardParkedResponse)(nil),        // 47: tessel.v1.DiscardParkedResponse
+	(*Report)(nil),                       // 32: tessel.v1.Report
+	(*timestamppb.Timestamp)(nil),        // 33: google.protobuf.Timestamp
+	(*Snapshot)(nil),                     // 34: tessel.v1.Snapshot
+	(*RejectedStep)(nil),                 // 35: tessel.v1.RejectedStep
+	(CommitmentState)(0),                 // 36: tessel.v1.CommitmentState
+	(*GetStateRequest)(nil),              // 37: tessel.v1.GetStateRequest
+	(*FollowFeedRequest)(nil),            // 38: tessel.v1.FollowFeedRequest
+	(*ListSubjectsRequest)(nil),          // 39: tessel.v1.ListSubjectsRequest
+	(*ListParkedRequest)(nil),            // 40: tessel.v1.ListParkedRequest
+	(*RetryParkedRequest)(nil),           // 41: tessel.v1.RetryParkedRequest
+	(*DiscardParkedRequest)(nil),         // 42: tessel.v1.DiscardParkedRequest
+	(*DiscardMessagesRequest)(nil),       // 43: tessel.v1.DiscardMessagesRequest
+	(*SubjectState)(nil),                 // 44: tessel.v1.SubjectState
+	(*FeedPage)(nil),                     // 45: tessel.v1.FeedPage
+	(*SubjectPage)(nil),                  // 46: tessel.v1.SubjectPage
+	(*ParkedPage)(nil),                   // 47: tessel.v1.ParkedPage
+	(*RetryParkedResponse)(nil),          // 48: tessel.v1.RetryParkedResponse
+	(*DiscardParkedResponse)(nil),        // 49: tessel.v1.DiscardParkedResponse
+	(*DiscardMessagesResponse)(nil),      // 50: tessel.v1.DiscardMessagesResponse
 }
 var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	22, // 0: tessel.v1.SendBatch.requests:type_name -> tessel.v1.SendRequest
@@ -2158,62 +2190,66 @@ var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	7,  // 9: tessel.v1.Description.action_wait:type_name -> tessel.v1.ActionWait
 	30, // 10: tessel.v1.Description.parked:type_name -> tessel.v1.Parked
 	31, // 11: tessel.v1.Description.undelivered:type_name -> tessel.v1.Undelivered
-	32, // 12: tessel.v1.ActionWait.until:type_name -> google.protobuf.Timestamp
-	25, // 13: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
-	33, // 14: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
-	25, // 15: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
-	34, // 16: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
-	35, // 17: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
-	32, // 18: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
-	32, // 19: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
-	26, // 20: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
-	35, // 21: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
-	26, // 22: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
-	0,  // 23: tessel.v1.ReportCommitmentRequest.outcome:type_name -> tessel.v1.ReportCommitmentRequest.Outcome
-	35, // 24: tessel.v1.ReportCommitmentResponse.state:type_name -> tessel.v1.CommitmentState
-	22, // 25: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
-	1,  // 26: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
-	4,  // 27: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
-	5,  // 28: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
-	36, // 29: tessel.v1.Subjects.GetState:input_type -> tessel.v1.GetStateRequest
-	8,  // 30: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
-	8,  // 31: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	37, // 32: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
-	10, // 33: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
-	38, // 34: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
-	12, // 35: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
-	14, // 36: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
-	15, // 37: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
-	16, // 38: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	18, // 39: tessel.v1.Subjects.ReportCommitment:input_type -> tessel.v1.ReportCommitmentRequest
-	20, // 40: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
-	39, // 41: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
-	40, // 42: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
-	41, // 43: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
-	23, // 44: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	2,  // 45: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	23, // 46: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	6,  // 47: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	42, // 48: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
-	9,  // 49: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	9,  // 50: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	43, // 51: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
-	11, // 52: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	44, // 53: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	13, // 54: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	26, // 55: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	17, // 56: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	17, // 57: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	19, // 58: tessel.v1.Subjects.ReportCommitment:output_type -> tessel.v1.ReportCommitmentResponse
-	21, // 59: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
-	45, // 60: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
-	46, // 61: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
-	47, // 62: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
-	44, // [44:63] is the sub-list for method output_type
-	25, // [25:44] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	32, // 12: tessel.v1.Description.early_reports:type_name -> tessel.v1.Report
+	32, // 13: tessel.v1.Description.stray_reports:type_name -> tessel.v1.Report
+	33, // 14: tessel.v1.ActionWait.until:type_name -> google.protobuf.Timestamp
+	25, // 15: tessel.v1.JournalPage.entries:type_name -> tessel.v1.JournalEntry
+	34, // 16: tessel.v1.JournalPage.snapshot:type_name -> tessel.v1.Snapshot
+	25, // 17: tessel.v1.JournalPage.provisional:type_name -> tessel.v1.JournalEntry
+	35, // 18: tessel.v1.RejectedPage.steps:type_name -> tessel.v1.RejectedStep
+	36, // 19: tessel.v1.ListCommitmentsRequest.states:type_name -> tessel.v1.CommitmentState
+	33, // 20: tessel.v1.ListCommitmentsRequest.due_before:type_name -> google.protobuf.Timestamp
+	33, // 21: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
+	26, // 22: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
+	36, // 23: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
+	26, // 24: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
+	0,  // 25: tessel.v1.ReportCommitmentRequest.outcome:type_name -> tessel.v1.ReportCommitmentRequest.Outcome
+	36, // 26: tessel.v1.ReportCommitmentResponse.state:type_name -> tessel.v1.CommitmentState
+	22, // 27: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
+	1,  // 28: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
+	4,  // 29: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
+	5,  // 30: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
+	37, // 31: tessel.v1.Subjects.GetState:input_type -> tessel.v1.GetStateRequest
+	8,  // 32: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
+	8,  // 33: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
+	38, // 34: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
+	10, // 35: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
+	39, // 36: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
+	12, // 37: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
+	14, // 38: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
+	15, // 39: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
+	16, // 40: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
+	18, // 41: tessel.v1.Subjects.ReportCommitment:input_type -> tessel.v1.ReportCommitmentRequest
+	20, // 42: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
+	40, // 43: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
+	41, // 44: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
+	42, // 45: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
+	43, // 46: tessel.v1.Subjects.DiscardMessages:input_type -> tessel.v1.DiscardMessagesRequest
+	23, // 47: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	2,  // 48: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	23, // 49: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	6,  // 50: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	44, // 51: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
+	9,  // 52: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	9,  // 53: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	45, // 54: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	11, // 55: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	46, // 56: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	13, // 57: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	26, // 58: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	17, // 59: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	17, // 60: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	19, // 61: tessel.v1.Subjects.ReportCommitment:output_type -> tessel.v1.ReportCommitmentResponse
+	21, // 62: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
+	47, // 63: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
+	48, // 64: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
+	49, // 65: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
+	50, // 66: tessel.v1.Subjects.DiscardMessages:output_type -> tessel.v1.DiscardMessagesResponse
+	47, // [47:67] is the sub-list for method output_type
+	27, // [27:47] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_subjects_proto_init() }

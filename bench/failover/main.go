@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 	"github.com/tessel-freight/tessel/internal/cli/loadgen"
 )
 
@@ -29,7 +30,7 @@ type plan struct {
 	servers            []string
 	listen             string
 	program, fault     string
-	serverCores        int
+	size, serverCores  int
 	tractors, workers  int
 	faultCount         int
 	cold, together     bool
@@ -68,7 +69,8 @@ func parse(args []string) (*plan, error) {
 	flags.IntVar(&p.bayRate, "bay-rate", 3000, "requests a second for all bays")
 	flags.StringSliceVar(&p.servers, "server", nil, "the API address of every server of a running site")
 	flags.StringVar(&p.listen, "listen", "127.0.0.1:0", "where the target crane listens; with --server, their settings must name it")
-	flags.StringVar(&p.program, "local", "", "start three servers of this program, which is built from ./failover/host")
+	flags.StringVar(&p.program, "local", "", "start servers of this program, which is built from ./failover/host")
+	flags.IntVar(&p.size, "site-size", devcluster.Size, "with --local: how many servers, on three racks")
 	flags.IntVar(&p.serverCores, "server-cores", 0, "with --local: pin each server to this many cores")
 	flags.IntVar(&p.workers, "workers", 0, "with --local: run the bays on so many workers")
 	flags.IntVar(&p.tractors, "tractors", 0, "with --local: also send 20 requests a second to each of so many tractors")
@@ -87,6 +89,8 @@ func parse(args []string) (*plan, error) {
 		return nil, errors.New("give either --local or --server")
 	case p.program == "" && p.serverCores+p.workers+p.tractors+p.faultCount > 0, p.program == "" && p.together:
 		return nil, errors.New("--server-cores, --workers, --tractors, --faults and --together need --local")
+	case p.size < devcluster.Size, p.size > devcluster.Size && (p.program == "" || p.serverCores > 0):
+		return nil, errors.New("--site-size must be at least 3, and more needs --local without --server-cores")
 	case p.cold && (p.program == "" || p.fault != "kill"):
 		return nil, errors.New("--cold needs --local and --fault kill")
 	case p.faultCount > 0 && flags.Changed("duration"):

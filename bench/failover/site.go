@@ -16,9 +16,12 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
-const firstFaultAfter = time.Second
+const (
+	firstFaultAfter = time.Second
+	racks           = 3
+)
 
-// site is three servers on this machine, and their workers.
+// site is some servers on this machine, and their workers.
 type site struct {
 	*plan
 	cluster *devcluster.Cluster
@@ -32,7 +35,7 @@ type site struct {
 }
 
 func (p *plan) startSite(ctx context.Context, crane string, seen *outages) (_ *site, err error) {
-	s, options := &site{plan: p, seen: seen}, devcluster.Options{Dir: p.dir}
+	s, options := &site{plan: p, seen: seen}, devcluster.Options{Dir: p.dir, MoreServers: p.size - devcluster.Size}
 	if options.Cores, err = loadgen.ShareCores(p.serverCores); err != nil {
 		return nil, err
 	}
@@ -41,6 +44,8 @@ func (p *plan) startSite(ctx context.Context, crane string, seen *outages) (_ *s
 		return nil, err
 	}
 	options.Targets = map[string]config.Target{"crane": {URL: crane}, "closed": {URL: "http://" + closed}}
+	placed := 0
+	options.Adjust = func(server *config.Server) { server.Rack, placed = fmt.Sprint("rack", placed%racks), placed+1 }
 	options.Prepare = func(cmd *exec.Cmd) {
 		if cmd.Path = p.program; p.workers > 0 && cmd.Args[1] == "serve" {
 			cmd.Args[1] = "store"
@@ -91,7 +96,7 @@ func (s *site) makeFaults(ctx context.Context, until time.Time) {
 	for n := 0; s.err == nil && next.Add(s.down).Before(until) && syncx.Sleep(ctx, time.Until(next)); n++ {
 		victims, began := s.victims, time.Now()
 		if turn := n % len(victims); !s.together {
-			if victims = victims[turn : turn+1]; turn >= devcluster.Size {
+			if victims = victims[turn : turn+1]; turn >= s.size {
 				s.seen.add(victims[0].Name, began, 1)
 			}
 		}

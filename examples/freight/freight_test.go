@@ -131,7 +131,7 @@ func TestKindsNeedADriver(t *testing.T) {
 	for _, hostable := range hostables {
 		names = append(names, hostable.Hosted().Kind.Name())
 	}
-	require.ElementsMatch(t, []string{"job", "tractor", "container"}, names)
+	require.ElementsMatch(t, []string{"job", "tractor", "container", "vessel"}, names)
 }
 
 // overdueAndSilent has T-17 fall silent with a move, and returns the job's question to the crane.

@@ -3,6 +3,7 @@ package freight
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tessel-freight/tessel"
@@ -20,6 +21,11 @@ type Job struct {
 	Takers []string `json:"takers"`
 	// Lookup is the id of a question to the crane that is not yet answered.
 	Lookup string `json:"lookup"`
+	// Vessel is the id of the one that started the job, if any did.
+	Vessel string `json:"vessel,omitempty"`
+	// Offers counts those that were made, and Ended those of which the job has heard the last.
+	Offers int `json:"offers"`
+	Ended  int `json:"ended"`
 }
 
 // key changes only once the crane has closed the last one, so the move cannot run twice.
@@ -84,13 +90,16 @@ const AnswerTime = 30 * time.Second
 const answerTimer = "answer"
 
 // Jobs is the kind "job".
-var Jobs = tessel.Define[Job]("job")
+var Jobs = tessel.Define[Job]("job", tessel.Version(2))
 
 var (
 	offered = tessel.Event(Jobs, "offered", func(j *Job, o offering) {
 		j.Order, j.Schedule, j.Progress = o.Order, o.Schedule, Progress{Status: Offered}
+		j.Offers++
 	})
 	ranLate       = tessel.Event(Jobs, "ran-late", func(j *Job, _ struct{}) { j.Late = true })
+	adopted       = tessel.Event(Jobs, "adopted", func(j *Job, vessel string) { j.Vessel = vessel })
+	offerEnded    = tessel.Event(Jobs, "offer-ended", func(j *Job, _ News) { j.Ended++ })
 	takersChanged = tessel.Event(Jobs, "takers-changed", func(j *Job, takers []string) { j.Takers = takers })
 
 	// Progressed is the event of a job's status changing after an offer.
@@ -106,6 +115,11 @@ var Dispatch = tessel.Command(Jobs, "dispatch", func(d *tessel.Decision, j Job, 
 		return tessel.Refuse("invalid", "an order needs a container, a crane and a tractor")
 	case len(order.Spares) > MaxSpares || slices.Contains(order.Spares, ""):
 		return tessel.Refuse("invalid", "an order names at most %d spare tractors", MaxSpares)
+	case order.From != "" && len(order.Spares) > 0:
+		return tessel.Refuse("invalid", "no spare can fetch a container that another vehicle may carry")
+	}
+	if strings.HasPrefix(d.From(), Vessels.Subject(d.Site(), "")) {
+		adopted.Record(d, d.From())
 	}
 	j.Order, j.Schedule = order, Schedule{CheckAt: order.By, Allowed: max(order.By.Sub(d.Now()), AnswerTime)}
 	makeOffer(d, j, order.Tractor)
@@ -120,6 +134,8 @@ var Reassign = tessel.Command(Jobs, "reassign", func(d *tessel.Decision, j Job, 
 		return tessel.Refuse("not_under_way", "the job's status is %q", j.Status)
 	case to.Tractor == "":
 		return tessel.Refuse("invalid", "the tractor is missing")
+	case j.From != "" && to.Tractor != j.Tractor:
+		return tessel.Refuse("loaded", "the container may be on %s", j.Tractor)
 	}
 	makeOffer(d, j, to.Tractor)
 	return nil
@@ -164,6 +180,8 @@ type News struct {
 	Key     string `json:"key"`
 	// KeyClosed says that the tractor has had the crane close the key.
 	KeyClosed bool `json:"key_closed,omitempty"`
+	// More says that another report on the same offer will follow.
+	More bool `json:"more,omitempty"`
 }
 
 func onReport(d *tessel.Decision, j Job, news News) error {
@@ -172,20 +190,25 @@ func onReport(d *tessel.Decision, j Job, news News) error {
 		return tessel.Refuse("invalid", "only a tractor can report")
 	case j.Status.final():
 	case news.Status == Done:
-		finish(d, j, news.Progress)
+		finish(d, &j, news.Progress)
 	case news.Key != j.key(d.Subject()) || j.Lookup != "":
 		// The crane turns a tractor away once the job has asked, which is no failure of the move.
 	case news.KeyClosed:
-		nextKey(d, j, news.Reason)
+		nextKey(d, &j, news.Reason)
 	case news.Status == Failed:
-		finish(d, j, news.Progress)
+		finish(d, &j, news.Progress)
 	default:
-		noteAnswer(d, j, news)
+		noteAnswer(d, &j, news)
 	}
+	if !news.More {
+		j.Ended++
+		offerEnded.Record(d, news)
+	}
+	conclude(d, j)
 	return nil
 }
 
-func noteAnswer(d *tessel.Decision, j Job, news News) {
+func noteAnswer(d *tessel.Decision, j *Job, news News) {
 	if news.Status != Accepted {
 		j.Takers = without(j.Takers, news.Tractor)
 	} else if !slices.Contains(j.Takers, news.Tractor) {
@@ -197,10 +220,11 @@ func noteAnswer(d *tessel.Decision, j Job, news News) {
 		Progressed.Record(d, j.Progress)
 		d.CancelTimer(answerTimer)
 	}
-	goOn(d, j)
+	goOn(d, *j)
 }
 
-func finish(d *tessel.Decision, j Job, end Progress) {
+func finish(d *tessel.Decision, j *Job, end Progress) {
+	j.Progress = end
 	Progressed.Record(d, end)
 	if end.Status == Done {
 		Place.Tell(d, Containers.Subject(d.Site(), j.Container), Location{Place: "crane " + j.Crane})
@@ -210,11 +234,35 @@ func finish(d *tessel.Decision, j Job, end Progress) {
 	}
 	d.CancelTimer(answerTimer)
 	d.CancelTimer(silenceTimer)
-	stopSeeking(d, j)
+	stopSeeking(d, *j)
 }
 
-var reportLate = tessel.Command(Jobs, "report-late", func(d *tessel.Decision, _ Job, _ struct{}) error {
-	ranLate.Record(d, struct{}{})
+// MaxOffers is how often a vessel's job tries its move.
+const MaxOffers = 5
+
+// conclude has a vessel's job try again, or retire. It waits for the tractor's
+// last word even if the crane has given the result, since a message to a retired subject is parked.
+func conclude(d *tessel.Decision, j Job) {
+	if j.Vessel == "" || j.Ended < j.Offers || j.Lookup != "" {
+		return
+	}
+	if !j.Status.final() {
+		if j.Offers < MaxOffers {
+			j.By = d.Now().Add(j.Allowed)
+			j.CheckAt = j.By
+			makeOffer(d, j, j.Tractor)
+			return
+		}
+		finish(d, &j, Progress{Status: Failed, Reason: j.Reason})
+	}
+	jobEnded.Tell(d, j.Vessel, Ending{Container: j.Container, Tractor: j.Tractor, Progress: j.Progress})
+	d.Retire()
+}
+
+var reportLate = tessel.Command(Jobs, "report-late", func(d *tessel.Decision, j Job, _ struct{}) error {
+	if !j.Late {
+		ranLate.Record(d, struct{}{})
+	}
 	return nil
 })
 

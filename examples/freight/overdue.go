@@ -83,23 +83,26 @@ func onHaulChecked(d *tessel.Decision, j Job, found tessel.Finding[Move]) {
 	switch {
 	case j.Status.final():
 	case found.Used:
-		finish(d, j, Progress{Status: Done})
+		finish(d, &j, Progress{Status: Done})
 	case found.Closed:
-		nextKey(d, j, "the move was overdue, its tractor was silent, and the crane had not done it")
+		nextKey(d, &j, "the move was overdue, its tractor was silent, and the crane had not done it")
 	default:
-		Progressed.Record(d, Progress{Status: Unassigned, Reason: "an operator ended the question to the crane: " + found.Reason})
+		j.Progress = Progress{Status: Unassigned, Reason: "an operator ended the question to the crane: " + found.Reason}
+		Progressed.Record(d, j.Progress)
 	}
+	conclude(d, j)
 }
 
 // nextKey starts afresh, now that no tractor can do the move under the present key.
-func nextKey(d *tessel.Decision, j Job, why string) {
+func nextKey(d *tessel.Decision, j *Job, why string) {
 	for _, tractor := range j.Takers {
 		recall.Tell(d, Tractors.Subject(d.Site(), tractor), struct{}{})
 	}
+	j.ClosedKeys++
 	j.Takers, j.Progress = nil, Progress{Status: Unassigned, Reason: why}
 	keyClosed.Record(d, struct{}{})
 	Progressed.Record(d, j.Progress)
-	goOn(d, j)
+	goOn(d, *j)
 }
 
 func onSpareHeard(d *tessel.Decision, j Job, spare Assignment) error {

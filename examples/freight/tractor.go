@@ -5,9 +5,14 @@ import "github.com/tessel-freight/tessel"
 // Tractor is the state of a tractor. The zero Tractor is free.
 type Tractor struct {
 	// Job is the id of the job that it is working on.
-	Job        string `json:"job"`
-	Key        string `json:"key"`
+	Job string `json:"job"`
+	Key string `json:"key"`
+	// Commitment, Drive and Halt are the ids of its haul, drive and halt, while those are unsettled.
 	Commitment string `json:"commitment"`
+	Drive      string `json:"drive,omitempty"`
+	Halt       string `json:"halt,omitempty"`
+	// Result is how the haul ended. The job hears it once the vehicle stands still.
+	Result News `json:"result,omitzero"`
 }
 
 // Offer is a job's move, and the key under which it may run.
@@ -21,10 +26,11 @@ var Tractors = tessel.Define[Tractor]("tractor")
 
 var (
 	assigned = tessel.Event(Tractors, "assigned", func(t *Tractor, now Tractor) { *t = now })
+	advanced = tessel.Event(Tractors, "advanced", func(t *Tractor, now Tractor) { *t = now })
 	freed    = tessel.Event(Tractors, "freed", func(t *Tractor, _ struct{}) { *t = Tractor{} })
 )
 
-// Haul is the action of driving a container to a crane. While one is in doubt
+// Haul is the action of handing a container to a crane, which lifts it off. While one is in doubt
 // the tractor stays busy, since it may still have the container.
 var Haul = tessel.Action(Tractors, "haul", onHaulEnded).OnBoard().OnOverdue(onHaulOverdue)
 
@@ -41,24 +47,45 @@ var offer = tessel.Command(Tractors, "offer", func(d *tessel.Decision, t Tractor
 	case !d.OnBoard():
 		news.Progress = Progress{Status: Unassigned, Reason: d.Name() + " is docked or out of service"}
 	default:
-		// However many tractors take the move on under this key, only one starts it.
-		commitment := Haul.Owe(d, o.Move, tessel.Key(o.Key), tessel.Deadline(o.By))
-		assigned.Record(d, Tractor{Job: job, Key: o.Key, Commitment: commitment})
+		takeOn(d, o)
+		news.More = true
 	}
 	report.Tell(d, job, news)
 	return nil
 })
 
-// recall takes a job back, unless the tractor has set off.
+// takeOn owes the whole move at once, so that the tractor needs no link for the rest of it.
+func takeOn(d *tessel.Decision, o Offer) {
+	t := Tractor{Job: d.From(), Key: o.Key}
+	// However many tractors take the move on under this key, only one starts the haul.
+	terms := []tessel.OweOption{tessel.Key(o.Key), tessel.Deadline(o.By)}
+	if o.From != "" {
+		t.Drive = Drive.Owe(d, o.Move, tessel.Deadline(o.By), tessel.NotAfter(o.By))
+		terms = append(terms, tessel.After(t.Drive), tessel.NotAfter(o.By))
+	}
+	t.Commitment = Haul.Owe(d, o.Move, terms...)
+	assigned.Record(d, t)
+}
+
+// advance records t, or frees the tractor if it owes nothing more.
+func advance(d *tessel.Decision, t Tractor) {
+	if t.Commitment != "" || t.Drive != "" || t.Halt != "" {
+		advanced.Record(d, t)
+		return
+	}
+	freed.Record(d, struct{}{})
+	report.Tell(d, t.Job, t.Result)
+}
+
+// recall takes a job back, unless the haul has started.
 var recall = tessel.Command(Tractors, "recall", func(d *tessel.Decision, t Tractor, _ struct{}) error {
-	if t.Job != "" && t.Job == d.From() {
+	if t.Commitment != "" && t.Job == d.From() {
 		d.Cancel(t.Commitment)
 	}
 	return nil
 })
 
 func onHaulEnded(d *tessel.Decision, t Tractor, haul tessel.Outcome[Move]) {
-	freed.Record(d, struct{}{})
 	news := News{Progress: Progress{Status: Unassigned, Reason: haul.Reason}, Tractor: d.Name(), Key: haul.Key}
 	switch {
 	case haul.Fulfilled:
@@ -69,7 +96,8 @@ func onHaulEnded(d *tessel.Decision, t Tractor, haul tessel.Outcome[Move]) {
 	case haul.Basis != tessel.Unstarted:
 		news.Status = Failed
 	}
-	report.Tell(d, t.Job, news)
+	t.Commitment, t.Result = "", news
+	advance(d, t)
 }
 
 func onHaulOverdue(d *tessel.Decision, t Tractor, haul tessel.Owed[Move]) {

@@ -368,38 +368,61 @@ func TestTheSiteShowsSilenceWhileTheTractorIsAway(t *testing.T) {
 	}, func(y *yard) { y.reportWithin = 20 * time.Second })
 }
 
-func TestAReportThatOvertakesAnOfflineReleaseIsNotRefusedForGood(t *testing.T) {
-	for name, takenOver := range map[string]bool{"synced": false, "taken over": true} {
+// reportEarly has a tractor start two actions offline, of which the site knows only the first's promise, and reports on both at the site.
+func (y *yard) reportEarly() (tr *tractor, known, unknown string) {
+	tr, later := y.tractor("t1"), within("later", 20*time.Second, 0)
+	later.Target = "coast"
+	known = tr.record(saved, "known", later).Commitments[0]
+	tr.awaitHolding().goOffline()
+	unknown = tr.record(provisional, "unknown", &tesselv1.Call{Target: "coast"}).Commitments[0]
+	for _, id := range []string{known, unknown} {
+		y.await("it starts offline", func() bool { return len(y.vehicle.calls(id)) > 0 })
+		for range 2 {
+			require.True(y.T, y.told(y.client.ReportWorking(y.ctx, y.vehicle.calls(id)[0], "")).Pending)
+			require.True(y.T, y.told(y.client.ReportDone(y.ctx, y.vehicle.calls(id)[0], []byte(id))).Pending)
+		}
+	}
+	require.EqualValues(y.T, 4, tr.describe().EarlyReportCount)
+	return tr, known, unknown
+}
+
+func TestAReportThatOvertakesAnOfflineReleaseSettlesItOnceItIsSaved(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, known, unknown := y.reportEarly()
+		require.True(t, y.told(y.client.ReportFailed(y.ctx, y.vehicle.calls(unknown)[0], "no, stuck")).Pending)
+		servers := y.Servers()
+		y.Kill(servers...)
+		y.Start(servers...)
+		y.AwaitHealth()
+		tr.reboot()
+		tr.heal()
+		for _, id := range []string{known, unknown} {
+			y.await("its step is saved", func() bool { return tr.describe().EarlyReportCount == 0 })
+			c := tr.awaitState(id, fulfilled)
+			require.Equal(t, id, string(c.Settlement.Data))
+			require.Nil(t, c.StrayReport)
+			tr.requireOneCalmCall(id)
+		}
+		y.await("the contradiction shows", func() bool { return tr.commitment(unknown).Contradiction.GetReason() == "no, stuck" })
+		require.Empty(t, tr.describe().StrayReports)
+	})
+}
+
+func TestAReportOnAnOfflineReleaseThatIsNeverSavedIsShown(t *testing.T) {
+	for name, lose := range map[string]func(*tractor){
+		"taken over": (*tractor).takeOver,
+		"restored":   func(tr *tractor) { tr.Restore(tr.Backup()); tr.client = tr.Client() },
+	} {
 		t.Run(name, func(t *testing.T) {
 			inYard(t, 1, func(t *testing.T, y *yard) {
-				tr, later := y.tractor("t1"), within("later", 20*time.Second, 0)
-				later.Target = "coast"
-				known := tr.record(saved, "known", later).Commitments[0]
-				tr.awaitHolding().goOffline()
-				unknown := tr.record(provisional, "unknown", &tesselv1.Call{Target: "coast"}).Commitments[0]
-				finals := map[string]refusal.Code{known: refusal.WrongState, unknown: refusal.NotFound}
-				report := func(id string) error {
-					y.await("it starts offline", func() bool { return len(y.vehicle.calls(id)) > 0 })
-					_, err := y.direct().ReportCommitment(y.ctx, &tesselv1.ReportCommitmentRequest{Token: y.vehicle.calls(id)[0], Outcome: tesselv1.ReportCommitmentRequest_DONE})
-					return err
-				}
-				for id := range finals {
-					require.ErrorContains(t, report(id), string(refusal.Unavailable)+": tractor t1 has not synced")
-				}
-				if takenOver {
-					tr.takeOver()
-					for id, final := range finals {
-						require.ErrorContains(t, report(id), string(final))
-					}
-					return
-				}
-				tr.heal()
-				y.await("the steps are saved", func() bool { return tr.describe().OwesCount == 2 })
-				for id := range finals {
-					tr.awaitAccepted(id)
-					require.NoError(t, report(id))
-					require.Nil(t, tr.awaitState(id, fulfilled).StrayReport)
-				}
+				tr, known, unknown := y.reportEarly()
+				lose(tr)
+				y.await("its commitment shows it", func() bool { return tr.commitment(known).StrayReport.GetState() == fulfilled })
+				require.False(t, tr.commitment(known).State.Settled())
+				d := tr.describe()
+				require.Zero(t, d.EarlyReportCount)
+				require.Len(t, d.StrayReports, 2)
+				require.Equal(t, unknown, d.StrayReports[1].Commitment)
 			})
 		})
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
@@ -158,6 +159,9 @@ func (f *follower) followSome(t *table, commands []followed) []followed {
 	for ; len(commands) > 0 && len(ids) < fetchedAtOnce && save == nil && retire == nil; commands = commands[1:] {
 		if len(commands) > commandsAhead {
 			prefetch.Bytes(commands[commandsAhead].command)
+		}
+		if shard.IsClaims(commands[0].command) {
+			continue
 		}
 		step := &f.steps[len(ids)]
 		f.hashes[len(ids)] = commands[0].hash

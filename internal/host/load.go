@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host/decide"
@@ -169,6 +170,19 @@ func (a *incarnation) install(l *load, held bool) {
 		}
 	} else {
 		a.suspect(l.image)
+		a.inheritCalls()
+	}
+}
+
+// inheritCalls tells the executor of the calls that the last host had under way, if its lease has yet to lapse.
+func (a *incarnation) inheritCalls() {
+	if a.table.host.provisional != nil || !a.quietEndsSoon() {
+		return
+	}
+	for _, c := range a.view.Owed(commitment.Released.Has) {
+		if action := a.kind.actions[c.Promise.Action]; action != nil {
+			action.calls.Inherit(c)
+		}
 	}
 }
 

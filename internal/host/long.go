@@ -18,14 +18,12 @@ func (a *incarnation) ReportWithin(c *tesselv1.Commitment) time.Duration {
 	return a.kind.actions[c.Promise.Action].reportWithin
 }
 
-var errLongActionsWait = refusal.AwaitsFinish("a long action")
-
 // awaitsFinish holds back an action that became long after it was promised, while its acceptance could not be saved.
 func (a *incarnation) awaitsFinish(c *tesselv1.Commitment, action *action) bool {
 	if action.reportWithin == 0 || a.Format() >= commitment.KnowsLongActions {
 		return false
 	}
-	a.noteUnperformed(c, errLongActionsWait.Reason)
+	a.noteUnperformed(c, refusal.LongActionAwaitsFinish.Reason)
 	return true
 }
 

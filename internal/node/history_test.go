@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/paging"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node"
@@ -385,9 +386,13 @@ func TestASegmentThatIsLostEverywhereIsReportedAndStopsNoStep(t *testing.T) {
 		c, refused := s.Client(), 0
 		for i := range 8 {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-			if _, err := c.API().ReadJournal(ctx, &tesselv1.ReadJournalRequest{Subject: noisy(i)}); err != nil {
-				require.ErrorContains(t, err, "old entries cannot be read now")
-				refused++
+			// The lost entries may be beyond a journal's first page.
+			reader := paging.Reader{API: c.API(), Timeout: 3 * time.Second}
+			for _, err := range reader.Journal(ctx, &tesselv1.ReadJournalRequest{Subject: noisy(i)}) {
+				if err != nil {
+					require.ErrorContains(t, err, "old entries cannot be read now")
+					refused++
+				}
 			}
 			cancel()
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
@@ -181,6 +182,23 @@ func TestASiteThatIsSlowAllOverShedsNoServer(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAServerThatIsOnlyBusyIsRelievedAndNotDrained(t *testing.T) {
+	inSickSite(t, 3, func(t *testing.T, s *sickSite) {
+		began := time.Now()
+		s.Kill("s1")
+		s.Adjust = func(cfg *node.Config) { cfg.Env.CPUTime = func() time.Duration { return time.Since(began) } }
+		s.Start("s1")
+		s.Await("s1 to lead", func(status *tesselv1.SiteStatus) bool { return nodetest.Host(status, "s1").GetLeads() > 0 })
+		s.delay(fault.Anyone, 3*time.Millisecond)
+		startTimedLoad(t, s.Client(), 0)
+		s.delay("s1", 22*time.Millisecond)
+		s.Await("its relief", func(status *tesselv1.SiteStatus) bool {
+			require.Empty(t, status.Warnings)
+			return len(status.Problems) == 0 && nodetest.Host(status, "s1").GetLeads() == 0
+		})
+	})
 }
 
 func TestASlowServerKeepsItsWorkWhileTheSiteCannotSpareIt(t *testing.T) {

@@ -144,6 +144,7 @@ func (m *Machine) begin(h *head, entry *tesselv1.Entry) {
 		m.parking.shelveTries(h)
 	}
 	h.Barriers = slices.DeleteFunc(h.Barriers, func(b *pb.Barrier) bool { return !m.stands(b) })
+	m.passOnEarly(h) // A restore may have ended its tractor's run.
 }
 
 // pin remembers a pin that ends, since that says whether a tractor is due the subject back.

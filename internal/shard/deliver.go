@@ -92,11 +92,9 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 	}
 	before, in := h.LastSequence, intake{m: m, h: h, parked: h.Retired}
 	for _, parcel := range front.Parcels {
-		if to.lacks(parcel) {
-			item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Message{Message: &tesselv1.Delivery{
-				From: q.from, Position: parcel.Position, Index: parcel.Index,
-				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
-			}}}
+		// A retired subject has no open question, so its late answers need no operator.
+		if delivery := m.deliveryOf(q, parcel); to.lacks(parcel) && (delivery.Answer == nil || !h.Retired) {
+			item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Message{Message: delivery}}
 			mayRepeat := to.mayRepeat(front, parcel)
 			if echo := m.recovery.echoOfParcel(parcel).Join(m.recovery.echoOfLoss(parcel)).Join(m.recovery.echoOfDelivery(parcel)); mayRepeat || parcel.LostSinceUnixMs != 0 || !m.endsOnArrival(h, parcel, echo) {
 				item.EchoMs, item.EchoUntilUnixMs = echo.Fields()
@@ -104,7 +102,7 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 			if full = in.check(item); full != nil {
 				break
 			}
-			if mayRepeat && !h.Retired {
+			if mayRepeat && !h.Retired && delivery.Answer == nil { // A second answer does nothing.
 				in.holdForRuling(item)
 			} else {
 				in.take(item)
@@ -118,4 +116,13 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 		m.save(h)
 	}
 	return count, full
+}
+
+func (m *Machine) deliveryOf(q queue, parcel *pb.Parcel) *tesselv1.Delivery {
+	message := parcel.GetMessage()
+	delivery := &tesselv1.Delivery{From: q.from, Position: parcel.Position, Index: parcel.Index, Command: message.Command, Data: message.Data}
+	if m.follows(subjectsAsk) {
+		delivery.Question, delivery.Answer = message.Question, message.Answer
+	}
+	return delivery
 }

@@ -81,6 +81,10 @@ const (
 	oldDeliveriesAreSought rule = 4
 	// A receiver keeps a mark for each era of a sender in another site.
 	marksGoByEra rule = 4
+	// A message may be a question, or an answer.
+	subjectsAsk rule = Asks
+	// An operator may discard undelivered messages.
+	messagesMayBeDiscarded rule = 5
 )
 
 // Runs, moves and trials.

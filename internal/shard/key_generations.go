@@ -168,7 +168,7 @@ func (m *Machine) shedKeys() {
 	})
 	for i, key := range keys {
 		m.remove(key)
-		m.put(g.place(keyRoom(), key), values[i])
+		m.put(m.history.admit(keyRoom(), key), values[i])
 	}
 	g.shedFrom, g.Rows = next, g.Rows+rows
 }

@@ -55,14 +55,31 @@ type keyRows struct {
 	history *history
 }
 
+// mayHave is false if a generation is known to lack a row. Every claim looks for its own denial, and those are rare.
+func (h *history) mayHave(generation uint64, key rowKey) bool {
+	return table(key[0]) != deniedTable || h.undeniedFrom == 0 || generation < h.undeniedFrom
+}
+
+// admit is place for a row that may be a denial's.
+func (h *history) admit(room, key rowKey) rowKey {
+	if table(key[0]) == deniedTable {
+		h.undeniedFrom = h.keys.Open + 1
+	}
+	return h.keys.place(room, key)
+}
+
 func (k keyRows) expect(key rowKey) {
-	k.rows.out.Expect(k.rows.lendKey(k.history.keys.place(keyRoom(), key)))
+	if k.history.mayHave(k.history.keys.Open, key) {
+		k.rows.out.Expect(k.rows.lendKey(k.history.keys.place(keyRoom(), key)))
+	}
 }
 
 func (k keyRows) live(key rowKey) (value []byte, found bool) {
 	g := &k.history.keys
 	for generation := g.Open; generation > g.Sealed && !found; generation-- {
-		value, found = k.rows.get(keyRoom().inGeneration(generation, key))
+		if k.history.mayHave(generation, key) {
+			value, found = k.rows.get(keyRoom().inGeneration(generation, key))
+		}
 	}
 	if !found && (g.Open == 0 || g.Sheds()) {
 		return k.rows.get(key)
@@ -111,7 +128,7 @@ func (k keyRows) write(key rowKey, row *tesselv1.KeyVerdict) {
 		}
 	}
 	g.count()
-	k.rows.write(g.place(keyRoom(), key), row)
+	k.rows.write(k.history.admit(keyRoom(), key), row)
 }
 
 func (k keyRows) remove(key rowKey) {

@@ -50,6 +50,8 @@ const (
 	senderTable  table = 'f' // subject, sender → the last parcel taken, and its era and leaps unless those are 0
 	marksTable   table = 'M' // subject, sender → Marks, if it is in another site or its steps were given up
 
+	earlyTable table = '\\' // subject, 'e', its release's position, ordinal → Report; subject, 's' → StraysRow
+
 	bySenderTable    table = 'I' // subject, sender, sequence → the inbox item's size
 	callerTable      table = 'C' // subject, caller → how many requests it has waiting, and their size
 	parkedTable      table = 'P' // subject, sender, id → Parked
@@ -66,6 +68,8 @@ const (
 	unkeptTable table = 'G' // subject, receiver → UnkeptRow
 	unreadTable table = 'Q' // another site, subject whose journal the search could not read →
 	cutsTable   table = 'l' // subject → Marks: where its journal went on after each forced recovery
+
+	discardedTable table = '{' // subject, receiver, the position that an operator gave, the first place, the last → DiscardedMessages
 
 	unprovenTable table = 'h' // subject → Parcel: its first unproven entry, until the marking makes a cut of that
 

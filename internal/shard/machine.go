@@ -8,14 +8,12 @@ package shard
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 // maxCommandBytes leaves room for the largest snapshot, and bounds every row.
@@ -23,54 +21,6 @@ const maxCommandBytes = limits.SnapshotBytes + 64<<10
 
 // mostLaneBytes holds 65,536 lanes. Clients come and go, so a large cache would fill with dead ones.
 const mostLaneBytes = 4 << 20
-
-// Applied is what some batches did.
-type Applied struct {
-	// Results is indexed by batch and command. None is nil.
-	Results [][]*pb.Result
-	// Hashes is indexed alike. It has the hash of each step that was accepted.
-	Hashes [][]chain.Hash
-	// Appended lists the subjects whose journals grew, perhaps with repeats.
-	Appended []string
-	// Settled has the hashes of the ids of the commitments that were settled, perhaps with repeats.
-	Settled []subject.Hash
-	// Handled counts the new entries that handle a request, a message or a timer.
-	Handled uint64
-	// Stirred lists the subjects whose inboxes grew, or that were handed or taken
-	// over with work pending, perhaps with repeats.
-	Stirred []string
-	// Dismissed lists the subjects that operators retired while they had holders.
-	Dismissed []Dismissal
-	// RunEnded says that a run ended. Sweep finds the subjects that it left with work pending.
-	RunEnded bool
-	// Claims lists the new claims that found their queues empty.
-	Claims []LoneClaim
-	// Outgoing lists the other outgoing queues that were empty and no longer are, and those for keys that grew.
-	Outgoing []Queue
-	// Sealed lists the new segments.
-	Sealed []*pb.Segment
-	// Lacking says that some result lists what its command lacks.
-	Lacking bool
-	// Restoring says that a restore is not done. Its batch must be applied again, before any other.
-	Restoring bool
-}
-
-// roomFor returns an Applied that has a place for each command of some batches.
-func roomFor(batches []*pb.Batch) Applied {
-	commands := 0
-	for _, batch := range batches {
-		commands += len(batch.GetCommands())
-	}
-	a := Applied{Results: make([][]*pb.Result, len(batches)), Hashes: make([][]chain.Hash, len(batches))}
-	a.Appended = slices.Grow(a.Appended, commands)
-	results, hashes := make([]*pb.Result, commands), make([]chain.Hash, commands)
-	for i, batch := range batches {
-		n := len(batch.GetCommands())
-		a.Results[i], results = results[:n:n], results[n:]
-		a.Hashes[i], hashes = hashes[:n:n], hashes[n:]
-	}
-	return a
-}
 
 // applying is what all parts of a machine know of the batch that is being applied.
 type applying struct {
@@ -320,6 +270,8 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 		return refuse(m.stepKeys(c.KeyStep))
 	case *pb.Command_Unpark:
 		return m.unpark(c.Unpark)
+	case *pb.Command_DiscardMessages:
+		return m.discardMessages(c.DiscardMessages)
 	case *pb.Command_Trial:
 		return refuse(m.trial(c.Trial))
 	case *pb.Command_Sending:

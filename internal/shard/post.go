@@ -32,6 +32,9 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 		return refuse(refused)
 	}
 	h, isReport := m.head(p.Subject), p.Item.GetReport() != nil
+	if m.isEarly(h, p.Item.GetReport()) {
+		return refuse(m.keepEarly(h, p.Item.GetReport()))
+	}
 	row, known := m.commitments.findOrRecall(h, id, isReport)
 	if row == nil {
 		switch row = m.commitments.standIn(h, id); {

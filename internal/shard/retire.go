@@ -33,7 +33,7 @@ func Obstacle(onTractor bool, unsettled, timers int64) string {
 	case unsettled > 0:
 		return fmt.Sprintf("it has unsettled commitments: %d", unsettled)
 	case timers > 0:
-		return fmt.Sprintf("it has timers set: %d", timers)
+		return fmt.Sprintf("it has timers set or questions open: %d", timers)
 	default:
 		return ""
 	}

@@ -85,6 +85,11 @@ func (m *Machine) fence(f *pb.Fence) *tesselv1.Refusal {
 		return m.runs.yield(f)
 	case !run.GetEnded():
 		m.runs.endRun(f.Run, &pb.RunRow{Host: run.GetHost(), Ended: true, Stopped: f.Stopped, KeepsPins: f.KeepsPins}, f.Reason)
+		if run.GetHost().IsTractor() && m.follows(actionsMayBeLong) {
+			for _, subject := range m.subjectsIn(heldTable.key().number(f.Run)) {
+				m.passOnEarly(m.head(subject))
+			}
+		}
 	case f.Stopped && !run.Stopped:
 		run = run.CloneVT()
 		run.Stopped = true

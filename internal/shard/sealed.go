@@ -50,6 +50,8 @@ type history struct {
 	// through has the last entry or generation that each level covers.
 	through []uint64
 	keys    KeyGenerations
+	// undeniedFrom, unless 0, is a generation from which on there is no row of a denial.
+	undeniedFrom uint64
 
 	// findings are the batch's, and command is the place in it of the one that is being applied.
 	findings []*pb.Finding
@@ -92,6 +94,7 @@ func (v *view) sealedThrough() uint64 {
 
 func (m *Machine) loadSegments() {
 	m.history.keys = m.keyGenerations()
+	m.history.undeniedFrom = m.history.keys.Open + 1
 	for _, segment := range m.listSegments() {
 		m.history.add(segment)
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
@@ -126,6 +128,9 @@ func (m *Machine) check(d *draft) *pb.Result {
 	if refused := m.draftTake(d); refused != nil {
 		return refuse(refused)
 	}
+	if d.entry.Discarded != nil && !proto.Equal(d.entry.Discarded, d.taken.GetDiscarded()) {
+		return refuse(wrongState("only an operator discards messages"))
+	}
 	if duplicate := m.requests.draftRequest(d); duplicate != nil {
 		return duplicate
 	}
@@ -142,7 +147,7 @@ func (m *Machine) check(d *draft) *pb.Result {
 	if d.stale {
 		m.recovery.echoStale(d)
 	}
-	refused := cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), m.outboxes.checkOutboxRoom(d), m.checkRetirement(d))
+	refused := cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), m.checkAnswers(d), m.outboxes.checkOutboxRoom(d), m.checkRetirement(d))
 	if refused == nil && d.mayWait {
 		return d.holdBack()
 	}

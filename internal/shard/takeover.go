@@ -143,4 +143,5 @@ func (m *Machine) oust(h *head, t *pb.Takeover) {
 		m.runs.orphanReleases(h, h.Run, run, t.Reason, t.Stopped)
 	}
 	m.vacate(h, t.To)
+	m.passOnEarly(h)
 }

@@ -53,11 +53,12 @@ func (m *Machine) bury(h *head, last *tesselv1.Entry) {
 	h.PinnedTo, h.LastPin, h.PinEpoch, h.AwaitsHost = "", "", 0, false
 }
 
-// closeInbox treats what waits as if it had come later. Any other item is about a timer, a move or a commitment that is over.
+// closeInbox treats what waits as if it had come later. Any other item is about a timer, a question, a move or a commitment that is over.
 func (m *Machine) closeInbox(h *head) {
 	for _, item := range m.inbox(h, 0, page{items: unbounded, bytes: unbounded}).Items {
 		m.inboxes.dequeue(h, item)
 		switch {
+		case item.GetMessage().GetAnswer() != nil:
 		case item.GetMessage() != nil, item.GetRequest() != nil:
 			item.Discard = nil // No entry can record that now.
 			m.parking.strand(h, m.parking.parkedRow(h, item))

@@ -27,6 +27,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 		return nil
 	}
 	mayWait := m.mayHoldBack(h)
+	defer m.passOnEarly(h)
 	defer m.blind(h.position)()
 	for i, entry := range u.Entries {
 		if u.Forbidden != nil && m.mightSave(h, m.listable(entry)) {

@@ -132,6 +132,12 @@ func (a *applying) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 	for _, timer := range e.Timers {
 		refused = cmp.Or(refused, checkName("a timer's name", timer.Name), checkTime(timer.Due), checkPresence(timer.When), checkCommand(timer.Command, timer.Data))
 	}
+	if (len(e.Messages)+len(e.Timers) > 0 || e.Cause != nil || e.Parked != nil) && a.follows(subjectsAsk) {
+		refused = cmp.Or(refused, checkQuestionForms(e))
+	}
+	if e.Discarded != nil && !a.follows(messagesMayBeDiscarded) {
+		e.Discarded = nil // As a replica of that format's release does not see it.
+	}
 	return refused
 }
 

@@ -13,7 +13,23 @@ The hold was one host's setting, and nothing in the journal.
 | Refuse to open one until the finish | Chosen. Destinations and terms do so, and accepted work is parked. |
 
 The promise now has the span too, so an older tractor is not given a subject whose long action is yet to start, and a host that lacks the setting still sends a token.
-The release keeps its own, for a commitment that was opened before its target had the setting. What version 4 opens itself is plain, and no other host can know better.
+The release keeps its own, for a commitment that was opened before its target had the setting.
+
+I first thought that no other host could know better about what version 4 opens itself. That was wrong for the kind `log`, whose requests name their targets.
+With one server of three upgraded, 24 appends through that server were all passed to version 4, and fulfilled by 202s. Now none is. An old tractor did the same on a finished site.
+
+| Way to version 4 | What stops it |
+| --- | --- |
+| A request that a server forwards or queues | That server reads the `append`, and refuses it. It looks the id up first, since a retry may have run while the target was plain. |
+| A tractor's step that opens and releases the call | It calls only once that is saved, so the upload waits. Rejecting it would lose the later steps. A quiet time would stop every action too, but only until it ran out. |
+| A tractor's later release | It asks leave first, and is told `unavailable`. After a final refusal it would hand the release back and try again, at two steps a try. |
+| A request or message that meets only servers of version 4 | Nothing. In the same trial, 24 of 24 through such a server were still fulfilled. |
+
+For that last way I looked for anything that version 4 obeys. It has no shared settings, and must go on running what it could before. It retries every parked item, except one whose handler hung twice:
+to claim that would be false, would need an operator for each item, and would miss those that it takes first. Refusing to start with the setting would leave the target's 202 just as it is,
+and would keep a site that was restored to before its finish from starting. Only the target can tell, by the missing token.
+
+Go kinds are left alone. An old build's performer cannot answer `Accepted`, so what it calls done is done by its own code.
 
 ## A tractor could not sync after its site went back
 
@@ -26,8 +42,16 @@ The shard gives screened items new sequences instead, in the step that begins th
 
 ## A report overtook an offline release
 
-It got a final refusal, and the release was then saved and fell in doubt. Keeping it in the inbox was the other option, but a tractor stops stocking at an item whose commitment it lacks,
-so one wrong token would block the inbox, and such items would have no bound. The answer is `unavailable` while the token is ahead of a journal that a tractor holds. A takeover makes it final.
+It got a final refusal, and the release was then saved and fell in doubt.
+
+| Option | |
+| --- | --- |
+| Put it in the inbox | A tractor stops stocking at an item whose commitment it lacks, so one wrong token would block the inbox. The model's `BUG_UNMATCHED_IS_QUEUED` has that. |
+| Answer `unavailable` until the tractor syncs | The first fix. It narrowed the promise: the reporter had to go on repeating for as long as the lane lasted. |
+| Keep it beside the inbox, by its release's position | Chosen. It moves to the inbox once the journal reaches that position, or the tractor's run ends. The tractor needed no change, and plain steps pay nothing. |
+
+A report that then has no commitment must still be shown, and its caller is gone, so the subject lists the last 20. Reports on one release keep their order:
+keyed by what they say, as in the inbox, a later `DONE` would have gone before the `FAILED` that it contradicts. `spec/early.pml` holds in 1,040 states, and finds its four planted bugs.
 
 ## Silence did not show while a tractor was away
 

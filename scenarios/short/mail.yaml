@@ -11,8 +11,8 @@ groups:
   cab: {tractors: 1}
 
 load:
-  - {to: subjects, rate: 300, skew: 0.8, commit: 5%, repeat: 5%, tell: 30%, tell_to: [hot, tractors], timer: 30%, due: 0s..3s}
-  - {to: tractors, onboard: true, rate: 40, tell: 30%, tell_to: hot, timer: 30%, due: 0s..3s}
+  - {to: subjects, rate: 300, skew: 0.8, commit: 5%, repeat: 5%, tell: 30%, ask: 15%, tell_to: [hot, tractors], timer: 30%, due: 0s..3s}
+  - {to: tractors, onboard: true, rate: 40, tell: 30%, ask: 15%, tell_to: hot, timer: 30%, due: 0s..3s}
 
 faults:
   - {at: 1s, clock: hasty, by: 8760h, for: 9s}

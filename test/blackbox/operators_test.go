@@ -22,6 +22,9 @@ func (s *system) decide(ctx context.Context, rng *rand.Rand) {
 			s.look(last.Subject, last.Id, false)
 		}
 		via := pick(rng, s.servers...)
+		if rng.IntN(20) == 0 {
+			s.cancelLate(via, pick(rng, s.subjects...))
+		}
 		page, err := ask(via.subjects.ListCommitments, &pb.ListCommitmentsRequest{
 			States: []pb.CommitmentState{pick(rng, pb.CommitmentState_OPEN, pb.CommitmentState_IN_DOUBT)}})
 		if err != nil || len(page.Commitments) == 0 {
@@ -47,6 +50,15 @@ func (s *system) cancel(via *node, c *pb.Commitment) {
 	start := s.now()
 	decided, _ := ask(via.subjects.CancelCommitment, &pb.CancelCommitmentRequest{Subject: c.Subject, Id: c.Id, By: claimedName, Reason: "not needed"})
 	s.noteDecided(start, decided)
+}
+
+// cancelLate takes a subject's oldest fulfilled commitment, whose entries are soon sealed.
+func (s *system) cancelLate(via *node, subject string) {
+	page, _ := ask(via.subjects.ListCommitments, &pb.ListCommitmentsRequest{Subject: subject, States: []pb.CommitmentState{pb.CommitmentState_FULFILLED}, Limit: 1})
+	for _, c := range page.GetCommitments() {
+		s.cancel(via, c)
+		s.look(c.Subject, c.Id, false)
+	}
 }
 
 // ruleTwice sends two rulings that agree but for their reasons, at once or a little apart.

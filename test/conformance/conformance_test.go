@@ -25,7 +25,7 @@ func TestAKindConforms(t *testing.T) {
 		t.Run(command, func(t *testing.T) {
 			startRig(t, command).each(map[string]func(rig){
 				"events": events, "refusals": refusals, "bad input": badInput, "messages": messages, "parking": parking, "timers": timers,
-				"endings": endings, "keys": keys, "terms": terms, "restart": restart, "retiring": retiring, "long actions": longActions,
+				"endings": endings, "keys": keys, "terms": terms, "restart": restart, "retiring": retiring, "long actions": longActions, "questions": questions,
 			})
 		})
 	}
@@ -50,6 +50,7 @@ func refusals(r rig) {
 		{script{Refuse: "overloaded"}, "handler_failed"},
 		{script{Tell: []later{{Name: "yard/log/other"}}}, "handler_failed"},
 		{script{Timers: []later{{In: 1}}}, "handler_failed"},
+		{script{Ask: []later{{Name: "yard/probe/oracle"}}}, "handler_failed"},
 	} {
 		c.Notes = []string{"dropped"}
 		require.Equal(r, c.code, r.try(c.script).Refusal.GetCode())
@@ -77,6 +78,16 @@ func messages(r rig) {
 	before := r.run(out)
 	r.awaitNote("echo 4")
 	require.Equal(r, want, r.notes()[before.Notes:])
+}
+
+func questions(r rig) {
+	const oracle, lost = "yard/probe/oracle", "nowhere/probe/lost"
+	r.run(script{Ask: []later{
+		{oracle, hour, script{Notes: []string{"a"}}}, {oracle, hour, script{Notes: []string{"b"}, Refuse: "full"}}, {lost, 50, script{Notes: []string{"c"}}},
+	}})
+	require.Equal(r, oracle+": oracle", r.awaitNote("answered a by "))
+	require.Equal(r, oracle+": full", r.awaitNote("answered b by "))
+	require.Equal(r, lost+": timed out", r.awaitNote("answered c by "))
 }
 
 func parking(r rig) {

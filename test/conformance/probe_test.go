@@ -19,6 +19,7 @@ type script struct {
 	Refuse       string   `json:"refuse,omitempty"`
 	Fail         bool     `json:"fail,omitempty"`
 	Tell         []later  `json:"tell,omitempty"`
+	Ask          []later  `json:"ask,omitempty"`
 	Timers       []later  `json:"timers,omitempty"`
 	CancelTimers []string `json:"cancelTimers,omitempty"`
 	Owe          []order  `json:"owe,omitempty"`
@@ -27,7 +28,7 @@ type script struct {
 	Harm string `json:"harm,omitempty"`
 }
 
-// later is a message to a subject, or a timer with a name.
+// later is a message or a question to a subject, or a timer with a name.
 type later struct {
 	Name   string `json:"name"`
 	In     int    `json:"in"`
@@ -58,12 +59,13 @@ type reply struct {
 }
 
 var (
-	probe = tessel.Define[notebook]("probe")
-	noted = tessel.Event(probe, "noted", func(n *notebook, note string) { n.Notes = append(n.Notes, note) })
-	call  = tessel.Action(probe, "call", settled).OnOverdue(func(d *tessel.Decision, _ notebook, o tessel.Owed[string]) { noted.Record(d, "overdue "+o.ID) })
-	sense = tessel.Action(probe, "sense", settled).Harmless()
-	drive = tessel.Action(probe, "drive", settled).ReportsWithin(time.Hour)
-	run   *tessel.CommandType[script, reply]
+	probe    = tessel.Define[notebook]("probe")
+	noted    = tessel.Event(probe, "noted", func(n *notebook, note string) { n.Notes = append(n.Notes, note) })
+	call     = tessel.Action(probe, "call", settled).OnOverdue(func(d *tessel.Decision, _ notebook, o tessel.Owed[string]) { noted.Record(d, "overdue "+o.ID) })
+	sense    = tessel.Action(probe, "sense", settled).Harmless()
+	drive    = tessel.Action(probe, "drive", settled).ReportsWithin(time.Hour)
+	answered = tessel.OnAnswer(probe, "answered", noteAnswer)
+	run      *tessel.CommandType[script, reply]
 )
 
 func init() { run = tessel.CommandWithReply(probe, "run", runScript) }
@@ -72,12 +74,23 @@ func settled(d *tessel.Decision, _ notebook, o tessel.Outcome[string]) {
 	noted.Record(d, fmt.Sprintf("settled %s: %v %v %v %s", o.ID, o.Fulfilled, o.Expired, o.Basis, o.Answer))
 }
 
+func noteAnswer(d *tessel.Decision, _ notebook, a tessel.Answer[script, reply]) {
+	outcome := a.Reply.Name + a.Refusal.GetCode()
+	if a.TimedOut {
+		outcome = "timed out"
+	}
+	noted.Record(d, fmt.Sprintf("answered %s by %s: %s", a.Question.Notes[0], a.Asked, outcome))
+}
+
 func runScript(d *tessel.Decision, n notebook, s script) (reply, error) {
 	for _, note := range s.Notes {
 		noted.Record(d, note+d.From()+d.Timer())
 	}
 	for _, message := range s.Tell {
 		run.Tell(d, message.Name, message.Script)
+	}
+	for _, question := range s.Ask {
+		run.Ask(d, question.Name, question.Script, answered, time.Duration(question.In)*time.Millisecond)
 	}
 	for _, timer := range s.Timers {
 		run.Schedule(d, timer.Name, fromNow(d, timer.In), timer.Script)

@@ -110,6 +110,13 @@ func TestATractorLinksNoServer(t *testing.T) {
 	}
 }
 
+func TestOnlyAnExampleLinksMQTT(t *testing.T) {
+	linked, err := exec.CommandContext(t.Context(), "go", "list", "-deps", module+"/cmd/...", module+"/worker", module+"/tesseltest").Output()
+	require.NoError(t, err)
+	require.Contains(t, string(linked), module+"/cmd/tessel\n")
+	assert.NotContains(t, string(linked), "/eclipse/paho")
+}
+
 func TestExamplesUseOnlyThePublicAPI(t *testing.T) {
 	for pkg, imports := range ownImports(t) {
 		for _, imported := range imports {

@@ -16,13 +16,12 @@ func (s *service) EndEcho(ctx context.Context, req *tesselv1.EndEchoRequest) (*t
 	if err != nil {
 		return nil, err
 	}
-	look := &tesselv1.ListParkedRequest{Subject: req.Subject, Limit: 1} // Any small query gives a validity.
-	seen, err := at.query(ctx, &pb.Query{Query: &pb.Query_Parked{Parked: look}, WantsValidity: true})
+	validity, err := at.validity(ctx, req.Subject)
 	if err != nil {
 		return nil, err
 	}
 	item := &tesselv1.InboxItem{Item: &tesselv1.InboxItem_EndEcho{EndEcho: &tesselv1.EchoEnding{By: req.By, Reason: req.Reason}}}
-	result, err := at.command(ctx, &pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: req.Subject, Item: item, Validity: seen.Validity, DryRun: req.DryRun}}})
+	result, err := at.command(ctx, &pb.Command{Command: &pb.Command_Post{Post: &pb.Post{Subject: req.Subject, Item: item, Validity: validity, DryRun: req.DryRun}}})
 	if err != nil {
 		return nil, err
 	}

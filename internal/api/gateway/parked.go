@@ -55,11 +55,14 @@ func (s *service) unpark(ctx context.Context, u *pb.Unpark) (*pb.Result, error) 
 	if err != nil {
 		return nil, err
 	}
-	look := &tesselv1.ListParkedRequest{Subject: u.Subject, Limit: 1}
-	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Parked{Parked: look}, WantsValidity: true})
-	if err != nil {
+	if u.Validity, err = at.validity(ctx, u.Subject); err != nil {
 		return nil, err
 	}
-	u.Validity = answer.Validity
 	return at.command(ctx, &pb.Command{Command: &pb.Command_Unpark{Unpark: u}})
+}
+
+func (at shard) validity(ctx context.Context, subject string) (*pb.Validity, error) {
+	look := &tesselv1.ListParkedRequest{Subject: subject, Limit: 1} // Any small query gives one.
+	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Parked{Parked: look}, WantsValidity: true})
+	return answer.GetValidity(), err
 }

@@ -68,16 +68,9 @@ func (s *service) ReportCommitment(ctx context.Context, req *tesselv1.ReportComm
 	return &tesselv1.ReportCommitmentResponse{Pending: true, Provisional: true}, nil
 }
 
-// refuseIfUnsynced is for a release that the site lacks. A tractor that started the action offline may yet bring it.
-func (s *service) refuseIfUnsynced(ctx context.Context, subject string, release *tesselv1.Release) error {
-	switch d, err := s.Describe(ctx, &tesselv1.DescribeRequest{Subject: subject}); {
-	case err != nil:
-		return err
-	case d.Holder.IsTractor() && release.Epoch >= d.Epoch && release.Position > d.Position:
-		return refusal.New(refusal.Unavailable, "tractor %s has not synced the step that made this call; repeat the report, or send it to the tractor", d.Holder.Name)
-	default:
-		return nil
-	}
+func (s *service) postReport(ctx context.Context, subject string, report *tesselv1.Report) error {
+	post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}}
+	return s.command(ctx, subject, &pb.Command{Command: &pb.Command_Post{Post: post}})
 }
 
 func (s *service) reportAtSite(ctx context.Context, subject string, report *tesselv1.Report) (*tesselv1.ReportCommitmentResponse, error) {
@@ -87,7 +80,14 @@ func (s *service) reportAtSite(ctx context.Context, subject string, report *tess
 	}
 	first, err := s.GetCommitment(ctx, about)
 	if strays(first, err) && (first == nil || first.Promise.GetStartsOffline()) {
-		if err = s.refuseIfUnsynced(ctx, subject, outside.Token.Release); err == nil {
+		d, undescribed := s.Describe(ctx, &tesselv1.DescribeRequest{Subject: subject})
+		if undescribed == nil && commitment.MayBeUnsynced(outside.Token, d.Holder, d.Epoch, d.Position) {
+			if err := s.postReport(ctx, subject, report); err != nil {
+				return nil, err
+			}
+			return &tesselv1.ReportCommitmentResponse{State: first.GetState(), Pending: true, CancelRequested: first.GetCancelRequested()}, nil
+		}
+		if err = undescribed; err == nil {
 			first, err = s.GetCommitment(ctx, about) // It may have synced meanwhile.
 		}
 	}
@@ -98,8 +98,7 @@ func (s *service) reportAtSite(ctx context.Context, subject string, report *tess
 		s.log.Warn("a report matches no saved release", "subject", subject, "commitment", report.Commitment, "state", outside.State, "by", outside.By)
 	}
 	if err == nil && commitment.OnOutsideReport(first, outside) != nil {
-		post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}}
-		err = s.command(ctx, subject, &pb.Command{Command: &pb.Command_Post{Post: post}})
+		err = s.postReport(ctx, subject, report)
 	}
 	if err != nil {
 		return nil, err

@@ -33,6 +33,8 @@ type Options struct {
 	// Dir keeps the configs, logs and data. Without it they go to a temporary
 	// folder, which Close removes.
 	Dir string
+	// MoreServers is how many it has beyond Size. They run on any core.
+	MoreServers int
 	// FirstPort, if set, is the first of the servers' consecutive API ports.
 	FirstPort int
 	Targets   map[string]config.Target
@@ -101,14 +103,14 @@ func (c *Cluster) start(ctx context.Context, options Options) (err error) {
 			return err
 		}
 	}
-	for i := range Size {
+	for i := range Size + options.MoreServers {
 		address, err := c.reserve(0)
 		if err != nil {
 			return err
 		}
 		c.members = append(c.members, config.Member{Name: fmt.Sprintf("s%d", i+1), Address: address})
 	}
-	for i := range Size {
+	for i := range Size + options.MoreServers {
 		if err := c.addServer(i, options); err != nil {
 			return err
 		}
@@ -179,7 +181,9 @@ func (c *Cluster) addServer(i int, options Options) error {
 	if err != nil {
 		return err
 	}
-	process.Cores = options.Cores[i]
+	if i < Size {
+		process.Cores = options.Cores[i]
+	}
 	c.Servers = append(c.Servers, &Server{Process: process, API: api, Peer: settings.Servers[len(c.Servers)].Address, dataDir: settings.DataDir, keys: c.keys})
 	return nil
 }

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -60,7 +61,7 @@ func parking(p *tesselv1.Parking) string {
 func undelivered(d *tesselv1.Description) (lines []string) {
 	left := d.UndeliveredCount
 	for _, u := range d.Undelivered {
-		line := fmt.Sprintf("%d to %s, the first from #%d: %s", u.Count, Text(u.GetTo()), u.Position, Text(u.Command))
+		line := fmt.Sprintf("%d to %s, the first from #%d: %s", u.Count, Text(u.GetTo()), u.Position, Text(cmp.Or(u.Command, "an answer")))
 		if u.GetKey() != "" {
 			line = fmt.Sprintf("%d about the key %s", u.Count, Text(u.GetKey()))
 		}

@@ -72,6 +72,8 @@ func describe(d *tesselv1.Description, title string) string {
 	s.add("inbox", list(d.Inbox, d.InboxCount, func(item *tesselv1.InboxItem) string {
 		return fmt.Sprintf("%d  %s", item.Sequence, inboxItem(item))
 	})...)
+	s.add("early reports", list(d.EarlyReports, d.EarlyReportCount, keptReport)...)
+	s.add("stray reports", list(d.StrayReports, 0, keptReport)...)
 	s.add("timers", list(d.Timers, 0, setTimer)...)
 	return s.text()
 }
@@ -124,6 +126,8 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 		facts = append(facts, "request "+Text(e.Request.Command))
 	case e.Parked != nil:
 		facts = append(facts, parking(e.Parked))
+	case e.Discarded != nil:
+		facts = append(facts, discardedMessages(e.Discarded))
 	case e.Takes != 0 && e.Cause == nil:
 		facts = append(facts, fmt.Sprintf("took item %d from the inbox", e.Takes))
 	}
@@ -137,10 +141,12 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 		}
 	}
 	for _, m := range e.Messages {
-		facts = append(facts, "message to "+Text(m.To)+": "+named(m.Command, m.Data))
+		facts = append(facts, message(m, "to "+m.To))
 	}
 	for _, t := range e.Timers {
-		facts = append(facts, "timer "+timer(t))
+		if t.Name != e.Cause.GetQuestion() || t.Due != nil {
+			facts = append(facts, "timer "+timer(t))
+		}
 	}
 	if e.EndsEcho != nil {
 		facts = append(facts, because("echo ended by "+Text(e.EndsEcho.By), e.EndsEcho.Reason))
@@ -163,6 +169,9 @@ func Retired(r *tesselv1.RetireSubjectResponse) string {
 }
 
 func cause(c *tesselv1.Cause) string {
+	if c.Question != "" {
+		return questionEnded(c)
+	}
 	if c.SetAt != 0 {
 		return fmt.Sprintf("timer %s fired on board: %s", Text(c.Timer), Text(c.Command))
 	}
@@ -176,6 +185,9 @@ func timer(t *tesselv1.Timer) string {
 	if t.GetDue() == nil {
 		return Text(t.GetName()) + " cancelled"
 	}
+	if t.Asked != "" {
+		return fmt.Sprintf("%s, due %s unless %s answers: %s", Text(t.Name), moment(t.Due), Text(t.Asked), Text(t.Command))
+	}
 	return fmt.Sprintf("%s, due %s%s: %s", Text(t.Name), moment(t.Due), awaited(t.When), named(t.Command, t.Data))
 }
 
@@ -186,12 +198,18 @@ func setTimer(t *tesselv1.SetTimer) string {
 	return timer(t.Timer)
 }
 
+func keptReport(r *tesselv1.Report) string {
+	return Text(r.Commitment) + "  " + outsideReport(r.GetOutside())
+}
+
 func inboxItem(item *tesselv1.InboxItem) string {
 	switch what := item.Item.(type) {
 	case *tesselv1.InboxItem_Request:
 		return "request " + named(what.Request.GetCommand(), what.Request.GetData())
 	case *tesselv1.InboxItem_Message:
-		return "message from " + Text(what.Message.GetFrom()) + ": " + named(what.Message.GetCommand(), what.Message.GetData())
+		return message(what.Message, "from "+what.Message.GetFrom())
+	case *tesselv1.InboxItem_Discarded:
+		return discardedMessages(what.Discarded)
 	case *tesselv1.InboxItem_Timer:
 		return "timer " + Text(what.Timer.GetName()) + " fired"
 	case *tesselv1.InboxItem_Overdue:

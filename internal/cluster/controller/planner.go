@@ -48,6 +48,15 @@ func (r *Replica) run(ctx context.Context) {
 	var sightings sightings
 	tokens := tokenKeeper{r, map[string]issue{}}
 	var held *command // It waits for shards' leaders, and later commands wait behind it.
+	// Only the leader follows the roster. A server's shards may all be waiting for its stamp.
+	var heard <-chan struct{}
+	stamp := func() {
+		heard = nil
+		if _, leads := r.current(); leads {
+			_, heard = r.Roster.Watch()
+			r.stamp(ctx)
+		}
+	}
 	for {
 		commands := r.commands
 		if held != nil {
@@ -63,13 +72,15 @@ func (r *Replica) run(ctx context.Context) {
 			if r.Roster.Lead(r.Group, term); elected && term == 0 {
 				r.raft.Notify()
 			}
-			r.stamp(ctx)
+			stamp()
+		case <-heard:
+			stamp()
 		case c := <-commands:
 			if !r.answer(ctx, &sightings, tokens, c) {
 				held = &c
 			}
 		case <-tick.C:
-			r.stamp(ctx)
+			stamp()
 			if held != nil && r.answer(ctx, &sightings, tokens, *held) {
 				held = nil
 			}
@@ -95,17 +106,23 @@ func (r *Replica) stamp(ctx context.Context) {
 	if !leads {
 		return
 	}
-	view, next := r.Roster.View(), current.CloneVT()
-	var awaited uint64
+	view := r.Roster.View()
+	awaits := func(server *pb.Server) bool {
+		member := view.Heard[server.Name]
+		return member.GetAwaitsMap() && server.Boot != member.Link.Boot()
+	}
+	if !slices.ContainsFunc(current.Servers, awaits) && (r.Maps.Unused() || current.Lineage.PlannedBy(r.boot())) {
+		return
+	}
+	next, awaited := current.CloneVT(), uint64(0)
 	for _, server := range next.Servers {
-		if member := view.Heard[server.Name]; member.GetAwaitsMap() && server.Boot != member.Link.Boot() {
-			server.Boot, awaited = member.Link.Boot(), member.Link.Boot()
+		if awaits(server) {
+			server.Boot = view.Heard[server.Name].Link.Boot()
+			awaited = server.Boot
 		}
 	}
 	if awaited != 0 {
 		next.Outlive(awaited)
-	} else if r.Maps.Unused() || current.Lineage.PlannedBy(r.boot()) {
-		return
 	}
 	next.Version++
 	r.propose(ctx, next)
@@ -189,7 +206,8 @@ func (s *sightings) survey(m *pb.SiteMap, view *membership.View, now time.Durati
 			Heard: heard, For: now - seen.since, Address: member.GetPeerAddress(), Rack: member.GetRack(), Room: member.GetRoom(), Far: member.GetFar(),
 			// A slow server's copy is better than none, so it still takes replicas.
 			Unwell:  member.GetDraining() && member.GetStatus().GetSlowness() == "" || member.GetStatus().GetTrouble() != "",
-			Drained: member.GetStatus().GetSafeToStop(), History: seen.history,
+			Shed:    member.GetStatus().GetSlowness() != "",
+			Drained: member.GetStatus().GetSafeToStop(), History: seen.history, Strain: member.GetStrain(),
 		}
 	}
 	for _, server := range m.Servers {

@@ -1,11 +1,16 @@
 package placement
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func TestASiteThatGrewFromThreeServersSpreadsEveryDuty(t *testing.T) {
@@ -87,4 +92,72 @@ func TestSurvivorsShareWhatOneOfThemWon(t *testing.T) {
 	s.survey.Servers["s0"] = Sighting{Heard: true, For: steadyAfter}
 	require.Equal(t, 8, s.settle(t))
 	require.InDelta(t, 1, s.evenness(), 0.001)
+}
+
+func TestRacksAndRoomsLeaveASiteOfAnySizeEven(t *testing.T) {
+	longtest.Only(t)
+	for name, place := range map[string]func(int) (string, string){
+		"three racks": func(n int) (string, string) { return fmt.Sprint(n % 3), "" },
+		"four racks":  func(n int) (string, string) { return fmt.Sprint(n % 4), "" },
+		"three rooms": func(n int) (string, string) { return "", fmt.Sprint(n % 3) },
+	} {
+		const few = 24
+		grown := foundIn(place, Copies, few+1)
+		for servers := Copies; servers <= MostServers(few); servers++ {
+			founded, withFew := foundIn(place, servers, max(few, 3*servers)+1), foundIn(place, servers, few+1)
+			require.Zero(t, founded.settle(t), "a new site has nothing to move")
+			grown.settle(t)
+			assert.Greater(t, founded.evenness(), 0.88, "%d servers in %s", servers, name)
+			// The worst is 33 servers in three places.
+			assert.Greater(t, min(withFew.evenness(), grown.evenness()), 0.72, "%d servers in %s", servers, name)
+			grown.add()
+		}
+	}
+}
+
+func (s *site) leads() map[string]int {
+	leads := map[string]int{}
+	for _, shard := range (planner{SiteMap: s.m}).shards() {
+		leads[s.m.Server(shard.Leader).Name]++
+	}
+	return leads
+}
+
+func TestTheWorkOfAServerThatShedItIsSharedOut(t *testing.T) {
+	s := found(Copies, 25)
+	s.survey.LedBy = map[int]string{}
+	for i, group := range s.m.Groups {
+		s.survey.LedBy[i] = s.m.Server(max(group.Leader, 2)).Name
+	}
+	s.survey.Servers["s0"] = Sighting{Heard: true, For: time.Hour, Shed: true}
+	s.settle(t)
+	require.Equal(t, map[string]int{"s1": 12, "s2": 12}, s.leads())
+	s.survey.Servers["s0"] = Sighting{Heard: true, For: time.Hour}
+	s.settle(t)
+	require.Equal(t, 8, s.leads()["s0"])
+}
+
+func TestAStrainedServerLeadsFewerShardsUnlessAllAre(t *testing.T) {
+	s := found(20, 61)
+	strain := func(name string, by uint32) {
+		s.survey.Servers[name] = Sighting{Heard: true, For: time.Hour, Strain: by}
+	}
+	for by, leads := range []int{3, 3, 2, 1} {
+		strain("s4", uint32(by))
+		s.settle(t)
+		require.Equal(t, leads, s.leads()["s4"])
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(s.leads()))), 4)
+	}
+	strain("s4", 8)
+	s.settle(t)
+	require.Zero(t, s.leads()["s4"])
+	strain("s4", 0)
+	s.settle(t)
+	require.InDelta(t, 3, s.leads()["s4"], 1, "the last may need a chain of moves, which so many shards do not get")
+
+	s = found(20, 61)
+	for i, server := range s.m.Servers {
+		strain(server.Name, 3+uint32(i%2))
+	}
+	require.Zero(t, s.settle(t))
 }

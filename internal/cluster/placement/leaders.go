@@ -36,6 +36,9 @@ func (p planner) weights() []float64 {
 
 func (p planner) burdens(weights []float64) []float64 {
 	burdens := make([]float64, len(p.Servers)+1)
+	for i := range p.Servers {
+		burdens[i+1] = float64(p.sighting(uint64(i + 1)).Strain)
+	}
 	for i, group := range p.Groups {
 		burdens[group.Leader] += weights[i]
 		for _, id := range group.Want {
@@ -45,12 +48,13 @@ func (p planner) burdens(weights []float64) []float64 {
 	return burdens
 }
 
-// confirmSuccessors names the servers that were elected in place of a silent one. Whichever had the
+// confirmSuccessors names the servers that took the place of one that is silent or has shed its work. Whichever had the
 // longest logs may have won them all, and balanceLeaders can pass some on only once the map shows that.
 func (p planner) confirmSuccessors() {
 	for i, group := range p.Groups {
 		planned, successor := p.sighting(group.Leader), p.ID(p.survey.LedBy[i])
-		if !planned.Heard && planned.For >= succeedAfter && slices.Contains(group.Want, successor) && p.mayLead(successor) {
+		away := planned.Shed || !planned.Heard && planned.For >= succeedAfter
+		if away && slices.Contains(group.Want, successor) && p.mayLead(successor) {
 			group.Leader = successor
 		}
 	}

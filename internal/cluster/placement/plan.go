@@ -43,7 +43,11 @@ type Sighting struct {
 	Room          string
 	Far           bool
 	// Unwell says that it should be given nothing more.
-	Unwell  bool
+	Unwell bool
+	// Shed says that it has given up its leading for being slow.
+	Shed bool
+	// Strain is as in pb.Presence.
+	Strain  uint32
 	Drained bool
 	History *pb.HistoryReport
 }
@@ -140,7 +144,9 @@ func (p planner) welcomes(id uint64) bool {
 	return p.Server(id).State == tesselv1.ServerState_ACTIVE && seen.Heard && seen.For >= steadyAfter && !seen.Unwell && housed(p.SiteMap, id)
 }
 
-func (p planner) mayLead(id uint64) bool { return p.welcomes(id) && !p.Server(id).Far }
+func (p planner) mayLead(id uint64) bool {
+	return p.welcomes(id) && !p.Server(id).Far && !p.sighting(id).Shed
+}
 
 func (p planner) maxBalancing() int { return min(max(minBalancing, len(p.Groups)/3), 4*minBalancing) }
 func (p planner) maxMoving() int    { return 2 * p.maxBalancing() }

@@ -21,13 +21,19 @@ type site struct {
 	survey Survey
 	// lacking names the servers whose history has not arrived.
 	lacking map[string]bool
+	// place, if set, gives each new server its rack and room.
+	place func(number int) (rack, room string)
 }
 
-func found(servers, groups int) *site {
-	s := &site{survey: Survey{Servers: map[string]Sighting{}}}
+func found(servers, groups int) *site { return foundIn(nil, servers, groups) }
+
+func foundIn(place func(int) (rack, room string), servers, groups int) *site {
+	s := &site{survey: Survey{Servers: map[string]Sighting{}}, place: place}
 	var founders []*pb.Server
 	for range servers {
-		founders = append(founders, &pb.Server{Name: s.add(), State: tesselv1.ServerState_ACTIVE})
+		name := s.add()
+		seen := s.survey.Servers[name]
+		founders = append(founders, &pb.Server{Name: name, Rack: seen.Rack, Room: seen.Room, State: tesselv1.ServerState_ACTIVE})
 	}
 	s.m = Found(1, founders, groups)
 	for range groups {
@@ -38,7 +44,11 @@ func found(servers, groups int) *site {
 
 func (s *site) add() string {
 	name := fmt.Sprint("s", len(s.survey.Servers))
-	s.survey.Servers[name] = Sighting{Heard: true, For: time.Hour, Drained: true}
+	seen := Sighting{Heard: true, For: time.Hour, Drained: true}
+	if s.place != nil {
+		seen.Rack, seen.Room = s.place(len(s.survey.Servers))
+	}
+	s.survey.Servers[name] = seen
 	return name
 }
 

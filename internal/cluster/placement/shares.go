@@ -30,13 +30,21 @@ func (p planner) keepers() []uint64 {
 	return slices.DeleteFunc(stayingServers(p.SiteMap), func(id uint64) bool { return p.lost(id) || !housed(p.SiteMap, id) })
 }
 
-// pools has the sets of servers that should keep one replica of a shard at most: each near room, all that is far, or else each server.
+// pools has the sets of servers that should keep one replica of a shard at most: each near room and all that is far,
+// or else each rack if there are enough, or else each server.
 func (p planner) pools() map[string][]uint64 {
+	if racks := p.poolsBy((*pb.Server).GetRack); !p.HasRooms() && len(racks) >= Copies {
+		return racks
+	}
+	return p.poolsBy((*pb.Server).GetRoom)
+}
+
+func (p planner) poolsBy(place func(*pb.Server) string) map[string][]uint64 {
 	pools := map[string][]uint64{}
 	for _, id := range p.keepers() {
 		name := ""
 		if server := p.Server(id); !server.Far {
-			name = cmp.Or(server.Room, server.Name)
+			name = cmp.Or(place(server), server.Name)
 		}
 		pools[name] = append(pools[name], id)
 	}

@@ -132,7 +132,7 @@ func (k *Keeper) announce(m *pb.SiteMap, counted counts) {
 			status.Drained = found.subjects == 0
 			status.SafeToStop = status.Drained && found.releases == 0 && k.yielded.Load() == 0 && len(p.Leads) == 0 && !visiting
 		}
-		p.Limping, p.OnProbation, p.Stopping = slow.Limping, slow.OnProbation, stopping
+		p.Limping, p.OnProbation, p.Strain, p.Stopping = slow.Limping, slow.OnProbation, slow.Strain, stopping
 		p.Draining, p.Recovered, p.Behind, p.Status, p.Groups = draining, recovered, counted.behind, status, groups
 	})
 }

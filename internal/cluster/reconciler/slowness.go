@@ -6,6 +6,7 @@ type Slowness struct {
 	Reason string
 	// These are as in pb.Presence.
 	Limping, OnProbation bool
+	Strain               uint32
 }
 
 // SetSlowness replaces the last.

@@ -32,6 +32,8 @@ const (
 	// busyCPU is how much of a period a server may use its cores, and still have room for half as much work again.
 	busyCPU       = period * 2 / 3
 	overloadedCPU = period * 3 / 4
+	// A server that uses hardCPU is getting its cores, so its own work may be all that delays it.
+	hardCPU = period * 11 / 20
 	// longPause is how late a server's timers are when it is short of CPU.
 	longPause = slowRoundTrip / 2
 	// A server that is starved falls further behind with every period, so its neighbours need fewer to agree.
@@ -124,6 +126,9 @@ type judge struct {
 	reason    string
 	// shed says that the server has given up its work.
 	shed bool
+	// cpu has how long it used its cores, and overworked says that only this made it slow in the last period.
+	cpu        history
+	overworked bool
 }
 
 func (j *judge) hear(from string, r report) {
@@ -158,6 +163,9 @@ func (j *judge) endPeriod(flush, pause time.Duration, warmingUp bool) {
 	if !warmingUp {
 		found = j.finding()
 	}
+	if j.overworked = found != "" && j.onlyBusy(); j.overworked {
+		found = ""
+	}
 	j.probation.Pass(period, found != "")
 	// The reason for a drain stays, since each change is news to the whole site.
 	if !j.probation.Holds() {
@@ -184,6 +192,17 @@ func (j *judge) finding() string {
 		return fmt.Sprint("its flushes take ", disk)
 	}
 	return j.loss()
+}
+
+// onlyBusy reports whether this server's own work accounts for all that its neighbours find.
+func (j *judge) onlyBusy() bool {
+	if j.cpu.usual() < hardCPU || j.starved() || j.loss() != "" {
+		return false
+	}
+	link, _ := j.majority(slowScore, func(s *scores) score { return s.roundTrips })
+	disk, _ := j.majority(slowScore, func(s *scores) score { return s.flushes })
+	pause := j.pauses.usual()
+	return link.Took <= farWorseBy*(link.Usual+pause) && disk.Took <= worseBy*(disk.Usual+pause)
 }
 
 // loss says how many packets are lost, if that is so on most links and on no others.

@@ -67,6 +67,7 @@ func (w world) run(periods int) (time.Duration, string) {
 			roundTripScores[from].add(at(w.link, 3-from), usual.usual(), slowRoundTrip)
 			j.hear(fmt.Sprint(from), report{RoundTrips: roundTripScores[from], UsualFlush: flushes[from].usual(), Load: loadOf(at(w.cpu, from), at(w.pause, from), usual.usual())})
 		}
+		j.cpu.add(at(w.cpu, 0))
 		if j.endPeriod(at(w.flush, 0), at(w.pause, 0), false); j.reason != "" {
 			return time.Duration(p+1) * period, j.reason
 		}
@@ -134,6 +135,42 @@ func TestAServerThatIsNoSlowerThanItsPeersIsLeftAlone(t *testing.T) {
 		after, reason := w.run(3000)
 		require.Equal(t, never, after, "%s: %s", name, reason)
 	}
+}
+
+func TestAServerThatWorksHardIsSlowOnlyBeyondWhatThatExplains(t *testing.T) {
+	hard, pause := only(0, 160*ms), only(0, 15*ms)
+	for name, c := range map[string]struct {
+		world
+		slow bool
+	}{
+		"its echoes wait behind its work":  {world{link: between(only(0, 50*ms)), pause: pause, cpu: hard}, false},
+		"its flushes wait behind its work": {world{flush: only(0, 18*ms), pause: pause, cpu: hard}, false},
+		"it is kept from its cores":        {world{link: between(only(0, 50*ms)), pause: pause, cpu: only(0, 90*ms)}, true},
+		"it is starved":                    {world{link: between(only(0, 50*ms)), pause: only(0, 45*ms), cpu: hard}, true},
+		"its link is slow too":             {world{link: between(only(0, 40*ms)), cpu: hard}, true},
+		"its link stalls too":              {world{link: between(only(0, 200*ms)), pause: pause, cpu: hard}, true},
+		"its disk is slow too":             {world{flush: only(0, 60*ms), pause: pause, cpu: hard}, true},
+	} {
+		after, reason := c.run(100)
+		require.Equal(t, c.slow, after != never, "%s: %s", name, reason)
+	}
+}
+
+func TestStrainRisesWhileItLastsAndFallsSlowly(t *testing.T) {
+	var s strain
+	after := func(span time.Duration, overworked bool) int {
+		for range span / period {
+			s.pass(period, overworked)
+		}
+		return int(s.level)
+	}
+	for range 100 {
+		require.Zero(t, after(strainAfter/2, true)+after(strainAfter/2, false), "bursts do not add up")
+	}
+	require.Equal(t, 2, after(2*strainAfter, true))
+	require.Equal(t, 1, after(strainLasts, false))
+	require.Equal(t, maxStrain, after(time.Hour, true))
+	require.Zero(t, after(time.Hour, false))
 }
 
 func TestLatePacketsShowThroughTheNoiseOfBusyServers(t *testing.T) {

@@ -45,6 +45,8 @@ type Verdict struct {
 	Limping bool
 	// OnProbation says that it is, or was lately.
 	OnProbation bool
+	// Strain is as in pb.Presence.
+	Strain uint32
 }
 
 // Watcher times this server's neighbours, and judges it by what they report.
@@ -52,13 +54,14 @@ type Watcher struct {
 	Config
 	began time.Time
 
-	mu           sync.Mutex
-	judge        judge
-	neighbours   map[string]*neighbour
-	flushes, cpu history
-	cpuTime      time.Duration
+	mu         sync.Mutex
+	judge      judge
+	neighbours map[string]*neighbour
+	flushes    history
+	cpuTime    time.Duration
 	// working says that the server has warmed up since it started.
 	working bool
+	strain  strain
 }
 
 // neighbour has the round trips to one server.
@@ -139,6 +142,9 @@ func (w *Watcher) announce(before, now Verdict) {
 	default:
 		w.Log.Info("this server takes work again")
 	}
+	if now.Strain > before.Strain {
+		w.Log.Info("this server has more work than it keeps up with, and asks to lead fewer shards", "strain", now.Strain)
+	}
 	w.Changed(now)
 }
 
@@ -214,22 +220,23 @@ func (w *Watcher) endPeriod(flush, pause time.Duration) Verdict {
 	w.flushes.add(flush)
 	if w.CPUTime != nil {
 		now := w.CPUTime()
-		w.cpu.add(max(now-w.cpuTime, 1))
+		w.judge.cpu.add(max(now-w.cpuTime, 1))
 		w.cpuTime = now
 	}
 	w.working = w.working || len(view.Heard[self].Leads) > 0 || time.Since(w.began) >= warmUp && view.Heard[self].Recovered && !view.Heard[self].Behind
 	w.judge.endPeriod(flush, pause, !w.working)
+	w.strain.pass(period, len(view.Heard[self].Leads) > 0 && w.judge.overworked)
 	for name, n := range w.neighbours {
 		if took := (spread{n.shortests.latest(), n.longests.latest()}); took.longest > 0 {
 			usual := w.usualRoundTrips(name)
 			n.score.addRoundTrips(took, usual)
 			w.send(name, message{Kind: kindReport, Report: report{
 				RoundTrips: n.score, UsualFlush: w.flushes.usual(), Loss: n.losses.ifLossy(), UsualLoss: w.usualLoss(name),
-				Load: loadOf(w.cpu.usual(), w.judge.pauses.usual(), usual.longest),
+				Load: loadOf(w.judge.cpu.usual(), w.judge.pauses.usual(), usual.longest),
 			}})
 		}
 	}
-	verdict := Verdict{Limping: w.judge.probation.Fresh(), OnProbation: w.judge.probation.Holds()}
+	verdict := Verdict{Limping: w.judge.probation.Fresh(), OnProbation: w.judge.probation.Holds(), Strain: w.strain.level}
 	if w.judge.shed = w.judge.reason != "" && canSpare(self, view); w.judge.shed {
 		verdict.Reason = w.judge.reason
 	}

@@ -92,8 +92,7 @@ func OnOutsideReport(c *tesselv1.Commitment, report *tesselv1.OutsideReport) (ch
 	ending := &tesselv1.Settlement{State: report.State, Basis: tesselv1.Basis_OUTSIDE_REPORT, By: report.By, Reason: report.Reason, Data: report.Data}
 	switch bearing := BearingOf(c, report); {
 	case bearing == Strays && !showsStray(c, report):
-		stray := &tesselv1.OutsideReport{Token: report.Token, State: report.State, By: report.By, Reason: brief(report.Reason)}
-		return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_StrayReport{StrayReport: stray}}
+		return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_StrayReport{StrayReport: InBrief(report)}}
 	case bearing == Renews:
 		change = accepting(c.Id, report.By, report.Reason)
 	case bearing == Settles:
@@ -110,8 +109,12 @@ func OnOutsideReport(c *tesselv1.Commitment, report *tesselv1.OutsideReport) (ch
 // showsStray reports whether a commitment shows as much already. A late word that work goes on does not hide its ending.
 func showsStray(c *tesselv1.Commitment, report *tesselv1.OutsideReport) bool {
 	shown := c.StrayReport
-	sameCall := SameRelease(shown.GetToken().GetRelease(), report.Token.GetRelease()) && shown.Token.FreshKeys == report.Token.FreshKeys
-	return sameCall && (shown.State == report.State || !report.State.Settled())
+	return SameCall(shown.GetToken(), report.Token) && (shown.State == report.State || !report.State.Settled())
+}
+
+// InBrief is what is shown of a report that has settled nothing.
+func InBrief(report *tesselv1.OutsideReport) *tesselv1.OutsideReport {
+	return &tesselv1.OutsideReport{Token: report.Token, State: report.State, By: report.By, Reason: brief(report.Reason)}
 }
 
 func brief(reason string) string { return refusal.Shorten(reason, limits.FailureBytes) }

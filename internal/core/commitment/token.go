@@ -37,3 +37,13 @@ func ParseToken(text string) (owner, id string, _ *tesselv1.Token, _ error) {
 	release := &tesselv1.Release{Run: c.Release.Run, Epoch: c.Release.Epoch, Position: c.Release.Position}
 	return c.Subject, c.Id, &tesselv1.Token{Release: release, FreshKeys: c.FreshKeys}, nil
 }
+
+// SameCall is false if either is nil.
+func SameCall(a, b *tesselv1.Token) bool {
+	return SameRelease(a.GetRelease(), b.GetRelease()) && a.FreshKeys == b.FreshKeys
+}
+
+// MayBeUnsynced reports whether a subject's holder may have made a token's call offline, given the end of the saved journal.
+func MayBeUnsynced(token *tesselv1.Token, holder *tesselv1.Host, epoch, position uint64) bool {
+	return holder.IsTractor() && token.Release.Epoch >= epoch && token.Release.Position > position
+}

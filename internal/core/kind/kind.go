@@ -4,7 +4,10 @@ package kind
 
 import (
 	"context"
+	"fmt"
 	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 )
@@ -39,7 +42,7 @@ type Input struct {
 	// Position is that of the journal's head, before this step.
 	Position uint64
 	Now      time.Time
-	// NewID returns the id for a new commitment.
+	// NewID returns the id for a new commitment or question.
 	NewID func() string
 	// OnBoard says that the host is a tractor.
 	OnBoard bool
@@ -52,11 +55,21 @@ type Input struct {
 	Timer string
 	// Late says that the timer fired well after it was due.
 	Late bool
+	// Answer is set if the step ends a question. Command then names the handler of answers, and Data is the question's.
+	Answer *Answer
 
 	// Settled is a commitment that this step fulfils or cancels.
 	Settled *tesselv1.Commitment
 	// Overdue is a commitment whose deadline has passed.
 	Overdue *tesselv1.Commitment
+}
+
+// Answer is how a question ended: by a timeout, a refusal, or else a reply.
+type Answer struct {
+	ID, Asked string
+	Reply     []byte
+	Refusal   *tesselv1.Refusal
+	TimedOut  bool
 }
 
 // Output is a decision.
@@ -74,6 +87,18 @@ type Output struct {
 	Unreadable bool
 	// Undecided goes with a refusal too: the handler did not run to its end. Only such a one may be retryable.
 	Undecided bool
+}
+
+// Ask adds a question, which has its id, and the timer that stands for it until it ends.
+func (out *Output) Ask(question *tesselv1.Message, handler string, now time.Time, within time.Duration) error {
+	if within <= 0 {
+		return fmt.Errorf("the wait for an answer must be above 0, not %v", within)
+	}
+	out.Messages = append(out.Messages, question)
+	out.Timers = append(out.Timers, &tesselv1.Timer{
+		Name: question.Question, Due: timestamppb.New(now.Add(within)), Command: handler, Data: question.Data, Asked: question.To,
+	})
+	return nil
 }
 
 // Open is a new commitment.
@@ -136,6 +161,8 @@ type Hosted struct {
 	Repeats map[string]tesselv1.Repeat
 	// ReportWithin says how long each action's accepted work may go without a report. It is zero unless the action is long.
 	ReportWithin map[string]time.Duration
+	// TargetsIn names the actions that a request asks for. It is nil unless callers choose those.
+	TargetsIn func(command string, data []byte) []string
 	// Show turns a snapshot's data into what readers get. It is nil if that is the same.
 	Show func(snapshot []byte) []byte
 	// CopiesState says that each event takes time in proportion to the whole state.

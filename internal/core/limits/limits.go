@@ -107,6 +107,14 @@ const (
 	QueueTime = 24 * time.Hour
 )
 
+// These bound a subject's reports that wait for its tractor to sync their releases.
+const (
+	EarlyReports     = 10_000
+	EarlyReportBytes = 16 << 20
+	// StrayReports is how many of those a subject shows, of the ones that never found a commitment.
+	StrayReports = 20
+)
+
 // These bound how long the accepted work of a long action may go without a report.
 const (
 	MinReportWithin = 100 * time.Millisecond

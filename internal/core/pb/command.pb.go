@@ -464,6 +464,7 @@ type Command struct {
 	//	*Command_Retire
 	//	*Command_BeginDecision
 	//	*Command_Unpark
+	//	*Command_DiscardMessages
 	//	*Command_Trial
 	//	*Command_FireTimer
 	//	*Command_Archived
@@ -640,6 +641,15 @@ func (x *Command) GetUnpark() *Unpark {
 	return nil
 }
 
+func (x *Command) GetDiscardMessages() *DiscardMessages {
+	if x != nil {
+		if x, ok := x.Command.(*Command_DiscardMessages); ok {
+			return x.DiscardMessages
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTrial() *Trial {
 	if x != nil {
 		if x, ok := x.Command.(*Command_Trial); ok {
@@ -777,6 +787,10 @@ type Command_Unpark struct {
 	Unpark *Unpark `protobuf:"bytes,50,opt,name=unpark,proto3,oneof"`
 }
 
+type Command_DiscardMessages struct {
+	DiscardMessages *DiscardMessages `protobuf:"bytes,52,opt,name=discard_messages,json=discardMessages,proto3,oneof"`
+}
+
 type Command_Trial struct {
 	Trial *Trial `protobuf:"bytes,51,opt,name=trial,proto3,oneof"`
 }
@@ -840,6 +854,8 @@ func (*Command_Retire) isCommand_Command() {}
 func (*Command_BeginDecision) isCommand_Command() {}
 
 func (*Command_Unpark) isCommand_Command() {}
+
+func (*Command_DiscardMessages) isCommand_Command() {}
 
 func (*Command_Trial) isCommand_Command() {}
 
@@ -1285,6 +1301,92 @@ func (x *Whereabouts) GetLastPin() string {
 	return ""
 }
 
+// DiscardMessages takes messages off the front of their queue.
+type DiscardMessages struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in tessel.v1.DiscardMessagesRequest.
+	Subject       string    `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	To            string    `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Through       uint64    `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	By            string    `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`
+	Reason        string    `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Validity      *Validity `protobuf:"bytes,6,opt,name=validity,proto3" json:"validity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardMessages) Reset() {
+	*x = DiscardMessages{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardMessages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardMessages) ProtoMessage() {}
+
+func (x *DiscardMessages) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardMessages.ProtoReflect.Descriptor instead.
+func (*DiscardMessages) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DiscardMessages) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *DiscardMessages) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *DiscardMessages) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *DiscardMessages) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *DiscardMessages) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *DiscardMessages) GetValidity() *Validity {
+	if x != nil {
+		return x.Validity
+	}
+	return nil
+}
+
 // Unpark has all of a subject's parked work tried at once, or else has one item discarded.
 type Unpark struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1301,7 +1403,7 @@ type Unpark struct {
 
 func (x *Unpark) Reset() {
 	*x = Unpark{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1415,7 @@ func (x *Unpark) String() string {
 func (*Unpark) ProtoMessage() {}
 
 func (x *Unpark) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1428,7 @@ func (x *Unpark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpark.ProtoReflect.Descriptor instead.
 func (*Unpark) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Unpark) GetSubject() string {
@@ -1379,7 +1481,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1493,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1506,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Retire) GetSubject() string {
@@ -1456,7 +1558,7 @@ type Validity struct {
 
 func (x *Validity) Reset() {
 	*x = Validity{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1570,7 @@ func (x *Validity) String() string {
 func (*Validity) ProtoMessage() {}
 
 func (x *Validity) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1583,7 @@ func (x *Validity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validity.ProtoReflect.Descriptor instead.
 func (*Validity) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Validity) GetFromMs() uint64 {
@@ -1527,7 +1629,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1641,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1654,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Confirm) GetRun() uint64 {
@@ -1623,7 +1725,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1737,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1750,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fence) GetRun() uint64 {
@@ -1704,7 +1806,7 @@ type FireTimer struct {
 
 func (x *FireTimer) Reset() {
 	*x = FireTimer{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1818,7 @@ func (x *FireTimer) String() string {
 func (*FireTimer) ProtoMessage() {}
 
 func (x *FireTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1831,7 @@ func (x *FireTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FireTimer.ProtoReflect.Descriptor instead.
 func (*FireTimer) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FireTimer) GetSubject() string {
@@ -1775,7 +1877,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1889,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1902,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Takeover) GetSubject() string {
@@ -1911,7 +2013,7 @@ type Parcels struct {
 
 func (x *Parcels) Reset() {
 	*x = Parcels{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2025,7 @@ func (x *Parcels) String() string {
 func (*Parcels) ProtoMessage() {}
 
 func (x *Parcels) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2038,7 @@ func (x *Parcels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcels.ProtoReflect.Descriptor instead.
 func (*Parcels) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Parcels) GetFrom() string {
@@ -2056,7 +2158,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2170,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2183,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Claims) GetKeys() []string {
@@ -2119,7 +2221,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2233,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2246,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeyHolder) GetKey() string {
@@ -2187,7 +2289,7 @@ type HolderWord struct {
 
 func (x *HolderWord) Reset() {
 	*x = HolderWord{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2301,7 @@ func (x *HolderWord) String() string {
 func (*HolderWord) ProtoMessage() {}
 
 func (x *HolderWord) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2314,7 @@ func (x *HolderWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderWord.ProtoReflect.Descriptor instead.
 func (*HolderWord) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HolderWord) GetOf() *KeyHolder {
@@ -2242,7 +2344,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[20]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2356,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[20]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2369,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{20}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EraStart) GetFloor() uint64 {
@@ -2310,7 +2412,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[21]
+	mi := &file_tessel_cluster_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2424,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[21]
+	mi := &file_tessel_cluster_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2437,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{21}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Marks) GetLast() []*Parcel {
@@ -2405,7 +2507,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[22]
+	mi := &file_tessel_cluster_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2519,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[22]
+	mi := &file_tessel_cluster_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2532,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{22}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Parcel) GetPosition() uint64 {
@@ -2584,7 +2686,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[23]
+	mi := &file_tessel_cluster_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2698,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[23]
+	mi := &file_tessel_cluster_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2711,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{23}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Delivered) GetFrom() string {
@@ -2735,6 +2837,9 @@ type Result struct {
 	// For a Post of a request that was not known before: its sequence in the inbox.
 	// For a discard: that of a try which is under way, and may yet succeed.
 	QueuedAs uint64 `protobuf:"varint,50,opt,name=queued_as,json=queuedAs,proto3" json:"queued_as,omitempty"`
+	// For a DiscardMessages, which may leave more for the next.
+	Discarded     *tesselv1.DiscardMessagesResponse `protobuf:"bytes,52,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	MoreToDiscard bool                              `protobuf:"varint,53,opt,name=more_to_discard,json=moreToDiscard,proto3" json:"more_to_discard,omitempty"`
 	// For a BeginDecisionRequest.
 	Token *tesselv1.DecisionToken `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
 	// Never leaves the leader: the command cannot be judged without these, and is to be proposed again with them.
@@ -2758,7 +2863,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[24]
+	mi := &file_tessel_cluster_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2875,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[24]
+	mi := &file_tessel_cluster_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2888,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{24}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetVerdict() Verdict {
@@ -2919,6 +3024,20 @@ func (x *Result) GetQueuedAs() uint64 {
 	return 0
 }
 
+func (x *Result) GetDiscarded() *tesselv1.DiscardMessagesResponse {
+	if x != nil {
+		return x.Discarded
+	}
+	return nil
+}
+
+func (x *Result) GetMoreToDiscard() bool {
+	if x != nil {
+		return x.MoreToDiscard
+	}
+	return false
+}
+
 func (x *Result) GetToken() *tesselv1.DecisionToken {
 	if x != nil {
 		return x.Token
@@ -3006,7 +3125,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[25]
+	mi := &file_tessel_cluster_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3137,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[25]
+	mi := &file_tessel_cluster_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3150,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{25}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Sending) GetSite() string {
@@ -3121,7 +3240,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[26]
+	mi := &file_tessel_cluster_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3252,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[26]
+	mi := &file_tessel_cluster_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3265,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{26}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Search) GetNeedless() bool {
@@ -3196,7 +3315,7 @@ type FoundQueue struct {
 
 func (x *FoundQueue) Reset() {
 	*x = FoundQueue{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[27]
+	mi := &file_tessel_cluster_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3327,7 @@ func (x *FoundQueue) String() string {
 func (*FoundQueue) ProtoMessage() {}
 
 func (x *FoundQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[27]
+	mi := &file_tessel_cluster_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3340,7 @@ func (x *FoundQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundQueue.ProtoReflect.Descriptor instead.
 func (*FoundQueue) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{27}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FoundQueue) GetFrom() string {
@@ -3257,7 +3376,7 @@ type Unkept struct {
 
 func (x *Unkept) Reset() {
 	*x = Unkept{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[28]
+	mi := &file_tessel_cluster_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3388,7 @@ func (x *Unkept) String() string {
 func (*Unkept) ProtoMessage() {}
 
 func (x *Unkept) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[28]
+	mi := &file_tessel_cluster_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3401,7 @@ func (x *Unkept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unkept.ProtoReflect.Descriptor instead.
 func (*Unkept) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{28}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Unkept) GetFirstPosition() uint64 {
@@ -3303,7 +3422,7 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\xde\x05\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\xde\x05\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -3340,7 +3459,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xb3\t\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\x87\n" +
+	"\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -3355,7 +3475,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x06upload\x18\f \x01(\v2\x16.tessel.cluster.UploadH\x00R\x06upload\x126\n" +
 	"\x06retire\x18\x0e \x01(\v2\x16.tessel.cluster.RetireB\x04\xf8\xf3(\x05H\x00R\x06retire\x12H\n" +
 	"\x0ebegin_decision\x18\x1e \x01(\v2\x1f.tessel.v1.BeginDecisionRequestH\x00R\rbeginDecision\x120\n" +
-	"\x06unpark\x182 \x01(\v2\x16.tessel.cluster.UnparkH\x00R\x06unpark\x12-\n" +
+	"\x06unpark\x182 \x01(\v2\x16.tessel.cluster.UnparkH\x00R\x06unpark\x12R\n" +
+	"\x10discard_messages\x184 \x01(\v2\x1f.tessel.cluster.DiscardMessagesB\x04\xf8\xf3(\x05H\x00R\x0fdiscardMessages\x12-\n" +
 	"\x05trial\x183 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trial\x12:\n" +
 	"\n" +
 	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimer\x12\x1d\n" +
@@ -3399,6 +3520,13 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x06holder\x18\x01 \x01(\x06R\x06holder\x12\x1b\n" +
 	"\tpinned_to\x18\x02 \x01(\tR\bpinnedTo\x12\x19\n" +
 	"\blast_pin\x18\x03 \x01(\tR\alastPin\"\xb9\x01\n" +
+	"\x0fDiscardMessages\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x0e\n" +
+	"\x02by\x18\x04 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x124\n" +
+	"\bvalidity\x18\x06 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity:\x04\xf8\xf3(\x05\"\xb9\x01\n" +
 	"\x06Unpark\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12,\n" +
@@ -3523,7 +3651,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\vto_forcings\x18\xae\x03 \x01(\x04H\x01R\n" +
 	"toForcings\x88\x01\x01B\r\n" +
 	"\vdestinationB\x0e\n" +
-	"\f_to_forcings\"\x8e\b\n" +
+	"\f_to_forcings\"\x84\t\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -3545,7 +3673,9 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\rlisted_before\x18\xf0\x01 \x01(\bR\flistedBefore\x12\x1b\n" +
 	"\theld_back\x18\x0e \x01(\bR\bheldBack\x12\x17\n" +
 	"\x06spared\x18\xc9\x01 \x03(\x04R\x06spared\x12\x1b\n" +
-	"\tqueued_as\x182 \x01(\x04R\bqueuedAs\x12.\n" +
+	"\tqueued_as\x182 \x01(\x04R\bqueuedAs\x12F\n" +
+	"\tdiscarded\x184 \x01(\v2\".tessel.v1.DiscardMessagesResponseB\x04\xf8\xf3(\x05R\tdiscarded\x12,\n" +
+	"\x0fmore_to_discard\x185 \x01(\bB\x04\xf8\xf3(\x05R\rmoreToDiscard\x12.\n" +
 	"\x05token\x18\x1e \x01(\v2\x18.tessel.v1.DecisionTokenR\x05token\x12.\n" +
 	"\x05lacks\x18\xa0\x01 \x03(\v2\x17.tessel.cluster.ExcerptR\x05lacks\x12*\n" +
 	"\rlacks_finding\x18\x84\x02 \x01(\bB\x04\xf8\xf3(\x05R\flacksFinding\x12,\n" +
@@ -3605,126 +3735,131 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_tessel_cluster_command_proto_goTypes = []any{
-	(Verdict)(0),                          // 0: tessel.cluster.Verdict
-	(*Batch)(nil),                         // 1: tessel.cluster.Batch
-	(*Restoration)(nil),                   // 2: tessel.cluster.Restoration
-	(*AwaitedRun)(nil),                    // 3: tessel.cluster.AwaitedRun
-	(*Command)(nil),                       // 4: tessel.cluster.Command
-	(*Step)(nil),                          // 5: tessel.cluster.Step
-	(*Upload)(nil),                        // 6: tessel.cluster.Upload
-	(*SaveSnapshot)(nil),                  // 7: tessel.cluster.SaveSnapshot
-	(*Post)(nil),                          // 8: tessel.cluster.Post
-	(*Whereabouts)(nil),                   // 9: tessel.cluster.Whereabouts
-	(*Unpark)(nil),                        // 10: tessel.cluster.Unpark
-	(*Retire)(nil),                        // 11: tessel.cluster.Retire
-	(*Validity)(nil),                      // 12: tessel.cluster.Validity
-	(*Confirm)(nil),                       // 13: tessel.cluster.Confirm
-	(*Fence)(nil),                         // 14: tessel.cluster.Fence
-	(*FireTimer)(nil),                     // 15: tessel.cluster.FireTimer
-	(*Takeover)(nil),                      // 16: tessel.cluster.Takeover
-	(*Parcels)(nil),                       // 17: tessel.cluster.Parcels
-	(*Claims)(nil),                        // 18: tessel.cluster.Claims
-	(*KeyHolder)(nil),                     // 19: tessel.cluster.KeyHolder
-	(*HolderWord)(nil),                    // 20: tessel.cluster.HolderWord
-	(*EraStart)(nil),                      // 21: tessel.cluster.EraStart
-	(*Marks)(nil),                         // 22: tessel.cluster.Marks
-	(*Parcel)(nil),                        // 23: tessel.cluster.Parcel
-	(*Delivered)(nil),                     // 24: tessel.cluster.Delivered
-	(*Result)(nil),                        // 25: tessel.cluster.Result
-	(*Sending)(nil),                       // 26: tessel.cluster.Sending
-	(*Search)(nil),                        // 27: tessel.cluster.Search
-	(*FoundQueue)(nil),                    // 28: tessel.cluster.FoundQueue
-	(*Unkept)(nil),                        // 29: tessel.cluster.Unkept
-	(*Slice)(nil),                         // 30: tessel.cluster.Slice
-	(*Segment)(nil),                       // 31: tessel.cluster.Segment
-	(*Excerpt)(nil),                       // 32: tessel.cluster.Excerpt
-	(*Finding)(nil),                       // 33: tessel.cluster.Finding
-	(*SetServerState)(nil),                // 34: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 35: tessel.v1.BeginDecisionRequest
-	(*Trial)(nil),                         // 36: tessel.cluster.Trial
-	(*KeyStep)(nil),                       // 37: tessel.cluster.KeyStep
-	(*tesselv1.SetRoomRuleRequest)(nil),   // 38: tessel.v1.SetRoomRuleRequest
-	(*tesselv1.Refusal)(nil),              // 39: tessel.v1.Refusal
-	(*tesselv1.Snapshot)(nil),             // 40: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 41: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 42: tessel.v1.InboxItem
-	(*tesselv1.Retirement)(nil),           // 43: tessel.v1.Retirement
-	(*tesselv1.Host)(nil),                 // 44: tessel.v1.Host
-	(*tesselv1.FiredTimer)(nil),           // 45: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 46: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 47: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 48: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 49: tessel.v1.DecisionToken
+	(Verdict)(0),                             // 0: tessel.cluster.Verdict
+	(*Batch)(nil),                            // 1: tessel.cluster.Batch
+	(*Restoration)(nil),                      // 2: tessel.cluster.Restoration
+	(*AwaitedRun)(nil),                       // 3: tessel.cluster.AwaitedRun
+	(*Command)(nil),                          // 4: tessel.cluster.Command
+	(*Step)(nil),                             // 5: tessel.cluster.Step
+	(*Upload)(nil),                           // 6: tessel.cluster.Upload
+	(*SaveSnapshot)(nil),                     // 7: tessel.cluster.SaveSnapshot
+	(*Post)(nil),                             // 8: tessel.cluster.Post
+	(*Whereabouts)(nil),                      // 9: tessel.cluster.Whereabouts
+	(*DiscardMessages)(nil),                  // 10: tessel.cluster.DiscardMessages
+	(*Unpark)(nil),                           // 11: tessel.cluster.Unpark
+	(*Retire)(nil),                           // 12: tessel.cluster.Retire
+	(*Validity)(nil),                         // 13: tessel.cluster.Validity
+	(*Confirm)(nil),                          // 14: tessel.cluster.Confirm
+	(*Fence)(nil),                            // 15: tessel.cluster.Fence
+	(*FireTimer)(nil),                        // 16: tessel.cluster.FireTimer
+	(*Takeover)(nil),                         // 17: tessel.cluster.Takeover
+	(*Parcels)(nil),                          // 18: tessel.cluster.Parcels
+	(*Claims)(nil),                           // 19: tessel.cluster.Claims
+	(*KeyHolder)(nil),                        // 20: tessel.cluster.KeyHolder
+	(*HolderWord)(nil),                       // 21: tessel.cluster.HolderWord
+	(*EraStart)(nil),                         // 22: tessel.cluster.EraStart
+	(*Marks)(nil),                            // 23: tessel.cluster.Marks
+	(*Parcel)(nil),                           // 24: tessel.cluster.Parcel
+	(*Delivered)(nil),                        // 25: tessel.cluster.Delivered
+	(*Result)(nil),                           // 26: tessel.cluster.Result
+	(*Sending)(nil),                          // 27: tessel.cluster.Sending
+	(*Search)(nil),                           // 28: tessel.cluster.Search
+	(*FoundQueue)(nil),                       // 29: tessel.cluster.FoundQueue
+	(*Unkept)(nil),                           // 30: tessel.cluster.Unkept
+	(*Slice)(nil),                            // 31: tessel.cluster.Slice
+	(*Segment)(nil),                          // 32: tessel.cluster.Segment
+	(*Excerpt)(nil),                          // 33: tessel.cluster.Excerpt
+	(*Finding)(nil),                          // 34: tessel.cluster.Finding
+	(*SetServerState)(nil),                   // 35: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil),    // 36: tessel.v1.BeginDecisionRequest
+	(*Trial)(nil),                            // 37: tessel.cluster.Trial
+	(*KeyStep)(nil),                          // 38: tessel.cluster.KeyStep
+	(*tesselv1.SetRoomRuleRequest)(nil),      // 39: tessel.v1.SetRoomRuleRequest
+	(*tesselv1.Refusal)(nil),                 // 40: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),                // 41: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),                  // 42: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),               // 43: tessel.v1.InboxItem
+	(*tesselv1.Retirement)(nil),              // 44: tessel.v1.Retirement
+	(*tesselv1.Host)(nil),                    // 45: tessel.v1.Host
+	(*tesselv1.FiredTimer)(nil),              // 46: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),                 // 47: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),              // 48: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),                 // 49: tessel.v1.Receipt
+	(*tesselv1.DiscardMessagesResponse)(nil), // 50: tessel.v1.DiscardMessagesResponse
+	(*tesselv1.DecisionToken)(nil),           // 51: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	30, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	31, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
-	31, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
-	32, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
-	33, // 4: tessel.cluster.Batch.findings:type_name -> tessel.cluster.Finding
+	32, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
+	33, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
+	34, // 4: tessel.cluster.Batch.findings:type_name -> tessel.cluster.Finding
 	2,  // 5: tessel.cluster.Restoration.earlier:type_name -> tessel.cluster.Restoration
 	3,  // 6: tessel.cluster.Restoration.awaited:type_name -> tessel.cluster.AwaitedRun
 	5,  // 7: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
 	7,  // 8: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
 	8,  // 9: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
-	13, // 10: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
-	14, // 11: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	16, // 12: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	17, // 13: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	24, // 14: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	18, // 15: tessel.cluster.Command.claims:type_name -> tessel.cluster.Claims
-	34, // 16: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	14, // 10: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
+	15, // 11: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
+	17, // 12: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	18, // 13: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	25, // 14: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	19, // 15: tessel.cluster.Command.claims:type_name -> tessel.cluster.Claims
+	35, // 16: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
 	6,  // 17: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	11, // 18: tessel.cluster.Command.retire:type_name -> tessel.cluster.Retire
-	35, // 19: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
-	10, // 20: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	36, // 21: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
-	15, // 22: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	26, // 23: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
-	37, // 24: tessel.cluster.Command.key_step:type_name -> tessel.cluster.KeyStep
-	38, // 25: tessel.cluster.Command.room_rule:type_name -> tessel.v1.SetRoomRuleRequest
-	12, // 26: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	39, // 27: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
-	40, // 28: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	41, // 29: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	40, // 30: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	42, // 31: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	12, // 32: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	9,  // 33: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	39, // 34: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	12, // 35: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	43, // 36: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
-	12, // 37: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
-	44, // 38: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
-	45, // 39: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	9,  // 40: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	23, // 41: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	21, // 42: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	20, // 43: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	23, // 44: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
-	19, // 45: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	23, // 46: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	46, // 47: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	47, // 48: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 49: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	39, // 50: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	48, // 51: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	24, // 52: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	19, // 53: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	49, // 54: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	32, // 55: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	22, // 56: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	27, // 57: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	28, // 58: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	29, // 59: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	23, // 60: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	12, // 18: tessel.cluster.Command.retire:type_name -> tessel.cluster.Retire
+	36, // 19: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	11, // 20: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
+	10, // 21: tessel.cluster.Command.discard_messages:type_name -> tessel.cluster.DiscardMessages
+	37, // 22: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	16, // 23: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
+	27, // 24: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
+	38, // 25: tessel.cluster.Command.key_step:type_name -> tessel.cluster.KeyStep
+	39, // 26: tessel.cluster.Command.room_rule:type_name -> tessel.v1.SetRoomRuleRequest
+	13, // 27: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	40, // 28: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
+	41, // 29: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	42, // 30: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	41, // 31: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	43, // 32: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	13, // 33: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	9,  // 34: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	13, // 35: tessel.cluster.DiscardMessages.validity:type_name -> tessel.cluster.Validity
+	40, // 36: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	13, // 37: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	44, // 38: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
+	13, // 39: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
+	45, // 40: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
+	46, // 41: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	9,  // 42: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	24, // 43: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	22, // 44: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	21, // 45: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	24, // 46: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
+	20, // 47: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	24, // 48: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	47, // 49: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	48, // 50: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 51: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	40, // 52: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	49, // 53: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	25, // 54: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	20, // 55: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	50, // 56: tessel.cluster.Result.discarded:type_name -> tessel.v1.DiscardMessagesResponse
+	51, // 57: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	33, // 58: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	23, // 59: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	28, // 60: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	29, // 61: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	30, // 62: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	24, // 63: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -3752,6 +3887,7 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Retire)(nil),
 		(*Command_BeginDecision)(nil),
 		(*Command_Unpark)(nil),
+		(*Command_DiscardMessages)(nil),
 		(*Command_Trial)(nil),
 		(*Command_FireTimer)(nil),
 		(*Command_Archived)(nil),
@@ -3761,16 +3897,16 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_FinishUpgrade)(nil),
 		(*Command_RoomRule)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[16].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[17].OneofWrappers = []any{
 		(*Parcels_To)(nil),
 		(*Parcels_Key)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[22].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[23].OneofWrappers = []any{
 		(*Parcel_Message)(nil),
 		(*Parcel_Claim)(nil),
 		(*Parcel_Unclaim)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[23].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[24].OneofWrappers = []any{
 		(*Delivered_To)(nil),
 		(*Delivered_Key)(nil),
 	}
@@ -3780,7 +3916,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,6 +75,8 @@ type Presence struct {
 	Limping bool `protobuf:"varint,110,opt,name=limping,proto3" json:"limping,omitempty"`
 	// It was found slow lately. It may only look well because it has no work.
 	OnProbation bool `protobuf:"varint,111,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
+	// It has not kept up with its share, so the planner counts it as leading so many more shards.
+	Strain uint32 `protobuf:"varint,112,opt,name=strain,proto3" json:"strain,omitempty"`
 	// Its disk is down to the reserve, so it takes no more entries.
 	DiskFull bool `protobuf:"varint,30,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// Its longest recent flush, roughly. 0 unless that was slow.
@@ -341,6 +343,13 @@ func (x *Presence) GetOnProbation() bool {
 		return x.OnProbation
 	}
 	return false
+}
+
+func (x *Presence) GetStrain() uint32 {
+	if x != nil {
+		return x.Strain
+	}
+	return 0
 }
 
 func (x *Presence) GetDiskFull() bool {
@@ -1487,7 +1496,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\x9d\x12\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xbf\x12\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1520,7 +1529,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\trecovered\x18\x0f \x01(\bR\trecovered\x12\x16\n" +
 	"\x06behind\x18X \x01(\bR\x06behind\x12\x18\n" +
 	"\alimping\x18n \x01(\bR\alimping\x12!\n" +
-	"\fon_probation\x18o \x01(\bR\vonProbation\x12\x1b\n" +
+	"\fon_probation\x18o \x01(\bR\vonProbation\x12 \n" +
+	"\x06strain\x18p \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\x06strain\x12\x1b\n" +
 	"\tdisk_full\x18\x1e \x01(\bR\bdiskFull\x12 \n" +
 	"\fflush_lag_ms\x18\x1f \x01(\rR\n" +
 	"flushLagMs\x12\x1b\n" +

@@ -45,6 +45,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.Behind = m.Behind
 	r.Limping = m.Limping
 	r.OnProbation = m.OnProbation
+	r.Strain = m.Strain
 	r.DiskFull = m.DiskFull
 	r.FlushLagMs = m.FlushLagMs
 	r.Introduced = m.Introduced
@@ -772,6 +773,13 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.Strain != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Strain))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.OnProbation {
 		i--
@@ -2380,6 +2388,9 @@ func (m *Presence) SizeVT() (n int) {
 	}
 	if m.OnProbation {
 		n += 3
+	}
+	if m.Strain != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Strain))
 	}
 	if m.History != nil {
 		l = m.History.SizeVT()
@@ -4203,6 +4214,25 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnProbation = bool(v != 0)
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Strain", wireType)
+			}
+			m.Strain = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Strain |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
@@ -8775,6 +8805,25 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnProbation = bool(v != 0)
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Strain", wireType)
+			}
+			m.Strain = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Strain |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

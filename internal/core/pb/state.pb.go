@@ -68,6 +68,9 @@ type SubjectRow struct {
 	RejectedSteps uint64 `protobuf:"varint,25,opt,name=rejected_steps,json=rejectedSteps,proto3" json:"rejected_steps,omitempty"`
 	// The row is a tombstone: the journal has its last entry.
 	Retired bool `protobuf:"varint,27,opt,name=retired,proto3" json:"retired,omitempty"`
+	// The reports that wait for its tractor to sync their releases.
+	EarlyItems int64 `protobuf:"varint,28,opt,name=early_items,json=earlyItems,proto3" json:"early_items,omitempty"`
+	EarlyBytes int64 `protobuf:"varint,29,opt,name=early_bytes,json=earlyBytes,proto3" json:"early_bytes,omitempty"`
 	// The messages, timers and requests that are parked.
 	ParkedItems int64 `protobuf:"varint,50,opt,name=parked_items,json=parkedItems,proto3" json:"parked_items,omitempty"`
 	ParkedBytes int64 `protobuf:"varint,51,opt,name=parked_bytes,json=parkedBytes,proto3" json:"parked_bytes,omitempty"`
@@ -311,6 +314,20 @@ func (x *SubjectRow) GetRetired() bool {
 	return false
 }
 
+func (x *SubjectRow) GetEarlyItems() int64 {
+	if x != nil {
+		return x.EarlyItems
+	}
+	return 0
+}
+
+func (x *SubjectRow) GetEarlyBytes() int64 {
+	if x != nil {
+		return x.EarlyBytes
+	}
+	return 0
+}
+
 func (x *SubjectRow) GetParkedItems() int64 {
 	if x != nil {
 		return x.ParkedItems
@@ -388,6 +405,51 @@ func (x *SubjectRow) GetStaleThrough() uint64 {
 	return 0
 }
 
+// StraysRow has a subject's last early reports that found no commitment, oldest first.
+type StraysRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       []*tesselv1.Report     `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StraysRow) Reset() {
+	*x = StraysRow{}
+	mi := &file_tessel_cluster_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StraysRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StraysRow) ProtoMessage() {}
+
+func (x *StraysRow) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StraysRow.ProtoReflect.Descriptor instead.
+func (*StraysRow) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StraysRow) GetReports() []*tesselv1.Report {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
 // AbandonedRow describes the latest forced recovery in which a shard may have lost saved steps.
 type AbandonedRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -406,7 +468,7 @@ type AbandonedRow struct {
 
 func (x *AbandonedRow) Reset() {
 	*x = AbandonedRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[1]
+	mi := &file_tessel_cluster_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +480,7 @@ func (x *AbandonedRow) String() string {
 func (*AbandonedRow) ProtoMessage() {}
 
 func (x *AbandonedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[1]
+	mi := &file_tessel_cluster_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +493,7 @@ func (x *AbandonedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonedRow.ProtoReflect.Descriptor instead.
 func (*AbandonedRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{1}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AbandonedRow) GetForcings() uint64 {
@@ -486,7 +548,7 @@ type Ouster struct {
 
 func (x *Ouster) Reset() {
 	*x = Ouster{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[2]
+	mi := &file_tessel_cluster_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +560,7 @@ func (x *Ouster) String() string {
 func (*Ouster) ProtoMessage() {}
 
 func (x *Ouster) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[2]
+	mi := &file_tessel_cluster_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +573,7 @@ func (x *Ouster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ouster.ProtoReflect.Descriptor instead.
 func (*Ouster) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{2}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ouster) GetRun() uint64 {
@@ -558,7 +620,7 @@ type DecisionRow struct {
 
 func (x *DecisionRow) Reset() {
 	*x = DecisionRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[3]
+	mi := &file_tessel_cluster_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +632,7 @@ func (x *DecisionRow) String() string {
 func (*DecisionRow) ProtoMessage() {}
 
 func (x *DecisionRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[3]
+	mi := &file_tessel_cluster_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +645,7 @@ func (x *DecisionRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionRow.ProtoReflect.Descriptor instead.
 func (*DecisionRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{3}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DecisionRow) GetTokens() *Tokens {
@@ -638,7 +700,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[4]
+	mi := &file_tessel_cluster_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +712,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[4]
+	mi := &file_tessel_cluster_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +725,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Barrier) GetRun() uint64 {
@@ -722,7 +784,7 @@ type RunRow struct {
 
 func (x *RunRow) Reset() {
 	*x = RunRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[5]
+	mi := &file_tessel_cluster_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +796,7 @@ func (x *RunRow) String() string {
 func (*RunRow) ProtoMessage() {}
 
 func (x *RunRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[5]
+	mi := &file_tessel_cluster_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +809,7 @@ func (x *RunRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunRow.ProtoReflect.Descriptor instead.
 func (*RunRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunRow) GetHost() *tesselv1.Host {
@@ -837,7 +899,7 @@ type CommitmentRow struct {
 
 func (x *CommitmentRow) Reset() {
 	*x = CommitmentRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[6]
+	mi := &file_tessel_cluster_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +911,7 @@ func (x *CommitmentRow) String() string {
 func (*CommitmentRow) ProtoMessage() {}
 
 func (x *CommitmentRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[6]
+	mi := &file_tessel_cluster_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +924,7 @@ func (x *CommitmentRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitmentRow.ProtoReflect.Descriptor instead.
 func (*CommitmentRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitmentRow) GetCommitment() *tesselv1.Commitment {
@@ -957,7 +1019,7 @@ type ShedRow struct {
 
 func (x *ShedRow) Reset() {
 	*x = ShedRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[7]
+	mi := &file_tessel_cluster_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1031,7 @@ func (x *ShedRow) String() string {
 func (*ShedRow) ProtoMessage() {}
 
 func (x *ShedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[7]
+	mi := &file_tessel_cluster_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1044,7 @@ func (x *ShedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShedRow.ProtoReflect.Descriptor instead.
 func (*ShedRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShedRow) GetOpenedAt() uint64 {
@@ -1027,7 +1089,7 @@ type SheddingRow struct {
 
 func (x *SheddingRow) Reset() {
 	*x = SheddingRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[8]
+	mi := &file_tessel_cluster_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1101,7 @@ func (x *SheddingRow) String() string {
 func (*SheddingRow) ProtoMessage() {}
 
 func (x *SheddingRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[8]
+	mi := &file_tessel_cluster_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1114,7 @@ func (x *SheddingRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SheddingRow.ProtoReflect.Descriptor instead.
 func (*SheddingRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SheddingRow) GetNextMs() uint64 {
@@ -1093,7 +1155,7 @@ type RequestRow struct {
 
 func (x *RequestRow) Reset() {
 	*x = RequestRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[9]
+	mi := &file_tessel_cluster_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1167,7 @@ func (x *RequestRow) String() string {
 func (*RequestRow) ProtoMessage() {}
 
 func (x *RequestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[9]
+	mi := &file_tessel_cluster_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1180,7 @@ func (x *RequestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRow.ProtoReflect.Descriptor instead.
 func (*RequestRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RequestRow) GetSubject() string {
@@ -1166,7 +1228,7 @@ type FormsRow struct {
 
 func (x *FormsRow) Reset() {
 	*x = FormsRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[10]
+	mi := &file_tessel_cluster_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1240,7 @@ func (x *FormsRow) String() string {
 func (*FormsRow) ProtoMessage() {}
 
 func (x *FormsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[10]
+	mi := &file_tessel_cluster_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1253,7 @@ func (x *FormsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormsRow.ProtoReflect.Descriptor instead.
 func (*FormsRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FormsRow) GetForms() []*tesselv1.Form {
@@ -1223,7 +1285,7 @@ type SiteRow struct {
 
 func (x *SiteRow) Reset() {
 	*x = SiteRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[11]
+	mi := &file_tessel_cluster_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1297,7 @@ func (x *SiteRow) String() string {
 func (*SiteRow) ProtoMessage() {}
 
 func (x *SiteRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[11]
+	mi := &file_tessel_cluster_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1310,7 @@ func (x *SiteRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRow.ProtoReflect.Descriptor instead.
 func (*SiteRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SiteRow) GetEra() uint64 {
@@ -1328,7 +1390,7 @@ type UnkeptRow struct {
 
 func (x *UnkeptRow) Reset() {
 	*x = UnkeptRow{}
-	mi := &file_tessel_cluster_state_proto_msgTypes[12]
+	mi := &file_tessel_cluster_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1402,7 @@ func (x *UnkeptRow) String() string {
 func (*UnkeptRow) ProtoMessage() {}
 
 func (x *UnkeptRow) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_state_proto_msgTypes[12]
+	mi := &file_tessel_cluster_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1415,7 @@ func (x *UnkeptRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnkeptRow.ProtoReflect.Descriptor instead.
 func (*UnkeptRow) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnkeptRow) GetEra() uint64 {
@@ -1381,8 +1443,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xe2\n" +
-	"\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xb0\v\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
 	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x15\n" +
@@ -1419,7 +1480,11 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\vawaits_host\x18\xf0\x01 \x01(\bR\n" +
 	"awaitsHost\x12%\n" +
 	"\x0erejected_steps\x18\x19 \x01(\x04R\rrejectedSteps\x12\x1e\n" +
-	"\aretired\x18\x1b \x01(\bB\x04\xf8\xf3(\x05R\aretired\x12!\n" +
+	"\aretired\x18\x1b \x01(\bB\x04\xf8\xf3(\x05R\aretired\x12%\n" +
+	"\vearly_items\x18\x1c \x01(\x03B\x04\xf8\xf3(\x05R\n" +
+	"earlyItems\x12%\n" +
+	"\vearly_bytes\x18\x1d \x01(\x03B\x04\xf8\xf3(\x05R\n" +
+	"earlyBytes\x12!\n" +
 	"\fparked_items\x182 \x01(\x03R\vparkedItems\x12!\n" +
 	"\fparked_bytes\x183 \x01(\x03R\vparkedBytes\x12'\n" +
 	"\x0findexed_through\x184 \x01(\x04R\x0eindexedThrough\x12\x1c\n" +
@@ -1431,7 +1496,9 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\bforcings\x18\xae\x03 \x01(\x04R\bforcings\x12\"\n" +
 	"\tmarked_at\x18\xaf\x03 \x01(\x04B\x04\xf8\xf3(\x05R\bmarkedAt\x12*\n" +
 	"\rstale_through\x18\xb0\x03 \x01(\x04B\x04\xf8\xf3(\x05R\fstaleThroughB\x11\n" +
-	"\x0f_exact_snapshot\"\xab\x01\n" +
+	"\x0f_exact_snapshot\">\n" +
+	"\tStraysRow\x12+\n" +
+	"\areports\x18\x01 \x03(\v2\x11.tessel.v1.ReportR\areports:\x04\xf8\xf3(\x05\"\xab\x01\n" +
 	"\fAbandonedRow\x12\x1a\n" +
 	"\bforcings\x18\x01 \x01(\x04R\bforcings\x12\"\n" +
 	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\x17\n" +
@@ -1531,42 +1598,45 @@ func file_tessel_cluster_state_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_state_proto_rawDescData
 }
 
-var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tessel_cluster_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tessel_cluster_state_proto_goTypes = []any{
 	(*SubjectRow)(nil),          // 0: tessel.cluster.SubjectRow
-	(*AbandonedRow)(nil),        // 1: tessel.cluster.AbandonedRow
-	(*Ouster)(nil),              // 2: tessel.cluster.Ouster
-	(*DecisionRow)(nil),         // 3: tessel.cluster.DecisionRow
-	(*Barrier)(nil),             // 4: tessel.cluster.Barrier
-	(*RunRow)(nil),              // 5: tessel.cluster.RunRow
-	(*CommitmentRow)(nil),       // 6: tessel.cluster.CommitmentRow
-	(*ShedRow)(nil),             // 7: tessel.cluster.ShedRow
-	(*SheddingRow)(nil),         // 8: tessel.cluster.SheddingRow
-	(*RequestRow)(nil),          // 9: tessel.cluster.RequestRow
-	(*FormsRow)(nil),            // 10: tessel.cluster.FormsRow
-	(*SiteRow)(nil),             // 11: tessel.cluster.SiteRow
-	(*UnkeptRow)(nil),           // 12: tessel.cluster.UnkeptRow
-	(*EraStart)(nil),            // 13: tessel.cluster.EraStart
-	(*Tokens)(nil),              // 14: tessel.cluster.Tokens
-	(*tesselv1.Host)(nil),       // 15: tessel.v1.Host
-	(*tesselv1.Commitment)(nil), // 16: tessel.v1.Commitment
-	(*tesselv1.Form)(nil),       // 17: tessel.v1.Form
-	(*Unkept)(nil),              // 18: tessel.cluster.Unkept
+	(*StraysRow)(nil),           // 1: tessel.cluster.StraysRow
+	(*AbandonedRow)(nil),        // 2: tessel.cluster.AbandonedRow
+	(*Ouster)(nil),              // 3: tessel.cluster.Ouster
+	(*DecisionRow)(nil),         // 4: tessel.cluster.DecisionRow
+	(*Barrier)(nil),             // 5: tessel.cluster.Barrier
+	(*RunRow)(nil),              // 6: tessel.cluster.RunRow
+	(*CommitmentRow)(nil),       // 7: tessel.cluster.CommitmentRow
+	(*ShedRow)(nil),             // 8: tessel.cluster.ShedRow
+	(*SheddingRow)(nil),         // 9: tessel.cluster.SheddingRow
+	(*RequestRow)(nil),          // 10: tessel.cluster.RequestRow
+	(*FormsRow)(nil),            // 11: tessel.cluster.FormsRow
+	(*SiteRow)(nil),             // 12: tessel.cluster.SiteRow
+	(*UnkeptRow)(nil),           // 13: tessel.cluster.UnkeptRow
+	(*EraStart)(nil),            // 14: tessel.cluster.EraStart
+	(*tesselv1.Report)(nil),     // 15: tessel.v1.Report
+	(*Tokens)(nil),              // 16: tessel.cluster.Tokens
+	(*tesselv1.Host)(nil),       // 17: tessel.v1.Host
+	(*tesselv1.Commitment)(nil), // 18: tessel.v1.Commitment
+	(*tesselv1.Form)(nil),       // 19: tessel.v1.Form
+	(*Unkept)(nil),              // 20: tessel.cluster.Unkept
 }
 var file_tessel_cluster_state_proto_depIdxs = []int32{
-	13, // 0: tessel.cluster.SubjectRow.eras:type_name -> tessel.cluster.EraStart
-	2,  // 1: tessel.cluster.SubjectRow.ouster:type_name -> tessel.cluster.Ouster
-	4,  // 2: tessel.cluster.SubjectRow.barriers:type_name -> tessel.cluster.Barrier
-	14, // 3: tessel.cluster.DecisionRow.tokens:type_name -> tessel.cluster.Tokens
-	15, // 4: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
-	16, // 5: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
-	17, // 6: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
-	18, // 7: tessel.cluster.UnkeptRow.stretches:type_name -> tessel.cluster.Unkept
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // 0: tessel.cluster.SubjectRow.eras:type_name -> tessel.cluster.EraStart
+	3,  // 1: tessel.cluster.SubjectRow.ouster:type_name -> tessel.cluster.Ouster
+	5,  // 2: tessel.cluster.SubjectRow.barriers:type_name -> tessel.cluster.Barrier
+	15, // 3: tessel.cluster.StraysRow.reports:type_name -> tessel.v1.Report
+	16, // 4: tessel.cluster.DecisionRow.tokens:type_name -> tessel.cluster.Tokens
+	17, // 5: tessel.cluster.RunRow.host:type_name -> tessel.v1.Host
+	18, // 6: tessel.cluster.CommitmentRow.commitment:type_name -> tessel.v1.Commitment
+	19, // 7: tessel.cluster.FormsRow.forms:type_name -> tessel.v1.Form
+	20, // 8: tessel.cluster.UnkeptRow.stretches:type_name -> tessel.cluster.Unkept
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_state_proto_init() }
@@ -1583,7 +1653,7 @@ func file_tessel_cluster_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_state_proto_rawDesc), len(file_tessel_cluster_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,8 @@ var Waiting = []string{
 	// Requests, messages and hosts.
 	"A subject's state can be read through the API.",
 	"A subject can be retired.",
+	"Subjects can ask each other questions. Until then one from another site waits there, with its sender's later messages to that receiver.",
+	"An operator can discard a message that cannot be delivered.",
 	"An outcome or overdue handler that hangs gets its one more try, even if a move had cut it short before.",
 
 	// Tractors.

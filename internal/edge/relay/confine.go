@@ -10,7 +10,7 @@ import (
 
 // confine keeps a call to what a tractor's credential allows. Only the shard
 // knows whose a run is, so a command goes on with the tractor's name on it.
-func confine(call *pb.Call, id pki.Identity) *tesselv1.Refusal {
+func confine(call *pb.Call, id pki.Identity, format uint32) *tesselv1.Refusal {
 	var about string
 	switch command := call.GetCommand(); {
 	case call.GetSend() != nil:
@@ -37,7 +37,7 @@ func confine(call *pb.Call, id pki.Identity) *tesselv1.Refusal {
 		return forbid(id, "reach another subject")
 	}
 	if upload := call.GetCommand().GetUpload(); upload != nil {
-		upload.Forbidden = confineMessages(upload, id)
+		upload.Forbidden = confineMessages(upload, id, format)
 	}
 	return nil
 }

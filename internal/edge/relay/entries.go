@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
 	"github.com/tessel-freight/tessel/internal/pki"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // An upload that is refused here is neither saved nor rejected. Its tractor keeps the steps, says why, and tries again.
@@ -26,7 +27,7 @@ func checkSizes(upload *pb.Upload) *tesselv1.Refusal {
 }
 
 // confineMessages says why an upload may not be saved, if its steps send a message that the tractor's credential does not allow.
-func confineMessages(upload *pb.Upload, id pki.Identity) *tesselv1.Refusal {
+func confineMessages(upload *pb.Upload, id pki.Identity, format uint32) *tesselv1.Refusal {
 	check := func(number protowire.Number, value []byte) error {
 		if number != messagesField {
 			return nil
@@ -34,6 +35,9 @@ func confineMessages(upload *pb.Upload, id pki.Identity) *tesselv1.Refusal {
 		var message tesselv1.Message
 		if err := message.UnmarshalVTUnsafe(value); err != nil {
 			return err
+		}
+		if message.Answer != nil && format >= shard.Asks { // The shard lets it go only to a subject that asked.
+			return nil
 		}
 		return id.CheckMessage(message.To, message.Command)
 	}

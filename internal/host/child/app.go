@@ -44,13 +44,14 @@ type App struct {
 	description       *description
 	kinds             []kind.Hosted
 	handlers, actions *keeper
-	// alone has a token for each child that runs one suspected call.
-	alone   chan struct{}
-	deadly  deadlyRebuilds
-	lock    *os.File
-	tasks   *syncx.Group
-	failed  syncx.Failure
-	trouble atomic.Pointer[trouble]
+	// These have a token for each child that runs one suspected call.
+	alone, actingAlone chan struct{}
+	deaths             suspects[commitmentKey, int]
+	deadly             deadlyRebuilds
+	lock               *os.File
+	tasks              *syncx.Group
+	failed             syncx.Failure
+	trouble            atomic.Pointer[trouble]
 }
 
 type trouble struct {
@@ -60,7 +61,7 @@ type trouble struct {
 
 // Start returns once the application has described its kinds.
 func Start(config Config) (*App, error) {
-	a := &App{Config: config, alone: make(chan struct{}, mostAlone), tasks: syncx.NewGroup(), failed: syncx.NewFailure()}
+	a := &App{Config: config, alone: make(chan struct{}, mostAlone), actingAlone: make(chan struct{}, mostAlone), tasks: syncx.NewGroup(), failed: syncx.NewFailure()}
 	if err := a.start(); err != nil {
 		a.Close()
 		return nil, fmt.Errorf("the app %s: %w", config.Path, err)

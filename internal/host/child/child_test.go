@@ -188,6 +188,24 @@ func TestAnActionThatMayHaveStartedIsNeverCalledUnsent(t *testing.T) {
 	}
 }
 
+func TestACallThatKeepsKillingTheActionsChildRunsAlone(t *testing.T) {
+	app := startFake(t)
+	do := func(id, ending string) kind.Ending {
+		ctx := kind.WithLease(t.Context(), func(context.Context) error { return nil })
+		return app.Kinds()[0].Performers["a"].Do(ctx, &tesselv1.Commitment{Id: id, Promise: &tesselv1.Promise{Action: "a", Data: []byte(ending)}}).Ending
+	}
+	for range sharedDeaths {
+		require.Equal(t, kind.Unknown, do("deadly", "exit"))
+	}
+	require.Equal(t, kind.Done, do("sound", "done"))
+	shared := app.actions.current.Load()
+	for range mostAlone + 1 {
+		require.Equal(t, kind.Unknown, do("deadly", "exit"))
+	}
+	require.Equal(t, kind.Done, do("deadly", "done"))
+	require.False(t, shared.isDead())
+}
+
 func TestAChildThatIsKilledAsItsHostStartsIsStartedAgain(t *testing.T) {
 	require.NoError(t, step(startFake(t, "killed once").Kinds()[0].Kind.New(), "sound"))
 }

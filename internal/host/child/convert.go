@@ -13,8 +13,19 @@ import (
 func inputOf(in *kind.Input) *input {
 	return &input{
 		Subject: in.Subject, Position: in.Position, Now: in.Now.UnixMilli(), OnBoard: in.OnBoard,
-		Command: in.Command, Data: string(in.Data), From: in.From, Timer: in.Timer, Late: in.Late,
+		Command: in.Command, Data: string(in.Data), From: in.From, Timer: in.Timer, Late: in.Late, Answer: answeredOf(in.Answer),
 	}
+}
+
+func answeredOf(a *kind.Answer) *answered {
+	if a == nil {
+		return nil
+	}
+	line := &answered{ID: a.ID, Asked: a.Asked, Reply: string(a.Reply), TimedOut: a.TimedOut}
+	if a.Refusal != nil {
+		line.Refusal = &refused{Code: a.Refusal.Code, Reason: a.Refusal.Reason}
+	}
+	return line
 }
 
 func owedOf(c *tesselv1.Commitment) *owed {

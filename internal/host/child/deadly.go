@@ -10,10 +10,7 @@ import (
 const verdictStands, mostDeadly = time.Minute, 4096
 
 // deadlyRebuilds has the replays and upgrades that have killed a child. Every reader and load of their subjects asks for them again.
-type deadlyRebuilds struct {
-	mu    sync.Mutex
-	known map[rebuildKey]verdict
-}
+type deadlyRebuilds = suspects[rebuildKey, verdict]
 
 // verdict is zero for a rebuild that is only suspected.
 type verdict struct {
@@ -39,24 +36,30 @@ func keyOf(r *request) rebuildKey {
 	return rebuildKey(h.Sum64())
 }
 
-func (d *deadlyRebuilds) get(key rebuildKey) (verdict, bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	v, found := d.known[key]
+// suspects remembers up to mostDeadly calls that may have killed a child.
+type suspects[K comparable, V any] struct {
+	mu    sync.Mutex
+	known map[K]V
+}
+
+func (s *suspects[K, V]) get(key K) (V, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v, found := s.known[key]
 	return v, found
 }
 
-func (d *deadlyRebuilds) put(key rebuildKey, v verdict) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.known == nil || len(d.known) >= mostDeadly {
-		d.known = map[rebuildKey]verdict{}
+func (s *suspects[K, V]) put(key K, v V) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.known == nil || len(s.known) >= mostDeadly {
+		s.known = map[K]V{}
 	}
-	d.known[key] = v
+	s.known[key] = v
 }
 
-func (d *deadlyRebuilds) forget(key rebuildKey) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	delete(d.known, key)
+func (s *suspects[K, V]) forget(key K) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.known, key)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -28,7 +29,7 @@ func (s *state) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 		if r.Commitment = owedOf(c); in.Settled != nil {
 			r.Commitment.Outcome = outcomeOf(c)
 		}
-	} else if !utf8.Valid(in.Data) {
+	} else if !utf8.Valid(in.Data) || in.Answer != nil && !utf8.Valid(in.Answer.Reply) {
 		out.Unreadable = true
 		return refusal.New(refusal.Invalid, "command %q: its data is not JSON", in.Command)
 	}
@@ -70,7 +71,7 @@ func (s *state) decide(r *request, newID func() string) (*answer, *tesselv1.Refu
 		case got.WantsIDs == 0:
 			return got, nil
 		case max(got.WantsIDs, ids) > limits.Unsettled:
-			return nil, refusal.New(refusal.TooLarge, "the step opens %d commitments; the limit is %d", got.WantsIDs, limits.Unsettled)
+			return nil, refusal.New(refusal.TooLarge, "the step opens %d commitments and questions; the limit is %d", got.WantsIDs, limits.Unsettled)
 		}
 		ids = max(got.WantsIDs, 2*ids)
 	}
@@ -100,8 +101,8 @@ func (k *childKind) read(got *answer, in *input, out *kind.Output) error {
 		}
 		out.Opens = append(out.Opens, kind.Open{ID: open.ID, Promise: action.promise(open)})
 	}
-	for _, m := range got.Messages {
-		out.Messages = append(out.Messages, &tesselv1.Message{To: m.To, Command: m.Command, Data: []byte(m.Data)})
+	if err := readMessages(got.Messages, in.IDs[len(got.Opens):], time.UnixMilli(in.Now), out); err != nil {
+		return err
 	}
 	own, _ := subject.Parse(in.Subject)
 	for _, t := range got.Timers {
@@ -113,6 +114,25 @@ func (k *childKind) read(got *answer, in *input, out *kind.Output) error {
 			set.When = &tesselv1.TractorPresence{Subject: t.When.Subject, Silent: t.When.Silent}
 		}
 		out.Timers = append(slices.DeleteFunc(out.Timers, func(old *tesselv1.Timer) bool { return old.Name == t.Name }), set)
+	}
+	return nil
+}
+
+// readMessages takes the ids that no commitment has. Questions use them from the last.
+func readMessages(messages []message, ids []string, now time.Time, out *kind.Output) error {
+	for _, m := range messages {
+		sent, q := &tesselv1.Message{To: m.To, Command: m.Command, Data: []byte(m.Data)}, m.Question
+		if q == nil {
+			out.Messages = append(out.Messages, sent)
+			continue
+		}
+		if len(ids) == 0 || q.ID != ids[len(ids)-1] {
+			return fmt.Errorf("a question was not given the id %q", q.ID)
+		}
+		sent.Question, ids = q.ID, ids[:len(ids)-1]
+		if err := out.Ask(sent, q.Handler, now, time.UnixMilli(q.WithinMS).Sub(time.UnixMilli(0))); err != nil { // Sub cannot overflow.
+			return err
+		}
 	}
 	return nil
 }

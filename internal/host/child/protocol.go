@@ -79,16 +79,26 @@ type event struct {
 }
 
 type input struct {
-	Subject  string   `json:"subject"`
-	Position uint64   `json:"position"`
-	Now      int64    `json:"now"`
-	IDs      []string `json:"ids"`
-	OnBoard  bool     `json:"onBoard,omitempty"`
-	Command  string   `json:"command,omitempty"`
-	Data     string   `json:"data,omitempty"`
-	From     string   `json:"from,omitempty"`
-	Timer    string   `json:"timer,omitempty"`
-	Late     bool     `json:"late,omitempty"`
+	Subject  string    `json:"subject"`
+	Position uint64    `json:"position"`
+	Now      int64     `json:"now"`
+	IDs      []string  `json:"ids"`
+	OnBoard  bool      `json:"onBoard,omitempty"`
+	Command  string    `json:"command,omitempty"`
+	Data     string    `json:"data,omitempty"`
+	From     string    `json:"from,omitempty"`
+	Timer    string    `json:"timer,omitempty"`
+	Late     bool      `json:"late,omitempty"`
+	Answer   *answered `json:"answer,omitempty"`
+}
+
+// answered is as kind.Answer.
+type answered struct {
+	ID       string   `json:"id"`
+	Asked    string   `json:"asked"`
+	Reply    string   `json:"reply,omitempty"`
+	Refusal  *refused `json:"refusal,omitempty"`
+	TimedOut bool     `json:"timedOut,omitempty"`
 }
 
 // promise is a commitment as a handler opens it.
@@ -138,7 +148,7 @@ type answer struct {
 }
 
 type decision struct {
-	// WantsIDs is how many commitments the handler opens, if it was given too few ids.
+	// WantsIDs is how many commitments and questions the handler opens, if it was given too few ids.
 	WantsIDs int       `json:"wantsIds"`
 	Refusal  *refused  `json:"refusal"`
 	Reply    string    `json:"reply"`
@@ -154,13 +164,20 @@ type refused struct {
 	Code   string `json:"code"`
 	Reason string `json:"reason"`
 	// Unreadable is as in kind.Output.
-	Unreadable bool `json:"unreadable"`
+	Unreadable bool `json:"unreadable,omitempty"`
 }
 
 type message struct {
-	To      string `json:"to"`
-	Command string `json:"command"`
-	Data    string `json:"data"`
+	To       string    `json:"to"`
+	Command  string    `json:"command"`
+	Data     string    `json:"data"`
+	Question *question `json:"question"`
+}
+
+type question struct {
+	ID       string `json:"id"`
+	Handler  string `json:"handler"`
+	WithinMS int64  `json:"withinMs"`
 }
 
 type timer struct {

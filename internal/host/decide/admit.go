@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 const (
@@ -34,7 +35,10 @@ func (d *Draft) admit(out *kind.Output) *tesselv1.Refusal {
 		return refusal.AwaitsFinish("a commitment's destination")
 	}
 	if slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.ReportWithinMs > 0 }) && d.host.Format() < commitment.KnowsLongActions {
-		return refusal.AwaitsFinish("a long action") // An older host would call it, and take its acceptance for success.
+		return refusal.LongActionAwaitsFinish
+	}
+	if d.replying && len(out.Reply) > limits.RequestBytes {
+		return refusal.New(refusal.TooLarge, "the reply to a question has %d bytes; the limit is %d", len(out.Reply), limits.RequestBytes)
 	}
 	bytes := d.bytes + size(out)
 	if bytes > decisionBytes {
@@ -45,10 +49,14 @@ func (d *Draft) admit(out *kind.Output) *tesselv1.Refusal {
 	}
 	claims := slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Key != "" })
 	if (claims || len(out.Messages) > 0) && d.host.OutboxFull() {
-		return refusal.New(refusal.Overloaded, "%s has too many messages that are not yet delivered", d.view.subject)
+		return d.outboxFull()
 	}
 	d.bytes = bytes
 	return nil
+}
+
+func (d *Draft) outboxFull() *tesselv1.Refusal {
+	return refusal.New(refusal.Overloaded, "%s has too many messages that are not yet delivered", d.view.subject)
 }
 
 func size(out *kind.Output) int {
@@ -123,6 +131,9 @@ func (d *Draft) checkTimers(timers []*tesselv1.Timer) *tesselv1.Refusal {
 		return nil
 	}
 	for _, timer := range timers {
+		if timer.Asked != "" && d.host.Format() < shard.Asks {
+			return refusal.AwaitsFinish("a question")
+		}
 		if len(timer.Data) > limits.RequestBytes { // The shard checks it even if the step replaces it.
 			return refusal.New(refusal.TooLarge, "timer %q has %d bytes; the limit is %d", timer.Name, len(timer.Data), limits.RequestBytes)
 		}

@@ -85,9 +85,14 @@ type making struct {
 	veto *tesselv1.Refusal
 	// blamed and spared are as in Blame and Spare.
 	blamed, spared string
+	// replying says that the handler's reply will be a message.
+	replying bool
 
 	// notBefore is from the report, or the end of a run, that the step records.
 	notBefore *timestamppb.Timestamp
+
+	// granted is a commitment as this step's last grant left it.
+	granted *tesselv1.Commitment
 
 	// bytes is an upper bound on the entry's size.
 	bytes int
@@ -187,12 +192,15 @@ func (d *Draft) changeFrom(before *tesselv1.Commitment, change *tesselv1.Commitm
 		entry.Commitments = make([]*tesselv1.CommitmentChange, 0, 2) // An opening usually comes with a release.
 	}
 	entry.Commitments = append(entry.Commitments, change)
-	if change.GetRelease() && before.OpenedAt == entry.Position {
-		// Nobody has it as it was opened, so it needs no copy.
+	if change.GetRelease() && (before.OpenedAt == entry.Position || before == d.granted) {
+		// Nobody has it as it was opened or granted, so it needs no copy.
 		commitment.Apply(&commitment.Record{Commitment: before}, nil, d.view.subject, change, entry)
 		return before
 	}
 	c := commitment.Fold(before, d.view.subject, change, entry)
 	d.view.owed.put(c)
+	if change.GetKeyGranted() {
+		d.granted = c
+	}
 	return c
 }

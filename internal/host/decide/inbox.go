@@ -49,6 +49,8 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 	case *tesselv1.InboxItem_EndEcho:
 		d.step.Entry.EndsEcho = item.EndEcho
 		d.view.endEcho(item.EndEcho)
+	case *tesselv1.InboxItem_Discarded:
+		d.step.Entry.Discarded = item.Discarded
 	case *tesselv1.InboxItem_Verdict:
 		d.take(commitment.OnVerdict(d.view.owed.get(item.Verdict.Commitment), item.Verdict, d.host))
 	case *tesselv1.InboxItem_RunEnded:
@@ -81,7 +83,14 @@ func (d *Draft) expired(at string) *tesselv1.Refusal {
 
 func (d *Draft) delivered(message *tesselv1.Delivery, discard *tesselv1.Refusal) {
 	cause := &tesselv1.Cause{Command: message.Command, From: message.From, FromPosition: message.Position}
-	d.command(kind.Input{Command: message.Command, Data: message.Data, From: message.From}, cause, discard)
+	switch in := (kind.Input{Command: message.Command, Data: message.Data, From: message.From}); {
+	case message.Answer != nil:
+		d.answered(message, cause, discard)
+	case message.Question != "" && discard == nil:
+		d.asked(message.Question, in, cause)
+	default:
+		d.command(in, cause, discard)
+	}
 }
 
 func (d *Draft) timerFired(fired *tesselv1.FiredTimer, discard *tesselv1.Refusal) {
@@ -93,7 +102,11 @@ func (d *Draft) timerFired(fired *tesselv1.FiredTimer, discard *tesselv1.Refusal
 	d.echo(shard.EchoIn(set))
 	timer := set.Timer
 	cause := &tesselv1.Cause{Command: timer.Command, Timer: timer.Name}
-	d.command(kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: timer.When == nil && d.now.Sub(timer.Due.AsTime()) > lateAfter}, cause, discard)
+	in := kind.Input{Command: timer.Command, Data: timer.Data, Timer: timer.Name, Late: timer.When == nil && d.now.Sub(timer.Due.AsTime()) > lateAfter}
+	if timer.Asked != "" {
+		cause.Question, in.Answer = timer.Name, &kind.Answer{ID: timer.Name, Asked: timer.Asked, TimedOut: true}
+	}
+	d.command(in, cause, discard)
 	if d.step.Entry.Parked != nil {
 		d.view.putTimer(set)
 	}

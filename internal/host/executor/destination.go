@@ -33,12 +33,14 @@ type destination struct {
 	begunThen  uint64
 	backlogged bool
 
-	limit   limit
-	crowd   crowd
-	breaker breaker
-	hold    hold
-	catchUp catchUp
-	cancels cancelRun
+	limit limit
+	// inherited raises the limit after a failover.
+	inherited inheritance
+	crowd     crowd
+	breaker   breaker
+	hold      hold
+	catchUp   catchUp
+	cancels   cancelRun
 	runner
 	board
 

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/raft/wal"
 )
 
 // A follower lets this much gather, for this long. Nobody waits for its
@@ -89,15 +90,18 @@ func (a *applier) stop() {
 	}
 }
 
-func (a *applier) run() {
+// run first replays the entries that follow an index.
+func (a *applier) run(after uint64, replay []wal.Ref) {
 	g := a.group
-	for range a.wakeup {
-		if err := a.turn.with(g.ctx, a.applyQueued); err != nil {
-			if g.ctx.Err() == nil {
-				g.engine.fail(fmt.Errorf("apply to group %d: %w", g.log.id, err))
-			}
+	err := a.replay(after, replay)
+	for err == nil {
+		if _, open := <-a.wakeup; !open {
 			return
 		}
+		err = a.turn.with(g.ctx, func() error { return a.apply(a.take()) })
+	}
+	if g.ctx.Err() == nil {
+		g.engine.fail(fmt.Errorf("apply to group %d: %w", g.log.id, err))
 	}
 }
 
@@ -112,9 +116,9 @@ func (a *applier) report() {
 	}
 }
 
-// applyQueued gives the machine everything that has gathered, in one call.
-func (a *applier) applyQueued() error {
-	g, jobs := a.group, a.take()
+// apply gives the machine some jobs' entries, in one call.
+func (a *applier) apply(jobs []applyJob) error {
+	g := a.group
 	if len(jobs) == 0 {
 		return nil
 	}

@@ -38,8 +38,8 @@ type Engine struct {
 
 	wakeup syncx.Bell
 	pacer  pacer
-	// flushTurn, importTurns and urgentTurns bound the slow work that machines do at once.
-	flushTurn, importTurns, urgentTurns semaphore
+	// These bound the slow work that machines do at once.
+	flushTurn, importTurns, urgentTurns, replayTurns semaphore
 
 	flushWait  atomic.Int64
 	copyBudget *rate.Limiter
@@ -108,6 +108,7 @@ func Open(config Config) (*Engine, error) {
 		wakeup:      syncx.NewBell(),
 		flushTurn:   make(semaphore, 1),
 		copyBudget:  rate.NewLimiter(rate.Limit(cmp.Or(config.CopyRate, defaultCopyRate)), maxChunk),
+		replayTurns: make(semaphore, replayers()),
 		importTurns: make(semaphore, maxImports),
 		urgentTurns: make(semaphore, maxImports),
 		outbox:      outbox{transport: config.Transport, frames: map[NodeID]*outFrame{}},

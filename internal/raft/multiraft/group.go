@@ -62,6 +62,8 @@ type Group struct {
 	members, view    members
 	applied, flushed point
 	unflushed        []write
+	// replayEnd is the last entry that the applier reads for itself; see replay.go.
+	replayEnd uint64
 	// refilledAt is set until the record that the log is no longer emptied is flushed. A crash before then would find it emptied.
 	refilledAt wal.Position
 	// acknowledged is the term and index of the last acknowledgement sent.
@@ -114,7 +116,8 @@ func newGroup(e *Engine, id GroupID, founders []NodeID, machine Machine, mark Ma
 	}
 	g.ctx, g.cancel = context.WithCancel(e.ctx)
 	g.applier = newApplier(g, Mark{g.applied.index, g.applied.term, g.members.appendTo(nil)})
-	g.workers.Go(g.applier.run)
+	after, replay := g.applied.index, g.planReplay()
+	g.workers.Go(func() { g.applier.run(after, replay) })
 	g.beginRestart()
 	g.publish()
 	return g, nil
@@ -198,7 +201,7 @@ func (g *Group) startRaft() {
 		ElectionTick:              int(electionTimeout / tickInterval),
 		HeartbeatTick:             1,
 		Storage:                   raftStorage{g},
-		Applied:                   g.applied.index,
+		Applied:                   max(g.applied.index, g.replayEnd),
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxMessageBytes,
 		MaxCommittedSizePerReady:  maxApplyingBytes,

@@ -73,7 +73,7 @@ func (e *Engine) moveStuckEntries() {
 	var stuck []*groupLog
 	var size int64
 	for id, l := range e.store.logs {
-		if g := e.groups[id]; len(l.slots) > 0 && (g == nil || g.applied.index <= l.base.index) {
+		if g := e.groups[id]; len(l.slots) > 0 && (g == nil || g.applied.index <= l.base.index && !g.replaying()) {
 			stuck, size = append(stuck, l), size+int64(l.bytesAfter(0))
 		}
 	}

@@ -14,8 +14,13 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
-// readAhead is how many segments are read at once. The log is written past the page cache, so even a mere restart gets it from the disk.
-const readAhead = 4
+const (
+	// readAhead is how many segments are read at once. The log is written past the page cache, so even a mere restart gets it from the disk.
+	readAhead = 4
+	// Each has two pieces of this size in the disk's queue. The kernel's own reading ahead may queue tens of
+	// megabytes, and every flush on that disk waits behind them. See journal/the-fleets-tail.md.
+	readPiece = 256 << 10
+)
 
 // recovery reads a log's segments in order.
 type recovery struct {
@@ -95,7 +100,7 @@ func (l *segmentLoad) run(from *segments, spare []byte) {
 }
 
 func readFile(fs vfs.FS, path string, spare []byte) ([]byte, error) {
-	file, err := fs.Open(path)
+	file, err := fs.Open(path, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +110,10 @@ func readFile(fs vfs.FS, path string, spare []byte) ([]byte, error) {
 		return nil, err
 	}
 	data := slices.Grow(spare[:0], int(info.Size()))[:info.Size()]
-	_, err = io.ReadFull(file, data)
+	for at := 0; at < len(data) && err == nil; at += readPiece {
+		_ = file.Prefetch(int64(at+readPiece), readPiece) // It only saves time.
+		_, err = io.ReadFull(file, data[at:min(at+readPiece, len(data))])
+	}
 	return data, err
 }
 

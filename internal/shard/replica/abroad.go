@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -33,6 +34,22 @@ func (c *courier) sendAbroad(q *outgoing, parcels *pb.Parcels) {
 		}
 		c.send(q, parcels)
 	}
+}
+
+// trimToFormat ends a delivery before the first question or answer, if its site has none yet. It says why, if that leaves nothing.
+func (c *courier) trimToFormat(parcels *pb.Parcels) *tesselv1.Refusal {
+	site := shard.SiteOf(parcels.GetTo())
+	first := slices.IndexFunc(parcels.Parcels, func(p *pb.Parcel) bool {
+		return p.GetMessage().GetQuestion() != "" || p.GetMessage().GetAnswer() != nil
+	})
+	switch {
+	case first < 0 || c.FormatOf(site) >= shard.Asks:
+	case first == 0:
+		return refusal.AwaitsFinish("a question or an answer for the site " + site)
+	default:
+		parcels.Parcels = parcels.Parcels[:first]
+	}
+	return nil
 }
 
 func (c *courier) recordSending(s *pb.Sending, done func(recorded bool)) {

@@ -227,6 +227,10 @@ func (c *courier) front(q *outgoing) (*pb.Parcels, error) {
 }
 
 func (c *courier) send(q *outgoing, parcels *pb.Parcels) {
+	if why := c.trimToFormat(parcels); why != nil {
+		c.end(q, trip{why: why})
+		return
+	}
 	if c.tenure.format.Load() < 4 {
 		parcels.ToForcings = nil // This shard could not record a new count.
 	}

@@ -144,7 +144,7 @@ func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept,
 			}
 			echo := shard.EchoOfMessages(entry, gap.Envelope.FromCuts)
 			for i, message := range entry.Messages {
-				if message.To == gap.Envelope.GetTo() && (entry.Position < last.Position || uint32(i) <= last.Index) {
+				if message.To == gap.Envelope.GetTo() && (entry.Position < last.Position || uint32(i) <= last.Index) && !gap.Discards.Has(entry.Position, uint32(i)) {
 					parcels = append(parcels, &pb.Parcel{
 						Position: entry.Position, Index: uint32(i), Content: &pb.Parcel_Message{Message: message},
 						Era: last.Era, Leaps: last.Leaps, EchoMs: echo.MS, EchoUntilUnixMs: echo.UntilUnixMS,
@@ -179,6 +179,9 @@ func (c *courier) deliverAll(ctx context.Context, envelope *pb.Parcels, parcels 
 		for bytes := 0; len(front.Parcels) < min(len(parcels), gapItems) && bytes < gapBytes; {
 			next := parcels[len(front.Parcels)]
 			front.Parcels, bytes = append(front.Parcels, next), bytes+next.SizeVT()
+		}
+		if why := c.trimToFormat(front); why != nil {
+			return why
 		}
 		result, err := c.deliverNow(ctx, front)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/sim/record"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 )
 
@@ -24,7 +25,9 @@ func (p *post) note(entry *tesselv1.Entry) {
 		p.timers = slices.DeleteFunc(p.timers, func(set string) bool { return set == name })
 	}
 	p.unheard += len(entry.GetMessages())
-	if cause := entry.GetCause(); cause.GetFrom() != "" {
+	if cause := entry.GetCause(); cause.GetFrom() != "" && (cause.Question != "" || cause.Command == record.Unwelcome) {
+		p.unheard--
+	} else if cause.GetFrom() != "" {
 		p.unheard -= len(entry.Events)
 	} else if cause != nil && len(entry.Events) > 0 {
 		unset(cause.Timer)
@@ -42,7 +45,7 @@ func (p *post) note(entry *tesselv1.Entry) {
 func (a *Auditor) awaitMail(ctx context.Context) error {
 	var involved []uint32
 	for _, stream := range a.Cluster.Plan.Streams {
-		if stream.Tell > 0 || stream.Timer > 0 {
+		if stream.Tell > 0 || stream.Ask > 0 || stream.Timer > 0 {
 			involved = slices.Concat(involved, stream.To.AllSubjects(), stream.TellTo)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // A command is a record.Order, a byte that says what is owed, and then each
-// payload after its length. If that byte has withMail set, the mail comes before the payloads.
+// payload after its length. If that byte has withMail set, the mail comes before the payloads, and likewise a question.
 const (
 	orderBytes  = record.TagBytes + 8
 	lengthBytes = 4
@@ -22,7 +22,7 @@ const (
 	owesUnderOwnKey
 )
 
-const withMail, withTerms, withHaul byte = 0x80, 0x40, 0x20
+const withMail, withTerms, withHaul, withQuestion byte = 0x80, 0x40, 0x20, 0x10
 
 // ownKeyEvery is how many commitments there are for each whose key the application chooses.
 const ownKeyEvery = 4
@@ -31,6 +31,7 @@ type command struct {
 	order    record.Order
 	owes     byte
 	mail     *mail
+	question *scenario.Question
 	payloads [][]byte
 }
 
@@ -64,7 +65,7 @@ func Request(subject string, step *scenario.Step, meant record.Time) (*tesselv1.
 		size += lengthBytes + max(step.Size(event), record.TagBytes)
 	}
 	data := append(make([]byte, 0, size), record.Order{Step: id, Takes: step.Action}.Marshal()...)
-	data = appendHead(data, owes, mailOf(step, meant))
+	data = appendHead(data, owes, mailOf(step, meant), questionOf(step))
 	var tally record.Tally
 	for event := range step.Events {
 		length := max(step.Size(event), record.TagBytes)
@@ -80,16 +81,31 @@ func StepOf(request *tesselv1.SendRequest) record.StepID {
 	return id
 }
 
-func appendHead(data []byte, owes byte, m *mail) []byte {
-	if m == nil {
-		return append(data, owes)
+func appendHead(data []byte, owes byte, m *mail, q *scenario.Question) []byte {
+	return appendPart(appendPart(append(data, owes), withMail, m), withQuestion, q)
+}
+
+func appendPart[T any](data []byte, flag byte, part *T) []byte {
+	if part != nil {
+		data[orderBytes] |= flag
+		data, _ = binary.Append(data, binary.LittleEndian, part) // It has a fixed size.
 	}
-	data, _ = binary.Append(append(data, owes|withMail), binary.LittleEndian, m) // It has a fixed size.
 	return data
 }
 
+// cutPart takes a part and its flag away, if the command has it.
+func cutPart[T any](c *command, data *[]byte, flag byte, part **T) bool {
+	if c.owes&flag == 0 {
+		return true
+	}
+	c.owes, *part = c.owes&^flag, new(T)
+	read, err := binary.Decode(*data, binary.LittleEndian, *part)
+	*data = (*data)[read:]
+	return err == nil
+}
+
 func (c *command) MarshalBinary() ([]byte, error) {
-	data := appendHead(c.order.Marshal(), c.owes, c.mail)
+	data := appendHead(c.order.Marshal(), c.owes, c.mail, c.question)
 	for _, payload := range c.payloads {
 		data = append(binary.LittleEndian.AppendUint32(data, uint32(len(payload))), payload...)
 	}
@@ -105,13 +121,8 @@ func (c *command) UnmarshalBinary(data []byte) error {
 	}
 	c.order, _ = record.ParseOrder(data[:orderBytes])
 	c.owes, data = data[orderBytes], data[orderBytes+1:]
-	if c.owes&withMail != 0 {
-		c.owes, c.mail = c.owes&^withMail, new(mail)
-		read, err := binary.Decode(data, binary.LittleEndian, c.mail)
-		if err != nil {
-			return errNotAStep
-		}
-		data = data[read:]
+	if !cutPart(c, &data, withMail, &c.mail) || !cutPart(c, &data, withQuestion, &c.question) {
+		return errNotAStep
 	}
 	for len(data) >= lengthBytes {
 		length := uint64(binary.LittleEndian.Uint32(data))

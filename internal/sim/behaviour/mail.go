@@ -26,10 +26,19 @@ func mailOf(step *scenario.Step, meant record.Time) *mail {
 	return &mail{step.Mail, meant}
 }
 
+func questionOf(step *scenario.Step) *scenario.Question {
+	if step.Question.Within == 0 {
+		return nil
+	}
+	return new(step.Question)
+}
+
 // post has the commands that subjects send to each other and to themselves.
 type post struct {
-	plan          *scenario.Plan
-	message, ring *tessel.CommandType[blob, tessel.None]
+	plan                *scenario.Plan
+	message, ring       *tessel.CommandType[blob, tessel.None]
+	question, unwelcome *tessel.CommandType[blob, blob]
+	answered            *tessel.AnswerHandler[blob, blob]
 }
 
 func definePost(kind *tessel.Kind[state], noted *tessel.EventType[blob], plan *scenario.Plan) post {
@@ -38,6 +47,16 @@ func definePost(kind *tessel.Kind[state], noted *tessel.EventType[blob], plan *s
 		message: tessel.Command(kind, "message", func(d *tessel.Decision, _ state, data blob) error {
 			noted.Record(d, data)
 			return nil
+		}),
+		question: tessel.CommandWithReply(kind, record.Question, func(d *tessel.Decision, _ state, data blob) (blob, error) {
+			noted.Record(d, data)
+			return data, nil
+		}),
+		unwelcome: tessel.CommandWithReply(kind, record.Unwelcome, func(*tessel.Decision, state, blob) (blob, error) {
+			return nil, tessel.Refuse(record.Unwelcome, "as the scenario says")
+		}),
+		answered: tessel.OnAnswer(kind, "answered", func(d *tessel.Decision, _ state, a tessel.Answer[blob, blob]) {
+			noted.Record(d, record.Answered(a.Question, a.Reply, a.Refusal.GetCode(), a.TimedOut))
 		}),
 		ring: tessel.Command(kind, "ring", func(d *tessel.Decision, _ state, data blob) error {
 			// Not d.Now, which a fault may have moved.
@@ -58,4 +77,12 @@ func (p post) send(d *tessel.Decision, step record.StepID, m *mail) {
 	default:
 		p.ring.Schedule(d, name, time.Unix(0, int64(m.Meant.Add(m.Due))), record.AppendPayload(nil, step, 0, mailBytes))
 	}
+}
+
+func (p post) ask(d *tessel.Decision, step record.StepID, q *scenario.Question) {
+	command := p.question
+	if q.Unwelcome {
+		command = p.unwelcome
+	}
+	command.Ask(d, p.plan.SubjectID(q.To), record.AppendPayload(nil, step, 0, mailBytes), p.answered, q.Within)
 }

@@ -217,6 +217,16 @@ var badRecords = map[checker.Promise]map[string]func(r *run){
 			r.save(box, sec, ms)
 		},
 	},
+	checker.Questions: {
+		"never ended":          func(r *run) { r.append(box, &v1.Entry{Cause: r.ask("a")}) },
+		"ended twice":          func(r *run) { answer := r.ask("a"); r.timeOut(); r.hearReply(answer, "a") },
+		"question ended twice": func(r *run) { r.hearReply(r.ask("a"), "a"); r.timeOut() },
+		"nobody asked":         func(r *run) { r.timeOut() },
+		"did not run":          func(r *run) { r.append(box, &v1.Entry{Cause: r.ask("a")}); r.timeOut() },
+		"did not answer":       func(r *run) { r.hearReply(r.ask("a"), "b") },
+		"not its decision":     func(r *run) { r.hearReply(r.ask("b"), "b") },
+		"is not its decision":  func(r *run) { r.ask(); r.timeOut() },
+	},
 	checker.Readers: {
 		"saw a gap":          func(r *run) { r.saveThree(); r.read(5*sec, 1, 2); r.read(6*sec, 4) },
 		"reader saw a gap":   func(r *run) { r.saveThree(); r.read(5*sec, 2, 3).Replay = true },

@@ -140,6 +140,7 @@ func (c *checker) concludeAll() {
 			s.concludeReaders()
 			s.concludeMessages()
 			s.concludeTimers()
+			s.concludeQuestions()
 		}
 	})
 }

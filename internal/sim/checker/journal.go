@@ -38,6 +38,9 @@ type journal struct {
 	// told has the messages that it sent, by receiver, and heard those that it applied, by sender.
 	told, heard map[string][]message
 	timers      map[string]timer
+	// questions has those that it asked, and answers those that it gave, by id.
+	questions map[string]*question
+	answers   map[string]*tesselv1.Message
 }
 
 // refusal is an entry that refuses a request.
@@ -113,6 +116,7 @@ func (s *subject) auditPage(a *auditor, page *record.Journal) error {
 		}
 		s.foldMessages(e)
 		s.foldTimers(e)
+		s.foldQuestions(e)
 		s.checkSyncs(link.Hash)
 		s.foldCommitments(e)
 		s.checkRetirement(e)

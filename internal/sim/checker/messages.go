@@ -34,23 +34,35 @@ func (s *subject) checkMail(w *written) {
 		return
 	}
 	mail := plan.Streams[w.id.Stream].MailOf(w.id.Subject, w.id.Seq)
-	astray := func(m *tesselv1.Message) bool { return m.To != s.checker.subjects[mail.To].id }
-	if len(w.Messages) != int(mail.Messages) || slices.ContainsFunc(w.Messages, astray) {
-		s.broke(Messages, "a step was saved with other messages than it sent", w.fact(),
-			found("it has %d message(s), and should have %d for %s", len(w.Messages), mail.Messages, s.checker.subjects[mail.To].id))
+	question := plan.Streams[w.id.Stream].QuestionOf(w.id.Subject, w.id.Seq)
+	astray := func(m *tesselv1.Message) bool {
+		if m.Question != "" {
+			return m.To != s.checker.subjects[question.To].id
+		}
+		return m.To != s.checker.subjects[mail.To].id
 	}
-	if len(w.Timers) != int(count(mail.Timer != 0)) || mail.Timer != 0 && mail.Cancel != (w.Timers[0].Due == nil) {
+	asks := int(count(question.Within != 0))
+	if len(w.Messages) != int(mail.Messages)+asks || slices.ContainsFunc(w.Messages, astray) {
+		s.broke(Messages, "a step was saved with other messages than it sent", w.fact(),
+			found("it has %d message(s), and should have %d for %s", len(w.Messages), int(mail.Messages)+asks, s.checker.subjects[mail.To].id))
+	}
+	if len(w.Timers) != int(count(mail.Timer != 0))+asks || mail.Timer != 0 && mail.Cancel != (w.Timers[0].Due == nil) {
 		s.broke(Timers, "a step was saved with another timer than it set", w.fact(), found("it has the timers %v", w.Timers))
 	}
 }
 
 // checkCaused is for the entry of a message or a timer. Only an event shows that its handler ran.
 func (s *subject) checkCaused(e *tesselv1.Entry) {
+	ofQuestion := e.Cause.Question != "" || decidesQuestion(e)
+	if ofQuestion && e.Cause.From != "" {
+		file(&s.journal.heard, e.Cause.From, message{sentAt: e.Cause.FromPosition, appliedAt: e.Position})
+	}
 	for _, event := range e.Events {
-		s.journal.tally.Add(event.Data)
-		if e.Cause.From == "" {
+		switch s.journal.tally.Add(event.Data); {
+		case ofQuestion:
+		case e.Cause.From == "":
 			s.checkFiring(e, event.Data)
-		} else {
+		default:
 			file(&s.journal.heard, e.Cause.From, message{e.Cause.FromPosition, e.Position, xxhash.Sum64(event.Data)})
 		}
 	}
@@ -58,7 +70,11 @@ func (s *subject) checkCaused(e *tesselv1.Entry) {
 
 func (s *subject) foldMessages(e *tesselv1.Entry) {
 	for _, m := range e.Messages {
-		file(&s.journal.told, m.To, message{sentAt: e.Position, content: xxhash.Sum64(m.Data)})
+		told := message{sentAt: e.Position}
+		if m.Question == "" && m.Answer == nil { // Those may leave no event, and their content is checked as a question's.
+			told.content = xxhash.Sum64(m.Data)
+		}
+		file(&s.journal.told, m.To, told)
 	}
 }
 

@@ -31,7 +31,7 @@ func (t terms) hasTerms() bool { return t != terms{} }
 func (s *subject) checkCallOff(m *commitment, unmet tesselv1.Term, e *tesselv1.Entry) {
 	switch prior := s.journal.commitments[m.after]; {
 	case unmet == tesselv1.Term_AFTER && prior != nil && prior.state == tesselv1.CommitmentState_CANCELLED:
-	case unmet == tesselv1.Term_LATEST_START && m.latest != 0 && (record.TimeOf(e.Time.AsTime()) >= m.latest || s.clocksOff(m.step, never, true) > 1):
+	case unmet == tesselv1.Term_LATEST_START && m.latest != 0 && (record.TimeOf(e.Time.AsTime()) >= m.latest || s.clocksOff(m.step, never) > 1):
 	default:
 		s.broke(Commitments, "a commitment was called off, though its terms could still be met", m.fact(), found("position %d gives the term %v", e.Position, unmet))
 	}
@@ -47,7 +47,7 @@ func (s *subject) checkStart(m *commitment) {
 	switch {
 	case m.after != "" && !s.wasDoneBy(s.journal.commitments[m.after], a.At):
 		problem = "an action started before the one that it follows was fulfilled"
-	case s.clocksOff(m.step, a.At, true) > 1:
+	case s.clocksOff(m.step, a.At) > 1:
 	case a.At.Add(c.Skew) < m.earliest:
 		problem = "an action started before its earliest start"
 	case m.latest != 0 && a.At >= m.latest.Add(c.Skew):

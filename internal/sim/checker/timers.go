@@ -30,7 +30,7 @@ func (s *subject) foldTimers(e *tesselv1.Entry) {
 	j := &s.journal
 	for _, set := range e.Timers {
 		delete(j.timers, set.Name)
-		if set.Due == nil {
+		if set.Due == nil || set.Asked != "" {
 			continue
 		}
 		if j.timers == nil {
@@ -55,21 +55,32 @@ func (s *subject) checkFiring(e *tesselv1.Entry, event []byte) {
 	if early <= 0 {
 		return
 	}
-	if s.clocksOff(t.step, firing.At, false) <= 1 {
+	if !s.mayBeAhead(t.step, firing.At) {
 		s.broke(Timers, "a timer fired early", fact(), c.timerFact(name, t))
 	}
 }
 
-// clocksOff counts the servers whose clocks a fault had put forward, or either way, between a step and a later time.
-func (s *subject) clocksOff(step record.StepID, until record.Time, eitherWay bool) int {
-	c, st := s.checker, s.sent(step)
-	if c.plan == nil || st == nil {
-		return 0
+// mayBeAhead reports whether several clocks were wrong between a step and a later time, and several had been put forward by then.
+// The time that those agreed on runs on until most are right again.
+func (s *subject) mayBeAhead(step record.StepID, until record.Time) bool {
+	return s.clocksOff(step, until) > 1 && s.clocksSet(0, until, false) > 1
+}
+
+// clocksOff counts the servers whose clocks were wrong between a step and a later time.
+func (s *subject) clocksOff(step record.StepID, until record.Time) int {
+	if st := s.sent(step); s.checker.plan != nil && st != nil {
+		return s.clocksSet(st.meant, until, true)
 	}
+	return 0
+}
+
+// clocksSet counts the servers whose clocks a fault had put forward, or either way, between two times.
+func (s *subject) clocksSet(from, until record.Time, eitherWay bool) int {
+	c := s.checker
 	var servers []string
 	for _, f := range c.faults {
 		back := int(f.Hit) < len(c.plan.Hits) && c.plan.Hits[f.Hit].Fault.By < 0
-		if f.Verb == string(scenario.Clock) && (eitherWay || !back) && f.At.Add(-c.Skew) <= until && st.meant <= f.until.Add(clockMemory+c.Skew) {
+		if f.Verb == string(scenario.Clock) && (eitherWay || !back) && f.At.Add(-c.Skew) <= until && from <= f.until.Add(clockMemory+c.Skew) {
 			servers = append(servers, f.Targets...)
 		}
 	}

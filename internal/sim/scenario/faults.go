@@ -205,6 +205,19 @@ func (p *Plan) Strikes(tractor uint32, wanted func(*Fault) bool) bool {
 	return slices.ContainsFunc(p.Faults, func(f *Fault) bool { return wanted(f) && has(f.Target.Tractors, tractor) })
 }
 
+// MayMislead reports whether several servers' clocks are put so far ahead that a time which they agree on would outlast the run.
+func (p *Plan) MayMislead() bool {
+	var servers []uint32
+	holders := 0
+	for _, f := range p.Faults {
+		if f.Verb == Clock && f.By > Settling/2 {
+			servers, holders = append(servers, f.Target.Servers...), holders+len(f.Target.Subjects)
+		}
+	}
+	slices.Sort(servers)
+	return len(slices.Compact(servers))+holders > 1
+}
+
 // Offline lists the tractors that a fault stops, or leaves with no server of their site, when it strikes these members.
 func (p *Plan) Offline(f *Fault, hit Members) (tractors []uint32) {
 	if f.Verb != Cut && f.Verb != Pause && f.Verb != Kill && f.Verb != Restart {

@@ -42,7 +42,7 @@ func (p *Plan) parseStream(n *yaml.Node) {
 	if len(p.Streams) == maxStreams {
 		fail(n, "load may have at most %d entries", maxStreams)
 	}
-	f := fieldsOf(n, "a load entry", "to", "rate", "during", "skew", "size", "events", "commit", "terms", "long", "action", "repeat", "onboard", "tell", "tell_to", "timer", "due")
+	f := fieldsOf(n, "a load entry", "to", "rate", "during", "skew", "size", "events", "commit", "terms", "long", "action", "repeat", "onboard", "tell", "ask", "tell_to", "timer", "due")
 	s := &Stream{
 		Index:   uint16(len(p.Streams)),
 		Line:    n.Line,
@@ -107,6 +107,7 @@ type Step struct {
 	// Repeat, unless 0, is how long after At the request is sent a second time.
 	Repeat time.Duration
 	Mail
+	Question Question
 
 	sizes []SizeShare
 	seed  uint64
@@ -135,7 +136,7 @@ func (s *Stream) step(subject, seq uint32, at time.Duration) Step {
 	if r.unit() < s.Repeat {
 		step.Repeat = Range[time.Duration]{1, RepeatWithin}.draw(r)
 	}
-	step.Mail = s.MailOf(subject, seq)
+	step.Mail, step.Question = s.MailOf(subject, seq), s.QuestionOf(subject, seq)
 	return step
 }
 

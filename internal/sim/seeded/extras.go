@@ -15,6 +15,8 @@ type Extra string
 const (
 	// Mail is steps that send messages and set timers.
 	Mail Extra = "mail"
+	// Questions is steps that ask, some with so little patience that answers race their timeouts. A day with Upgrade has none.
+	Questions Extra = "questions"
 	// Terms is actions that follow others within two times, and halts that start offline, with long cuts of the tractors. A day with Upgrade has none.
 	Terms Extra = "terms"
 	// Long is long actions, whose reports come in every way. A day with Upgrade has none.
@@ -23,6 +25,8 @@ const (
 	Retiring Extra = "retiring"
 	// OldKeys is commitments that choose keys of every age again.
 	OldKeys Extra = "old-keys"
+	// LateWord cancels some settled commitments after the audit, and reports that they failed. By then most are folded or shed, and their entries sealed.
+	LateWord Extra = "late-word"
 	// WrongClock sets one server's clock far out, for seconds on end.
 	WrongClock Extra = "wrong-clock"
 	// CannotAsk makes the outside system one that cannot be asked whether a key has run.
@@ -45,15 +49,17 @@ const (
 	LostFounders Extra = "lost-founders"
 	// Abandonment ends the day with one or two that lose saved steps, while timers, messages, requests and commitments are pending.
 	Abandonment Extra = "abandonment"
+	// Restore ends the day with backups under load, and with one to three restores, each of any backup so far.
+	Restore Extra = "restore"
 	// Rooms spreads the first site over three server rooms, and strikes whole ones. A day with Upgrade, or that ends with a loss, has none.
 	Rooms Extra = "rooms"
 )
 
 // Extras lists them all.
-var Extras = []Extra{Mail, Terms, OldKeys, Long, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, Rooms}
+var Extras = []Extra{Mail, Questions, Terms, OldKeys, Long, LateWord, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, Restore, Rooms}
 
 // rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
-var rarity = map[Extra]int{Mail: 1, Terms: 2, OldKeys: 2, Long: 3, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, Rooms: 2}
+var rarity = map[Extra]int{Mail: 1, Questions: 2, Terms: 2, OldKeys: 2, Long: 3, LateWord: 2, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, Restore: 4, Rooms: 2}
 
 // forLuck is the first part of a seed's dice that machines use for extras.
 const forLuck = 1 << 24
@@ -101,6 +107,7 @@ func (a *author) extraLoad() {
 		a.line("  - {to: %s, rate: %d, skew: 1, size: 20B, repeat: 10%%, tell: 50%%, tell_to: %s, timer: 60%%, due: 0s..%v}",
 			everyone, a.between(3, 10), pick(a.dice, everyone, everyone, "hot"), pick(a.dice, time.Second, 5*time.Second))
 	})
+	a.times(Questions, 1, a.questionLoad)
 	a.times(Long, 1, func() { a.loadOfNewFormat("long: 100%, action: 1ms..4s") })
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/reach"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
 	"github.com/tessel-freight/tessel/test/errand"
@@ -39,6 +40,9 @@ func retireHalf(ctx context.Context, cluster *reach.Cluster) (changed []uint32, 
 		for _, subject := range site.Subjects[:len(site.Subjects)/2] {
 			request := &tesselv1.RetireSubjectRequest{Subject: cluster.IDs[subject], By: operator, Reason: "the day is over"}
 			_, err := cluster.Sites[i].Client.Admin().RetireSubject(ctx, request)
+			for refusal.Is(err, refusal.Unknown) && syncx.Sleep(ctx, lookEvery) {
+				_, err = cluster.Sites[i].Client.Admin().RetireSubject(ctx, request)
+			}
 			if err != nil && !refusal.Is(err, refusal.WrongState) && !refusal.Is(err, refusal.NotFound) {
 				return nil, err
 			}

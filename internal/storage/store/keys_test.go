@@ -336,3 +336,23 @@ func TestARowThatWasReadNeedsNoFileAfterTheNextSeal(t *testing.T) {
 	s.sealAll()
 	require.Equal(t, "a", s.supplied(claimAlone(1, "b")).Contested.GetCommitment())
 }
+
+func TestALiveDenialHoldsInEveryGenerationAndInACopy(t *testing.T) {
+	moves := []func(keySealer){keySealer.cut, keySealer.shed, keySealer.cut}
+	for deniedAfter := range moves {
+		s := keySealer{open(t, vfs.NewMem())}
+		for _, move := range moves[:deniedAfter] {
+			move(s)
+		}
+		s.supplied(unclaim(1, "early"))
+		for _, move := range moves[deniedAfter:] {
+			move(s)
+			mark, stream := s.export()
+			copied := keySealer{open(t, vfs.NewMem())}
+			require.NoError(t, copied.Import(mark, bytes.NewReader(stream)))
+			for _, replica := range []keySealer{s, copied} {
+				require.Equal(t, []bool{false}, replica.supplied(st.Batch(0, 0, st.Claims(claimOf(1, "early")))).Granted)
+			}
+		}
+	}
+}

@@ -1,4 +1,5 @@
 import type { StandardSchemaV1 } from '@standard-schema/spec';
+import type { AnswerHandler } from './answer.js';
 import { type Decision, milliseconds, subjectOf, text } from './decision.js';
 import { Unreadable } from './errors.js';
 import { encode, synchronous } from './json.js';
@@ -24,6 +25,20 @@ export class Command<C, R> {
   /** Adds a message to a decision. Messages between two subjects arrive in order, and each is applied once. */
   tell(d: Decision, to: string, command: C): void {
     d.decided.messages.push({ to: subjectOf(this.kind, to), command: this.name, data: encode(command, this.name) });
+  }
+
+  /**
+   * `tell` for a sender that wants to know the result. Its handler runs exactly once: with the reply, the refusal or a timeout.
+   * It returns the question's id, which `cancelTimer` takes to stop the wait.
+   */
+  ask(d: Decision, to: string, command: C, handler: AnswerHandler<C, R>, withinMs: number): string {
+    const { messages } = d.of(handler.kind, handler.name);
+    if (!Number.isSafeInteger(withinMs)) throw new TypeError(`withinMs must be a whole number, not ${withinMs}`);
+    // Commitments take their ids from the other end.
+    const id = d.ids.at(-++d.questions) ?? `lacking-question-${d.questions}`;
+    const question = { id, handler: handler.name, withinMs };
+    messages.push({ to: subjectOf(this.kind, to), command: this.name, data: encode(command, this.name), question });
+    return id;
   }
 
   /** Adds a durable timer: the subject sends itself the command, once, at or after due. It replaces any timer of that name. */

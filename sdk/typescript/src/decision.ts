@@ -19,6 +19,8 @@ export class Decision {
   readonly decided: Decided = { events: [], opens: [], cancels: [], messages: [], timers: [] };
   /** @internal */
   readonly ids: string[];
+  /** @internal */
+  questions = 0;
   readonly #kind: string;
 
   /** @internal */

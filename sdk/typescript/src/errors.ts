@@ -38,6 +38,9 @@ export class NotSent extends Error {
   override readonly name = 'NotSent';
 }
 
+/** This code cannot make a call from a commitment, which says nothing of the outside system. */
+export class Unformed extends NotSent {}
+
 /** The outside system's word that it did nothing, and may do it later. This host leaves its destination alone for waitMs. */
 export class TryLater extends Error {
   override readonly name = 'TryLater';

@@ -48,6 +48,8 @@ function decide(kind: Kind<object>, state: string, { id, input, commitment }: De
   const d = new Decision(kind.name, input);
   if (commitment) {
     find(kind.actions, 'action', commitment.action).decide(d, JSON.parse(state), commitment);
+  } else if (input.answer) {
+    find(kind.answers, 'answer handler', input.command ?? '').decide(d, JSON.parse(state), input.answer, input.data);
   } else {
     const command = kind.commands.get(input.command ?? '');
     if (!command)
@@ -57,6 +59,7 @@ function decide(kind: Kind<object>, state: string, { id, input, commitment }: De
       );
     command.decide(d, JSON.parse(state), input.data);
   }
-  if (d.decided.opens.length > input.ids.length) return { id, wantsIds: d.decided.opens.length };
+  const wantsIds = d.decided.opens.length + d.questions;
+  if (wantsIds > input.ids.length) return { id, wantsIds };
   return { id, state: apply(kind, state, d.decided.events).state, ...d.decided };
 }

@@ -1,5 +1,6 @@
 export type { Action, ActionOptions, Basis, Call, Outcome, Owed, Terms } from './action.js';
 export { accepted } from './action.js';
+export type { Answer, AnswerHandler } from './answer.js';
 export { Client, type ClientOptions, type Receipt, type SendOptions, type Settlement, type SubjectState } from './client.js';
 export type { Command } from './command.js';
 export type { Decision } from './decision.js';
@@ -8,4 +9,5 @@ export type { Event } from './event.js';
 export type { History } from './form.js';
 export type { Frozen } from './json.js';
 export { Kind } from './kind.js';
+export { type Encrypter, Erased, isPersonal, PersonalKeys, type PersonalKeysOptions } from './personal.js';
 export { type Posted, type PostOptions, post } from './post.js';

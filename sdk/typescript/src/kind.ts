@@ -1,5 +1,6 @@
 import type { StandardSchemaV1 } from '@standard-schema/spec';
 import { Action, type ActionOptions } from './action.js';
+import { type Answer, AnswerHandler } from './answer.js';
 import { Command } from './command.js';
 import type { Decision } from './decision.js';
 import { Event } from './event.js';
@@ -12,6 +13,8 @@ export class Kind<S extends object> {
   readonly events = new Map<string, Event<unknown>>();
   /** @internal */
   readonly commands = new Map<string, Command<unknown, unknown>>();
+  /** @internal */
+  readonly answers = new Map<string, AnswerHandler<unknown, unknown>>();
   /** @internal */
   readonly actions = new Map<string, Action<unknown>>();
   /** @internal */
@@ -50,6 +53,16 @@ export class Kind<S extends object> {
   ): Command<C, R> {
     if (!schema?.['~standard'] || typeof handle !== 'function') throw new TypeError(`command "${name}" needs a schema and a handler`);
     return this.#register(this.commands, new Command(this.name, name, schema, handle), history.aliases);
+  }
+
+  /** Defines a handler for `ask`. It runs once for each question, in the step that ends it. */
+  onAnswer<C, R>(
+    name: string,
+    handle: (d: Decision, state: Frozen<S>, answer: Answer<C, R>) => void,
+    history: { aliases?: string[] } = {},
+  ): AnswerHandler<C, R> {
+    if (typeof handle !== 'function') throw new TypeError(`answer handler "${name}" needs a function`);
+    return this.#register(this.answers, new AnswerHandler(this.name, name, handle), history.aliases);
   }
 
   /** Defines an action, whose payload is an A. */

@@ -1,6 +1,6 @@
 // The calls that reach the outside world.
 import { accepted, type Call, type Owed } from './action.js';
-import { explain, Failed, NotSent, TryLater } from './errors.js';
+import { explain, Failed, NotSent, TryLater, Unformed } from './errors.js';
 import { find, type Kind } from './kind.js';
 import { hasPosted } from './post.js';
 import type { Answer, Perform, Result } from './protocol.js';
@@ -100,6 +100,7 @@ export class Performance {
 /** It does not look at an error's causes: that one part was not sent says nothing of the others. */
 function classify(error: unknown, posted: boolean): Result {
   if (error instanceof Failed) return { ending: 'failed', reason: error.message };
+  if (error instanceof Unformed && !posted) return { ending: 'notSent', reason: error.message, unreadable: true };
   if (error instanceof NotSent && !posted) return { ending: 'notSent', reason: error.message };
   if (error instanceof TryLater) return { ending: 'notSent', reason: error.message, retryAfterMs: wholeWait(error.waitMs) };
   return { ending: 'unknown', reason: explain(error) };

@@ -3,7 +3,7 @@ import http from 'node:http';
 import https from 'node:https';
 import { text } from 'node:stream/consumers';
 import type { Call } from './action.js';
-import { NotSent } from './errors.js';
+import { NotSent, Unformed } from './errors.js';
 
 export interface PostOptions {
   /** Defaults to the call's payload as JSON. */
@@ -77,6 +77,6 @@ function prepare(call: Call<unknown>, url: string | URL, options: PostOptions) {
     });
     return { request, secure, body };
   } catch (cause) {
-    throw new NotSent(String(cause), { cause });
+    throw new Unformed(String(cause), { cause });
   }
 }

@@ -19,6 +19,15 @@ export interface Input {
   from?: string;
   timer?: string;
   late?: boolean;
+  answer?: Answered;
+}
+
+export interface Answered {
+  id: string;
+  asked: string;
+  reply?: string;
+  refusal?: { code: string; reason: string };
+  timedOut?: boolean;
 }
 
 export interface Opening {
@@ -54,7 +63,7 @@ export interface Decided {
   events: StoredEvent[];
   opens: Opening[];
   cancels: string[];
-  messages: { to: string; command: string; data: string }[];
+  messages: { to: string; command: string; data: string; question?: { id: string; handler: string; withinMs: number } }[];
   timers: Timer[];
   reply?: string;
   retire?: boolean;

@@ -55,11 +55,12 @@ test('a post that cannot connect was not sent, unless an earlier one was', async
   assert.equal((await perform((call) => post(call, `http://${crane.address}`).then(() => failing(call)))).ending, 'unknown');
 });
 
-test('a post that cannot be formed was not sent', async (t) => {
+test('a post that cannot be formed was not sent, and does not count against its destination', async (t) => {
   const crane = await serve(t, answer(200, ''));
   const url = `http://${crane.address}`;
   for (const [to, options] of [['undefined/move'], [url, { headers: { Note: '\n' } }], [url, { body: {} as string }]] as const) {
-    assert.equal((await perform((call) => post(call, to, options))).ending, 'notSent');
+    const { ending, unreadable } = await perform((call) => post(call, to, options));
+    assert.deepEqual({ ending, unreadable }, { ending: 'notSent', unreadable: true });
   }
   assert.deepEqual(crane.got, []);
 });

@@ -24,10 +24,14 @@ import (
 
 const craneVariable = "FREIGHT_TEST_CRANE"
 
-// TestMain lets the test binary play this command, for the arguments that package devcluster gives its children.
+// TestMain lets the test binary play this command, for its own arguments and those that package devcluster gives its children.
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || strings.HasPrefix(os.Args[1], "-") {
 		m.Run()
+		return
+	}
+	if os.Args[2] != "--config" {
+		main()
 		return
 	}
 	role, config := "server", os.Args[3]

@@ -1,7 +1,7 @@
 // What one journal entry holds, a line for each part.
 import { acceptance, settlement, stateBadge, strayReport, unmet } from './commitments.js';
 import { badge, el, said, soft } from './dom.js';
-import { host, moment, named, payload, subjectLink } from './words.js';
+import { counted, host, moment, named, payload, subjectLink } from './words.js';
 
 const line = (verb, ...content) => el('div.line', el('span.verb', verb), el('div', content));
 
@@ -26,18 +26,28 @@ function change(c) {
 
 const refusal = ({ code, reason }) => [badge('refused', 'bad'), said(code), ': ', said(reason)];
 
-const causeLine = ({ command, from, from_position: position, timer, set_at: setAt }) => from
-  ? line('message', 'from ', subjectLink(from), ` #${position}: `, said(command))
-  : line('timer', said(timer), Number(setAt) ? ' fired on board: ' : ' fired: ', said(command));
+const questionID = id => id && [el('code.soft', said(id)), ' '];
+
+/** What a message is, as it is sent or delivered. */
+export const messageSort = ({ question, answer }) => (answer ? 'answer' : question ? 'question' : 'message');
+
+export const messageContent = m => (m.answer?.refusal ? refusal(m.answer.refusal) : named(m.answer ? 'reply' : m.command, m));
+
+function causeLine({ command, from, from_position: position, timer, set_at: setAt, question }) {
+  if (from) return line(question ? 'answer' : 'message', questionID(question), 'from ', subjectLink(from), ` #${position}: `, command ? said(command) : 'dropped');
+  if (question) return line('question', questionID(question), badge('timed out', 'warn'), said(command));
+  return line('timer', said(timer), Number(setAt) ? ' fired on board: ' : ' fired: ', said(command));
+}
 
 const parkedLines = ({ cause = {}, failure }) => [
   cause.from || cause.timer ? causeLine(cause) : line('request', said(cause.command)),
   line('parked', badge('failed', 'bad'), said(failure?.code), ': ', said(failure?.reason)),
 ];
 
-export const timerCondition = ({ when }) => when && [', once the tractor of ', subjectLink(when.subject), when.silent ? ' is silent' : ' is heard'];
+export const timerCondition = ({ when, asked }) => asked ? [', unless ', subjectLink(asked), ' answers']
+  : when && [', once the tractor of ', subjectLink(when.subject), when.silent ? ' is silent' : ' is heard'];
 
-export function entryLines({ begin, epoch, cause, parked, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver, retires }) {
+export function entryLines({ begin, epoch, cause, parked, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver, retires, discarded }) {
   const lines = [
     begin && !retires?.by && line('began', `epoch ${epoch} on `, host(begin.host), begin.takeover && [', ', said(begin.takeover)]),
     cause && causeLine(cause),
@@ -46,8 +56,10 @@ export function entryLines({ begin, epoch, cause, parked, request, events = [], 
     events.map(event => line('event', named(event.type, event))),
     commitments.map(c => line('commitment', el('code.soft', said(c.id)), ' ', change(c),
       c.handler_failure && el('div', badge('handler failed', 'bad'), said(c.handler_failure)))),
-    messages.map(message => line('message', 'to ', subjectLink(message.to), ': ', named(message.command, message))),
-    timers.map(timer => line('timer', said(timer.name), timer.due ? [' set for ', moment(timer.due), timerCondition(timer)] : ' cancelled')),
+    messages.map(m => line(messageSort(m), questionID(m.question ?? m.answer?.question), 'to ', subjectLink(m.to), ': ', messageContent(m))),
+    discarded && line('discarded', counted(discarded.count, 'message'), ' to ', subjectLink(discarded.to),
+      `, from #${discarded.first_position} to #${discarded.last_position}, by `, said(discarded.by), ': ', said(discarded.reason)),
+    timers.filter(timer => timer.due || timer.name !== cause?.question).map(timer => line('timer', said(timer.name), timer.due ? [' set for ', moment(timer.due), timerCondition(timer)] : ' cancelled')),
     handOver && line('handed over', handOver.to && ['to ', said(handOver.to), ': '], said(handOver.reason)),
     retires && line('retired', retires.by ? ['by ', said(retires.by), ': ', said(retires.reason)] : 'by its own decision'),
   ].flat().filter(Boolean);

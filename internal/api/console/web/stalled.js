@@ -2,13 +2,14 @@
 import { list, post } from './api.js';
 import { askForDecision } from './dialog.js';
 import { announce, badge, button, el, empty, heading, row, said, soft, table } from './dom.js';
+import { messageContent, messageSort } from './entry.js';
 import { Card, changed, paged } from './panel.js';
 import { counted, duration, link, named, number, relative, subjectLink } from './words.js';
 
 /** What a parked item, or one in the inbox, is. */
 function content({ item = {}, command, set_aside: setAside }) {
   if (setAside) return 'the whole subject';
-  if (item.message) return ['message from ', subjectLink(item.message.from), ': ', named(item.message.command, item.message)];
+  if (item.message) return [`${messageSort(item.message)} from `, subjectLink(item.message.from), ': ', messageContent(item.message)];
   if (item.request) return ['request ', said(item.request.id?.name), ': ', named(item.request.command, item.request)];
   if (item.timer) return ['timer ', said(item.timer.name), command && [': ', said(command)]];
   return ['the handler of commitment ', el('code', said(item.handler_retry?.commitment))];
@@ -59,11 +60,26 @@ export function parkedTable(parked, { withSubject = true } = {}) {
     parked.map(p => row(`parked ${p.subject} ${p.id ?? p.item?.handler_retry?.commitment}`, ...cells(p).slice(skipped))));
 }
 
-export const undeliveredTable = queues =>
-  table(['Destination', 'Waiting', 'State'], queues.map(q => row(`queue ${q.to ?? q.key}`,
+const discardMessagesButton = ({ subject, position }, q) => button('Discard…', () => askForDecision(() => ({
+  title: 'Discard undelivered messages',
+  noun: 'discard',
+  about: { From: said(subject), To: said(q.to), Messages: `all that wait, from entry ${number(q.position)} to entry ${number(position)}` },
+  cause: { 'They are stuck because': said(q.reason) },
+  question: 'Why should they never be delivered?',
+  confirmation: () => ({ heading: 'Discard them for good?', label: 'Discard for good' }),
+  async send(answers) {
+    const { discarded } = await post('v1/messages/discard', { subject, to: q.to, through: position, ...answers });
+    return `Discarded ${counted(discarded.count, 'message')}.${discarded.may_have_arrived ? ' Delivery may have been under way, so look at the receiver.' : ''}`;
+  },
+})));
+
+/** Takes a subject's description. */
+export const undeliveredTable = ({ undelivered: queues = [], ...sender }) =>
+  table(['Destination', 'Waiting', 'State', ''], queues.map(q => row(`queue ${q.to ?? q.key}`,
     q.to ? subjectLink(q.to) : ['the claim of key ', el('code', said(q.key))],
     [number(q.count), ' ', soft('from entry ', number(q.position), q.command && [': ', said(q.command)])],
-    q.reason ? [badge(`stuck for ${duration(q.stuck_ms)}`, 'bad'), said(q.reason)] : soft('on its way'))));
+    q.reason ? [badge(`stuck for ${duration(q.stuck_ms)}`, 'bad'), said(q.reason)] : soft('on its way'),
+    q.to && q.reason && discardMessagesButton(sender, q))));
 
 /** The hosts that report some of one count of Stalled, each with its example. */
 export const reporting = (status, count, example) =>

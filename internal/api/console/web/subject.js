@@ -1,8 +1,8 @@
 // One subject: who it is, what it owes and what it did.
 import { about, get, list } from './api.js';
-import { commitmentTable } from './commitments.js';
+import { commitmentTable, strayReport } from './commitments.js';
 import { badge, el, empty, facts, heading, row, said, soft, table } from './dom.js';
-import { entryLines, timerCondition } from './entry.js';
+import { entryLines, messageContent, timerCondition } from './entry.js';
 import { tractorLink } from './fleet.js';
 import { Journal } from './journal.js';
 import { Card, paged, poll } from './panel.js';
@@ -41,7 +41,7 @@ const cutShort = (some = [], count = 0) => some.length < count && el('p.more', `
 const inboxRow = d => item => {
   const { sequence, answered_at: answeredAt, ...rest } = item;
   const [[kind, value]] = Object.entries(rest);
-  const detail = value.command ? named(value.command, value) : said(value.commitment ?? value.name ?? value.reason ?? value.hand_over?.reason ?? value);
+  const detail = value.command || value.answer ? messageContent(value) : said(value.commitment ?? value.name ?? value.reason ?? value.hand_over?.reason ?? value);
   // What keeps killing the process of a subject that is set aside is in its inbox.
   const mayDiscard = d.parked?.some(p => p.set_aside) && ['request', 'message', 'timer'].includes(kind);
   return row(`item ${sequence}`, word(kind), detail,
@@ -51,6 +51,8 @@ const inboxRow = d => item => {
 
 const timerRow = ({ timer }) =>
   row(`timer ${timer.name}`, ['timer ', said(timer.name)], named(timer.command, timer), ['due ', relative(timer.due), timerCondition(timer)]);
+
+const reportRow = (what, fate) => ({ commitment, outside }, i) => row(`${what} ${i}`, what, [said(commitment), ' ', strayReport(outside)], fate);
 
 const rejectedTable = steps => el('div.journal', table(['Position', 'Recorded', 'What it held'], steps.map(({ entry, hash, reason }) =>
   row(hash, number(entry.position), moment(entry.time), [entryLines(entry), el('div', badge('rejected', 'bad'), soft(said(reason)))]))));
@@ -97,9 +99,10 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
     parked.setHidden(!d.parked);
     parked.show(parkedTable(d.parked ?? [], { withSubject: false }), cutShort(d.parked, d.parked_count));
     undelivered.setHidden(!d.undelivered);
-    undelivered.show(undeliveredTable(d.undelivered ?? []), el('p.more', `${number(d.undelivered_count)} in all.`));
-    waiting.setHidden(!d.inbox && !d.timers);
-    waiting.show(table(['Item', 'Content', ''], [d.inbox?.map(inboxRow(d)), d.timers?.map(timerRow)]), cutShort(d.inbox, d.inbox_count));
+    undelivered.show(undeliveredTable(d), el('p.more', `${number(d.undelivered_count)} in all.`));
+    waiting.setHidden(!d.inbox && !d.timers && !d.early_reports && !d.stray_reports);
+    const reports = [d.early_reports?.map(reportRow('early report', 'waits for its tractor to sync')), d.stray_reports?.map(reportRow('stray report', 'found no commitment'))];
+    waiting.show(table(['Item', 'Content', ''], [d.inbox?.map(inboxRow(d)), ...reports, d.timers?.map(timerRow)]), cutShort(d.inbox, d.inbox_count));
     if (d.rejected_count !== rejectedCount) {
       rejectedCount = d.rejected_count;
       rejected.setHidden(!rejectedCount);

@@ -23,6 +23,7 @@ const Script = z
     fail: z.boolean(),
     retire: z.boolean(),
     tell: Later.array(),
+    ask: Later.array(),
     timers: Later.array(),
     cancelTimers: z.string().array(),
     owe: Order.array(),
@@ -54,6 +55,11 @@ const call = probe.action('call', {
 const sense = probe.action('sense', { do: ask(''), settled, repeat: 'harmless' });
 const drive = probe.action('drive', { do: ask(''), check: ask('?check'), settled, reportsWithinMs: 3_600_000 });
 
+const answered = probe.onAnswer<{ notes?: string[] }, object>('answered', (d, _, a) => {
+  const outcome = a.outcome === 'replied' ? (a.reply as { name: string }).name : a.outcome === 'refused' ? a.refusal.code : 'timed out';
+  noted.record(d, `answered ${a.question.notes?.[0]} by ${a.asked}: ${outcome}`);
+});
+
 const harms = {
   exit: () => process.exit(3),
   hang: () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0),
@@ -65,6 +71,7 @@ const run: Command<z.input<typeof Script>, object> = probe.command('run', Script
   const time = (ms?: number) => (ms ? fromNow(ms) : undefined);
   for (const note of script.notes ?? []) noted.record(d, note + (d.from ?? d.timer ?? ''));
   for (const message of script.tell ?? []) run.tell(d, message.name, message.script);
+  for (const question of script.ask ?? []) run.ask(d, question.name, question.script, answered, question.in);
   for (const timer of script.timers ?? []) run.schedule(d, timer.name, fromNow(timer.in), timer.script);
   for (const name of script.cancelTimers ?? []) d.cancelTimer(name);
   const ids: string[] = [];

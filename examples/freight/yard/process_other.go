@@ -1,0 +1,9 @@
+//go:build !linux
+
+package yard
+
+import "syscall"
+
+const portsAreShared = false
+
+func diesWithParent() *syscall.SysProcAttr { return nil }
