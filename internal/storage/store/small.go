@@ -77,7 +77,7 @@ func (w *saver) small(view memtable.View) (smallTables, error) {
 
 // holding returns the copy of the table that has all rows from one key up to another, or nil.
 func (s smallTables) holding(from, to []byte) *smallTable {
-	if len(from) == 0 || bytes.Compare(to, []byte{from[0] + 1}) > 0 {
+	if !memtable.InOneTable(from, to) {
 		return nil
 	}
 	return s[from[0]]

@@ -29,7 +29,7 @@ func (l *layer) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 			if !more || following > tableOf(before) {
 				return more
 			}
-			if table, ordered = following, nil; shard.Scanned([]byte{byte(table)}) || tableOf(from) == tableOf(to) {
+			if table, ordered = following, nil; shard.Scanned([]byte{byte(table)}) || table == tableOf(from) && InOneTable(from, to) {
 				ordered = l.ordered(byte(table))
 			}
 		}
@@ -52,9 +52,18 @@ func tableOf(key []byte) int {
 	return int(key[0])
 }
 
+// InOneTable reports whether one table has all the keys from one up to another. Only such a scan is sure to come upon every row.
+func InOneTable(from, to []byte) bool {
+	return len(from) > 0 && bytes.Compare(to, []byte{from[0] + 1}) <= 0
+}
+
 // scanBelow visits the rows below that this table has neither replaced nor
 // deleted. It notes long runs of dead rows, so that each is walked only once.
 func (l *layer) scanBelow(from, to []byte, visit func(key, value []byte) bool) error {
+	note := l.noteGap
+	if !InOneTable(from, to) {
+		note = func(_, _ []byte, _ int) {} // A table below may skip rows that are alive.
+	}
 	// No row from start up to the scan's place is alive.
 	start, passed := bytes.Clone(from), l.Passed()
 	if end := l.gapEnd(start); end != nil {
@@ -70,7 +79,7 @@ func (l *layer) scanBelow(from, to []byte, visit func(key, value []byte) bool) e
 				l.passed++
 				return true
 			}
-			l.noteGap(start, key, l.Passed()-passed)
+			note(start, key, l.Passed()-passed)
 			if stopped = !visit(key, value); stopped {
 				return false
 			}
@@ -82,7 +91,7 @@ func (l *layer) scanBelow(from, to []byte, visit func(key, value []byte) bool) e
 			return err
 		}
 	}
-	l.noteGap(start, to, l.Passed()-passed)
+	note(start, to, l.Passed()-passed)
 	return nil
 }
 
