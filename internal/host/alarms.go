@@ -39,23 +39,16 @@ func (a *incarnation) stepAlarm() bool {
 }
 
 func (a *incarnation) stepDue() bool {
-	next, due, found := a.nextAlarm()
+	p, now := a.table.host.provisional, env.BoundsOf(a.table.host.clock)
+	next, due, found := a.nextAlarm(now)
 	if !found {
 		return false
 	}
-	p, now := a.table.host.provisional, env.BoundsOf(a.table.host.clock)
 	if p != nil && p.Linked() {
 		due = due.Add(inboxGrace)
 	}
-	switch {
-	case now.Earliest.Before(due):
+	if now.Earliest.Before(due) {
 		a.lookAgainAt(due, now)
-		return false
-	case next.setAt > a.saved: // A timer that keeps setting itself in the past must leave room for requests.
-		a.lookAgainIn(moment)
-		return false
-	case next.setAt != 0 && p != nil && p.SpoolFull():
-		a.lookAgainIn(recheck)
 		return false
 	}
 	f := a.draftTimely(next)
@@ -81,8 +74,8 @@ func (a *incarnation) draftTimely(cause any) *flight {
 	return a.draftStep(cause)
 }
 
-// nextAlarm has the order in which the shard would fire them.
-func (a *incarnation) nextAlarm() (next alarm, due time.Time, found bool) {
+// nextAlarm has the order in which the shard would fire them, but passes over those that are due and must wait.
+func (a *incarnation) nextAlarm(now env.Bounds) (next alarm, due time.Time, found bool) {
 	consider := func(other alarm, at time.Time) {
 		if !found || cmp.Or(at.Compare(due), cmp.Compare(min(other.setAt, 1), min(next.setAt, 1)), strings.Compare(other.name, next.name)) < 0 {
 			if _, failed := a.table.host.failedTimers.Load(other); !failed {
@@ -91,8 +84,10 @@ func (a *incarnation) nextAlarm() (next alarm, due time.Time, found bool) {
 		}
 	}
 	for set := range a.view.Timers() {
-		if set.Timer.When == nil {
-			consider(alarm{subject: a.id, name: set.Timer.Name, setAt: set.SetAt}, set.Timer.Due.AsTime())
+		switch at := set.Timer.Due.AsTime(); {
+		case set.Timer.When != nil:
+		case now.Earliest.Before(at), !a.timerWaits(set):
+			consider(alarm{subject: a.id, name: set.Timer.Name, setAt: set.SetAt}, at)
 		}
 	}
 	for _, c := range a.view.Owed(func(c *tesselv1.Commitment) bool { return c.Promise.Deadline != nil && !c.Overdue }) {
@@ -103,6 +98,19 @@ func (a *incarnation) nextAlarm() (next alarm, due time.Time, found bool) {
 		consider(alarm{subject: a.id, name: c.Id, report: true}, c.Acceptance.ReportBy.AsTime())
 	}
 	return next, due, found
+}
+
+// timerWaits reports whether one that is due may not fire yet, and if so arranges to look again.
+func (a *incarnation) timerWaits(set *tesselv1.SetTimer) bool {
+	switch p := a.table.host.provisional; {
+	case set.SetAt > a.saved: // A timer that keeps setting itself in the past must leave room for requests.
+		a.lookAgainIn(moment)
+	case p != nil && p.SpoolFull():
+		a.lookAgainIn(recheck)
+	default:
+		return false
+	}
+	return true
 }
 
 // leaveToInbox is for a timer whose handler has failed. The shard parks it, and spaces its tries.
