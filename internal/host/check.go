@@ -19,22 +19,6 @@ const repeatsBeforeCheck = 8
 // checksUnsaved is how many checks may decide nothing before that is worth a setback.
 const checksUnsaved = 2
 
-// finding is what the outside system proved about one key of a commitment in doubt.
-type finding struct {
-	commitment, key string
-	evidence        *tesselv1.Settlement
-	// report stands in for evidence. It says that a check found the work under way, or else it was given on board, and needs no doubt or key.
-	report *tesselv1.Report
-}
-
-// bearsOn takes its commitment as that stands now, or nil. A report that could only be shown is left to the site.
-func (f *finding) bearsOn(c *tesselv1.Commitment) bool {
-	if outside := f.report.GetOutside(); outside != nil {
-		return commitment.Unsettled.Has(c) && commitment.BearingOf(c, outside) != commitment.Strays
-	}
-	return (commitment.InDoubt | commitment.Settled).Has(c) && c.IdempotencyKey == f.key
-}
-
 // startChecks asks the outside system about each commitment in doubt whose time has come, unless that is to be repeated.
 func (a *incarnation) startChecks() {
 	if a.epoch == 0 {
@@ -209,60 +193,12 @@ func (a *incarnation) checked(call *executor.Call, c *tesselv1.Commitment, resul
 	if result == nil {
 		return
 	}
-	if evidence := a.table.host.settlement(*result, tesselv1.Basis_LOOKUP); evidence != nil {
-		a.findings = append(a.findings, &finding{c.Id, c.IdempotencyKey, evidence, nil})
+	key := checkedKey(c.IdempotencyKey)
+	if ending := a.table.host.settlement(*result, tesselv1.Basis_LOOKUP); ending != nil {
+		a.addFinding(c.Id, foundEnded{key, ending})
 	} else if accepts(c, *result) {
-		a.findings = append(a.findings, &finding{c.Id, c.IdempotencyKey, nil, &a.table.host.report(c, *result).Report})
+		a.addFinding(c.Id, foundAtWork{key, a.table.host.report(c, *result).GetAccepted()})
 	} else if worthSaving(r.fruitless, checksUnsaved) {
 		a.noteSetback(c.Id, setback{failure: a.table.host.failureOf(kind.Result{Reason: "its check: " + executor.Reason(*result)})})
 	}
-}
-
-// withFinding sees to a late report that a call was refused, which a check may have caused by closing its chosen key.
-// It puts that check's finding in the report's place, and returns nil while the item must wait for one.
-func (a *incarnation) withFinding(item *tesselv1.InboxItem, c *tesselv1.Commitment) *tesselv1.InboxItem {
-	if item.GetReport().GetSettled().GetState() != tesselv1.CommitmentState_CANCELLED || !commitment.InDoubt.Has(c) || c.Promise.Key == "" || c.Reopened {
-		return item
-	}
-	for _, found := range a.findings {
-		if found.commitment == c.Id && found.key == c.IdempotencyKey && found.evidence.State == tesselv1.CommitmentState_CANCELLED {
-			item = item.CloneVT()
-			item.GetReport().Outcome = &tesselv1.Report_Settled{Settled: found.evidence}
-			return item
-		}
-	}
-	if a.held != item.Sequence {
-		a.held, a.heldUntil = item.Sequence, a.uptime()+findingWait
-	}
-	if a.checking[c.Id] && a.before(a.heldUntil) {
-		a.setAlarm(a.heldUntil)
-		return nil
-	}
-	return item
-}
-
-func (a *incarnation) stepFinding() bool {
-	found := a.findings[0]
-	c, known := a.commitment(found.commitment)
-	if !known {
-		return false
-	}
-	a.findings = a.findings[1:]
-	if !found.bearsOn(c) {
-		return true
-	}
-	f := a.draftStep(found)
-	f.finding = found
-	switch {
-	case found.report.GetOutside() != nil:
-		a.draft.Report(c, found.report)
-	case found.report != nil:
-		a.draft.AtWork(c, found.report.GetAccepted())
-	default:
-		a.draft.Evidence(c, found.evidence)
-	}
-	if !a.draft.Empty() {
-		a.takeOff(f)
-	}
-	return true
 }

@@ -25,9 +25,8 @@ type inbox struct {
 	choresFirst bool
 	// answering says that a message is being decided, for which the shard has more room in the outbox.
 	answering bool
-	// Until heldUntil, the item at the sequence held waits for a check.
-	held      uint64
-	heldUntil time.Duration
+	// aside has the items that wait for checks.
+	aside []lateReport
 	// parked holds the senders that have had an item parked since the items were read. The step that parks one takes
 	// the sender's later ones out of the shard's inbox too, so no more is read until it is saved, at parkedAt.
 	parked   map[shard.Sender]bool
@@ -129,7 +128,9 @@ func (a *incarnation) mayBeCalledOff() bool {
 
 func (a *incarnation) stepInbox() bool {
 	item := a.items.First()
-	if wish := item.GetMove(); wish != nil && a.epoch != 0 {
+	if wish := item.GetMove(); wish != nil && slices.ContainsFunc(a.aside, a.stillPatient) {
+		return false // The finding would be lost.
+	} else if wish != nil && a.epoch != 0 {
 		a.leaving = &departure{to: wish.HandOver.GetTo(), reason: wish.HandOver.GetReason(), wish: item}
 		a.discard()
 		return true
@@ -138,28 +139,32 @@ func (a *incarnation) stepInbox() bool {
 		a.woken = true
 		return a.stepBegin()
 	}
-	if a.parked != nil && shard.WaitsBehind(item) && a.parked[shard.SenderOf(item)] {
+	if a.parked != nil && shard.WaitsBehind(item) && a.parked[shard.SenderOf(item)] || a.standsAside(item) {
 		a.items.Pop()
 		return true
 	}
-	// A timer can overtake the result of the step that set it, whose caller would then wait for the timer's handler.
-	if item.GetTimer().GetSetAt() > a.saved && a.inFlight.Len() > 0 {
-		return false
+	needed, ready := a.readyToTake(item)
+	if ready {
+		a.takeItem(a.items.Pop(), needed)
 	}
-	if item.GetRunEnded() == nil && !a.mayDecide(pb.TrialInput_INBOX_INPUT, 0) {
-		return false
+	return ready
+}
+
+// readyToTake also returns the commitment that the item needs, which may be nil.
+func (a *incarnation) readyToTake(item *tesselv1.InboxItem) (needed *tesselv1.Commitment, ready bool) {
+	switch {
+	case item.GetTimer().GetSetAt() > a.saved && a.inFlight.Len() > 0:
+		// A timer can overtake the result of the step that set it, whose caller would then wait for the timer's handler.
+		return nil, false
+	case item.GetRunEnded() == nil && !a.mayDecide(pb.TrialInput_INBOX_INPUT, 0):
+		return nil, false
+	case item.Needs() == "":
+		return nil, true
 	}
-	var needed *tesselv1.Commitment
-	if id := item.Needs(); id != "" {
-		var known bool
-		if needed, known = a.commitment(id); !known {
-			return false
-		}
-	}
-	if item = a.withFinding(item, needed); item == nil {
-		return false
-	}
-	a.items.Pop()
+	return a.commitment(item.Needs())
+}
+
+func (a *incarnation) takeItem(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 	if item.GetRunEnded() != nil {
 		a.endingRuns, a.choresDue = a.endingRuns[1:], true
 	}
@@ -181,6 +186,23 @@ func (a *incarnation) stepInbox() bool {
 	a.takeOff(f)
 	if f.request != nil {
 		a.byID.replace(f.request)
+	}
+}
+
+func (a *incarnation) stepFinding() bool {
+	found := a.findings[0]
+	c, known := a.commitment(found.commitment)
+	if !known {
+		return false
+	}
+	a.findings = a.findings[1:]
+	if !found.bearsOn(c) {
+		return true
+	}
+	f := a.draftStep(found)
+	f.finding = found
+	if found.record(a.draft, c); !a.draft.Empty() {
+		a.takeOff(f)
 	}
 	return true
 }

@@ -139,6 +139,8 @@ func (a *incarnation) step() bool {
 	case a.choresFirst && a.letChoresPass():
 		a.stepChores()
 		return true
+	case a.stepAside():
+		return true
 	case a.items.Len() > 0:
 		return a.stepInbox()
 	case !a.grants.empty():
@@ -184,7 +186,7 @@ func (a *incarnation) busy() bool {
 // busyBesideCalls is busy, but for the subject's flights and attempts, whose ends bring their own turns.
 func (a *incarnation) busyBesideCalls() bool {
 	return a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.trial != nil || a.wantsView() ||
-		a.reading || a.items.Len() > 0 || a.asked != nil || a.alarm != nil && (a.before(a.firstCheckAt) || a.quietEndsSoon()) ||
+		a.reading || a.items.Len()+len(a.aside) > 0 || a.asked != nil || a.alarm != nil && (a.before(a.firstCheckAt) || a.quietEndsSoon()) ||
 		!a.ended.empty() || len(a.findings)+len(a.checking) > 0 || a.seats.Waiting()
 }
 

@@ -38,10 +38,11 @@ func accepts(c *tesselv1.Commitment, result kind.Result) bool {
 func (h *Host) Hear(subject string, report *tesselv1.Report) {
 	_ = h.table(subject).visit(subject, func(a *incarnation) {
 		repeats := func(found *finding) bool {
-			return found.commitment == report.Commitment && found.report.GetOutside().GetState() == report.GetOutside().State
+			heard, onBoard := found.evidence.(heardOnBoard)
+			return onBoard && found.commitment == report.Commitment && heard.report.GetOutside().State == report.GetOutside().State
 		}
 		if a.woken = true; !slices.ContainsFunc(a.findings, repeats) {
-			a.findings = append(a.findings, &finding{commitment: report.Commitment, report: report})
+			a.addFinding(report.Commitment, heardOnBoard{report})
 		}
 	})
 }
