@@ -138,7 +138,7 @@ export class Action<A> {
   /** @internal */
   decode({ id, version, data, key, destination, after, deadline, notBefore, notAfter }: Commitment): Owed<A> {
     const times = { deadline: optional(deadline, date), notBefore: optional(notBefore, date), notAfter: optional(notAfter, date) };
-    return { id, payload: this.#form.read(version, data), key, destination, after, ...times };
+    return { id, payload: this.#form.read(version, JSON.parse(data)), key, destination, after, ...times };
   }
 
   /** @internal */

@@ -2,6 +2,8 @@
 import { writeFileSync } from 'node:fs';
 import { Socket } from 'node:net';
 import { createInterface } from 'node:readline';
+import { fileURLToPath } from 'node:url';
+import { protectBuiltins } from './builtins.js';
 import { answerPure } from './handlers.js';
 import { find } from './kind.js';
 import { load } from './load.js';
@@ -13,7 +15,9 @@ const [requestsFd, answersFd] = [3, 4];
 /** It writes at once, since the host blames a death on the oldest call that has no answer. */
 const send = (line: object) => writeFileSync(answersFd, `${JSON.stringify(line)}\n`);
 
-const app = await load(process.argv[1] ?? '').catch((error) => {
+// Where the host puts the app's path, modules look to see whether they are the main program.
+const [path = ''] = process.argv.splice(1, 1, fileURLToPath(import.meta.url));
+const app = await load(path).catch((error) => {
   console.error(error instanceof Error ? error.stack : error);
   process.exit(1);
 });
@@ -33,6 +37,7 @@ function serve(request: Request): void {
     case 'decide':
     case 'apply':
     case 'upgrade':
+      protectBuiltins();
       send(answerPure(find(kinds, 'kind', request.kind), request));
       break;
     case 'do':

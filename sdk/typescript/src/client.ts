@@ -1,31 +1,21 @@
 import { randomUUID } from 'node:crypto';
-import http from 'node:http';
-import https from 'node:https';
-import { json } from 'node:stream/consumers';
-import { setTimeout as sleep } from 'node:timers/promises';
 import type { Basis } from './action.js';
+import { answerOf, inlineAnswers } from './answers.js';
 import type { Command } from './command.js';
-import { subjectOf, text } from './decision.js';
-import { OutcomeUnknown, Refusal } from './errors.js';
-import { encode } from './json.js';
+import { milliseconds, subjectOf, text } from './decision.js';
+import { type Again, OutcomeUnknown, Refusal } from './errors.js';
+import { copy, encode } from './json.js';
 import type { Kind } from './kind.js';
-
-export interface ClientOptions {
-  /** API addresses, as HOST:PORT. The default is TESSEL_SERVER, or else the servers of `tessel dev`. */
-  servers?: string[];
-  /** The text of a credential's file, which turns TLS on. */
-  credential?: string;
-  /** The text of the cluster's list of revoked credentials. */
-  revocations?: string;
-  /** How long a call keeps trying. The default is 30 s. */
-  timeoutMs?: number;
-}
+import { type Body, type ClientOptions, Servers } from './servers.js';
+import { Unsure } from './unsure.js';
 
 export interface SendOptions {
   /** A retry with the same id gets the first result, even from another process. The default is a new one. */
   requestId?: string;
   /** When that id was first sent, if it was before. A site that has since lost its record then refuses it. */
   firstSent?: Date;
+  /** Says that the request may have run already, as `firstSent` does too. A refusal of this attempt alone is then an OutcomeUnknown. */
+  retry?: boolean;
   /** Lets the request wait in the subject's inbox for so long, if it cannot be handled now. */
   queueSeconds?: number;
   /** Holds the receipt back until each commitment that the step opens is settled, for up to 60,000. */
@@ -37,11 +27,13 @@ export interface Settlement {
   state?: 'FULFILLED' | 'CANCELLED' | 'OPEN' | 'IN_DOUBT';
   basis?: Basis;
   reason?: string;
-  /** What the outside system answered: its value if that is JSON, or else its text. */
+  /** What the outside system answered: its value if that is JSON whose numbers lose nothing, or else its text. */
   answer?: unknown;
+  /** The same, always as text. */
+  answerText?: string;
 }
 
-export type Receipt<R> = { requestId: string; position: number; commitments: string[]; settlements: Settlement[] } & (
+export type Receipt<R> = { requestId: string; again: Again; position: number; commitments: string[]; settlements: Settlement[] } & (
   | { status: 'SAVED' | 'PROVISIONAL'; reply: R }
   | { status: 'QUEUED'; reply?: undefined }
 );
@@ -53,83 +45,82 @@ export interface SubjectState<S> {
   provisional: boolean;
 }
 
-/** The fields that the client reads of any of the API's answers. */
-interface Body extends Omit<Settlement, 'answer'> {
-  status?: string;
-  code?: string;
-  retry_after_ms?: number;
-  position?: string;
-  version?: number;
-  data?: unknown;
-  data_base64?: string;
-  provisional?: boolean;
-  pending?: boolean;
-  cancel_requested?: boolean;
-  provisional_run?: string;
-  commitments?: string[];
-  settlements?: Body[];
+export interface Reported {
+  /** The commitment's, as it stands. */
+  state?: Settlement['state'];
+  /** The report is kept, and waits for the subject's holder. It need not be sent again. */
+  pending: boolean;
+  /** It is only on a tractor's disk so far. */
+  provisional: boolean;
+  /** The work is no longer wanted. If it can be stopped, stop it and report FAILED. */
+  cancelRequested: boolean;
 }
 
-/** How long a first attempt may go unanswered. Each one that does gives the next twice as long. */
-const patienceMs = 3000;
-const devServers = '127.0.0.1:7411,127.0.0.1:7412,127.0.0.1:7413';
-/** Every server's certificate has this name, whatever its address. */
-const servername = 'server.tessel.internal';
+const isReceipt = (body: Body) => ['SAVED', 'QUEUED', 'PROVISIONAL'].includes(body.status ?? '');
+const isState = (body: Body) => Number(body.position) > 0 && dataIn(body) !== undefined;
+const isSettled = (body: Body) => body.state === 'FULFILLED' || body.state === 'CANCELLED';
+const isReported = (body: Body) =>
+  isSettled(body) || body.state === 'OPEN' || body.state === 'IN_DOUBT' || body.pending === true || body.provisional === true;
+const isFinal = (body: Body) =>
+  body.code ? !body.retry_after_ms && !body.provisional_run : body.status === 'SAVED' && (body.settlements ?? []).every(isSettled);
+
+/** Every attempt meets these alike. Of other refusals, only one that is in the journal speaks for an earlier attempt. */
+const refusedAlike = ['invalid', 'too_large', 'id_conflict'];
 
 /** Calls a site over HTTP. It goes from server to server, and sends a request again only under the same id. */
 export class Client {
-  readonly #servers: URL[];
-  readonly #agent: http.Agent;
-  readonly #timeoutMs: number;
-  #current = 0;
+  readonly #servers: Servers;
+  readonly #unsure = new Unsure();
 
-  constructor({ servers, credential, revocations, timeoutMs = 30_000 }: ClientOptions = {}) {
-    const addresses = servers ?? (process.env.TESSEL_SERVER || devServers).split(',');
-    if (addresses.length === 0 || addresses.some((address) => address.includes('/')))
-      throw new TypeError('a client needs servers, as HOST:PORT');
-    this.#servers = addresses.map((address) => new URL(`${credential ? 'https' : 'http'}://${address.trim()}`));
-    this.#timeoutMs = timeoutMs;
-    this.#agent = credential
-      ? new https.Agent({ keepAlive: true, key: credential, cert: credential, ca: credential, crl: revocations, servername })
-      : new http.Agent({ keepAlive: true });
+  constructor(options: ClientOptions = {}) {
+    this.#servers = new Servers(options);
   }
 
   /** Runs a command. It throws a Refusal if the request did not run or its handler refused it, and OutcomeUnknown if it may have run. */
   async send<C, R>(command: Command<C, R>, subject: string, data: NoInfer<C>, options: SendOptions = {}): Promise<Receipt<R>> {
     const requestId = text(options.requestId ?? datedId(), 'a request id');
-    const firstSent = options.firstSent ?? (holdsTime.test(requestId) ? undefined : new Date());
-    const request = JSON.stringify({
-      command: command.name,
-      data_base64: Buffer.from(encode(data, command.name)).toString('base64'),
-      request_id: requestId,
-      first_sent_unix_ms: firstSent?.getTime(),
-      queue_seconds: options.queueSeconds,
-      await_settlement_ms: options.awaitSettlementMs,
+    const earlier = () => this.#unsure.get(subject, requestId);
+    const first = options.firstSent ?? earlier()?.firstSent ?? (holdsTime.test(requestId) ? undefined : new Date());
+    const again: Again = { requestId, firstSent: first && new Date(first), retry: true };
+    const { body, source, mayHaveRun } = await this.#servers.call({
+      path: `/v1/subjects/${encodeURIComponent(subjectOf(command.kind, subject))}`,
+      request: {
+        command: command.name,
+        data_base64: Buffer.from(encode(data, command.name)).toString('base64'),
+        request_id: requestId,
+        first_sent_unix_ms: again.firstSent && milliseconds(again.firstSent),
+        queue_seconds: options.queueSeconds,
+      },
+      waitMs: options.awaitSettlementMs,
+      isAnswer: isReceipt,
     });
-    const path = `/v1/subjects/${encodeURIComponent(subjectOf(command.kind, subject))}`;
-    const { body, mayHaveRun } = await this.#call(path, request, options.awaitSettlementMs);
-    // Only the journal, or the id's own record, can speak for an earlier attempt.
-    const decided = body.position !== undefined || body.code === 'id_conflict';
-    if (body.code && !decided && (mayHaveRun || body.code === 'superseded'))
-      throw new OutcomeUnknown({ requestId, firstSent }, refusalIn(body));
+    const decided = !body.code || body.position !== undefined || refusedAlike.includes(body.code);
+    const unknown = !decided && (mayHaveRun || options.retry || options.firstSent || earlier() || body.code === 'superseded');
+    if (unknown || (decided && !isFinal(body))) this.#unsure.add(subject, again);
+    if (unknown) throw new OutcomeUnknown(again, refusalIn(body));
     if (body.code) throw refusalIn(body);
     return {
       status: body.status,
       requestId,
+      again,
       position: Number(body.position ?? 0),
       reply: dataIn(body),
       commitments: body.commitments ?? [],
-      settlements: (body.settlements ?? []).map((s) => ({ state: s.state, basis: s.basis, reason: s.reason, answer: dataIn(s) })),
+      settlements: body.settlements ? settlementsIn(body.settlements, source) : [],
     } as Receipt<R>;
   }
 
   /** Reads a subject's saved state, or gives undefined if it has no journal. With `provisional`, a tractor gives its own, offline too. */
   async state<S extends object>(kind: Kind<S>, subject: string, { provisional = false } = {}): Promise<SubjectState<S> | undefined> {
-    const { body } = await this.#call(`/v1/state/${encodeURIComponent(subjectOf(kind.name, subject))}?provisional=${provisional}`);
+    const path = `/v1/state/${encodeURIComponent(subjectOf(kind.name, subject))}?provisional=${provisional}`;
+    const { body } = await this.#servers.call({ path, isAnswer: isState });
     if (body.code === 'not_found') return undefined;
     if (body.code) throw refusalIn(body);
-    const state = kind.form.read(body.version ?? 0, JSON.stringify(dataIn(body)));
-    return { state, position: Number(body.position), provisional: body.provisional ?? false };
+    return {
+      state: kind.form.read(body.version ?? 0, dataIn(body)),
+      position: Number(body.position),
+      provisional: body.provisional ?? false,
+    };
   }
 
   /** Reports on accepted work, and says whether that is no longer wanted. It is safe to repeat. */
@@ -137,67 +128,31 @@ export class Client {
     token: string,
     outcome: 'DONE' | 'FAILED' | 'WORKING',
     details: { reason?: string; data?: unknown } = {},
-  ): Promise<{ cancelRequested: boolean }> {
-    const { body } = await this.#call('/v1/commitments/report', encode({ ...details, token, outcome }, 'the report'));
+  ): Promise<Reported> {
+    const request = copy({ ...details, token, outcome }, 'the report') as object;
+    const { body } = await this.#servers.call({ path: '/v1/commitments/report', request, isAnswer: isReported });
     if (body.code) throw refusalIn(body);
-    return { cancelRequested: body.cancel_requested ?? false };
+    const { state, pending = false, provisional = false, cancel_requested: cancelRequested = false } = body;
+    return { state, pending, provisional, cancelRequested };
   }
 
   /** Closes its connections. */
   close(): void {
-    this.#agent.destroy();
-  }
-
-  /** Tries until it has a final answer or no more time, and gives the last one. */
-  async #call(path: string, request?: string, waitMs = 0): Promise<{ body: Body; mayHaveRun: boolean }> {
-    const end = performance.now() + this.#timeoutMs + waitMs;
-    let [mayHaveRun, patience] = [false, patienceMs];
-    for (let backoff = 5; ; backoff = Math.min(2 * backoff, 1000)) {
-      const at = this.#current;
-      const signal = AbortSignal.timeout(Math.ceil(Math.max(Math.min(patience + waitMs, end - performance.now()), 1)));
-      const body = await this.#attempt(new URL(path, this.#servers[at]), signal, request);
-      mayHaveRun ||= body.code === 'unknown';
-      if (!body.retry_after_ms || body.code === 'offline') return { body, mayHaveRun };
-      this.#current = (at + 1) % this.#servers.length;
-      if (signal.aborted) patience *= 2;
-      const pause = Math.max(body.retry_after_ms, backoff * Math.random());
-      if (performance.now() + pause >= end) return { body, mayHaveRun };
-      await sleep(pause);
-    }
-  }
-
-  /** Any failure becomes a refusal's body: `unavailable` if it never connected, and otherwise `unknown`. */
-  async #attempt(url: URL, signal: AbortSignal, request?: string): Promise<Body> {
-    const secure = url.protocol === 'https:';
-    let connected = false;
-    try {
-      const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
-        const sent = (secure ? https : http).request(url, { method: request ? 'POST' : 'GET', agent: this.#agent, signal }, resolve);
-        sent.on('socket', (socket) => {
-          connected = !socket.connecting;
-          if (!connected)
-            socket.once(secure ? 'secureConnect' : 'connect', () => {
-              connected = true;
-            });
-        });
-        sent.on('error', reject).end(request);
-      });
-      const body = (await json(response)) as Body;
-      const ours =
-        response.statusCode === 200 || response.statusCode === 202
-          ? body.status || body.position || body.state || body.pending || body.provisional
-          : typeof body.code === 'string';
-      if (!ours) throw new Error(`status ${response.statusCode} is not Tessel's answer`);
-      return body;
-    } catch (error) {
-      return { code: connected ? 'unknown' : 'unavailable', reason: `${url.host}: ${error}`, retry_after_ms: 1 };
-    }
+    this.#servers.close();
   }
 }
 
 function refusalIn(body: Body): Refusal {
   const facts = { retryable: !!body.retry_after_ms, provisional: !!body.provisional_run };
   return Object.assign(new Refusal(body.code ?? '', body.reason ?? ''), facts);
+}
+
+function settlementsIn(settlements: Body[], receipt: string): Settlement[] {
+  const inline = inlineAnswers(receipt);
+  return settlements.map(({ state, basis, reason, data_base64: base64 }, i) => {
+    const answerText = base64 === undefined ? inline[i] : Buffer.from(base64, 'base64').toString();
+    return { state, basis, reason, answer: answerText && answerOf(answerText), answerText };
+  });
 }
 
 /** JSON that is nested deeply comes in base64 too. */

@@ -66,9 +66,13 @@ export class Decision {
   }
 }
 
+/** UTF-8 has no form for a lone surrogate, so two names that differ only there would become one. */
+export const hasHalfCharacter = (value: string) => /\p{Surrogate}/u.test(value);
+
 /** Untyped code may pass anything, and the host would take a line with the wrong type for a broken child. */
 export function text(value: string, what: string): string {
   if (typeof value !== 'string' || value === '') throw new TypeError(`${what} must be a string that is not empty`);
+  if (hasHalfCharacter(value)) throw new TypeError(`${what} has half of a character: ${JSON.stringify(value)}`);
   return value;
 }
 

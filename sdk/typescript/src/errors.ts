@@ -16,12 +16,19 @@ export class Refusal extends Error {
   }
 }
 
+/** Among the options of `send`, this makes it a retry of a request that may have run. It can be kept as JSON, for another process. */
+export interface Again {
+  requestId: string;
+  firstSent?: Date;
+  retry: true;
+}
+
 /** The client gave up, and the request may have run. Send it again with `again` among its options, and it runs once at most. */
 export class OutcomeUnknown extends Error {
   override readonly name = 'OutcomeUnknown';
 
   constructor(
-    readonly again: { requestId: string; firstSent?: Date },
+    readonly again: Again,
     cause: Refusal,
   ) {
     super(`request ${again.requestId} may have run: ${cause.message}`, { cause });
@@ -37,6 +44,12 @@ export class Failed extends Error {
 export class NotSent extends Error {
   override readonly name = 'NotSent';
 }
+
+/** The SDK's own NotSent. It speaks for one post or one look at the lease, and not for the rest of the call. */
+export class PartNotSent extends NotSent {}
+
+/** The outside system has accepted work, for an action that awaits no report. */
+export class Undeclared extends Error {}
 
 /** The outside system's word that it did nothing, and may do it later. This host leaves its destination alone for waitMs. */
 export class TryLater extends Error {

@@ -1,3 +1,4 @@
+import { createHash } from 'node:crypto';
 import type { Decision } from './decision.js';
 import type { Form } from './form.js';
 import { encode } from './json.js';
@@ -22,5 +23,10 @@ export class Event<E> {
   /** Adds the event to a decision. It is applied after the handler returns. */
   record(d: Decision, event: E): void {
     d.of(this.#kind, this.name).events.push({ type: this.name, version: this.form.version, data: encode(event, this.name) });
+  }
+
+  /** @internal */
+  describe() {
+    return { ...this.form.describe(), code: createHash('sha256').update(String(this.apply)).digest('base64url').slice(0, 8) };
   }
 }

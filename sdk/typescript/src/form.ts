@@ -19,9 +19,8 @@ export class Form<T> {
     this.version = history.version ?? 1;
   }
 
-  read(version: number, text: string): T {
-    const value = JSON.parse(text);
-    if (version === this.version) return value;
+  read(version: number, value: unknown): T {
+    if (version === this.version) return value as T;
     const upgrade = this.history.upgrades?.[version];
     if (!upgrade) throw new Error(`"${this.name}" is at version ${this.version}, and cannot read version ${version}`);
     return upgrade(value as never);

@@ -1,11 +1,13 @@
 export type { Action, ActionOptions, Basis, Call, Outcome, Owed, Terms } from './action.js';
 export { accepted } from './action.js';
-export { Client, type ClientOptions, type Receipt, type SendOptions, type Settlement, type SubjectState } from './client.js';
+export { Client, type Receipt, type Reported, type SendOptions, type Settlement, type SubjectState } from './client.js';
 export type { Command } from './command.js';
 export type { Decision } from './decision.js';
-export { Failed, NotSent, OutcomeUnknown, Refusal, TryLater } from './errors.js';
+export { type Again, Failed, NotSent, OutcomeUnknown, Refusal, TryLater } from './errors.js';
 export type { Event } from './event.js';
+export type { Posted } from './exchange.js';
 export type { History } from './form.js';
 export type { Frozen } from './json.js';
 export { Kind } from './kind.js';
-export { type Posted, type PostOptions, post } from './post.js';
+export { type PostOptions, post } from './post.js';
+export type { ClientOptions } from './servers.js';

@@ -6,7 +6,7 @@ export function encode(value: unknown, what: string): string {
   return JSON.stringify(copy(value, what));
 }
 
-/** Gives what decoding a value's encoding would, several times as fast. It throws as `encode` does. */
+/** Gives what storing a state and reading it again would, several times as fast. It throws as `encode` does. */
 export function copy(value: unknown, what: string): unknown {
   try {
     return copyPart(value);
@@ -40,13 +40,14 @@ function copyArray(from: unknown[]): unknown[] {
 function copyObject(from: Record<string, unknown>): object {
   const prototype = Object.getPrototypeOf(from);
   if (prototype !== Object.prototype && prototype !== null) throw new Flaw(` is an instance of ${from.constructor?.name}`);
-  let to: Record<string, unknown> = {};
+  const to: Record<string, unknown> = prototype ? {} : Object.create(null);
   for (const key of Object.keys(from)) {
     const field = from[key];
     if (field === undefined) continue;
     try {
-      // Assigning to this key would set the prototype.
-      if (key === '__proto__') to = { ...to, [key]: copyPart(field) };
+      // Assigning to this key may set the prototype.
+      if (key === '__proto__')
+        Object.defineProperty(to, key, { value: copyPart(field), writable: true, enumerable: true, configurable: true });
       else to[key] = copyPart(field);
     } catch (error) {
       throw within(`.${key}`, error);

@@ -1,10 +1,11 @@
 import type { StandardSchemaV1 } from '@standard-schema/spec';
 import { Action, type ActionOptions } from './action.js';
 import { Command } from './command.js';
-import type { Decision } from './decision.js';
+import { type Decision, text } from './decision.js';
 import { Event } from './event.js';
 import { Form, type History } from './form.js';
-import { encode, type Frozen } from './json.js';
+import { copy, type Frozen } from './json.js';
+import { writeState } from './state.js';
 
 /** The behaviour of the subjects whose state is an S. A host runs every kind that its app's file exports. */
 export class Kind<S extends object> {
@@ -24,7 +25,7 @@ export class Kind<S extends object> {
     initial: S,
     history: Omit<History<S>, 'aliases'> = {},
   ) {
-    this.#initial = encode(initial, 'the initial state');
+    this.#initial = writeState(copy(initial, 'the initial state'));
     this.form = new Form(name, history);
   }
 
@@ -59,7 +60,7 @@ export class Kind<S extends object> {
 
   #register<T extends { name: string }>(table: Map<string, unknown>, definition: T, aliases: string[] = []): T {
     for (const name of [definition.name, ...aliases]) {
-      if (table.has(name)) throw new TypeError(`kind "${this.name}" uses the name "${name}" twice`);
+      if (table.has(text(name, 'a name'))) throw new TypeError(`kind "${this.name}" uses the name "${name}" twice`);
       table.set(name, definition);
     }
     return definition;
@@ -71,7 +72,7 @@ export class Kind<S extends object> {
       ...this.form.describe(),
       initial: this.#initial,
       commands: [...this.commands.keys()],
-      events: [...new Set(this.events.values())].map((event) => event.form.describe()),
+      events: [...new Set(this.events.values())].map((event) => event.describe()),
       actions: [...new Set(this.actions.values())].map((action) => action.describe()),
     };
   }

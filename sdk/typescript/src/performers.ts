@@ -1,12 +1,22 @@
 // The calls that reach the outside world.
+import { setImmediate } from 'node:timers/promises';
 import { accepted, type Call, type Owed } from './action.js';
-import { explain, Failed, NotSent, TryLater } from './errors.js';
+import { hasHalfCharacter } from './decision.js';
+import { explain, Failed, NotSent, PartNotSent, TryLater, Undeclared } from './errors.js';
 import { find, type Kind } from './kind.js';
-import { hasPosted } from './post.js';
 import type { Answer, Perform, Result } from './protocol.js';
 
 /** A grant that took longer may have waited out a freeze, and is asked for again. The bound doubles, so that a slow machine gets on. */
 const freshGrantMs = 25;
+
+/** The commitments that have calls under way, by their ids, since an app may post with a copy of its call. */
+const underWay = new Map<string, { calls: number; posts: number }>();
+
+/** Says that a post for a commitment is about to send. */
+export function notePost(commitment: string): void {
+  const tally = underWay.get(commitment);
+  if (tally) tally.posts++;
+}
 
 /** One call of `do` or `check`. */
 export class Performance {
@@ -14,6 +24,8 @@ export class Performance {
   #leasing?: Promise<void>;
   #onLease?: (denied?: string) => void;
   #ended = false;
+  /** The app's code or a post has been told that it may send. */
+  #cleared = false;
 
   constructor(
     private readonly request: Perform,
@@ -29,25 +41,30 @@ export class Performance {
     } catch (error) {
       return { ending: 'notSent', reason: explain(error), unreadable: true };
     }
+    const tally = underWay.get(commitment.id) ?? { calls: 0, posts: 0 };
+    const earlierPosts = tally.posts;
+    underWay.set(commitment.id, tally);
+    tally.calls++;
     try {
       if (op === 'do') await this.#checkLease();
       const perform = action.options[op];
       if (!perform) throw new Error('the action has no check');
-      const answer = await perform(call);
-      if (answer === accepted) {
-        if (!call.token) throw new TypeError('an action that accepts needs reportsWithinMs');
-        return { ending: 'accepted' };
-      }
-      if (answer === undefined) return { ending: 'done' };
-      if (typeof answer === 'string') return { ending: 'done', answer };
-      throw new TypeError(`${op} must return a string, accepted or nothing, and throw if it fails`);
+      return resultOf(await perform(call), this.request);
     } catch (error) {
-      return classify(error, hasPosted(call));
+      // Only then is it known what was sent: no more is granted, and a post that had its grant has used it.
+      await this.#end();
+      await setImmediate();
+      return classify(error, tally.posts > earlierPosts || (error instanceof PartNotSent && this.#cleared));
     } finally {
-      // The host takes a question about a call that has ended for a broken child.
-      await this.#leasing?.catch(() => {});
-      this.#ended = true;
+      await this.#end();
+      if (--tally.calls === 0) underWay.delete(commitment.id);
     }
+  }
+
+  /** The host takes a question about a call that has ended for a broken child, so this waits for the last one's answer. */
+  async #end(): Promise<void> {
+    this.#ended = true;
+    await this.#leasing?.catch(() => {});
   }
 
   leased(denied?: string): void {
@@ -69,7 +86,10 @@ export class Performance {
       idempotencyKey,
       epoch,
       token,
-      checkLease: () => this.#checkLease(),
+      checkLease: async () => {
+        await this.#checkLease();
+        this.#cleared = true;
+      },
       get signal() {
         return signal();
       },
@@ -84,24 +104,36 @@ export class Performance {
   }
 
   async #askForLease(): Promise<void> {
-    if (this.#ended) throw new NotSent('the call has ended');
-    for (let fresh = freshGrantMs; ; fresh *= 2) {
+    for (let fresh = freshGrantMs; !this.#ended; fresh *= 2) {
       const asked = performance.now();
       const denied = await new Promise<string | undefined>((resolve) => {
         this.#onLease = resolve;
         this.send({ id: this.request.id, wantsLease: true });
       });
-      if (denied) throw new NotSent(denied);
-      if (performance.now() - asked <= fresh) return;
+      if (denied) throw new PartNotSent(denied);
+      if (performance.now() - asked <= fresh && !this.#ended) return;
     }
+    throw new PartNotSent('the call has ended');
   }
 }
 
+function resultOf(answer: unknown, { op, commitment }: Perform): Result {
+  if (answer === accepted) {
+    if (!commitment.token) throw new Undeclared('an action that accepts needs reportsWithinMs');
+    return { ending: 'accepted' };
+  }
+  if (answer === undefined) return { ending: 'done' };
+  if (typeof answer !== 'string') throw new TypeError(`${op} must return a string, accepted or nothing, and throw if it fails`);
+  return { ending: 'done', answer, ...(hasHalfCharacter(answer) && { reason: 'half of a character in the answer is saved as U+FFFD' }) };
+}
+
 /** It does not look at an error's causes: that one part was not sent says nothing of the others. */
-function classify(error: unknown, posted: boolean): Result {
+function classify(error: unknown, mayHaveSent: boolean): Result {
   if (error instanceof Failed) return { ending: 'failed', reason: error.message };
-  if (error instanceof NotSent && !posted) return { ending: 'notSent', reason: error.message };
+  if (error instanceof NotSent && !mayHaveSent) return { ending: 'notSent', reason: error.message };
   if (error instanceof TryLater) return { ending: 'notSent', reason: error.message, retryAfterMs: wholeWait(error.waitMs) };
+  if (error instanceof NotSent) return { ending: 'unknown', reason: `one part may have been sent, and another was not: ${error.message}` };
+  if (error instanceof Undeclared) return { ending: 'accepted', reason: error.message };
   return { ending: 'unknown', reason: explain(error) };
 }
 

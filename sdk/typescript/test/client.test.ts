@@ -4,7 +4,8 @@ import { Client, Kind, OutcomeUnknown } from '@tessel-freight/sdk';
 import { z } from 'zod';
 import { answer, hangUp, serve } from './server.js';
 
-const add = new Kind('sum', {}).command('add', z.number(), () => 0);
+const sum = new Kind('sum', {});
+const add = sum.command('add', z.number(), () => 0);
 const saved = answer(200, { status: 'SAVED', position: '7', data: 3 });
 
 test('a lost answer is asked for again at the next server, as the very same request', async (t) => {
@@ -41,4 +42,48 @@ test('a name stays whole in the path, and what cannot be sent is not', async (t)
   await assert.rejects(client.send(add, 'yard/sum/a', Number.NaN), /JSON does not keep/);
   await client.send(add, 'yard/sum/../a?#', 1);
   assert.equal(server.got[0]?.url, '/v1/subjects/yard%2Fsum%2F..%2Fa%3F%23');
+});
+
+test("a proxy's answer is not taken for the site's", async (t) => {
+  const proxies = [
+    answer(504, { code: 'GATEWAY_TIMEOUT', message: 'no' }),
+    answer(200, { status: 'ok' }),
+    answer(404, { code: 'not_found' }),
+  ];
+  const through = async (last: typeof saved) => new Client({ servers: [(await serve(t, ...proxies, last)).address] });
+  assert.equal((await (await through(saved)).send(add, 'yard/sum/a', 1)).position, 7);
+  assert.equal((await (await through(answer(200, { position: '7', version: 1, data: {} }))).state(sum, 'yard/sum/a'))?.position, 7);
+});
+
+test('a server that lacks a route says nothing of subjects or commitments', async (t) => {
+  const old = await serve(t, answer(404, { code: 'not_found', reason: 'there is no route "/v1/x"', retry_after_ms: 0 }));
+  await assert.rejects(new Client({ servers: [old.address], timeoutMs: 50 }).state(sum, 'yard/sum/a'), { retryable: true });
+  const tractor = await serve(t, answer(200, { pending: true, provisional: true }));
+  const reported = await new Client({ servers: [old.address, tractor.address] }).report('token', 'DONE');
+  assert.deepEqual(reported, { state: undefined, pending: true, provisional: true, cancelRequested: false });
+});
+
+test("an answer's digits come back as they were", async (t) => {
+  const texts = ['376104250021234569', '4471E402', '14.10', '-0', '{"data":[9007199254740993,"],\\"data\\":"]}', '[1e-999]'];
+  const values = { '42': 42, '"9007199254740993"': '9007199254740993', '{"kg":14.10,"n":[-1e3,0.0]}': { kg: 14.1, n: [-1000, 0] } };
+  const all = [...texts, ...Object.keys(values)];
+  const settlements = [...all.map((data) => `{"data":${data},"by":"h"}`), '{}', `{"data_base64":"${btoa('7\n')}","data":7}`];
+  const receipt = `{"status":"SAVED","data":{"settlements":[{"data":0}]},"settlements":[${settlements}]}`;
+  const client = new Client({ servers: [(await serve(t, (response) => response.end(receipt))).address] });
+  const got = (await client.send(add, 'yard/sum/a', 1)).settlements;
+  assert.deepEqual(
+    got.map((s) => s.answer),
+    [...texts, ...Object.values(values), undefined, '7\n'],
+  );
+  assert.deepEqual(
+    got.map((s) => s.answerText),
+    [...all, undefined, '7\n'],
+  );
+});
+
+test('a wait for settlements leaves a frozen server, with the time that is left', async (t) => {
+  const [frozen, sound] = [await serve(t, () => {}), await serve(t, saved)];
+  await new Client({ servers: [frozen.address, sound.address] }).send(add, 'yard/sum/a', 1, { awaitSettlementMs: 60_000 });
+  const left = JSON.parse(sound.got[0]?.body ?? '').await_settlement_ms;
+  assert.ok(left > 1 && left < 60_000, left);
 });

@@ -3,7 +3,7 @@ import { test } from 'node:test';
 import { inspect } from 'node:util';
 import { z } from 'zod';
 import { answerPure } from '../src/handlers.js';
-import { Kind } from '../src/index.js';
+import { type Command, type Decision, Kind } from '../src/index.js';
 import type { StoredEvent } from '../src/protocol.js';
 
 const about = { id: 1, kind: 'k', state: '{}' };
@@ -72,7 +72,6 @@ test('a replay ends as if the state had been stored after each event', () => {
     (s) => Object.assign(s, { b: s.a }),
     (s) => Object.assign(s, { a: constant }),
     (s) => Object.assign(s, { a: Object.freeze({ n: -0 }) }),
-    (s) => Object.assign(s, { a: Object.create(null) }),
     (s) => Object.assign(s, { a: JSON.parse('{"__proto__":{"n":7}}') }),
     (s) => Object.assign(s.a, { n: s.saw.length }),
     (s) => Object.assign(s.a, { n: undefined, m: 1, 2: 2, [Symbol()]: 3 }),
@@ -133,4 +132,40 @@ test('an empty after means none', () => {
   const action = kind.action<null>('a', { do: async () => {} });
   kind.command('c', z.object({}), (d) => action.owe(d, null, { after: '' }));
   assert.equal(JSON.stringify(decide(kind).opens), '[{"id":"c1","action":"a","data":"null"}]');
+});
+
+test('a name with half of a character fails its step', () => {
+  const half = '😀'.slice(0, 1);
+  const kind = new Kind('k', {});
+  const action = kind.action<null>('a', { do() {} });
+  const uses: ((d: Decision) => unknown)[] = [
+    (d) => action.owe(d, null, { key: half }),
+    (d) => action.owe(d, null, { destination: half }),
+    (d) => command.schedule(d, half, d.now, 0),
+    (d) => command.tell(d, `yard/k/${half}`, 0),
+    (d) => d.cancelTimer(half),
+  ];
+  const command: Command<number, unknown> = kind.command('c', z.number(), (d, _, i) => uses[i]?.(d));
+  for (const i of uses.keys()) assert.match(decide(kind, `${i}`).refusal?.reason ?? '', /half of a character/);
+});
+
+test('a table with no prototype stays one, wherever the state is stored', () => {
+  type Table = Record<string, { n?: number }>;
+  const kind = new Kind('k', { tables: [Object.create(null)] as Table[], text: '{\t}' });
+  kind.event('e', (state, i: number) => {
+    for (const table of state.tables) {
+      const key = ['__proto__', 'constructor', 'toString'][i] ?? '';
+      table[key] ??= {};
+      table[key].n = i;
+    }
+    if (i === 0) state.tables.push(Object.create(null));
+  });
+  const { initial } = kind.describe();
+  const whole = replay(kind, initial, numbered(3));
+  assert.equal(
+    numbered(3).reduce((state, event) => replay(kind, state, [event]), initial),
+    whole,
+  );
+  const rest = '"constructor":{"n":1},"toString":{"n":2}';
+  assert.equal(JSON.stringify(JSON.parse(whole)), `{"tables":[{"__proto__":{"n":0},${rest}},{${rest}}],"text":"{\\t}"}`);
 });

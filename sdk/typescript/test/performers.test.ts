@@ -1,7 +1,8 @@
 import assert from 'node:assert/strict';
+import { Readable } from 'node:stream';
 import { test } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
-import { type Call, Failed, Kind, post } from '../src/index.js';
+import { type Call, Failed, Kind, NotSent, post, TryLater } from '../src/index.js';
 import { Performance } from '../src/performers.js';
 import { answer, hangUp, serve } from './server.js';
 
@@ -62,4 +63,81 @@ test('a post that cannot be formed was not sent', async (t) => {
     assert.equal((await perform((call) => post(call, to, options))).ending, 'notSent');
   }
   assert.deepEqual(crane.got, []);
+});
+
+/** A host that holds back the grants that follow `begin`, until it is told to give them. */
+function slowHost() {
+  let [begun, asked, grant] = [false, () => {}, () => {}];
+  const waiting = new Promise<void>((resolve) => {
+    asked = resolve;
+  });
+  const granted = new Promise<void>((resolve) => {
+    grant = resolve;
+  });
+  return {
+    waiting,
+    grant,
+    begin() {
+      begun = true;
+    },
+    lease: async () => {
+      if (begun) await Promise.all([asked(), granted]);
+      return undefined;
+    },
+  };
+}
+
+test('a post that awaits its lease as its call ends sends nothing', async (t) => {
+  t.mock.method(performance, 'now', () => 0);
+  const [crane, host] = [await serve(t, answer(200, '')), slowHost()];
+  let lift: Promise<unknown> = Promise.resolve();
+  const result = await perform(async (call) => {
+    host.begin();
+    lift = post(call, `http://${crane.address}`).catch(String);
+    await host.waiting;
+    setImmediate(host.grant);
+    await post(call, 'no address');
+  }, host.lease);
+  assert.deepEqual([await lift, result.ending, crane.got], ['NotSent: the call has ended', 'notSent', []]);
+});
+
+test('a call is unsent only if no part of it can have been sent', async (t) => {
+  t.mock.method(performance, 'now', () => 0);
+  const url = `http://${(await serve(t, answer(200, ''))).address}`;
+  const [own, failing] = [() => Promise.reject(new NotSent()), (call: Call<unknown>) => post(call, 'no address')];
+  type Part = (call: Call<unknown>) => Promise<unknown>;
+  const cases: [Part, Part, string][] = [
+    [(call) => post({ ...call, payload: 2 }, url), failing, 'unknown'],
+    [(call) => post({ ...call, id: 'other' }, url), failing, 'unknown'],
+    [(call) => post({ ...call, payload: 2 }, url), own, 'unknown'],
+    [(call) => call.checkLease(), failing, 'unknown'],
+    [(call) => call.checkLease(), own, 'notSent'],
+    [(call) => failing(call).catch(String), failing, 'notSent'],
+    [(call) => post(call, url), () => Promise.reject(new TryLater('busy')), 'notSent'],
+  ];
+  for (const [first, second, ending] of cases)
+    assert.equal((await perform((call) => first(call).then(() => second(call)))).ending, ending, `${first}`);
+});
+
+test('a 202 fulfils nothing unless the app says so', async (t) => {
+  const url = `http://${(await serve(t, answer(202, ''))).address}`;
+  assert.equal((await perform(async (call) => void (await post(call, url)))).ending, 'accepted');
+  assert.equal((await perform(async (call) => void (await post(call, url, { acceptedIsDone: true })))).ending, 'done');
+});
+
+test('an endless reply keeps its status, and has no body', async (t) => {
+  const endless = new Readable({ read: () => endless.push(Buffer.alloc(1 << 20)) });
+  const crane = await serve(t, (response) => endless.pipe(response));
+  const result = await perform(async (call) => {
+    const reply = await post(call, `http://${crane.address}`);
+    assert.throws(() => reply.body, /not kept/);
+    return `${reply.status}`;
+  });
+  assert.deepEqual(result, { ending: 'done', answer: '200' });
+});
+
+test('a post ends by its timeout, even in the middle of a reply', async (t) => {
+  const crane = await serve(t, (response) => response.write('half', () => t.mock.timers.tick(10_000)));
+  t.mock.timers.enable({ apis: ['setTimeout'] });
+  assert.match((await perform((call) => post(call, `http://${crane.address}`))).reason ?? '', /^Error: no answer within 10000 ms/);
 });
