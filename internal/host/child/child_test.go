@@ -54,7 +54,7 @@ func step(s kind.State, command string) error {
 func textOf(t *testing.T, s kind.State) string {
 	_, data, err := s.Snapshot()
 	assert.NoError(t, err)
-	return string(data)
+	return string(show(data))
 }
 
 func TestADeadlyHandlerFailsAlone(t *testing.T) {

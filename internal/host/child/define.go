@@ -39,8 +39,7 @@ func (a *App) define() (kinds []kind.Hosted, _ error) {
 
 func (a *App) defineKind(d kindDefinition) (kind.Hosted, error) {
 	code := &tesselv1.KindCode{Name: d.Name, Commands: slices.Sorted(slices.Values(d.Commands))}
-	k := &childKind{app: a, definition: d, code: code, actions: map[string]*actionDefinition{}}
-	_ = json.Unmarshal([]byte(d.Initial), &k.fields) // A state that is no object has none.
+	k := &childKind{app: a, definition: d, code: code, actions: map[string]*actionDefinition{}, fields: objectOf([]byte(d.Initial)), maker: makerOf(d)}
 	hosted := kind.Hosted{
 		Kind: k, Code: code, Build: a.description.Build, Trouble: a.recentTrouble, Show: show, CopiesState: true,
 		Performers: map[string]kind.Performer{}, Limits: map[string]kind.Limits{}, Repeats: map[string]tesselv1.Repeat{},

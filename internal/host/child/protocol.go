@@ -28,6 +28,8 @@ type form struct {
 	Aliases  []string `json:"aliases"`
 	Version  uint32   `json:"version"`
 	Upgrades []uint32 `json:"upgrades"`
+	// Code changes with the code that applies an event. It may be empty.
+	Code string `json:"code"`
 }
 
 type actionDefinition struct {

@@ -1,11 +1,8 @@
 package child
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -26,7 +23,8 @@ type childKind struct {
 	code       *tesselv1.KindCode
 	actions    map[string]*actionDefinition
 	// fields are those of the initial state.
-	fields map[string]json.RawMessage
+	fields object
+	maker  maker
 }
 
 func (k *childKind) Name() string { return k.definition.Name }
@@ -34,46 +32,6 @@ func (k *childKind) Name() string { return k.definition.Name }
 func (k *childKind) New() kind.State { return &state{kind: k, text: k.definition.Initial} }
 
 func (*childKind) ExactSince() uint32 { return version.ExactSnapshots }
-
-func (k *childKind) Restore(version uint32, data []byte) (kind.State, error) {
-	text, trailer, _ := bytes.Cut(data, droppedMark)
-	s := &state{kind: k, text: string(text)}
-	if slices.Contains(k.definition.Upgrades, version) {
-		return s, s.replace(&request{Op: opUpgrade, Version: version})
-	} else if version != k.definition.Version {
-		return nil, fmt.Errorf("the state is at version %d, and has no upgrade from version %d", k.definition.Version, version)
-	}
-	var dropped []string
-	_ = json.Unmarshal(trailer, &dropped) // Most have none.
-	for _, name := range k.lacking(text) {
-		if !slices.Contains(dropped, name) {
-			return nil, fmt.Errorf("the snapshot lacks the field %q; raise the kind's version when its state changes", name)
-		}
-	}
-	return s, nil
-}
-
-// droppedMark is in no JSON. In a snapshot it comes before a list of the initial fields that events have
-// removed, which tells those from fields that later code has added.
-var droppedMark = []byte{0}
-
-func show(snapshot []byte) []byte {
-	text, _, _ := bytes.Cut(snapshot, droppedMark)
-	return text
-}
-
-// lacking lists in order the initial fields that a state does not have.
-func (k *childKind) lacking(text []byte) (names []string) {
-	var fields map[string]json.RawMessage
-	_ = json.Unmarshal(text, &fields) // It then has none.
-	for name := range k.fields {
-		if fields[name] == nil {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
-}
 
 // state is a subject's, as text. It holds events back until the child has to be asked anyway, so
 // that a replay is a few calls, and a standby costs none for most steps. A bad event therefore shows late.
@@ -102,19 +60,6 @@ func (s *state) Apply(_ uint64, e *tesselv1.Event) error {
 		return s.catchUp()
 	}
 	return nil
-}
-
-func (s *state) Snapshot() (uint32, []byte, error) {
-	if err := s.catchUp(); err != nil {
-		return 0, nil, err
-	}
-	data := []byte(s.text)
-	dropped := s.kind.lacking(data)
-	if len(dropped) == 0 {
-		return s.kind.definition.Version, data, nil
-	}
-	trailer, err := json.Marshal(dropped)
-	return s.kind.definition.Version, slices.Concat(data, droppedMark, trailer), err
 }
 
 func (s *state) set(text string) { *s = state{kind: s.kind, text: text} }
