@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cli/render"
 	"github.com/tessel-freight/tessel/internal/cluster/controller"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	coreversion "github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -40,7 +41,7 @@ func upgradeFinishCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if u := upgradeOf(status); !u.Finishing && len(u.Blockers) > 0 { // A server of the last version lacks the call.
+		if u := upgradeOf(status); !u.Finishing && len(u.Blockers) > 0 { // An older server lacks the call, or would finish its own version.
 			return refusal.FinishBlocked(u.Blockers...)
 		}
 		status, err = paging.Call(ctx, r.Timeout, r.client.Admin().FinishUpgrade, &tesselv1.FinishUpgradeRequest{Site: site})
@@ -65,8 +66,8 @@ func upgradeFinishCommand() *cobra.Command {
 }
 
 func upgradeOf(status *tesselv1.SiteStatus) *tesselv1.Upgrade {
-	if status.Upgrade != nil {
+	if status.Upgrade.GetVersion() >= coreversion.Current {
 		return status.Upgrade
 	}
-	return controller.UpgradeByCode(status.Code)
+	return controller.UpgradeByCode(status)
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // Format is the newest that the tractor knows its site to accept. It outlasts a reboot, and needs no lock.
-func (l *ledger) Format() uint32 { return max(l.format.Load(), version.Previous) }
+func (l *ledger) Format() uint32 { return max(l.format.Load(), version.Oldest) }
 
 func (l *ledger) applyFormat(format uint32) {
 	l.siteFormat = format

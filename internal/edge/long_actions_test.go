@@ -339,7 +339,7 @@ func TestAnActionThatWasPromisedAsLongIsLongOnEveryHost(t *testing.T) {
 		ashore := y.park("job")
 		id := ashore.call("job", &tesselv1.Call{Target: "drive"}).Commitments[0]
 		promise := ashore.commitment(id).Promise
-		require.NotEmpty(t, schema.ForHost(promise, version.Previous).Newer(pb.Encode(promise)), "an older tractor could be given it")
+		require.NotEmpty(t, schema.ForHost(promise, version.Oldest).Newer(pb.Encode(promise)), "an older tractor could be given it")
 		y.vehicle = &vehicle{tokens: map[string][]string{}}
 		y.setReportWithin(0)
 		y.await("it is released", func() bool { return ashore.commitment(id).Release != nil })

@@ -23,7 +23,7 @@ func (t *Tractor) readState(ctx context.Context, q *pb.Query) (*pb.Answer, error
 	err := t.uplink.Try(ctx, func(session *uplink.Session) (err error) {
 		// A new link has yet to bring the site's word.
 		if l := t.ledger; !l.siteReadsStates() && (!syncx.Sleep(ctx, linkWait) || !l.siteReadsStates()) {
-			return refusal.AwaitsFinish("reading a state")
+			return refusal.AwaitsFinish("reading a state", version.ReadsStates)
 		}
 		answer, err = session.Query(ctx, q)
 		return err

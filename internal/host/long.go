@@ -18,7 +18,7 @@ func (a *incarnation) ReportWithin(c *tesselv1.Commitment) time.Duration {
 	return a.kind.actions[c.Promise.Action].reportWithin
 }
 
-var errLongActionsWait = refusal.AwaitsFinish("a long action")
+var errLongActionsWait = refusal.AwaitsFinish("a long action", commitment.KnowsLongActions)
 
 // awaitsFinish holds back an action that became long after it was promised, while its acceptance could not be saved.
 func (a *incarnation) awaitsFinish(c *tesselv1.Commitment, action *action) bool {

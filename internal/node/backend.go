@@ -101,7 +101,7 @@ func (n *lifetime) formatOf(site string) uint32 {
 	if guest := n.visits.to(site); guest != nil {
 		return guest.roster.Format()
 	}
-	return version.Previous
+	return version.Oldest
 }
 
 // forcingsOf is as in replica.Config.

@@ -70,7 +70,7 @@ func (s *stateReaders) serve(ctx context.Context, from string, ask *pb.Ask) {
 
 func (s *stateReaders) read(ctx context.Context, id string) (*tesselv1.SubjectState, error) {
 	if s.node.roster.Format() < version.ReadsStates {
-		return nil, refusal.AwaitsFinish("reading a state")
+		return nil, refusal.AwaitsFinish("reading a state", version.ReadsStates)
 	}
 	host, err := s.choose(id)
 	switch {

@@ -62,7 +62,7 @@ func TestASiteKeepsItsFormatUntilAnOperatorFinishes(t *testing.T) {
 		s.Start("s3")
 		time.Sleep(5 * time.Second)
 		status := s.AwaitHealth()
-		require.EqualValues(t, version.Previous, status.Upgrade.Format)
+		require.EqualValues(t, version.Oldest, status.Upgrade.Format)
 		require.Contains(t, status.Warnings[0], "is not finished")
 		require.Equal(t, []uint32{4, 4, 4}, folderFormats(t, s))
 
@@ -92,7 +92,7 @@ func TestAFinishSurvivesAPowerCutAtAnyPoint(t *testing.T) {
 				decided := <-answered == nil
 				s.Start("s1", "s2", "s3")
 				time.Sleep(3 * time.Second)
-				if status := s.AwaitHealth(); !decided && status.Upgrade.Format == version.Previous {
+				if status := s.AwaitHealth(); !decided && status.Upgrade.Format == version.Oldest {
 					require.Equal(t, []uint32{4, 4, 4}, folderFormats(t, s), "a finish that did not happen leaves the way back open")
 					s.Finish()
 				}
@@ -111,7 +111,7 @@ func TestARestoreKeepsItsBackupsFormat(t *testing.T) {
 		s.Finish()
 		after := s.Backup()
 		s.Restore(before)
-		require.EqualValues(t, version.Previous, s.AwaitHealth().Upgrade.Format)
+		require.EqualValues(t, version.Oldest, s.AwaitHealth().Upgrade.Format)
 		require.Equal(t, []uint32{4, 4, 4}, folderFormats(t, s))
 		s.Restore(after)
 		require.EqualValues(t, version.Current, s.AwaitHealth().Upgrade.Format)

@@ -34,8 +34,8 @@ func (v *view) needs(h *head, q *pb.GetNeeds) *pb.Answer {
 		return true
 	})
 	needs := &pb.Needs{Forms: forms}
-	if q.OfPreviousVersion {
-		needs.Newer = string(v.newerThanPrevious(h))
+	if q.OfVersion != 0 {
+		needs.Newer = string(v.newerThan(h, q.OfVersion))
 	}
 	return &pb.Answer{Answer: &pb.Answer_Needs{Needs: needs}}
 }

@@ -14,43 +14,40 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
-// A tractor of the last release may go on after its site's upgrade is finished. It would
+// An older tractor may go on after its site's upgrade is finished. It would
 // ignore the fields that it lacks, and act wrongly. These find the work that it must not be given.
 var (
-	newerCommitment = schema.ForHost(new(tesselv1.Commitment), version.Previous)
-	newerTimer      = schema.ForHost(new(tesselv1.SetTimer), version.Previous)
-	newerItem       = schema.ForHost(new(tesselv1.InboxItem), version.Previous)
+	newerCommitment = schema.Each(schema.ForHost, new(tesselv1.Commitment))
+	newerTimer      = schema.Each(schema.ForHost, new(tesselv1.SetTimer))
+	newerItem       = schema.Each(schema.ForHost, new(tesselv1.InboxItem))
 )
 
-var newerEntry = schema.ForLog(new(tesselv1.Entry), version.Previous)
+var newerEntry = schema.Each(schema.ForLog, new(tesselv1.Entry))
 
-func (v *view) newerThanPrevious(h *head) (newer protoreflect.FullName) {
+func (v *view) newerThan(h *head, tractor uint32) (newer protoreflect.FullName) {
 	none := func(found protoreflect.FullName) bool {
 		newer = cmp.Or(newer, found)
 		return newer == ""
 	}
-	v.commitments.unsettled(h, func(row *commitment.Record) bool { return none(newerCommitment.Newer(pb.Encode(row.Commitment))) })
-	v.timers(h, func(set *tesselv1.SetTimer) bool { return none(newerTimer.Newer(pb.Encode(set))) })
+	v.commitments.unsettled(h, func(row *commitment.Record) bool {
+		return none(newerCommitment.Of(tractor).Newer(pb.Encode(row.Commitment)))
+	})
+	v.timers(h, func(set *tesselv1.SetTimer) bool { return none(newerTimer.Of(tractor).Newer(pb.Encode(set))) })
 	return newer
 }
 
 // itemScreenFor is nil for a tractor that can read every inbox item. What it stops waits for the subject's next holder.
-func itemScreenFor(tractor *tesselv1.Host) *schema.Screen {
-	if tractor.Version < version.Current {
-		return newerItem
-	}
-	return nil
-}
+func itemScreenFor(tractor *tesselv1.Host) *schema.Screen { return newerItem.Of(tractor.Version) }
 
 // requeueScreened puts the items that an older tractor was not given at the inbox's end, since it never reads behind those that it has had.
 // No step can have taken one: they are screened until the step that begins a newer run is saved.
 func (ib *inboxStore) requeueScreened(h *head, before, now *tesselv1.Host) {
-	if !before.IsTractor() || itemScreenFor(before) == nil || itemScreenFor(now) != nil {
+	if !before.IsTractor() || itemScreenFor(before) == nil || now.Version <= max(before.Version, version.Oldest) {
 		return
 	}
 	var screened []*tesselv1.InboxItem
 	ib.inboxRows(h, h.InboxFloor, func(_, value []byte) bool {
-		if newerItem.Newer(value) != "" {
+		if itemScreenFor(before).Newer(value) != "" {
 			screened = append(screened, decode[tesselv1.InboxItem](value))
 		}
 		return true
@@ -61,19 +58,19 @@ func (ib *inboxStore) requeueScreened(h *head, before, now *tesselv1.Host) {
 	}
 }
 
-// ListOnly returns a tractor's upload that has newer fields in a form that the last format takes, or else the command as it is.
+// ListOnly returns a tractor's upload that has newer fields in a form that a format takes, or else the command as it is.
 // A site that is restored to before its finish gets such steps. They must be rejected and listed, and cannot be saved.
-func ListOnly(command []byte) []byte {
-	c, newer := new(pb.Command), newerThanPrevious.Newer(command)
+func ListOnly(command []byte, format uint32) []byte {
+	c, newer := new(pb.Command), newerCommand.Of(format).Newer(command)
 	if newer == "" || c.UnmarshalVT(command) != nil || c.GetUpload() == nil {
 		return command
 	}
 	u := c.GetUpload()
-	schema.Strip(u, version.Previous)
-	u.Forbidden = cmp.Or(u.Forbidden, refusal.AwaitsFinish(string(newer)))
+	schema.Strip(u, format)
+	u.Forbidden = cmp.Or(u.Forbidden, refusal.AwaitsFinish(string(newer), schema.Since(newer)))
 	for i, raw := range u.Entries {
-		if entry := new(tesselv1.Entry); newerEntry.Newer(raw) != "" && entry.UnmarshalVT(raw) == nil {
-			schema.Strip(entry, version.Previous)
+		if entry := new(tesselv1.Entry); newerEntry.Of(format).Newer(raw) != "" && entry.UnmarshalVT(raw) == nil {
+			schema.Strip(entry, format)
 			entry.Commitments = slices.DeleteFunc(entry.Commitments, func(change *tesselv1.CommitmentChange) bool { return change.Change == nil })
 			u.Entries[i] = pb.Encode(entry)
 		}

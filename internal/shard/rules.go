@@ -28,8 +28,8 @@ var knownSince = func() (since [256]uint32) {
 	return since
 }()
 
-// newerThanPrevious screens the inside of commands until an upgrade is finished. No leader writes an older format.
-var newerThanPrevious = schema.ForLog(new(pb.Command), version.Previous)
+// newerCommand screens the inside of commands until an upgrade is finished.
+var newerCommand = schema.Each(schema.ForLog, new(pb.Command))
 
 // unknownField returns the first field of an encoded command that a format lacks, or 0.
 // What does not parse is left to the decoder, which every version refuses alike.
@@ -50,10 +50,8 @@ func unknownField(command []byte, format uint32) protowire.Number {
 // Screen refuses a command that may not go into a batch of a format, and otherwise returns nil.
 // A replica halts on such a command, so a leader screens whatever it is sent.
 func Screen(command []byte, format uint32) *pb.Result {
-	if format < BatchFormat {
-		if newer := newerThanPrevious.Newer(command); newer != "" {
-			return refuse(refusal.AwaitsFinish(string(newer)))
-		}
+	if newer := newerCommand.Of(format).Newer(command); newer != "" {
+		return refuse(refusal.AwaitsFinish(string(newer), schema.Since(newer)))
 	}
 	if number := unknownField(command, format); number != 0 {
 		return refuse(invalid("the command has field %d, which version %d of the rules does not know", number, format))

@@ -202,7 +202,7 @@ func (r *rollout) backUp(ctx context.Context, site *reach.Site) error {
 // finish decides once. A rough one then cuts the site's power, before its shards can all have followed.
 func (r *rollout) finish(ctx context.Context, site *reach.Site, servers []uint32) error {
 	if err := awaitStatus(ctx, site, func(status *tesselv1.SiteStatus) bool {
-		if status.Upgrade.GetFormat() != version.Previous {
+		if status.Upgrade.GetFormat() != version.Oldest {
 			return false
 		}
 		_, err := paging.Call(ctx, patience, site.Client.Admin().FinishUpgrade, new(tesselv1.FinishUpgradeRequest))

@@ -114,9 +114,11 @@ func (y *yard) hashes(names ...string) map[string][]string {
 	return hashes
 }
 
-// forEachRelease names the recordings in testdata.
+// releases names the recordings in testdata, from version 1 on.
+var releases = []string{"first", "second", "third", "fourth", "fifth"}
+
 func forEachRelease(t *testing.T, test func(t *testing.T, s *memorySite, release string)) {
-	for _, release := range []string{"first", "second", "third", "fourth"} {
+	for _, release := range releases {
 		t.Run(release, func(t *testing.T) {
 			inMemory(t, func(t *testing.T, s *memorySite) { test(t, s, release) })
 		})
@@ -140,7 +142,7 @@ func TestAReleasesDisksOpenWhole(t *testing.T) {
 		defer cancel()
 		receipt, err := s.Direct("s1").Send(ctx, request("full", depot.Order{Note: "one more", To: nowhere}))
 		require.Contains(t, fmt.Sprint(receipt.GetRefusal(), err), "not yet delivered")
-		require.EqualValues(t, version.Previous, s.status().Upgrade.Format)
+		require.EqualValues(t, max(version.Oldest, slices.Index(releases, release)+1), s.status().Upgrade.Format)
 		time.Sleep(farOff / 2)
 		s.Finish()
 		time.Sleep(farOff / 2)

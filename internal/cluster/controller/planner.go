@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 )
 
@@ -172,7 +173,7 @@ type sighting struct {
 
 func (s *sightings) survey(m *pb.SiteMap, view *membership.View, now time.Duration) placement.Survey {
 	survey := placement.Survey{Servers: map[string]placement.Sighting{}, Leaders: make([]*pb.GroupReport, len(m.Groups))}
-	survey.LedBy, survey.Unfinished = map[int]string{}, view.Format < 5
+	survey.LedBy, survey.Unfinished = map[int]string{}, view.Format < version.KnowsRooms
 	earlier := *s
 	*s = sightings{}
 	note := func(name string) {

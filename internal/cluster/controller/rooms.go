@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 // setRoomRule returns nil if the outcome is unknown.
@@ -148,7 +149,7 @@ func labelWarnings(m *pb.SiteMap, view *membership.View) (warnings []string) {
 	}
 	switch {
 	case !labelled || m.HasRooms():
-	case m.Active() < 5:
+	case m.Active() < version.KnowsRooms:
 		warnings = append(warnings, "the site does not go by rooms until its upgrade is finished")
 	case awaited != nil:
 		warnings = append(warnings, "the site does not go by rooms until it has heard one from "+strings.Join(awaited, ", "))

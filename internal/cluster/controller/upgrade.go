@@ -30,14 +30,15 @@ func upgradeStatus(m *pb.SiteMap, view *membership.View, missing []string) *tess
 	default:
 		u.Blockers = blockers(m, view, missing)
 	}
-	u.Waiting = version.Waiting
+	u.Waiting = version.Waiting(u.Format)
 	return u
 }
 
-// UpgradeByCode says it for the answer of a server of the last version, which has only who runs what.
-func UpgradeByCode(code []*tesselv1.CodeInUse) *tesselv1.Upgrade {
-	u := &tesselv1.Upgrade{Format: version.Previous, Version: version.Current, Waiting: version.Waiting}
-	for _, use := range code {
+// UpgradeByCode says it for the answer of an older server, which knows nothing of this version but who runs it.
+func UpgradeByCode(status *tesselv1.SiteStatus) *tesselv1.Upgrade {
+	format := max(status.Upgrade.GetFormat(), version.Oldest)
+	u := &tesselv1.Upgrade{Format: format, Version: version.Current, Waiting: version.Waiting(format)}
+	for _, use := range status.Code {
 		if runs := use.Code.GetVersion(); runs < version.Current {
 			for _, name := range use.Servers {
 				u.Blockers = append(u.Blockers, older("server", name, runs))
@@ -133,14 +134,16 @@ func followUpgrade(current *pb.SiteMap, view *membership.View) *pb.SiteMap {
 	}
 	next := current.CloneVT()
 	next.Version++
-	switch behind := len(shardsBefore(version.Current, view)); {
-	case current.Logs() < version.Current && behind < view.Shards():
-		next.LogFormat = version.Current
-	case current.Logs() >= version.Current && behind == 0:
-		next.ActiveFormat = version.Current
-	default:
+	for format := uint32(version.Current); format > current.Logs(); format-- {
+		if len(shardsBefore(format, view)) < view.Shards() {
+			next.LogFormat = format
+			return next
+		}
+	}
+	if current.Active() == current.Logs() || shardsBefore(current.Logs(), view) != nil {
 		return nil
 	}
+	next.ActiveFormat = current.Logs()
 	return next
 }
 

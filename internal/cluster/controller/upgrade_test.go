@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 // upgradedSite has one shard, which a leads, and a removed server that is silent.
@@ -15,7 +16,7 @@ func upgradedSite() (*pb.SiteMap, *membership.View) {
 	m := &pb.SiteMap{Version: 7, Servers: []*pb.Server{{Name: "a"}, {Name: "b"}, {Name: "gone", State: tesselv1.ServerState_REMOVED}}}
 	view := &membership.View{Heard: map[string]membership.Member{}, Leaders: []membership.Leader{{Link: membership.Link{Name: "a"}, Term: 1}, {}}}
 	for name, class := range map[string]tesselv1.HostClass{"a": tesselv1.HostClass_SERVER, "b": tesselv1.HostClass_SERVER, "w": tesselv1.HostClass_WORKER, "quay.q": tesselv1.HostClass_WORKER} {
-		view.Heard[name] = membership.Member{Presence: &pb.Presence{Class: class, Guest: name == "quay.q", Code: &tesselv1.Code{Version: 5}}}
+		view.Heard[name] = membership.Member{Presence: &pb.Presence{Class: class, Guest: name == "quay.q", Code: &tesselv1.Code{Version: version.Current}}}
 	}
 	view.Heard["a"].Upgrades = map[uint32]*pb.ShardUpgrade{0: {Format: 4}}
 	return m, view

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/platform/threads"
@@ -110,7 +111,7 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 	if own.SiteId != 0 {
 		view.Routes.Era = own.Era + 1
 	}
-	if own.SiteId != 0 && view.Format >= 5 {
+	if own.SiteId != 0 && view.Format >= version.DatesAbandonments {
 		view.Routes.AbandonedUnixMs = view.lastAbandonment()
 	}
 	if proto.Equal(view.Routes, old.Routes) {

@@ -139,7 +139,7 @@ func newView(site, self string, shards int, heard map[string]Member) *View {
 	view := &View{Heard: heard, Leaders: make([]Leader, shards+1), Routes: &tesselv1.Routes{Site: site}}
 	view.mixedKinds = sync.OnceValue(view.findMixedKinds)
 	view.suspicions, view.Forcings = map[string]int{}, make([]uint64, shards+1)
-	view.Format = version.Previous
+	view.Format = version.Oldest
 	fromAfar := map[string]bool{}
 	for _, member := range heard {
 		if member.Class == tesselv1.HostClass_SERVER {

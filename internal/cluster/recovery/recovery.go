@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
@@ -68,7 +69,7 @@ func (r *Rescuer) Close() { r.tasks.Stop() }
 // Abandon says what each stuck group would lose without some servers, and with Yes has it go on.
 func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*tesselv1.Abandonment, error) {
 	// Until an upgrade is finished, all pending work goes on anyway.
-	m, servers, nothingLost := r.Maps.Map(), req.Servers, req.NothingLost && r.Roster.Format() >= 5
+	m, servers, nothingLost := r.Maps.Map(), req.Servers, req.NothingLost && r.Roster.Format() >= version.DatesAbandonments
 	without, err := r.lostIDs(m, servers)
 	if err == nil && req.Yes && !req.RoomsDown {
 		err = checkRooms(m, r.Roster.View(), without)

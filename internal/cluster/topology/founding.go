@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 const (
@@ -99,7 +100,7 @@ func (k *Keeper) found(ctx context.Context) {
 			Name: name, Address: member.PeerAddress, Rack: member.Rack, State: tesselv1.ServerState_ACTIVE, FoundingDisk: member.UnusedDisk,
 		})
 	}
-	if format >= 5 && !slices.ContainsFunc(k.cfg.Founders, func(name string) bool { return view.Heard[name].Room == "" }) {
+	if format >= version.KnowsRooms && !slices.ContainsFunc(k.cfg.Founders, func(name string) bool { return view.Heard[name].Room == "" }) {
 		for _, founder := range founders {
 			founder.Room, founder.Far = view.Heard[founder.Name].Room, view.Heard[founder.Name].Far
 		}

@@ -2015,9 +2015,9 @@ type GetNeeds struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	// Asks for Needs.newer.
-	OfPreviousVersion bool `protobuf:"varint,2,opt,name=of_previous_version,json=ofPreviousVersion,proto3" json:"of_previous_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	OfVersion     uint32 `protobuf:"varint,3,opt,name=of_version,json=ofVersion,proto3" json:"of_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNeeds) Reset() {
@@ -2057,18 +2057,18 @@ func (x *GetNeeds) GetSubject() string {
 	return ""
 }
 
-func (x *GetNeeds) GetOfPreviousVersion() bool {
+func (x *GetNeeds) GetOfVersion() uint32 {
 	if x != nil {
-		return x.OfPreviousVersion
+		return x.OfVersion
 	}
-	return false
+	return 0
 }
 
 // Needs is what a host must read to run a subject: its journal's events, and the actions of its unsettled commitments.
 type Needs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Forms []*tesselv1.Form       `protobuf:"bytes,1,rep,name=forms,proto3" json:"forms,omitempty"`
-	// A field that the last release lacks, in one of the subject's unsettled commitments, timers or inbox items.
+	// A field that GetNeeds.of_version lacks, in one of the subject's unsettled commitments or timers.
 	Newer         string `protobuf:"bytes,2,opt,name=newer,proto3" json:"newer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2999,10 +2999,11 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	" \x01(\x03B\b\xf8\xf3(\x05\x80\xf4(\x01R\rreachedUnixMs\x124\n" +
 	"\x11unreached_unix_ms\x18\v \x01(\x03B\b\xf8\xf3(\x05\x80\xf4(\x01R\x0funreachedUnixMs\x12*\n" +
 	"\vsite_format\x18\xf4\x03 \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\n" +
-	"siteFormat\"Z\n" +
+	"siteFormat\"O\n" +
 	"\bGetNeeds\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\tR\asubject\x124\n" +
-	"\x13of_previous_version\x18\x02 \x01(\bB\x04\xf8\xf3(\x05R\x11ofPreviousVersion\"J\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
+	"\n" +
+	"of_version\x18\x03 \x01(\rB\x04\xf8\xf3(\x06R\tofVersionJ\x04\b\x02\x10\x03\"J\n" +
 	"\x05Needs\x12%\n" +
 	"\x05forms\x18\x01 \x03(\v2\x0f.tessel.v1.FormR\x05forms\x12\x1a\n" +
 	"\x05newer\x18\x02 \x01(\tB\x04\xf8\xf3(\x05R\x05newer\"\xa1\x01\n" +

@@ -1004,7 +1004,7 @@ func (m *GetNeeds) CloneVT() *GetNeeds {
 	}
 	r := new(GetNeeds)
 	r.Subject = m.Subject
-	r.OfPreviousVersion = m.OfPreviousVersion
+	r.OfVersion = m.OfVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4025,15 +4025,10 @@ func (m *GetNeeds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.OfPreviousVersion {
+	if m.OfVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfVersion))
 		i--
-		if m.OfPreviousVersion {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x18
 	}
 	if len(m.Subject) > 0 {
 		i -= len(m.Subject)
@@ -6077,8 +6072,8 @@ func (m *GetNeeds) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.OfPreviousVersion {
-		n += 2
+	if m.OfVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OfVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11442,11 +11437,11 @@ func (m *GetNeeds) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Subject = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 2:
+		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OfPreviousVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OfVersion", wireType)
 			}
-			var v int
+			m.OfVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11456,12 +11451,11 @@ func (m *GetNeeds) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.OfVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.OfPreviousVersion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18438,11 +18432,11 @@ func (m *GetNeeds) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Subject = stringValue
 			iNdEx = postIndex
-		case 2:
+		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OfPreviousVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OfVersion", wireType)
 			}
-			var v int
+			m.OfVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -18452,12 +18446,11 @@ func (m *GetNeeds) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.OfVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.OfPreviousVersion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,12 +4,11 @@ import (
 	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
-// AwaitsFinish refuses a feature of this version on a site that still keeps to the last.
-func AwaitsFinish(feature string) *tesselv1.Refusal {
-	return New(WrongState, "%s needs version %d, and %s", feature, version.Current, awaitsFinish)
+// AwaitsFinish refuses a feature that a version brought, on a site that still keeps to an earlier one.
+func AwaitsFinish(feature string, since uint32) *tesselv1.Refusal {
+	return New(WrongState, "%s needs version %d, and %s", feature, since, awaitsFinish)
 }
 
 const awaitsFinish = "waits until the site's upgrade is finished with `tessel upgrade finish`"

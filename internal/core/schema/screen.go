@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 // encoded names the fields of bytes that hold a message.
@@ -139,3 +140,17 @@ func (f *field) find(wire protowire.Type, value []byte, depth int) protoreflect.
 	}
 	return ""
 }
+
+// Screens has a Screen for each version that may still run.
+type Screens [version.Current + 1]*Screen
+
+// Each makes them with ForLog or ForHost.
+func Each(build func(proto.Message, uint32) *Screen, of proto.Message) (all Screens) {
+	for v := uint32(version.Oldest); v < version.Current; v++ {
+		all[v] = build(of, v)
+	}
+	return all
+}
+
+// Of takes a version that is older or newer than all for the nearest.
+func (s *Screens) Of(v uint32) *Screen { return s[min(max(v, version.Oldest), version.Current)] }

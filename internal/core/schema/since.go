@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/version"
@@ -71,4 +72,13 @@ func ValueSince(v protoreflect.EnumValueDescriptor) uint32 {
 		return version.First
 	}
 	return cmp.Or(released()[part{of.FullName(), int32(v.Number())}], mark(v, tesselv1.E_ValueSince), mark(of, tesselv1.E_EnumSince))
+}
+
+// Since returns the version that added the field or value that a Screen has named.
+func Since(name protoreflect.FullName) uint32 {
+	found, _ := protoregistry.GlobalFiles.FindDescriptorByName(name)
+	if value, is := found.(protoreflect.EnumValueDescriptor); is {
+		return ValueSince(value)
+	}
+	return FieldSince(found.(protoreflect.FieldDescriptor))
 }

@@ -9,9 +9,11 @@ const (
 	First = 1
 	// Current is this release's. Raise it with any change to a verdict, a stored
 	// row or a message that the last release would misread.
-	Current = 5
+	Current = 6
 	// Previous is the last release's. A site that it founded keeps to it until an operator finishes the upgrade.
-	Previous = 4
+	Previous = 5
+	// Oldest is the least format that a site still writes, if it never finished an upgrade, and the oldest program that may link.
+	Oldest = 4
 	// ExactSnapshots is the first whose snapshots of a Go kind cannot differ from the journal.
 	ExactSnapshots = 4
 )
@@ -28,11 +30,11 @@ type Range struct {
 // What this release speaks.
 var (
 	// Peers is for servers and workers, of any site.
-	Peers = Range{Previous, Current}
+	Peers = Range{Oldest, Current}
 	// WithTractors is a server's end of a tractor's link.
-	WithTractors = Range{4, Current}
+	WithTractors = Range{Oldest, Current}
 	// WithServers is the tractor's end. An earlier server would reject its steps.
-	WithServers = Range{4, Current}
+	WithServers = Range{Oldest, Current}
 )
 
 // TooOld reports whether a tractor's version is known, and is one that servers refuse.
@@ -51,5 +53,14 @@ func (r Range) String() string {
 	return fmt.Sprintf("versions %d to %d", r.Oldest, r.Newest)
 }
 
-// ReadsStates is the first version whose hosts give a subject's state to readers.
-const ReadsStates = 5
+// The first version that has each of these.
+const (
+	// ReadsStates is that hosts give a subject's state to readers.
+	ReadsStates = 5
+	// KnowsRooms is that replicas are placed by server rooms.
+	KnowsRooms = 5
+	// SparesRefusedTractors is that a leader lets no lease lapse of a tractor that is too old to link.
+	SparesRefusedTractors = 5
+	// DatesAbandonments is that an abandonment puts pending work in doubt, and refuses the retries that were first sent before it.
+	DatesAbandonments = 5
+)

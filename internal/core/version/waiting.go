@@ -1,8 +1,19 @@
 package version
 
-// Waiting lists the fixes and features that a site gains only when its upgrade to Current is finished.
+// Waiting lists the fixes and features that a site of a format gains only when its upgrade to Current is finished.
 // `tessel upgrade status` shows each as it is written here.
-var Waiting = []string{
+func Waiting(format uint32) (list []string) {
+	for next := uint32(Current); next > format; next-- {
+		list = append(list, gains[next]...)
+	}
+	return list
+}
+
+var gains = map[uint32][]string{5: gainsOf5, 6: gainsOf6}
+
+var gainsOf6 = []string{}
+
+var gainsOf5 = []string{
 	// Commitments and their actions.
 	"A commitment can name a destination, so that a dead crane holds up no other of its action.",
 	"A commitment shows why its last call or check failed.",

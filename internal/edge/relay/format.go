@@ -7,12 +7,18 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
-// announceFinish has the linked tractors look at how they stand once the site's upgrade is finished, and so learn its format.
+// announceFinish has the linked tractors look at how they stand whenever the site's format rises, and so learn it.
 func (r *Relay) announceFinish(ctx context.Context) {
-	for {
+	for told := uint32(version.Oldest); ; {
 		view, changed := r.Roster.Watch()
-		if view.Format >= version.Current {
-			break
+		if view.Format > told {
+			told = view.Format
+			for _, l := range r.allLinks(nil) {
+				l.send(&pb.Down{Wake: true})
+			}
+		}
+		if told >= version.Current {
+			return
 		}
 		select {
 		case <-ctx.Done():
@@ -20,14 +26,11 @@ func (r *Relay) announceFinish(ctx context.Context) {
 		case <-changed:
 		}
 	}
-	for _, l := range r.allLinks(nil) {
-		l.send(&pb.Down{Wake: true})
-	}
 }
 
 // addFormat goes by this server's word, which is the one that woke the tractor. The shard's leader may hear of a finish later.
 func (r *Relay) addFormat(answer *pb.Answer) *pb.Answer {
-	if format := r.Roster.Format(); answer.GetStanding() != nil && format > version.Previous {
+	if format := r.Roster.Format(); answer.GetStanding() != nil && format > version.Oldest {
 		answer.GetStanding().SiteFormat = format
 	}
 	return answer

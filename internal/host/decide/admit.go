@@ -31,10 +31,10 @@ func (d *Draft) admit(out *kind.Output) *tesselv1.Refusal {
 		return refusal.New(refusal.HandlerFailed, "%v", err)
 	}
 	if slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Destination != "" }) && d.host.Format() < commitment.HasDestinations {
-		return refusal.AwaitsFinish("a commitment's destination")
+		return refusal.AwaitsFinish("a commitment's destination", commitment.HasDestinations)
 	}
 	if slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.ReportWithinMs > 0 }) && d.host.Format() < commitment.KnowsLongActions {
-		return refusal.AwaitsFinish("a long action") // An older host would call it, and take its acceptance for success.
+		return refusal.AwaitsFinish("a long action", commitment.KnowsLongActions) // An older host would call it, and take its acceptance for success.
 	}
 	bytes := d.bytes + size(out)
 	if bytes > decisionBytes {

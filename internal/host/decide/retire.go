@@ -13,7 +13,7 @@ func (d *Draft) checkRetirement(out *kind.Output) *tesselv1.Refusal {
 	case !out.Retire && d.step.Entry.Retires == nil:
 		return nil
 	case d.host.Format() < shard.Retires:
-		return refusal.AwaitsFinish("retiring a subject")
+		return refusal.AwaitsFinish("retiring a subject", shard.Retires)
 	}
 	timers, _ := d.timersAfter(out.Timers)
 	if obstacle := shard.Obstacle(d.host.OnTractor(), int64(d.view.owed.count+len(out.Opens)), int64(timers)); obstacle != "" {

@@ -8,11 +8,14 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 )
 
-// Unfinished has the site founded as the last release would have. It comes after any other Adjust is set.
-func (s *Site) Unfinished() *Site {
+// Unfinished has the site founded in the oldest format. It comes after any other Adjust is set.
+func (s *Site) Unfinished() *Site { return s.UnfinishedAt(version.Oldest) }
+
+// UnfinishedAt is Unfinished for any earlier format.
+func (s *Site) UnfinishedAt(format uint32) *Site {
 	adjust := s.Adjust
 	s.Adjust = func(cfg *node.Config) {
-		if cfg.FoundsAt = version.Previous; adjust != nil {
+		if cfg.FoundsAt = format; adjust != nil {
 			adjust(cfg)
 		}
 	}

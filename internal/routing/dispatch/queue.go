@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 // queueTime is how long a request waits to be saved in an inbox.
@@ -73,7 +74,7 @@ func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrive
 		Caller:  req.Caller,
 	}}}}
 	post.Item.Refusable = req.QueueSeconds == 0
-	if d.Roster.Format() >= 5 {
+	if d.Roster.Format() >= version.DatesAbandonments {
 		post.FirstSentUnixMs = req.FirstSentUnixMs
 	}
 	result, err := d.Shards.Command(ctx, shard, &pb.Command{Command: &pb.Command_Post{Post: post}})

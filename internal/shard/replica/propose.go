@@ -97,7 +97,7 @@ func screen(commands [][]byte, done func([]*pb.Result), format uint32) submissio
 	for i, command := range commands {
 		refused := shard.Screen(command, format)
 		if refused != nil {
-			if fitted := shard.ListOnly(command); shard.Screen(fitted, format) == nil {
+			if fitted := shard.ListOnly(command, format); shard.Screen(fitted, format) == nil {
 				commands = slices.Clone(commands) // The sender keeps its own.
 				command, commands[i], s.commands, refused = fitted, fitted, commands, nil
 			}

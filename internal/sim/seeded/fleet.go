@@ -75,7 +75,7 @@ func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 	cfg.Shards, cfg.LogBudget, cfg.APIListen = f.day.Shards, f.day.LogBudget, cfg.Name+":2"
 	cfg.SegmentBytes, cfg.HistoryWait = f.day.SegmentBytes, f.day.HistoryWait
 	if f.day.has(Upgrade) {
-		cfg.FoundsAt = version.Previous
+		cfg.FoundsAt = version.Oldest
 	}
 	if !slices.Contains(f.plan.Groups[workers].Servers, number) {
 		cfg.DataDir = dataDir

@@ -24,7 +24,7 @@ const (
 	// format covers all that a folder holds. Raise keeps earlier releases out before anything is written that they would misread.
 	format = version.Current
 	// openingFormat is the least that a folder has once this version has opened it.
-	openingFormat = version.Previous
+	openingFormat = version.Oldest
 	lockFile      = "LOCK"
 	identityFile  = "identity.json"
 	// rememberedBoots is how many earlier lifetimes a folder can vouch for.
