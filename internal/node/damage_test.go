@@ -189,7 +189,7 @@ func TestDamageToEveryCopyStopsTheShards(t *testing.T) {
 func TestAnUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 	for name, fromTheFuture := range map[string]func(*testing.T, vfs.FS){
 		"identity": func(t *testing.T, disk vfs.FS) {
-			rewrite(t, disk, "/data/identity.json", func(data []byte) []byte { return bytes.Replace(data, []byte(`"format":5`), []byte(`"format":99`), 1) })
+			rewrite(t, disk, "/data/identity.json", func(data []byte) []byte { return bytes.Replace(data, []byte(`"format":6`), []byte(`"format":99`), 1) })
 		},
 		"store": func(t *testing.T, disk vfs.FS) {
 			db, err := pebble.Open("/data/store", &pebble.Options{FS: disk})
