@@ -46,7 +46,7 @@ func TestANewSiteStartsAtTheCurrentFormat(t *testing.T) {
 		status := s.AwaitHealth()
 		require.EqualValues(t, version.Current, status.Upgrade.Format)
 		require.Empty(t, status.Warnings)
-		require.Equal(t, []uint32{5, 5, 5}, folderFormats(t, s))
+		require.Equal(t, []uint32{6, 6, 6}, folderFormats(t, s))
 	})
 }
 
@@ -69,7 +69,7 @@ func TestASiteKeepsItsFormatUntilAnOperatorFinishes(t *testing.T) {
 		s.Finish()
 		s.Finish()
 		require.Empty(t, s.AwaitHealth().Warnings)
-		require.Equal(t, []uint32{5, 5, 5}, folderFormats(t, s))
+		require.Equal(t, []uint32{6, 6, 6}, folderFormats(t, s))
 		load.Verify()
 	})
 }
@@ -97,7 +97,7 @@ func TestAFinishSurvivesAPowerCutAtAnyPoint(t *testing.T) {
 					s.Finish()
 				}
 				require.EqualValues(t, version.Current, s.AwaitHealth().Upgrade.Format)
-				require.Equal(t, []uint32{5, 5, 5}, folderFormats(t, s))
+				require.Equal(t, []uint32{6, 6, 6}, folderFormats(t, s))
 				load.Verify()
 			})
 		})
@@ -121,7 +121,7 @@ func TestARestoreKeepsItsBackupsFormat(t *testing.T) {
 func TestAnUpgradeIsFinishedOverHTTP(t *testing.T) {
 	inUnfinishedSite(t, func(t *testing.T, s *nodetest.Site) {
 		_, site := get(t, s, "http://s1:2/v1/site")
-		require.Regexp(t, `"upgrade":\s*{\s*"format":\s*4,\s*"version":\s*5,\s*"waiting"`, site)
+		require.Regexp(t, `"upgrade":\s*{\s*"format":\s*4,\s*"version":\s*6,\s*"waiting"`, site)
 		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
 			return s.Net.Boot("client").Dial(ctx, address)
 		}
