@@ -221,7 +221,7 @@ func (c *continuous) auditAndPublish(ctx context.Context) error {
 	if now < c.auditDue {
 		return c.publish(ctx)
 	}
-	if err := c.audit(ctx); err != nil {
+	if err := briefly(ctx, func() error { return c.audit(ctx) }); err != nil {
 		return err
 	}
 	c.auditDue = now + auditEvery
@@ -238,7 +238,7 @@ func (c *continuous) publish(ctx context.Context) error {
 		return !slices.EqualFunc(p.Cut.Shards, now.Cut.Shards, func(then, now *pb.ShardReport) bool { return !forcedSince(then, now) })
 	})
 	c.waiting = append(c.waiting[:min(len(c.waiting), mostWaiting-1)], now)
-	if err := shelf.save(ctx, latestCut(now.SiteId), &pb.BackupProgress{Cut: now.Cut}); err != nil {
+	if err := briefly(ctx, func() error { return shelf.save(ctx, latestCut(now.SiteId), &pb.BackupProgress{Cut: now.Cut}) }); err != nil {
 		return err
 	}
 	ready := 0
@@ -252,7 +252,10 @@ func (c *continuous) publish(ctx context.Context) error {
 		return nil
 	}
 	p := c.waiting[ready-1]
-	if _, err := shelf.publish(ctx, p, c.Clock.Now()); err != nil {
+	if err := briefly(ctx, func() error {
+		_, err := shelf.publish(ctx, p, c.Clock.Now())
+		return err
+	}); err != nil {
 		return err
 	}
 	c.waiting = slices.Delete(c.waiting, 0, ready)
@@ -262,6 +265,16 @@ func (c *continuous) publish(ctx context.Context) error {
 		c.hasPoint.Store(true)
 	}
 	return nil
+}
+
+// briefly repeats a call to the archive that stands between a cut and its point, or one failure would cost a whole cut.
+// It soon gives up, since the logs are not read meanwhile.
+func briefly(ctx context.Context, call func() error) error {
+	err := call()
+	for failed := time.Now(); err != nil && !errors.Is(err, errBroken) && time.Since(failed) < followEvery && syncx.Sleep(ctx, retryPause); {
+		err = call()
+	}
+	return err
 }
 
 var errBroken = errors.New("the continuous backup has lost a part, and begins anew")
