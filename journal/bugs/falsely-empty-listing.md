@@ -6,7 +6,7 @@
 
 **Fix.** Nothing is pruned unless the listing has the series that was just published.
 
-**Left.** A listing that leaves out only older points is still believed.
+**Left.** A listing that leaves out only older points was still believed, until [a later fix](a-short-listing-pruned-an-older-backup.md).
 
 **Cost.** Pruning waits for a listing that has that series. It was not measured.
 

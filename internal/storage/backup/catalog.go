@@ -15,14 +15,10 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 )
 
 const (
-	// A continuous backup keeps its newest series, and the last of each hour for keptFor.
-	keptSeries = 2
-	keptFor    = 24 * time.Hour
 	// mostPointBytes is room for the parts of a live state of several TB.
 	mostPointBytes = 32 << 20
 	timeLayout     = "20060102T150405.000Z"
@@ -84,8 +80,10 @@ func parsePoint(name string) (p point, ok bool) {
 }
 
 // points lists the oldest first.
-func (c Catalog) points(ctx context.Context) (points []point, _ error) {
-	for object, err := range c.Store.List(ctx, c.folder("points")) {
+func (c Catalog) points(ctx context.Context) ([]point, error) { return c.namedByTime(ctx, "points") }
+
+func (c Catalog) namedByTime(ctx context.Context, folder string) (points []point, _ error) {
+	for object, err := range c.Store.List(ctx, c.folder(folder)) {
 		if err != nil {
 			return nil, err
 		}
@@ -152,106 +150,6 @@ func latestCut(siteID uint64) string { return fmt.Sprintf("latest-cut-%x", siteI
 // unfinished names the progress of a series that has no point yet.
 func unfinished(siteID uint64) string { return fmt.Sprintf("unfinished-%x", siteID) }
 
-// kept picks the points of a site's continuous backup that stay. The newest series has two, in case one is lost.
-func kept(points []point, now time.Time) (keep []point) {
-	seen, hours := map[series]int{}, map[time.Time]bool{}
-	for _, p := range slices.Backward(points) {
-		seen[p.series]++
-		hour := p.taken.Truncate(time.Hour)
-		if seen[p.series] == 1 && len(seen) <= keptSeries || seen[p.series] == 2 && len(seen) == 1 || !hours[hour] && now.Sub(p.taken) < keptFor {
-			keep, hours[hour] = append(keep, p), true
-		}
-	}
-	return keep
-}
-
-// keepBeforeLosses adds to keep the last point before each abandonment, which may have the only copy of what was given up.
-func (c Catalog) keepBeforeLosses(ctx context.Context, points, keep []point, later *pb.BackupProgress) ([]point, error) {
-	doomed := func(i int) bool { return i >= 0 && !slices.Contains(keep, points[i]) }
-	for i, p := range slices.Backward(points) {
-		if !doomed(i) && !doomed(i-1) {
-			continue
-		}
-		progress, err := c.load(ctx, "points/"+p.String())
-		if archive.IsBad(err) {
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		if doomed(i) && abandonedBetween(progress, later) {
-			keep = append(keep, p)
-		}
-		later = progress
-	}
-	return keep, nil
-}
-
-// abandonedBetween reports whether a shard was forced on between two points.
-func abandonedBetween(earlier, later *pb.BackupProgress) bool {
-	for shard, from := range earlier.Marks[:min(len(earlier.Marks), len(later.Marks))] {
-		to := later.Marks[shard]
-		if multiraft.ForcedBetween(multiraft.Mark{Index: from.Index, Term: from.Term}, multiraft.Mark{Index: to.Index, Term: to.Term}, earlier.Cut.GetTaken().AsTime()) {
-			return true
-		}
-	}
-	return false
-}
-
-// prunePoints touches only the continuous backup of this very site, and returns the points that are left of all.
-func (c Catalog) prunePoints(ctx context.Context, latest *pb.BackupProgress, now time.Time) (left []point, _ error) {
-	all, err := c.points(ctx)
-	if err != nil {
-		return nil, err
-	}
-	others := func(p point) bool { return !p.series.continuous || p.series.siteID != latest.SiteId }
-	own := slices.DeleteFunc(slices.Clone(all), others)
-	keep, err := c.keepBeforeLosses(ctx, own, kept(own, now), latest)
-	if err != nil {
-		return nil, err
-	}
-	for _, p := range all {
-		if others(p) || slices.Contains(keep, p) {
-			left = append(left, p)
-		} else if err := c.Store.Delete(ctx, c.folder("points/"+p.String())); err != nil {
-			return nil, err
-		}
-	}
-	return left, nil
-}
-
-// prune also deletes this site's parts that no point needs, unless their series may still be under way. latest was just published.
-func (c Catalog) prune(ctx context.Context, latest *pb.BackupProgress, now time.Time) error {
-	left, err := c.prunePoints(ctx, latest, now)
-	if err != nil {
-		return err
-	}
-	// Parts go for want of a point, so a listing that is plainly short must not decide that.
-	if !slices.ContainsFunc(left, func(p point) bool { return p.series == seriesOf(latest) }) {
-		return fmt.Errorf("%s does not list the backup that was just written", c.Store)
-	}
-	return c.deleteParts(ctx, func(s series) bool {
-		over := s.continuous && latest.Continuous && s.beganMS < latest.BeganUnixMs || now.Sub(time.UnixMilli(s.beganMS)) > abandonedAfter
-		return s.siteID == latest.SiteId && over && !slices.ContainsFunc(left, func(p point) bool { return p.series == s })
-	})
-}
-
-// abandonedAfter is longer than a single backup waits for the archive to take a site's whole history.
-const abandonedAfter = 90 * 24 * time.Hour
-
-func (c Catalog) deleteParts(ctx context.Context, doomed func(series) bool) error {
-	for object, err := range c.Store.List(ctx, c.folder("parts")) {
-		name, _, _ := strings.Cut(object.Name, ".")
-		if s, ok := parseSeries(name); ok && doomed(s) {
-			err = c.Store.Delete(ctx, c.folder("parts/"+object.Name))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // List gives the backups, oldest first, with their names and times.
 func (c Catalog) List(ctx context.Context) (*pb.BackupList, error) {
 	points, err := c.points(ctx)
@@ -274,7 +172,7 @@ func (c Catalog) Delete(ctx context.Context, name string) error {
 	}
 	of := points[i].series
 	points = slices.Delete(points, i, i+1)
-	last := !slices.ContainsFunc(points, func(p point) bool { return p.series == of })
+	last := !hasPoint(points, of)
 	if last {
 		if err := c.checkEnded(ctx, of, points); err != nil {
 			return err
@@ -283,7 +181,11 @@ func (c Catalog) Delete(ctx context.Context, name string) error {
 	if err := c.Store.Delete(ctx, c.folder("points/"+name)); err != nil || !last {
 		return err
 	}
-	return c.deleteParts(ctx, func(s series) bool { return s == of })
+	// No pruner may be left to act on a notice, so a second listing must do.
+	if points, err = c.points(ctx); err != nil || slices.ContainsFunc(points, func(p point) bool { return p.series == of && p.String() != name }) {
+		return err
+	}
+	return c.deleteParts(ctx, of)
 }
 
 // endedAfter is how long after its last cut a continuous series counts as ended. A keeper that comes back later looks for its parts first.
