@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/types/known/wrapperspb"
-
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -22,17 +20,22 @@ const rebuildSpread = 3 * time.Second
 // rebuildNotice comes first, so that the status can say why the server is about to restart.
 const rebuildNotice = time.Second
 
-// dissentFile names a shard in which this server was outvoted. It is there until the store has been set aside.
+// dissentFile lists the shards in which this server was outvoted. It is there until the store has been set aside.
 const dissentFile = "outvoted"
 
 // compareReplicas has this server's digests weighed against the others'.
 func (g *groups) compareReplicas() {
 	n, outvoted := g.node, syncx.NewBell()
-	var differs atomic.Uint32
 	g.outvotedIn = make([]atomic.Bool, n.cfg.Shards)
+	verdicts := g.newSaver(dissentFile, func(set *pb.ShardSet, shard uint32) {
+		if g.outvoted(shard) {
+			set.Shards = append(set.Shards, shard)
+		}
+	})
 	dissent := func(shard uint32) {
-		differs.Store(shard)
-		g.outvotedIn[shard].Store(true)
+		if !g.outvotedIn[shard].Swap(true) {
+			verdicts.due.Ring()
+		}
 		g.dissent.Store(new(fmt.Sprintf("its replica of shard %d differs from the other two, and is to be rebuilt", shard)))
 		outvoted.Ring()
 	}
@@ -43,8 +46,8 @@ func (g *groups) compareReplicas() {
 		Agreed: g.shards.Agreed, Weighed: g.shards.Weighed, Unconfirmed: g.shards.Hurry,
 	})
 	g.rememberCopies()
-	if stored := new(wrapperspb.UInt32Value); g.data.Load(dissentFile, stored) == nil && int(stored.Value) < n.cfg.Shards {
-		dissent(stored.Value)
+	for _, shard := range g.rememberVerdicts() {
+		dissent(shard)
 	}
 	n.mesh.Handle(membership.DigestChannel, func(from string, frame []byte) {
 		if digest := new(pb.Digest); digest.UnmarshalVT(frame) == nil && g.shards.Get(digest.Shard) != nil {
@@ -55,14 +58,28 @@ func (g *groups) compareReplicas() {
 	n.spawn(func(ctx context.Context) {
 		select {
 		case <-outvoted:
-			if err := g.data.Save(dissentFile, wrapperspb.UInt32(differs.Load())); err != nil {
-				n.failed.Report(err)
-				return
-			}
 			g.rebuildWhenSpared(ctx)
 		case <-ctx.Done():
 		}
 	})
+}
+
+// rememberVerdicts returns the shards in which this server was outvoted before it started.
+func (g *groups) rememberVerdicts() (shards []uint32) {
+	stored := new(pb.ShardSet)
+	if g.data.Load(dissentFile, stored) != nil {
+		return nil
+	}
+	if len(stored.Shards) == 0 { // Version 5 kept one number, and so nothing for a zero.
+		stored.Shards = []uint32{0}
+	}
+	for shard := range uint32(len(g.outvotedIn)) {
+		if slices.Contains(stored.Shards, shard) {
+			g.outvotedIn[shard].Store(true)
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }
 
 // otherReplicas is empty unless this server is one of the shard's three.
@@ -119,6 +136,13 @@ func (g *groups) noteBoot(server string) {
 	}
 }
 
+func (g *groups) noteBoots(shard uint32) {
+	voters, _ := g.otherVoters(shard)
+	for _, server := range voters {
+		g.noteBoot(server)
+	}
+}
+
 // stillOutvoted reports whether the replicas that outvoted this server's agree as they are now.
 // Otherwise it could be rebuilt from a wrong one, and the two would outvote the last that is sound.
 func (g *groups) stillOutvoted() bool {
@@ -126,11 +150,8 @@ func (g *groups) stillOutvoted() bool {
 		if !g.outvoted(shard) {
 			continue
 		}
-		voters, _ := g.otherVoters(shard)
-		for _, server := range voters {
-			g.noteBoot(server)
-		}
-		if !g.jury.OthersAgree(shard) {
+		g.noteBoots(shard)
+		if starting := g.Raft(shard) == nil && g.otherReplicas(shard) != nil; starting || !g.jury.OthersAgree(shard) {
 			return false
 		}
 	}

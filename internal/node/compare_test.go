@@ -28,9 +28,13 @@ func misleadWith(t *testing.T, s *nodetest.Site, server string, stray *pb.Comman
 }
 
 func misleadIn(t *testing.T, s *nodetest.Site, server string, format uint32, stray *pb.Command) {
+	misleadShard(t, s, server, 0, format, stray)
+}
+
+func misleadShard(t *testing.T, s *nodetest.Site, server string, id, format uint32, stray *pb.Command) {
 	stored, err := store.Open(store.Config{FS: s.Disks[server], Dir: "/data/store", Site: s.Name})
 	require.NoError(t, err)
-	replica, err := stored.Shard(0)
+	replica, err := stored.Shard(id)
 	require.NoError(t, err)
 	mark := replica.Mark()
 	require.NotZero(t, mark.Index)
@@ -38,7 +42,7 @@ func misleadIn(t *testing.T, s *nodetest.Site, server string, format uint32, str
 	require.NoError(t, err)
 	require.NoError(t, stored.Close())
 	// Opened without the server's guard, the manifest has moved on from its seal.
-	require.NoError(t, s.Disks[server].Remove("/data/store/manifest-seal"))
+	require.NoError(t, s.Disks[server].RemoveAll("/data/store/manifest-seal"))
 }
 
 func TestAReplicaThatDiffersFromTheOtherTwoIsRebuilt(t *testing.T) {

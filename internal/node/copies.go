@@ -85,10 +85,10 @@ func (g *groups) rescued(group uint32) recovery.Shard {
 
 // importing saves that a shard's state is a copy, before it is one.
 func (g *groups) importing(shard uint32, index uint64) error {
-	if g.dispute(shard) != nil {
+	g.noteBoots(shard)
+	if !g.jury.Copying(shard, index) {
 		return fmt.Errorf("this replica of shard %d is in dispute, and no copy replaces it", shard)
 	}
-	g.jury.Copying(shard, index)
 	g.copied[shard].Store(true)
 	return g.copiedSaver.save()
 }

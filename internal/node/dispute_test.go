@@ -235,3 +235,51 @@ func TestADisputeEndsWhenItsStoreIsSetAside(t *testing.T) {
 		require.NotEmpty(t, nodetest.Host(s.AwaitHealth(), "s3").SetAside)
 	})
 }
+
+func TestAServerThatMissedTheEndOfItsDisputeTakesACopy(t *testing.T) {
+	inIdleTrimmedSite(t, func(t *testing.T, s *nodetest.Site) {
+		s.Kill("s1")
+		plantStray(t, s, "s1", noTrail)
+		s.Start("s1")
+		s.AwaitHealth()
+		s.Net.CutBoth("s3", "s1")
+		s.Net.CutBoth("s3", "s2")
+		awaitProblem(s, "s1: "+disputed)
+		time.Sleep(time.Second)
+		s.Kill("s1")
+		s.Net.HealAll()
+		saveInShardZero(t, s)
+		pad(t, s, inShardZero("s/log/a"), 24)
+		s.Start("s1")
+		awaitEndOfDispute(s)
+		requireNoStray(t, s, straySubject)
+	})
+}
+
+func TestAServerRemembersEveryShardInWhichItWasOutvoted(t *testing.T) {
+	inIdleTrimmedSite(t, func(t *testing.T, s *nodetest.Site) {
+		other := outsideShardZero("s/log/a")
+		pad(t, s, other, 24)
+		s.Kill("s1")
+		plantStray(t, s, "s1", shard.BatchFormat)
+		misleadShard(t, s, "s1", subject.Shard(other, nodetest.Shards), shard.BatchFormat, shardtest.Queue(other, &tesselv1.RequestID{Name: "stray"}, nil))
+		s.Start("s1")
+		awaitProblem(s, "is to be rebuilt")
+		time.Sleep(700 * time.Millisecond)
+		s.Kill("s2")
+		pad(t, s, other, 1)
+		saveInShardZero(t, s)
+		s.Kill("s1", "s3")
+		s.Start("s1", "s2")
+		time.Sleep(10 * time.Second)
+		losses, err := abandon(t, s, true, "s3")
+		require.NoError(t, err)
+		var refused []uint32
+		for _, loss := range losses {
+			if strings.Contains(loss.Obstacle, "stop s1 and name it too") {
+				refused = append(refused, loss.Shard)
+			}
+		}
+		require.ElementsMatch(t, []uint32{0, subject.Shard(other, nodetest.Shards)}, refused)
+	})
+}

@@ -15,6 +15,6 @@ Nothing changes where no replica has a verdict.
 
 **What failed.** At first the obstacle could be hidden. A sound replica that is offered a copy again and again says "the group is not stuck", and that sorted first. A verdict is now preferred.
 
-**Left.** The file `outvoted` names one shard. After a restart, a second shard's verdict is known only once it has been compared again. That is from reading, and was not run.
+The file `outvoted` at first named [only one shard](a-restart-forgot-a-second-verdict.md).
 
 **Tests.** `node.TestAnOutvotedReplicaGivesNoCopy`, `node.TestAnAbandonmentGoesOnFromTheReplicaThatWasNotOutvoted`, `node.TestAnAbandonmentSaysHowToGoOnIfAnOutvotedReplicaIsAhead`.

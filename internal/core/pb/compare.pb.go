@@ -345,7 +345,9 @@ type Dispute struct {
 	// What is compared again until it is decided.
 	Slice *Slice `protobuf:"bytes,1,opt,name=slice,proto3" json:"slice,omitempty"`
 	// The servers that this one has yet to agree with on it.
-	Rivals        []string `protobuf:"bytes,2,rep,name=rivals,proto3" json:"rivals,omitempty"`
+	Rivals []string `protobuf:"bytes,2,rep,name=rivals,proto3" json:"rivals,omitempty"`
+	// The entry of the log at which it arose. Earlier ones, which a restart replays, do not decide it.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,7 +396,14 @@ func (x *Dispute) GetRivals() []string {
 	return nil
 }
 
-// ShardSet is the content of the files "copied" and "disputed".
+func (x *Dispute) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// ShardSet is the content of the files "copied", "outvoted" and "disputed".
 type ShardSet struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
@@ -477,10 +486,11 @@ const file_tessel_cluster_compare_proto_rawDesc = "" +
 	"\x06broken\x18\x05 \x01(\tR\x06broken\x12\x16\n" +
 	"\x06copied\x18\x06 \x01(\bR\x06copied\x12 \n" +
 	"\boutvoted\x18\a \x01(\bB\x04\xf8\xf3(\x05R\boutvoted\x127\n" +
-	"\adispute\x18\b \x01(\v2\x17.tessel.cluster.DisputeB\x04\xf8\xf3(\x05R\adispute\"T\n" +
+	"\adispute\x18\b \x01(\v2\x17.tessel.cluster.DisputeB\x04\xf8\xf3(\x05R\adispute\"p\n" +
 	"\aDispute\x12+\n" +
 	"\x05slice\x18\x01 \x01(\v2\x15.tessel.cluster.SliceR\x05slice\x12\x16\n" +
-	"\x06rivals\x18\x02 \x03(\tR\x06rivals:\x04\xf8\xf3(\x05\"\xc2\x01\n" +
+	"\x06rivals\x18\x02 \x03(\tR\x06rivals\x12\x1a\n" +
+	"\x05index\x18\x03 \x01(\x04B\x04\xf8\xf3(\x06R\x05index:\x04\xf8\xf3(\x05\"\xc2\x01\n" +
 	"\bShardSet\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12H\n" +
 	"\bdisputes\x18\x02 \x03(\v2&.tessel.cluster.ShardSet.DisputesEntryB\x04\xf8\xf3(\x05R\bdisputes\x1aT\n" +

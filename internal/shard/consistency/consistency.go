@@ -19,7 +19,7 @@ const keptDigests = 8
 
 // Config is a jury's surroundings. Its functions are called one at a time, and must not block.
 type Config struct {
-	// Voters names a shard's other voters, and says whether this server is one.
+	// Voters names a shard's other voters, and says whether this server is one. It knows of none while the replica starts or stops.
 	Voters func(shard uint32) (others []string, votes bool)
 	Silent func(server string) bool
 	// Outvoted says that this server differs from two others, which agree.
@@ -113,12 +113,32 @@ func (j *Jury) Theirs(server string, digest *pb.Digest) {
 	}
 }
 
-// Copying says that this server is about to take another's state, as of an index.
-func (j *Jury) Copying(shard uint32, index uint64) {
+// Copying says that this server is about to take another's state, as of an index. It reports false if a dispute forbids that.
+func (j *Jury) Copying(shard uint32, index uint64) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	d := j.docket(shard)
+	if d.dispute != nil && !d.decidedElsewhere() {
+		return false
+	}
+	j.setDispute(shard, nil)
 	d.copiedAt, d.agreedSince = index, 0
+	return true
+}
+
+// decidedElsewhere reports whether two other voices have agreed since this server's last digest, with no dispute.
+// Then this replica is not the only sound one, and it may be too far behind to digest the slice again.
+func (d *docket) decidedElsewhere() bool {
+	for _, kept := range d.theirs {
+		last := kept[len(kept)-1]
+		h := hearing{theirs: d.alongside(last)}
+		objects := func(o *pb.Digest) bool { return !agree(last, o) || o.Dispute != nil || o.Broken != "" }
+		voice := func(o *pb.Digest) bool { return !o.Copied && !o.Outvoted }
+		if last.Index > max(d.own.GetIndex(), d.dispute.GetIndex()) && h.count(objects) == 0 && h.count(voice) > 1 {
+			return true
+		}
+	}
+	return false
 }
 
 // Running takes another server's boot. What it digested in an earlier one says nothing of what it has read from its disk since.
@@ -177,6 +197,9 @@ func (j *Jury) judge(d *docket) {
 	}
 	shard := d.own.Shard
 	voters, votes := j.cfg.Voters(shard)
+	if !votes && len(voters) == 0 || d.own.Index < d.dispute.GetIndex() {
+		return
+	}
 	h := hearing{slice: d.slice, own: d.own, theirs: d.alongside(d.own), voters: voters}
 	if d.dispute != nil {
 		d.agreedSince = 0 // Its slice is out of turn.

@@ -15,6 +15,7 @@ type court struct {
 	*consistency.Jury
 	voters, silent               []string
 	outvoted, vouched, confirmed bool
+	stopped                      bool
 	dispute                      *pb.Dispute
 	found                        map[uint32]string
 }
@@ -22,7 +23,7 @@ type court struct {
 func newCourt() *court {
 	c := &court{voters: []string{"a", "b"}}
 	c.Jury = consistency.New(consistency.Config{
-		Voters:      func(uint32) ([]string, bool) { return c.voters, true },
+		Voters:      func(uint32) ([]string, bool) { return c.voters, !c.stopped },
 		Silent:      func(server string) bool { return slices.Contains(c.silent, server) },
 		Outvoted:    func(uint32) { c.outvoted = true },
 		Disputed:    func(_ uint32, dispute *pb.Dispute) { c.dispute = dispute },
@@ -190,6 +191,49 @@ func TestACopyIsConfirmedByAWholeLapAtWhichAllThreeAgree(t *testing.T) {
 				}
 			}
 			require.Equal(t, c.confirmed, j.confirmed)
+		})
+	}
+}
+
+func TestADisputeOutlastsAReplicaThatStartsOrStops(t *testing.T) {
+	c := newCourt()
+	c.hear(1, trail, sum(2), sum(1), copied)
+	c.voters, c.stopped = nil, true
+	c.hear(2, trail, sum(2), nil, nil)
+	require.NotNil(t, c.dispute)
+	require.False(t, c.Copying(0, 9))
+}
+
+func TestAReplayOfAnEarlierComparisonEndsNoDispute(t *testing.T) {
+	before, c := newCourt(), newCourt()
+	before.hear(7, trail, sum(2), sum(1), copied)
+	c.Resume(0, before.dispute)
+	c.hear(3, trail, sum(1), sum(1), sum(1))
+	require.False(t, c.Copying(0, 9))
+}
+
+func TestADisputedReplicaTakesACopyOnlyOnceTwoOtherVoicesHaveGoneOn(t *testing.T) {
+	for name, want := range map[string]struct {
+		index uint64
+		b     *pb.Digest
+		taken bool
+	}{
+		"they agree":          {8, sum(1), true},
+		"they agreed earlier": {6, sum(1), false},
+		"they differ":         {8, sum(2), false},
+		"one is a copy":       {8, copied, false},
+		"one is outvoted":     {8, &pb.Digest{Sum: 1, Outvoted: true}, false},
+		"one is in dispute":   {8, &pb.Digest{Sum: 1, Dispute: &pb.Dispute{Slice: rows}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, b := newCourt(), want.b.CloneVT()
+			c.Resume(0, &pb.Dispute{Slice: rows, Rivals: []string{"a"}, Index: 7})
+			b.Index = want.index
+			c.Theirs("a", &pb.Digest{Sum: 1, Index: want.index})
+			require.False(t, c.Copying(0, 9), "one voice")
+			c.Theirs("b", b)
+			require.Equal(t, want.taken, c.Copying(0, 9))
+			require.Equal(t, want.taken, len(c.found) == 0)
 		})
 	}
 }

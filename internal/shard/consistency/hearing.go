@@ -1,6 +1,7 @@
 package consistency
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -92,7 +93,7 @@ func (h hearing) dispute(earlier *pb.Dispute) *pb.Dispute {
 	}
 	for _, d := range disputes {
 		if rivals := h.rivals(d.GetSlice(), d.GetRivals()); len(rivals) > 0 {
-			return &pb.Dispute{Slice: d.GetSlice().CloneVT(), Rivals: rivals}
+			return &pb.Dispute{Slice: d.GetSlice().CloneVT(), Rivals: rivals, Index: cmp.Or(d.GetIndex(), h.own.Index)}
 		}
 	}
 	return nil
