@@ -1,7 +1,7 @@
 // Package exactjson stores a value as JSON, and gives it back just as it was.
 //
 // encoding/json drops a time's zone, a big.Float's precision, bytes that are not
-// UTF-8, the difference between nil and empty, a slice's capacity, a field that its
+// UTF-8, the difference between nil and empty, a slice's capacity and what lies in it, a field that its
 // own IsZero omits, and that two places share memory. Where a value has any of these,
 // its JSON is followed by a line with a list of patches, which put them back.
 // A type's own methods for encoding are trusted.
@@ -14,6 +14,12 @@ import (
 	"reflect"
 )
 
+// InexactError is for a value that has JSON, but could not come back whole from it.
+type InexactError struct {
+	error
+	JSON []byte
+}
+
 // Marshal encodes what a pointer points to. It fails if the value could not come back whole.
 func Marshal(pointer any) ([]byte, error) {
 	data, err := json.Marshal(pointer)
@@ -21,8 +27,10 @@ func Marshal(pointer any) ([]byte, error) {
 		return nil, err
 	}
 	patches, err := findPatches(reflect.ValueOf(pointer))
-	if err != nil || len(patches) == 0 {
-		return data, err
+	if err != nil {
+		return nil, &InexactError{err, data}
+	} else if len(patches) == 0 {
+		return data, nil
 	}
 	line, err := json.Marshal(patches)
 	return append(append(data, '\n'), line...), err
@@ -45,7 +53,7 @@ func Patch(data []byte, pointer any) error {
 	if err := json.Unmarshal(line, &patches); err != nil {
 		return fmt.Errorf("its patches: %w", err)
 	}
-	root := reflect.ValueOf(pointer).Elem()
+	root := roots{reflect.ValueOf(pointer).Elem(), map[string]reflect.Value{}}
 	for _, p := range patches {
 		if err := p.applyTo(root); err != nil {
 			return fmt.Errorf("its patch at %q: %w", p.At, err)

@@ -22,13 +22,17 @@ type finder struct {
 	// keys come last, and inner ones first, since paths name keys as they are in JSON.
 	keys    []patch
 	regions regions
-	err     error
+	// rooms have yet to be searched for leftovers.
+	rooms     []room
+	leftovers int
+	err       error
 }
 
 func findPatches(pointer reflect.Value) ([]patch, error) {
 	f := new(finder)
 	f.regions.add(pointer, nil)
 	f.walk(pointer.Elem(), nil, false)
+	f.walkLeftovers()
 	shares, err := f.regions.patches()
 	if f.err != nil {
 		return nil, f.err
@@ -61,7 +65,7 @@ func (f *finder) noteWhole(v reflect.Value, at *trail) {
 
 // walk visits v. omitEmpty says that JSON may leave it out.
 func (f *finder) walk(v reflect.Value, at *trail, omitEmpty bool) {
-	if !f.regions.add(v, at) {
+	if f.noteRoom(v, at); !f.regions.add(v, at) {
 		return
 	}
 	if p := f.loss(v, at, omitEmpty); p != nil {

@@ -31,6 +31,9 @@ type patch struct {
 	Capacity int `json:"capacity,omitempty"`
 	// Shares is where the value is whose memory this one shares.
 	Shares *shared `json:"shares,omitempty"`
+	// Leftover says that At names a new slice, for elements that lie past the length of the one at Of.
+	Leftover bool `json:"leftover,omitempty"`
+	Of       path `json:"of,omitempty"`
 }
 
 var (
@@ -38,15 +41,17 @@ var (
 	errMisfits = errors.New("it does not fit the type")
 )
 
-func (p patch) applyTo(root reflect.Value) error {
+func (p patch) applyTo(root roots) error {
 	switch {
+	case p.Leftover:
+		return root.addLeftover(p.At, p.Of)
 	case p.Shares != nil:
 		return p.Shares.applyTo(root, p.At)
 	case p.Key && len(p.At) > 0:
 		last := len(p.At) - 1
-		return edit(root, p.At[:last], func(m reflect.Value) error { return p.mendKey(m, p.At[last]) })
+		return root.edit(p.At[:last], func(m reflect.Value) error { return p.mendKey(m, p.At[last]) })
 	default:
-		return edit(root, p.At, p.mend)
+		return root.edit(p.At, p.mend)
 	}
 }
 

@@ -206,8 +206,8 @@ func (r region) pathTo(inner region) (p path, found bool) {
 	}
 }
 
-func (s *shared) applyTo(root reflect.Value, at path) error {
-	return edit(root, at, func(v reflect.Value) error {
+func (s *shared) applyTo(root roots, at path) error {
+	return root.edit(at, func(v reflect.Value) error {
 		if s.Spare {
 			return s.move(root, v)
 		}
@@ -220,7 +220,7 @@ func (s *shared) applyTo(root reflect.Value, at path) error {
 			first, _ = strconv.Atoi(with[len(with)-1])
 			with = with[:len(with)-1]
 		}
-		return edit(root, with, func(source reflect.Value) error {
+		return root.edit(with, func(source reflect.Value) error {
 			if sliced {
 				if kind := source.Kind(); kind != reflect.Slice && kind != reflect.Array || first < 0 || first+v.Len() > source.Len() {
 					return errors.New("the slice does not lie within the other")
@@ -239,7 +239,7 @@ func (s *shared) applyTo(root reflect.Value, at path) error {
 }
 
 // move copies what a slice or a pointer refers to into another slice's room, and has it refer there.
-func (s *shared) move(root, v reflect.Value) error {
+func (s *shared) move(root roots, v reflect.Value) error {
 	last := len(s.With) - 1
 	if last < 0 || v.Kind() != reflect.Slice && (v.Kind() != reflect.Pointer || v.IsNil()) {
 		return errMisfits
@@ -249,7 +249,7 @@ func (s *shared) move(root, v reflect.Value) error {
 	if v.Kind() == reflect.Slice {
 		count = v.Len()
 	}
-	return edit(root, s.With[:last], func(source reflect.Value) error {
+	return root.edit(s.With[:last], func(source reflect.Value) error {
 		if source.Kind() != reflect.Slice || source.Type().Elem() != v.Type().Elem() || first < 0 || first+count > source.Cap() {
 			return errMisfits
 		}
