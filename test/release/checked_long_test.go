@@ -39,10 +39,12 @@ import (
 // One tractor of that release is offline from before the first restart until after the last finish.
 
 func TestTwoSitesRollForwardBackAndForwardAndFinishUnnoticed(t *testing.T) {
-	playUpgrade(t, "rolling.yaml", false)
+	withEachLinkingRelease(t, func(t *testing.T, old release) { playUpgrade(t, old, "rolling.yaml", false) })
 }
 
-func TestEveryPromiseHoldsThroughARoughUpgrade(t *testing.T) { playUpgrade(t, "rough.yaml", true) }
+func TestEveryPromiseHoldsThroughARoughUpgrade(t *testing.T) {
+	withEachLinkingRelease(t, func(t *testing.T, old release) { playUpgrade(t, old, "rough.yaml", true) })
+}
 
 // rounds are forward, back and forward.
 const rounds = 3
@@ -61,9 +63,9 @@ type rollout struct {
 	installed atomic.Pointer[string]
 }
 
-func playUpgrade(t *testing.T, file string, rough bool) {
+func playUpgrade(t *testing.T, old release, file string, rough bool) {
 	dir := t.TempDir()
-	r := &rollout{t: t, old: buildRelease(t, lastRelease), current: filepath.Join(dir, "tessel-sim"), rough: rough}
+	r := &rollout{t: t, old: old, current: filepath.Join(dir, "tessel-sim"), rough: rough}
 	out, err := exec.Command("go", "build", "-o", r.current, "../../cmd/tessel-sim").CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	text, err := os.ReadFile(filepath.Join("testdata", file))
@@ -202,7 +204,7 @@ func (r *rollout) backUp(ctx context.Context, site *reach.Site) error {
 // finish decides once. A rough one then cuts the site's power, before its shards can all have followed.
 func (r *rollout) finish(ctx context.Context, site *reach.Site, servers []uint32) error {
 	if err := awaitStatus(ctx, site, func(status *tesselv1.SiteStatus) bool {
-		if status.Upgrade.GetFormat() != version.Oldest {
+		if status.Upgrade.GetFormat() != uint32(r.old.version) {
 			return false
 		}
 		_, err := paging.Call(ctx, patience, site.Client.Admin().FinishUpgrade, new(tesselv1.FinishUpgradeRequest))

@@ -130,7 +130,7 @@ func TestAPowerCutAtAnyEarlyWriteOfTheFirstStartLosesNothing(t *testing.T) {
 
 func TestAnOldTractorKeepsItsSubjectWhileTheLastReleaseLeadsItsShard(t *testing.T) {
 	const lease = 10 * time.Second
-	third, last := buildRelease(t, "72dbc1e"), buildRelease(t, lastRelease)
+	third, last := buildRelease(t, "72dbc1e"), buildRelease(t, fourthRelease)
 	s := startSite(t, last.depot)
 	s.addTractor("t1", third.depot)
 	s.await("its first run has begun", func() bool { return s.describe("t1").GetHolder().IsTractor() })

@@ -19,19 +19,23 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/test/release/depot"
 )
 
-func TestTheLastReleaseOnAFinishedSite(t *testing.T) {
-	old := buildRelease(t, lastRelease)
+func TestTheLastReleaseOnAFinishedSite(t *testing.T) { withEachLinkingRelease(t, runOnAFinishedSite) }
+
+func runOnAFinishedSite(t *testing.T, old release) {
 	t.Run("it refuses folders and backups, and changes nothing", func(t *testing.T) { refuseFinishedData(t, old) })
 	t.Run("its tractor meets parked work, rulings and a takeover", func(t *testing.T) { workOldTractor(t, old) })
-	t.Run("its tractor parks a destination until it is upgraded", func(t *testing.T) { parkNewerWork(t, old) })
+	if old.version < commitment.HasDestinations {
+		t.Run("its tractor parks a destination until it is upgraded", func(t *testing.T) { parkNewerWork(t, old) })
+	}
 }
 
 func refuseFinishedData(t *testing.T, old release) {
-	const reason = "it has format 5, and this version reads formats 1 to 4"
+	reason := old.says("it has format 6, and this version reads formats 1 to %d")
 	s := startSite(t, old.depot)
 	s.addTractor("t1", old.depot)
 	s.awaitOnBoard("t1")
@@ -64,7 +68,7 @@ func refuseFinishedData(t *testing.T, old release) {
 	for _, args := range [][]string{{"backup", "verify"}, {"backup", "restore", "--config", settings}} {
 		out, err := exec.Command(old.tessel, append(args, after)...).CombinedOutput()
 		require.Error(t, err, "%s", out)
-		require.Contains(t, string(out), "format 5, and this version knows only up to 4")
+		require.Contains(t, string(out), old.says("format 6, and this version knows only up to %d"))
 		out, err = exec.Command(old.tessel, append(args, before)...).CombinedOutput()
 		require.NoError(t, err, "%s", out)
 	}
@@ -96,8 +100,8 @@ func workOldTractor(t *testing.T, old release) {
 	s := startSite(t, "buggy")
 	s.addTractor("t1", old.depot)
 	s.awaitOnBoard("t1")
-	require.EqualValues(t, 5, s.status().Upgrade.Format)
-	require.EqualValues(t, 4, s.describe("t1").Tractor.Version)
+	require.EqualValues(t, 6, s.status().Upgrade.Format)
+	require.EqualValues(t, old.version, s.describe("t1").Tractor.Version)
 	names := []string{"t1", "box", "box2"}
 	onBoard := func(order depot.Order) *tesselv1.Receipt { return s.sendVia(s.onBoard["t1"], request("t1", order)) }
 	step := 0

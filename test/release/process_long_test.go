@@ -24,10 +24,11 @@ import (
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/cli"
 	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/test/release/depot"
 )
 
-const firstRelease, lastRelease = "09dcc66", "6b0192b"
+const firstRelease, fourthRelease, fifthRelease = "09dcc66", "6b0192b", "44e844a"
 
 // stock names this release's tessel program as a host's build.
 const stock = "stock"
@@ -55,7 +56,25 @@ func TestMain(m *testing.M) {
 }
 
 // release is the programs of an earlier release.
-type release struct{ depot, tessel, simulator string }
+type release struct {
+	depot, tessel, simulator string
+	// version is set for those that can run beside this one.
+	version int
+}
+
+// says puts the release's version into a text.
+func (r release) says(format string) string { return fmt.Sprintf(format, r.version) }
+
+// withEachLinkingRelease runs a test for each release that can run beside this one.
+func withEachLinkingRelease(t *testing.T, test func(*testing.T, release)) {
+	for i, commit := range []string{fourthRelease, fifthRelease} {
+		t.Run(fmt.Sprint("version ", version.Oldest+i), func(t *testing.T) {
+			old := buildRelease(t, commit)
+			old.version = version.Oldest + i
+			test(t, old)
+		})
+	}
+}
 
 func buildRelease(t *testing.T, commit string) release {
 	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
@@ -68,7 +87,7 @@ func buildRelease(t *testing.T, commit string) release {
 		go build -C "$2" -trimpath -o bin/ ./cmd/tessel ./cmd/tessel-sim ./test/release/depot/cmd`
 	out, err := exec.Command("bash", "-c", script, "build", commit, dir).CombinedOutput()
 	require.NoError(t, err, "%s", out)
-	return release{filepath.Join(dir, "bin", "cmd"), filepath.Join(dir, "bin", "tessel"), filepath.Join(dir, "bin", "tessel-sim")}
+	return release{depot: filepath.Join(dir, "bin", "cmd"), tessel: filepath.Join(dir, "bin", "tessel"), simulator: filepath.Join(dir, "bin", "tessel-sim")}
 }
 
 // realSite is some servers and tractors, each a process.

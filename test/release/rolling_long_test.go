@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/api/paging"
 	"github.com/tessel-freight/tessel/internal/cli"
 	"github.com/tessel-freight/tessel/internal/cli/devcluster"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/test/release/depot"
 )
@@ -181,7 +182,10 @@ func (s *twoSites) pin(name, host string) {
 }
 
 func TestSitesWithWorkersGuestsAndTractorsUpgradeAsTheManualSays(t *testing.T) {
-	old := buildRelease(t, lastRelease)
+	withEachLinkingRelease(t, upgradeAsTheManualSays)
+}
+
+func upgradeAsTheManualSays(t *testing.T, old release) {
 	s := startTwoSites(t, old)
 	for _, name := range []string{"renewed", "kept", "away"} {
 		s.addTractor(name, old.depot)
@@ -205,11 +209,11 @@ func TestSitesWithWorkersGuestsAndTractorsUpgradeAsTheManualSays(t *testing.T) {
 		s.pin("worked", workers["yard"])
 		s.pin("visitor", "quay.q1")
 		s.replace(build, yardServers[:2]...)
-		s.requireBlocked(map[string]string{current: "the server s3 runs version 4", old.depot: "the server s1 runs version 4"}[build])
+		s.requireBlocked(map[string]string{current: old.says("the server s3 runs version %d"), old.depot: old.says("the server s1 runs version %d")}[build])
 		s.replace(build, yardServers[2:]...)
 		if round == 0 {
-			s.requireBlocked("the worker yard-worker runs version 4")
-			s.requireBlocked("the guest quay.q1 runs version 4")
+			s.requireBlocked(old.says("the worker yard-worker runs version %d"))
+			s.requireBlocked(old.says("the guest quay.q1 runs version %d"))
 			s.awaitOutput("guests (3): quay.q1, quay.q2, quay.q3", "upgrade", "status")
 			s.awaitOutput("workers (1): yard-worker\n", "upgrade", "status")
 		}
@@ -230,22 +234,24 @@ func TestSitesWithWorkersGuestsAndTractorsUpgradeAsTheManualSays(t *testing.T) {
 	s.requireBlocked("the server s5 is silent")
 	s.start(current, "s5")
 	s.awaitOutput("ready to finish", "upgrade", "status")
-	s.awaitOutput("finished: the site uses format 5", "upgrade", "finish")
+	s.awaitOutput("finished: the site uses format 6", "upgrade", "finish")
 
 	// The quay can still go back, and exchanges messages meanwhile. Neither its guest nor an old worker gets a subject of the yard's.
 	s.awaitOutput("is not finished", "status", "quay")
 	s.replace(old.depot, slices.Concat(quayServers, []string{workers["yard"]})...)
 	for _, host := range []string{"quay.q1", workers["yard"]} {
-		s.awaitProblem(host + " runs version 4, and is given no subjects")
+		s.awaitProblem(host + old.says(" runs version %d, and is given no subjects"))
 		_, err := paging.Call(t.Context(), time.Second, s.client.Admin().MoveSubject, &tesselv1.MoveSubjectRequest{Subject: id("b"), To: host})
 		require.ErrorContains(t, err, "cannot run")
 	}
 	s.requireCarriedOut([]string{"a", "quay:b"}, s.exchange("a", "quay:b")...)
 	s.replace(current, slices.Concat(quayServers, []string{workers["yard"]})...)
-	s.awaitOutput("finished: the site uses format 5", "upgrade", "finish", "--site", "quay")
+	s.awaitOutput("finished: the site uses format 6", "upgrade", "finish", "--site", "quay")
 
 	s.requireKeptOut("s5")
-	s.requireWithheldFromOldTractor()
+	if old.version < commitment.HasDestinations {
+		s.requireWithheldFromOldTractor()
+	}
 	offline.end()
 	s.tractors["away"].SetWiFi(true)
 	s.judge(traffic, names)
@@ -255,7 +261,7 @@ func TestSitesWithWorkersGuestsAndTractorsUpgradeAsTheManualSays(t *testing.T) {
 	s.tessel("", "backup", "take", finished)
 	out, err := exec.Command(old.tessel, "backup", "verify", finished).CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(out), "format 5")
+	require.Contains(t, string(out), "format 6")
 	require.Empty(t, s.crane.checked, "these were put in doubt")
 }
 
@@ -277,7 +283,7 @@ func (s *twoSites) requireKeptOut(server string) {
 	}
 	before := files()
 	s.start(s.old.depot, server)
-	s.awaitLog(server, "it has format 5, and this version reads formats 1 to 4")
+	s.awaitLog(server, s.old.says("it has format 6, and this version reads formats 1 to %d"))
 	s.hosts[server].Kill()
 	require.Equal(s.t, before, files())
 
