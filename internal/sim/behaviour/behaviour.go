@@ -53,7 +53,7 @@ func hosted(plan *scenario.Plan, system *outside.Client, liftTime LiftTime, link
 		return tally.Reply(), nil
 	})
 	crane := tessel.Performer[blob]{Do: performer(system.Do)}
-	lift, halt := tessel.Performer[blob]{Do: performer(timed(system.Do))}, tessel.Performer[blob]{Do: performer(asHalt(system.Do))}
+	lift, halt := tessel.Performer[blob]{Do: performer(timed(system))}, tessel.Performer[blob]{Do: performer(asHalt(system.Do))}
 	if plan.CanAsk {
 		crane.Check, lift.Check, halt.Check = performer(system.Check), performer(system.Check), performer(asHalt(system.Check))
 	}

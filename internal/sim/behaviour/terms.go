@@ -44,13 +44,14 @@ func (t LiftTime) of(d *tessel.Decision, linked func() bool) time.Time {
 }
 
 // timed has the outside system record when a call began, since the network may hold it up for any time.
-func timed(do func(context.Context, outside.Request) error) func(context.Context, outside.Request) error {
+func timed(system *outside.Client) func(context.Context, outside.Request) error {
 	return func(ctx context.Context, request outside.Request) error {
+		system.AwaitThaw()
 		request.Began = record.TimeOf(time.Now())
 		if err := tessel.CheckLease(ctx); err != nil {
 			return err
 		}
-		return do(ctx, request)
+		return system.Do(ctx, request)
 	}
 }
 

@@ -47,6 +47,16 @@ func NewClient(network env.Network, address string) *Client {
 	return c
 }
 
+// Freezable is the network of a simulated machine, whose code runs on with stopped clocks while it is frozen.
+type Freezable interface{ AwaitThaw() }
+
+// AwaitThaw holds its caller up as a real freeze would.
+func (c *Client) AwaitThaw() {
+	if machine, ok := c.network.(Freezable); ok {
+		machine.AwaitThaw()
+	}
+}
+
 // Do sends an action once, and waits for its end.
 func (c *Client) Do(ctx context.Context, request Request) error {
 	order, _ := record.ParseOrder(request.Order)

@@ -33,7 +33,8 @@ func (f *freezer) set(frozen bool) {
 	}
 }
 
-func (f *freezer) awaitThaw() {
+// AwaitThaw implements outside.Freezable.
+func (f *freezer) AwaitThaw() {
 	if now := f.frozen.Load(); now != nil {
 		<-now.thawed
 	}
@@ -73,12 +74,12 @@ func (n freezingNetwork) Listen(address string) (net.Listener, error) {
 }
 
 func (n freezingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	n.awaitThaw()
+	n.AwaitThaw()
 	return n.hold(n.inner.Dial(ctx, address))
 }
 
 func (f *freezer) hold(conn net.Conn, err error) (net.Conn, error) {
-	if f.awaitThaw(); err != nil {
+	if f.AwaitThaw(); err != nil {
 		return nil, err
 	}
 	return freezingConn{conn, f}, nil
@@ -97,11 +98,11 @@ type freezingConn struct {
 }
 
 func (c freezingConn) Read(into []byte) (int, error) {
-	defer c.awaitThaw()
+	defer c.AwaitThaw()
 	return c.Conn.Read(into)
 }
 
 func (c freezingConn) Write(data []byte) (int, error) {
-	c.awaitThaw()
+	c.AwaitThaw()
 	return c.Conn.Write(data)
 }
