@@ -59,6 +59,19 @@ func TestNoPlanPutsTwoReplicasInOneRoom(t *testing.T) {
 	})
 }
 
+func TestTheServerThatALeavingOneCountsOnCannotLeaveToo(t *testing.T) {
+	s := labelled(t, "abbza", 4)
+	for _, group := range s.m.Groups {
+		group.Want = []uint64{1, 2, 4}
+	}
+	heir := s.m.Servers[4].Name
+	next, refused := SetState(s.m, s.survey, &pb.SetServerState{Server: s.m.Servers[0].Name, State: tesselv1.ServerState_LEAVING})
+	require.Nil(t, refused)
+	_, refused = SetState(next, s.survey, &pb.SetServerState{Server: heir, State: tesselv1.ServerState_LEAVING})
+	require.NotNil(t, refused)
+	require.Contains(t, refused.Error(), "the replicas of "+s.m.Servers[0].Name+" would have to share a room")
+}
+
 func TestAServerThatReturnsGetsNoReplicaBackBesideAnother(t *testing.T) {
 	s := labelled(t, "abcd", 2)
 	s.label(s.add(), 'a')

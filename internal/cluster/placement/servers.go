@@ -77,6 +77,20 @@ func SetState(current *pb.SiteMap, survey Survey, command *pb.SetServerState) (*
 	return amend(current, func(m *pb.SiteMap) { m.Server(id).State = command.State }), nil
 }
 
+// strandedBy returns a server whose replicas would have nowhere to go if one left: itself, or one that is leaving already.
+func (p planner) strandedBy(id uint64, others []uint64) *pb.Server {
+	if Confined(p.SiteMap, id, others) {
+		return p.Server(id)
+	}
+	for i, server := range p.Servers {
+		if leaver := uint64(i + 1); server.State == tesselv1.ServerState_LEAVING &&
+			Confined(p.SiteMap, leaver, others) && !Confined(p.SiteMap, leaver, append([]uint64{id}, others...)) {
+			return server
+		}
+	}
+	return nil
+}
+
 // blockers says why a server cannot be spared.
 func (p planner) blockers(id uint64, to tesselv1.ServerState) (blocks []string) {
 	name := p.Server(id).Name
@@ -94,8 +108,8 @@ func (p planner) blockers(id uint64, to tesselv1.ServerState) (blocks []string) 
 	}
 	if len(others) < Copies {
 		blocks = append(blocks, fmt.Sprintf("%d copies need %[1]d other active servers, and there are %d %v", Copies, len(others), p.Names(others)))
-	} else if Confined(p.SiteMap, id, others) {
-		blocks = append(blocks, fmt.Sprintf("the replicas of %s would have to share a room with others; add a server to the room %s, or allow that with tessel rooms relax", name, p.Server(id).Room))
+	} else if stranded := p.strandedBy(id, others); stranded != nil {
+		blocks = append(blocks, fmt.Sprintf("the replicas of %s would have to share a room with others; add a server to the room %s, or allow that with tessel rooms relax", stranded.Name, stranded.Room))
 	}
 	var leaderless []uint32
 	for i, group := range p.Groups {
