@@ -219,7 +219,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.states.listen(n)
 	n.dispatcher = dispatch.New(dispatch.Config{
 		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Fleet: n.fleet, Shards: n.router,
-		Clock: n.clock, ConfirmTime: n.clock.Confirm,
+		Clock: n.clock, ConfirmTime: n.clock.Confirm, LongTargets: kind.LongTargetsOf(cfg.Kinds),
 	})
 	n.parts.AddStop(n.router.Close)
 	n.parts.AddStop(n.host.Close)

@@ -25,6 +25,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cli"
 	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/test/release/depot"
 )
 
@@ -114,13 +115,15 @@ func newSite(t *testing.T) *realSite {
 	return s
 }
 
-func startSite(t *testing.T, build string) *realSite {
+func startSite(t *testing.T, build string) *realSite { return startSiteWith(t, build, nil) }
+
+func startSiteWith(t *testing.T, build string, targets map[string]config.Target) *realSite {
 	s, dir := newSite(t), t.TempDir()
 	for _, name := range servers {
 		install(t, dir, name, build)
 	}
 	var err error
-	s.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{Dir: dir})
+	s.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{Dir: dir, Targets: targets})
 	require.NoError(t, err)
 	s.adoptServers()
 	return s

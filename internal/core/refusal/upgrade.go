@@ -13,6 +13,11 @@ func AwaitsFinish(feature string, since uint32) *tesselv1.Refusal {
 
 const awaitsFinish = "waits until the site's upgrade is finished with `tessel upgrade finish`"
 
+// AwaitsTractor refuses it after the finish, for a subject whose tractor runs an earlier one.
+func AwaitsTractor(feature string, since uint32, tractor string, runs uint32) *tesselv1.Refusal {
+	return New(WrongState, "%s needs version %d, and %s runs version %d; upgrade it, or take its subject over", feature, since, tractor, runs)
+}
+
 // IsAwaitingFinish reports whether AwaitsFinish made the refusal in err.
 func IsAwaitingFinish(err error) bool {
 	return Is(err, WrongState) && strings.HasSuffix(From(err).Reason, awaitsFinish)

@@ -19,9 +19,9 @@ const queryTime = 5 * time.Second
 
 // caller is the tractor that a call came from.
 type caller struct {
-	subject  string
-	shard    uint32
-	onCredit bool
+	name, subject  string
+	version, shard uint32
+	onCredit       bool
 }
 
 // serve starts a call. An error ends the link.
@@ -68,11 +68,19 @@ func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error 
 			return refusal.New(refusal.Forbidden, "a tractor uploads only to its own subject")
 		}
 		refused, inner.Upload.AnchorsTruly = checkSizes(inner.Upload), true
+		if l.misreadsLongTargets(from) && l.startsLongTarget(inner.Upload) {
+			inner.Upload.Forbidden = from.lacksLongActions()
+		}
 		answer = l.watchUpload(answer)
 	case *pb.Command_Post:
 		l.tasks.Go(func(context.Context) { answer(&pb.Down{Result: l.post(c)}) })
 		return nil
-	case *pb.Command_Confirm, *pb.Command_Fence:
+	case *pb.Command_Confirm:
+		if l.misreadsLongTargets(from) && inner.Confirm.GetCommitment() != "" {
+			l.tasks.Go(func(context.Context) { l.confirmUnlessLong(c, from, answer) })
+			return nil
+		}
+	case *pb.Command_Fence:
 	default:
 		// The on-board API forwards what its callers ask for, so this is no fault of the link.
 		refused = refusal.New(refusal.Forbidden, "a tractor may not send that command; ask a server")
@@ -88,30 +96,34 @@ func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error 
 // refusedFor is how long refusals must go on to be shown, and how soon each must follow the last. A tractor tries each second.
 const refusedFor = 5 * time.Second
 
-// refusedUpload is a run of uploads that were neither saved nor listed as rejected.
-type refusedUpload struct {
+// refusals is an unbroken run of them.
+type refusals struct {
 	reason      string
 	first, last time.Duration
 }
 
-func (r refusedUpload) lasting(now time.Duration) (reason string) {
+func (r *refusals) lasting(now time.Duration) (reason string) {
 	if r.last-r.first < refusedFor || now-r.last > refusedFor {
 		return ""
 	}
 	return r.reason
 }
 
+func (r *refusals) add(reason string, now time.Duration) {
+	if r.reason == "" || now-r.last > refusedFor {
+		r.first = now
+	}
+	r.reason, r.last = reason, now
+}
+
 func (l *link) watchUpload(answer func(*pb.Down)) func(*pb.Down) {
 	return func(down *pb.Down) {
 		result, now := down.Result, l.Clock.Uptime()
 		l.mu.Lock()
-		switch r := &l.refused; {
-		case result.GetVerdict() == pb.Verdict_ACCEPTED, result.GetListed(), result.GetHeldBack():
-			*r = refusedUpload{}
-		case r.reason == "" || now-r.last > refusedFor:
-			*r = refusedUpload{result.GetRefusal().GetReason(), now, now}
-		default:
-			r.reason, r.last = result.GetRefusal().GetReason(), now
+		if result.GetVerdict() == pb.Verdict_ACCEPTED || result.GetListed() || result.GetHeldBack() {
+			l.refused = refusals{}
+		} else {
+			l.refused.add(result.GetRefusal().GetReason(), now)
 		}
 		l.mu.Unlock()
 		answer(down)

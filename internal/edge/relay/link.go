@@ -42,7 +42,8 @@ type link struct {
 	shard           uint32
 	heardAt, usedAt time.Duration
 	calls           int
-	refused         refusedUpload
+	// refused is of uploads that were neither saved nor listed as rejected.
+	refused, refusedStarts refusals
 	// askedMS is that of a heartbeat which has yet to be told the time, or 0.
 	askedMS uint64
 	// spoke says that something was sent since the last beat, or a call began.
@@ -202,7 +203,7 @@ func (l *link) piece(joiner *uplink.Joiner, up *pb.Up) error {
 		down.Tag = tag
 		l.send(down)
 	}
-	if err = l.serve(call, caller{tractor.Subject, shard, up.OnCredit}, answer); err != nil {
+	if err = l.serve(call, caller{tractor.Name, tractor.Subject, tractor.Version, shard, up.OnCredit}, answer); err != nil {
 		q.give(1, size)
 	}
 	return err
@@ -235,7 +236,7 @@ func (l *link) standing(now time.Duration) *pb.TractorLink {
 	}
 	standing := l.tractor.CloneVT()
 	standing.UnheardMs = uint32(max(now-l.usedAt, 0).Milliseconds())
-	standing.UploadRefused = l.refused.lasting(now)
+	standing.UploadRefused, standing.StartRefused = l.refused.lasting(now), l.refusedStarts.lasting(now)
 	return standing
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/edge/liveness"
@@ -42,6 +43,8 @@ type Config struct {
 	Fleet  *liveness.Fleet
 	Roster *membership.Roster
 	Clock  env.Clock
+	// LongTargets are kept from tractors of the last release.
+	LongTargets kind.LongTargets
 }
 
 // Relay serves tractors' links.

@@ -50,7 +50,7 @@ type logKind struct {
 }
 
 func (l *logKind) Hosted() kind.Hosted {
-	return kind.Hosted{Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, Show: show}
+	return kind.Hosted{Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, TargetsIn: targetsIn, Show: show}
 }
 
 func (*logKind) Name() string { return subject.LogKind }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
@@ -55,6 +56,9 @@ func (d *Dispatcher) askShard(v visit) {
 
 // post puts a request in its subject's inbox, unless its id is known. It gives the sequence of one that it queued.
 func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrived time.Duration) (_ *tesselv1.Receipt, sequence uint64) {
+	if d.Roster.Format() < commitment.KnowsLongActions && d.LongTargets.AskedBy(req) { // Any host may come to take it.
+		return d.refuseUnlessKnown(ctx, req, errLongActionsWait), 0
+	}
 	shard := subject.Shard(req.Subject, len(d.desks))
 	d.ConfirmTime(ctx)
 	clock, err := d.Shards.Query(ctx, shard, &pb.Query{Relaxed: true, WantsValidity: true})

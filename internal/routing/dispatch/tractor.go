@@ -76,22 +76,32 @@ func (d *Dispatcher) keepQueued(ctx context.Context, req *tesselv1.SendRequest, 
 
 // refuseOffline still gives a retry its first result.
 func (d *Dispatcher) refuseOffline(ctx context.Context, req *tesselv1.SendRequest, tractor string) *tesselv1.Receipt {
-	switch outcome := d.outcome(ctx, req, 0); {
-	case outcome.GetRefusable():
-		return refusal.Receipt(shard.ErrRefusable)
-	case outcome.GetReceipt() != nil:
-		return outcome.Receipt
-	}
-	return refusal.Receipt(refusal.New(refusal.Offline, "%s is on the tractor %s, which is offline; set queue_seconds to queue the request", req.Subject, tractor))
+	offline := refusal.New(refusal.Offline, "%s is on the tractor %s, which is offline; set queue_seconds to queue the request", req.Subject, tractor)
+	return firstResultOr(d.outcome(ctx, req, 0), offline)
 }
 
-// outcome returns nil unless the shard knows this very request.
+func firstResultOr(outcome *pb.Outcome, refused *tesselv1.Refusal) *tesselv1.Receipt {
+	if outcome.GetRefusable() {
+		return refusal.Receipt(shard.ErrRefusable)
+	}
+	return cmp.Or(outcome.GetReceipt(), refusal.Receipt(refused))
+}
+
 func (d *Dispatcher) outcome(ctx context.Context, req *tesselv1.SendRequest, wait time.Duration) *pb.Outcome {
+	query := askOutcome(req)
+	query.Relaxed, query.WaitMs = true, uint32(wait.Milliseconds())
+	return outcomeOf(req, d.Leader.Query(ctx, subject.Shard(req.Subject, len(d.desks)), query))
+}
+
+func askOutcome(req *tesselv1.SendRequest) *pb.Query {
 	ask := &tesselv1.GetOutcomeRequest{Subject: req.Subject, RequestId: req.RequestId, Sequence: req.Sequence}
-	query := &pb.Query{Query: &pb.Query_Outcome{Outcome: ask}, Relaxed: true, WaitMs: uint32(wait.Milliseconds())}
-	outcome := d.Leader.Query(ctx, subject.Shard(req.Subject, len(d.desks)), query).GetOutcome()
-	if outcome.GetDigest() != chain.Digest(req.Subject, req.Command, req.Data) {
+	return &pb.Query{Query: &pb.Query_Outcome{Outcome: ask}}
+}
+
+// outcomeOf returns nil unless the shard knows this very request.
+func outcomeOf(req *tesselv1.SendRequest, answer *pb.Answer) *pb.Outcome {
+	if answer.GetOutcome().GetDigest() != chain.Digest(req.Subject, req.Command, req.Data) {
 		return nil
 	}
-	return outcome
+	return answer.GetOutcome()
 }
