@@ -31,6 +31,12 @@ of `consensus` 355, of `node` 65 and of `test` 38. The black-box check ran 20 ti
 The room could follow the last attempt's round trip. But that time includes waiting for a link, which can be seconds, and the client reads no clock for each attempt.
 A fixed room covers a site's network. From further away the answer can still be unknown, which is true but less useful.
 
+## Later changes to the script
+
+A reading of the script found three more ways to fail by chance. No rates were measured. The README's command ran beside the benchmarks' tests, which start real sites; it now runs alone.
+The tests of the command, the built-in caller, children, S3 and the public hosts use real sockets or processes, and ran beside the sweeps that take every core; they now run with the other real ones.
+And the script stopped at the first stage that failed, so a failure in a later one was met only a whole run afterwards. It now goes on, and lists them all at its end.
+
 ## What is left
 
 The dear tests ran too few times to rule out a rate of a few percent.
