@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cli/render"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
@@ -27,7 +28,7 @@ import (
 
 func backupCommand() *cobra.Command {
 	return group("backup", "Back up a running site, check a backup, or restore one",
-		takeCommand(), verifyBackupCommand(), restoreCommand(), listBackupsCommand(), deleteBackupCommand())
+		takeCommand(), verifyBackupCommand(), restoreCommand(), promoteCommand(), listBackupsCommand(), deleteBackupCommand())
 }
 
 func takeCommand() *cobra.Command {
@@ -169,12 +170,14 @@ func verifyBackupCommand() *cobra.Command {
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "restore FILE|ARCHIVE", Short: "Fill the empty data folder of one founder of a new site from a backup",
-		Long: "Stop the earlier site's servers first. Run this on one server only, with the settings of its tessel serve.\n" +
-			"Then start it, and the site's other servers with empty data folders.",
-		Example: "  tessel backup restore yard.backup --config tessel.yaml --name s1",
+		Long: "Run this on one server only, with the settings of its tessel serve. Then start it, and the site's other servers with empty data folders.\n" +
+			"To replace the earlier site, stop its servers first, and give --replace. Otherwise the new site is a drill, which touches nothing outside,\n" +
+			"unless it has the very machine and address of the server that took the backup.",
+		Example: "  tessel backup restore yard.backup --replace --config tessel.yaml --name s1",
 	}
 	source := settingsFlags(cmd, config.ServerSettings())
 	fromCluster := cmd.Flags().String("from-cluster", "", "the name of the backup's cluster, if the config has another")
+	replace := cmd.Flags().Bool("replace", false, "the earlier site is gone for good, and this one takes its place")
 	settings := sync.OnceValues(func() (config.Server, error) { return config.LoadServer(source()) })
 	// own is the site's archive. If the backup comes from there, its history stays where it is.
 	var own archive.Store
@@ -200,11 +203,31 @@ func restoreCommand() *cobra.Command {
 		}
 		err = node.Restore(ctx, node.Config{
 			Cluster: s.Cluster, Site: s.Site, Name: s.Name, Servers: launch.Members(s.Servers), Shards: s.Shards, DataDir: s.DataDir, Archive: own, Env: env.Real(),
-		}, from, *fromCluster)
+		}, from, *fromCluster, *replace)
+		if err == nil && from.Summary.Drill {
+			cmd.PrintErrln("This site is a DRILL: it will call no outside system, reach no other site and keep no continuous backup.\n" +
+				"If it replaces the earlier site, start it and run: tessel backup promote --yes")
+		}
 		if unread := from.Summary.UnreadSegments; err == nil && unread > 0 && backup.CheckReplay(from.Summary) == nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The data folder is restored, so the site can start now. Checking its %d segments in the archive; an interrupt ends only that.\n", unread)
 			from.CheckUnread(ctx)
 		}
 		return err
+	})
+}
+
+func promoteCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "promote --yes", Short: "Let a site that was restored as a drill replace the earlier one", Args: cobra.NoArgs}
+	yes := cmd.Flags().Bool("yes", false, "the earlier site is gone for good")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if !*yes {
+			return errors.New("if the earlier site still runs, this one will cancel its work and shut out its messages; stop it for good, and give --yes")
+		}
+		return nil
+	}
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		return emitAnswer(ctx, r, r.client.Admin().PromoteSite, new(tesselv1.PromoteSiteRequest), func(s *tesselv1.SiteStatus) string {
+			return "The site " + s.Site + " is no drill, and calls outside systems.\n"
+		})
 	})
 }

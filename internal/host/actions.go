@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -33,14 +34,36 @@ type action struct {
 	canCheck      bool
 	reportWithin  time.Duration
 	calls, checks *executor.Pool
+	mayCall       func() error
 }
 
-func newHostedKind(hosted kind.Hosted, e *executor.Executor) *hostedKind {
+func (action *action) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	if why := action.barred(); why != nil {
+		return kind.Result{Ending: kind.NotSent, Reason: why.Error()}
+	}
+	return action.Performer.Do(ctx, c)
+}
+
+func (action *action) Check(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	if why := action.barred(); why != nil {
+		return kind.Result{Reason: why.Error()}
+	}
+	return action.Performer.Check(ctx, c)
+}
+
+func (action *action) barred() error {
+	if action.mayCall == nil {
+		return nil
+	}
+	return action.mayCall()
+}
+
+func newHostedKind(hosted kind.Hosted, e *executor.Executor, mayCall func() error) *hostedKind {
 	k := &hostedKind{Kind: hosted.Kind, code: hosted.Code, copiesState: hosted.CopiesState, show: hosted.Show, trouble: hosted.Trouble, actions: map[string]*action{}}
 	for name, performer := range hosted.Performers {
 		calls, checks := e.Add(k.Name(), name, hosted.Limits[name], hosted.CallsAtOnce)
 		within := hosted.ReportWithin[name]
-		k.actions[name] = &action{Performer: performer, repeat: hosted.Repeats[name], canCheck: kind.CanCheck(performer), reportWithin: within, calls: calls, checks: checks}
+		k.actions[name] = &action{Performer: performer, repeat: hosted.Repeats[name], canCheck: kind.CanCheck(performer), reportWithin: within, calls: calls, checks: checks, mayCall: mayCall}
 		k.hasLongActions = k.hasLongActions || within > 0
 	}
 	return k

@@ -46,6 +46,8 @@ type Config struct {
 	Format func() uint32
 	// HostOfCommand names a host of the site that has a kind's command, or returns "". It may be nil.
 	HostOfCommand func(kind, command string) string
+	// MayCall says why no performer may be called now, or returns nil. It must be quick, and may be nil.
+	MayCall func() error
 	// Cores may be nil.
 	Cores env.Cores
 	// Build names the program, so that a subject which killed one is tried on another.
@@ -200,7 +202,7 @@ func New(config Config) *Host {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.executor = executor.New(executor.Config{Clock: h.clock, Log: h.log, Go: h.goroutines.Go, OnBoard: h.provisional != nil, Unguarded: config.WithoutBreakers})
 	for _, hosted := range config.Kinds {
-		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted, h.executor)
+		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted, h.executor, config.MayCall)
 	}
 	for shard := range config.Shards {
 		h.tables = append(h.tables, newTable(h, uint32(shard), config.Shards))

@@ -110,7 +110,7 @@ func (n *lifetime) keepArchive() {
 			status := g.archiver.Status()
 			own := g.backups.Standing()
 			backedUp = backup.Later(backedUp, own.BackedUp, n.clock.Now())
-			if status.ContinuousBackup = n.cfg.ContinuousBackup; !backedUp.IsZero() {
+			if status.ContinuousBackup = n.cfg.ContinuousBackup && !n.maps.Map().GetDrill(); !backedUp.IsZero() {
 				status.BackedUp = timestamppb.New(backedUp)
 			}
 			if own.Failure != nil {
@@ -131,6 +131,9 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 	now := n.clock.Now()
 	if m.GetBackupUnixMs() != 0 && now.Sub(time.UnixMilli(int64(m.Era))) < restoreIsNews {
 		status.Warnings = append(status.Warnings, "the site was restored, and has lost all that was saved after "+time.UnixMilli(m.BackupUnixMs).UTC().Format(time.RFC3339))
+	}
+	if m.GetDrill() {
+		status.Warnings = append(status.Warnings, errDrill.Error())
 	}
 	problem := func(format string, args ...any) {
 		status.Problems = append(status.Problems, fmt.Sprintf(format, args...))

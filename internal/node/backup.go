@@ -23,7 +23,7 @@ func (g *groups) offerBackups() {
 	cfg := &g.node.cfg
 	g.backups = backup.New(backup.Config{
 		Cluster: cfg.Cluster, Site: cfg.Site, Shards: cfg.Shards, Map: g.node.maps.Map, Roster: g.node.roster, Replicas: g.shards,
-		ReadSegment: g.readSegment, Archive: g.archive(), Uploaded: g.uploaded, Clock: g.node.clock, Log: cfg.Log,
+		ReadSegment: g.readSegment, Archive: g.archive(), Uploaded: g.uploaded, Place: g.node.place, Clock: g.node.clock, Log: cfg.Log,
 		Dial: func(ctx context.Context, server string) (io.ReadWriteCloser, error) {
 			return g.transport().connect(ctx, server, forBackup)
 		},
@@ -32,7 +32,8 @@ func (g *groups) offerBackups() {
 
 // Restore fills the empty data folder of one founder from a backup. The site's other servers start
 // empty, and are sent copies. fromCluster names the backup's cluster, if that is not the config's.
-func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster string) (err error) {
+// The site is a drill unless it is said to replace the earlier one, or plainly does.
+func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster string, replaces bool) (err error) {
 	cfg.Shards = cmp.Or(cfg.Shards, int(from.Summary.Shards))
 	if err := cfg.complete(); err != nil {
 		return err
@@ -45,6 +46,7 @@ func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster s
 	case !slices.Contains(cfg.founders(), cfg.Name):
 		return fmt.Errorf("%s is not among the founders %v; restore to one of those", cfg.Name, cfg.founders())
 	}
+	from.Summary.Drill = !replaces && !cfg.takesPlace(from.Place)
 	// A server that waited for a site only assumed its layout.
 	owner := cfg.owner()
 	owner.Layout = cmp.Or(datadir.StoredLayout(cfg.Env.FS, cfg.DataDir), owner.Layout)
@@ -92,6 +94,7 @@ func (c *Config) fill(ctx context.Context, data *datadir.Folder, from *backup.Re
 		return err
 	}
 	site.Era, site.BackupUnixMs = from.Summary.EpochFloor, from.Summary.Taken.AsTime().UnixMilli()
+	site.Drill = from.Summary.Drill
 	if err := data.Raise(site.Logs()); err != nil {
 		return err
 	}

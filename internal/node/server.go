@@ -39,7 +39,7 @@ func (n *lifetime) startServer() error {
 	if err != nil {
 		return err
 	}
-	if err := n.visits.start(cfg, n.onSiteTime(), n.drains); err != nil {
+	if err := n.visits.start(cfg, n.abroad(), n.drains); err != nil {
 		return err
 	}
 	n.parts.Add(n.visits.close)

@@ -10,6 +10,6 @@ That still passed a drill which ran a continuous backup against the manual, besi
 
 **Cost.** A restored site that takes only single backups needs `--backup` until the earlier site's are deleted. So does one whose earlier site's last backup was a single one.
 
-**Limit.** A drill that runs a continuous backup still passes if the live site's had stopped before the drill, and it has made no backup since. The archive then holds just what a real restore leaves.
+**Limit.** A drill that runs a continuous backup still passes if the live site's had stopped before the drill, and it has made no backup since. The archive then holds just what a real restore leaves. [A later fix](a-drill-closed-the-live-sites-keys.md) ended that.
 
 **Tests.** `backup.TestADrillsSingleBackupIsNotTakenForTheSites`, `backup.TestADrillsContinuousBackupIsNotTakenForThatOfASiteThatRunsNone`.

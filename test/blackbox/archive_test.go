@@ -112,6 +112,6 @@ func (m *machine) restoreFrom(source string, founder *process) (report restoreRe
 	} else {
 		run("verify", source, "--cluster", cluster, "--site", home)
 	}
-	must(json.Unmarshal(run("restore", source, "-c", founder.dir+".yaml", "--json"), &report))
+	must(json.Unmarshal(run("restore", source, "--replace", "-c", founder.dir+".yaml", "--json"), &report))
 	return report
 }

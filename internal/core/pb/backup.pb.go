@@ -7,6 +7,7 @@
 package pb
 
 import (
+	_ "github.com/tessel-freight/tessel/api/tesselv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
@@ -99,8 +100,10 @@ type Manifest struct {
 	// All that was saved before this is in the backup.
 	Taken *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=taken,proto3" json:"taken,omitempty"`
 	// In formats 1 and 2: one for each shard, in order.
-	Copies        []*CopyMark `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
-	Shards        uint32      `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
+	Copies []*CopyMark `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
+	Shards uint32      `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
+	// A hash of the machine and address of the server that began the backup.
+	Place         []byte `protobuf:"bytes,6,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +171,13 @@ func (x *Manifest) GetShards() uint32 {
 		return x.Shards
 	}
 	return 0
+}
+
+func (x *Manifest) GetPlace() []byte {
+	if x != nil {
+		return x.Place
+	}
+	return nil
 }
 
 // BackupRecord is a section of a backup after its manifest.
@@ -1009,8 +1019,10 @@ type BackupSummary struct {
 	UnreadSegments uint64 `protobuf:"varint,240,opt,name=unread_segments,json=unreadSegments,proto3" json:"unread_segments,omitempty"`
 	// The shards whose logs, when replayed, wrote something else than the site had by the cut.
 	DivergedShards []uint32 `protobuf:"varint,420,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// After a restore: as in SiteMap.
+	Drill         bool `protobuf:"varint,17,opt,name=drill,proto3" json:"drill,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupSummary) Reset() {
@@ -1167,6 +1179,13 @@ func (x *BackupSummary) GetDivergedShards() []uint32 {
 		return x.DivergedShards
 	}
 	return nil
+}
+
+func (x *BackupSummary) GetDrill() bool {
+	if x != nil {
+		return x.Drill
+	}
+	return false
 }
 
 type BackupList struct {
@@ -1386,13 +1405,14 @@ var File_tessel_cluster_backup_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\x01\n" +
+	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xd0\x01\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
 	"\x05taken\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x120\n" +
 	"\x06copies\x18\x04 \x03(\v2\x18.tessel.cluster.CopyMarkR\x06copies\x12\x16\n" +
-	"\x06shards\x18\x05 \x01(\rR\x06shards\"\x84\x02\n" +
+	"\x06shards\x18\x05 \x01(\rR\x06shards\x12\x1a\n" +
+	"\x05place\x18\x06 \x01(\fB\x04\xf8\xf3(\x06R\x05place\"\x84\x02\n" +
 	"\fBackupRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\x05state\x18\x02 \x01(\v2\x19.tessel.cluster.StatePartH\x00R\x05state\x12+\n" +
@@ -1455,7 +1475,7 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"4\n" +
 	"\bCopyMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xef\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8b\x05\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
@@ -1477,7 +1497,8 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x10missing_segments\x18\x0f \x01(\x04R\x0fmissingSegments\x12'\n" +
 	"\x0fmissing_objects\x18\x10 \x03(\tR\x0emissingObjects\x12(\n" +
 	"\x0funread_segments\x18\xf0\x01 \x01(\x04R\x0eunreadSegments\x12(\n" +
-	"\x0fdiverged_shards\x18\xa4\x03 \x03(\rR\x0edivergedShards\"E\n" +
+	"\x0fdiverged_shards\x18\xa4\x03 \x03(\rR\x0edivergedShards\x12\x1a\n" +
+	"\x05drill\x18\x11 \x01(\bB\x04\xf8\xf3(\x06R\x05drill\"E\n" +
 	"\n" +
 	"BackupList\x127\n" +
 	"\abackups\x18\x01 \x03(\v2\x1d.tessel.cluster.BackupSummaryR\abackups\"\xd1\x02\n" +

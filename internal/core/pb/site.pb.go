@@ -44,8 +44,10 @@ type SiteMap struct {
 	// The format that every shard has applied, and so that anyone may use. 0 means 4.
 	ActiveFormat uint32 `protobuf:"varint,7,opt,name=active_format,json=activeFormat,proto3" json:"active_format,omitempty"`
 	// An operator lets replicas share a room. The version of the map that last decided on that, or 0.
-	RoomsRelaxed  bool   `protobuf:"varint,8,opt,name=rooms_relaxed,json=roomsRelaxed,proto3" json:"rooms_relaxed,omitempty"`
-	RoomsDecided  uint64 `protobuf:"varint,9,opt,name=rooms_decided,json=roomsDecided,proto3" json:"rooms_decided,omitempty"`
+	RoomsRelaxed bool   `protobuf:"varint,8,opt,name=rooms_relaxed,json=roomsRelaxed,proto3" json:"rooms_relaxed,omitempty"`
+	RoomsDecided uint64 `protobuf:"varint,9,opt,name=rooms_decided,json=roomsDecided,proto3" json:"rooms_decided,omitempty"`
+	// The site was restored, and nobody has said that it replaces the earlier one. So it touches nothing outside.
+	Drill         bool `protobuf:"varint,171,opt,name=drill,proto3" json:"drill,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *SiteMap) GetRoomsDecided() uint64 {
 		return x.RoomsDecided
 	}
 	return 0
+}
+
+func (x *SiteMap) GetDrill() bool {
+	if x != nil {
+		return x.Drill
+	}
+	return false
 }
 
 // Lineage tells a map from one of another history of the same site. Its times are those of the servers
@@ -851,7 +860,7 @@ var File_tessel_cluster_site_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\x1a\x15tessel/v1/since.proto\"\xcc\x03\n" +
+	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\x1a\x15tessel/v1/since.proto\"\xe9\x03\n" +
 	"\aSiteMap\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\x06R\x06siteId\x12\x18\n" +
@@ -865,7 +874,8 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"log_format\x18\x06 \x01(\rB\x04\xf8\xf3(\x05R\tlogFormat\x12)\n" +
 	"\ractive_format\x18\a \x01(\rB\x04\xf8\xf3(\x05R\factiveFormat\x12)\n" +
 	"\rrooms_relaxed\x18\b \x01(\bB\x04\xf8\xf3(\x05R\froomsRelaxed\x12)\n" +
-	"\rrooms_decided\x18\t \x01(\x04B\x04\xf8\xf3(\x05R\froomsDecided\"\xe2\x01\n" +
+	"\rrooms_decided\x18\t \x01(\x04B\x04\xf8\xf3(\x05R\froomsDecided\x12\x1b\n" +
+	"\x05drill\x18\xab\x01 \x01(\bB\x04\xf8\xf3(\x06R\x05drill\"\xe2\x01\n" +
 	"\aLineage\x12&\n" +
 	"\x0ffounded_unix_ms\x18\x01 \x01(\x03R\rfoundedUnixMs\x12&\n" +
 	"\x0fplanned_unix_ms\x18\x02 \x01(\x03R\rplannedUnixMs\x12$\n" +

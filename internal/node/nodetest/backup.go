@@ -44,7 +44,7 @@ func (s *Site) TryRestoreFrom(name string, from *backup.Reader) error {
 
 // RestoreUnchecked is TryRestoreFrom up to the moment when the site can start.
 func (s *Site) RestoreUnchecked(name string, from *backup.Reader) error {
-	if err := node.Restore(context.Background(), s.config(name), from, ""); err != nil {
+	if err := node.Restore(context.Background(), s.config(name), from, "", !s.RestoresUnasked); err != nil {
 		return err
 	}
 	return backup.CheckReplay(from.Summary)

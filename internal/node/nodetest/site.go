@@ -29,6 +29,9 @@ const Shards = 6
 
 // Site is a set of servers. Use it inside a synctest bubble.
 type Site struct {
+	// RestoresUnasked leaves it to a restore to tell whether it replaces the earlier site.
+	RestoresUnasked bool
+
 	T    *testing.T
 	Name string
 	Net  *fault.MemNetwork

@@ -69,6 +69,7 @@ func (s *Service) note(taken time.Time, failure error) {
 
 // KeepContinuous keeps a continuous backup whenever this server leads the first shard. Two servers that do so for
 // a moment do no harm: parts are named by their hashes, and each point lists its own.
+// A drill keeps none, or a later restore would take it for the live site's.
 func (s *Service) KeepContinuous(ctx context.Context) {
 	var keeping *syncx.Group
 	stop := func() {
@@ -89,7 +90,7 @@ func (s *Service) KeepContinuous(ctx context.Context) {
 			}
 		}
 		view, changed := s.Roster.Watch()
-		if view.Leaders[0].Link.Name != s.Roster.Name() {
+		if view.Leaders[0].Link.Name != s.Roster.Name() || s.Map().GetDrill() {
 			stop()
 		} else if keeping == nil {
 			s.standing.Store(new(Standing))

@@ -63,7 +63,11 @@ func (s *Service) newStream(progress *pb.BackupProgress, mibPerSecond uint32) (*
 		for range s.Shards {
 			st.progress.Marks = append(st.progress.Marks, new(pb.CopyMark))
 		}
-		return st, st.frames.begin(&pb.Manifest{Cluster: s.Cluster, Site: s.Site, Taken: timestamppb.New(now), Shards: uint32(s.Shards)})
+		manifest := &pb.Manifest{Cluster: s.Cluster, Site: s.Site, Taken: timestamppb.New(now), Shards: uint32(s.Shards)}
+		if s.Place != nil {
+			manifest.Place = s.Place()
+		}
+		return st, st.frames.begin(manifest)
 	case progress.SiteId != siteID || len(progress.Marks) != s.Shards || len(progress.Whole) != s.Shards || progress.Offset < 0 ||
 		progress.Cut != nil && len(progress.Cut.Shards) != s.Shards || st.frames.sum.UnmarshalBinary(progress.Checksum) != nil:
 		return nil, errBadResume

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/tessel-freight/tessel/internal/platform/env"
+)
+
+// A restored site may be a drill, beside the live one. Its checks would then close keys that the live site needs,
+// and its messages would shut the live site's out. So it reaches no outside system and no other site until it is promoted.
+
+var (
+	errDrill = errors.New("the site was restored as a drill, so it calls no outside system, reaches no other site and keeps no continuous backup; " +
+		"if the earlier site is gone for good, run tessel backup promote --yes")
+	errSiteUnknown = errors.New("this process does not know its site yet")
+)
+
+// mayReachOut fails for a drill, and for what may yet prove to be one.
+func (n *lifetime) mayReachOut() error {
+	switch m := n.maps.Map(); {
+	case m == nil:
+		return errSiteUnknown
+	case m.Drill:
+		return errDrill
+	}
+	return nil
+}
+
+// abroad is the machine as this server's guests in other sites have it.
+func (n *lifetime) abroad() env.Env {
+	machine := n.onSiteTime()
+	machine.Net = gatedNetwork{machine.Net, n.mayReachOut}
+	return machine
+}
+
+type gatedNetwork struct {
+	env.Network
+	mayDial func() error
+}
+
+func (g gatedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if err := g.mayDial(); err != nil {
+		return nil, err
+	}
+	return g.Network.Dial(ctx, address)
+}
+
+func (n *lifetime) place() []byte {
+	m := n.maps.Map()
+	return n.cfg.placeOf(m.Server(m.ID(n.cfg.Name)).GetAddress())
+}
+
+// placeOf includes the machine, since an address such as 127.0.0.1 is another place on each.
+func (c *Config) placeOf(address string) []byte {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", c.Env.Machine, c.Env.Hostname, address))
+	return sum[:]
+}
+
+// takesPlace reports whether a founder stands where a server of the earlier site stood, so that the two cannot run side by side.
+func (c *Config) takesPlace(earlier []byte) bool {
+	return slices.ContainsFunc(c.Servers, func(founder Member) bool { return bytes.Equal(c.placeOf(founder.Address), earlier) })
+}
