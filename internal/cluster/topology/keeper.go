@@ -361,9 +361,20 @@ func (k *Keeper) spread(view *membership.View, told map[membership.Link]uint64) 
 		if name == k.cfg.Roster.Name() || member.MapVersion >= m.GetVersion() {
 			continue
 		}
-		if told[member.Link] == m.Version || k.cfg.Mesh.Send(name, membership.MapChannel, pb.Encode(m)) {
+		if told[member.Link] == m.Version || k.cfg.Mesh.Send(name, membership.MapChannel, pb.Encode(fitTo(m, k.cfg.Mesh.Version(name)))) {
 			stillBehind[member.Link] = m.Version
 		}
 	}
 	return stillBehind
+}
+
+// fitTo hides a newer format from an older worker or guest. Version 5 would take all servers for too old, and end its links.
+// Neither stores a map or passes one on.
+func fitTo(m *pb.SiteMap, peer uint32) *pb.SiteMap {
+	if peer == 0 || peer >= m.LogFormat {
+		return m
+	}
+	m = m.CloneVT()
+	m.LogFormat, m.ActiveFormat = peer, min(m.ActiveFormat, peer)
+	return m
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 // Peer is what this process knows of another at one moment.
@@ -89,10 +91,10 @@ func (m *Mesh) Version(name string) uint32 {
 }
 
 // RefuseServersBefore ends the links to servers that lack a version, and makes no more.
-func (m *Mesh) RefuseServersBefore(version uint32) {
+func (m *Mesh) RefuseServersBefore(oldest uint32) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.oldestServer = max(m.oldestServer, version)
+	m.oldestServer = max(m.oldestServer, min(oldest, version.Peers.Newest)) // No link speaks more than this end does.
 	for _, p := range m.peers {
 		if p.link != nil && !p.link.worker && p.link.version < m.oldestServer {
 			m.dropLink(p)
