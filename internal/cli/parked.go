@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 func parkedCommand() *cobra.Command {
@@ -53,13 +54,20 @@ func retryParkedCommand() *cobra.Command {
 		if len(subjects) == 0 && !r.json {
 			cmd.PrintErrln("Nothing is parked.")
 		}
+		var refused error
 		for _, subject := range subjects {
 			words := func(*tesselv1.RetryParkedResponse) string { return render.Text(subject) + " will try again now." }
-			if err := emitAnswer(ctx, r, r.API.RetryParked, &tesselv1.RetryParkedRequest{Subject: subject, Id: *id}, words); err != nil {
+			if err := emitAnswer(ctx, r, r.API.RetryParked, &tesselv1.RetryParkedRequest{Subject: subject, Id: *id}, words); concernsOneSubject(err) && (*all || len(subjects) > 1) {
+				cmd.PrintErrln("passed over:", render.Text(refusal.From(err).Reason))
+				refused = err
+			} else if err != nil {
 				return err
 			}
 		}
-		return nil
+		if *all {
+			return nil // Late messages for retired subjects are usual.
+		}
+		return refused
 	})
 }
 

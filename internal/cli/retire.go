@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,14 +22,14 @@ const retirementsAtOnce = 64
 
 func retireCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "retire SUBJECT... | --kind KIND", Short: "End finished subjects for good, and keep their journals",
+		Use: "retire SUBJECT... | --kind KIND --idle SPAN", Short: "End finished subjects for good, and keep their journals",
 		Long: "Say which of these subjects can be retired. With --yes, retire them.\n\n" +
 			"A retired subject refuses requests and parks messages, and its name is never used again. One that owes or awaits anything is kept.",
 		Example: "  tessel subject retire --kind job --idle 720h\n" + `  tessel subject retire --kind job --idle 720h --reason "done for a month" --yes`,
 	}
 	var listing tesselv1.ListSubjectsRequest
 	subjectFilters(cmd, &listing)
-	idle := cmd.Flags().String("idle", "", "only those whose last entry is from before this RFC 3339 time, or over this span ago, such as 720h")
+	idle := cmd.Flags().String("idle", "", "only those with no tractor, whose last entry is from before this RFC 3339 time, or over this span ago, such as 720h")
 	by, reason := byFlag(cmd), cmd.Flags().String("reason", "", "with --yes: why")
 	yes := cmd.Flags().Bool("yes", false, "retire them, which is final; without this, nothing is changed")
 	var request tesselv1.RetireSubjectRequest
@@ -36,6 +37,8 @@ func retireCommand() *cobra.Command {
 		switch {
 		case len(args) > 0 && listing.SizeVT() > 0, len(args) == 0 && listing.Kind == "":
 			return errors.New("give either subjects, or --kind with any of --site, --prefix and --contains")
+		case len(args) == 0 && *idle == "":
+			return errors.New("--kind needs --idle, such as --idle 720h, which keeps the subjects that are in use")
 		case *yes && strings.TrimSpace(*reason) == "":
 			return errors.New("--yes needs a --reason, which the journals record")
 		}
@@ -48,12 +51,10 @@ func retireCommand() *cobra.Command {
 		if len(named) > 0 {
 			subjects = summariesOf(named)
 		}
-		round := retirements{remote: r, cmd: cmd, request: &request}
+		round := retirements{remote: r, cmd: cmd, request: &request, named: len(named) > 0}
 		err := round.run(ctx, subjects)
-		if round.summarize(); err == nil && round.kept > 0 && len(named) > 0 {
-			return round.refusal // Those that a filter finds are expected to be mixed.
-		}
-		return err
+		round.summarize()
+		return cmp.Or(err, round.refusal)
 	})
 }
 
@@ -72,10 +73,12 @@ type retirements struct {
 	*remote
 	cmd     *cobra.Command
 	request *tesselv1.RetireSubjectRequest
+	// named says that a kept subject fails the command. Those that a filter finds are expected to be mixed.
+	named bool
 
-	mu            sync.Mutex
-	retired, kept int
-	refusal       error
+	mu                     sync.Mutex
+	retired, kept, unknown int
+	refusal                error
 }
 
 func (r *retirements) run(ctx context.Context, subjects iter.Seq2[*tesselv1.SubjectSummary, error]) error {
@@ -86,8 +89,8 @@ func (r *retirements) run(ctx context.Context, subjects iter.Seq2[*tesselv1.Subj
 			return errors.Join(calls.Wait(), err, ctx.Err())
 		}
 		if !listed.Retired {
-			// A failure lets the calls under way end, so that each subject that they retire is printed.
-			calls.Go(func() error { return r.ask(ctx, listed.Subject) })
+			// A failure or an interrupt lets the calls under way end, so that each subject that they retire is printed.
+			calls.Go(func() error { return r.ask(context.WithoutCancel(ctx), listed.Subject) })
 		}
 	}
 	return calls.Wait()
@@ -99,19 +102,33 @@ func (r *retirements) ask(ctx context.Context, subject string) error {
 	answer, err := paging.Call(ctx, r.Timeout, r.client.Admin().RetireSubject, request)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if refusal.Is(err, refusal.WrongState) && !refusal.IsAwaitingFinish(err) {
-		r.kept, r.refusal = r.kept+1, err
+	switch {
+	case err == nil:
+		r.retired++
+		return emit(r.remote, answer, render.Retired)
+	case concernsOneSubject(err):
+		if r.kept++; r.named {
+			r.refusal = err
+		}
 		r.cmd.PrintErrln("kept:", render.Text(refusal.From(err).Reason))
 		return nil
-	} else if err != nil {
-		return err
+	case refusal.Is(err, refusal.Unknown) && !request.DryRun:
+		r.unknown++
+		r.cmd.PrintErrln("may have retired:", render.Text(subject))
 	}
-	r.retired++
-	return emit(r.remote, answer, render.Retired)
+	return err
+}
+
+// concernsOneSubject reports whether a command over many subjects should go on after a failure.
+func concernsOneSubject(err error) bool {
+	return refusal.Is(err, refusal.WrongState) && !refusal.IsAwaitingFinish(err) || refusal.Is(err, refusal.NotFound) || refusal.Is(err, refusal.Retired)
 }
 
 func (r *retirements) summarize() {
 	summary := fmt.Sprintf("Retired: %d. Kept: %d.", r.retired, r.kept)
+	if r.unknown > 0 {
+		summary += fmt.Sprintf(" Unknown: %d.", r.unknown)
+	}
 	if r.request.DryRun {
 		summary = fmt.Sprintf("To retire: %d. To keep: %d. Nothing was changed. To retire them, add --reason and --yes.", r.retired, r.kept)
 	}

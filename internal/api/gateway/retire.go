@@ -43,6 +43,13 @@ func checkIdleSince(req *tesselv1.RetireSubjectRequest) *tesselv1.Refusal {
 
 // checkIdle passes a subject that has retired already, so that a repeat gets the first answer.
 func checkIdle(ctx context.Context, at shard, req *tesselv1.RetireSubjectRequest, head uint64) error {
+	described, err := at.query(ctx, &pb.Query{Query: &pb.Query_Describe{Describe: &tesselv1.DescribeRequest{Subject: req.Subject}}})
+	switch subject := described.GetDescription(); {
+	case err != nil || subject.GetRetired():
+		return err
+	case subject.GetTractor() != nil:
+		return refusal.New(refusal.WrongState, "%s is not idle: it belongs to the tractor %s", req.Subject, subject.Tractor.Name)
+	}
 	read := &tesselv1.ReadJournalRequest{Subject: req.Subject, After: max(head, 1) - 1, Limit: 1, AnyHistory: true}
 	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: read}})
 	if err != nil {
@@ -50,10 +57,10 @@ func checkIdle(ctx context.Context, at shard, req *tesselv1.RetireSubjectRequest
 	}
 	entries := answer.GetJournal().GetEntries()
 	if head == 0 || len(entries) == 0 {
-		return refusal.New(refusal.NotFound, "there is no subject %s", req.Subject)
+		return refusal.New(refusal.WrongState, "%s is not idle: it has yet to take its first step", req.Subject)
 	}
-	if last := entries[0].Entry; last.Retires == nil && !last.Time.AsTime().Before(req.IdleSince.AsTime()) {
-		return refusal.New(refusal.WrongState, "%s is not idle: it took a step at %s", req.Subject, last.Time.AsTime().Format(time.RFC3339))
+	if last := entries[0].Entry.Time.AsTime(); !last.Before(req.IdleSince.AsTime()) {
+		return refusal.New(refusal.WrongState, "%s is not idle: it took a step at %s", req.Subject, last.Format(time.RFC3339))
 	}
 	return nil
 }
