@@ -63,7 +63,7 @@ func (v *view) holderWord(h *head, holder *pb.KeyHolder) *pb.Answer {
 	}
 	word, q := &pb.HolderWord{Of: holder}, queue{h.subject, toKey, holder.Key}
 	if row := v.commitments.find(h.subject, holder.Commitment); isUnsettled(row) {
-		if c := commitment.Shown(row); holder.Own && c.CancelRequested && (commitment.Open &^ commitment.Accepted).Has(c) && c.EchoMs == 0 {
+		if c := commitment.Shown(row); holder.Own && (commitment.Open &^ commitment.Accepted).Has(c) && c.EchoMs == 0 && v.cancelMayReach(h, c) {
 			return Refused(refusal.New(refusal.Unavailable, "the key's holder, commitment %s of %s, is being cancelled", c.Id, h.subject))
 		}
 	} else if ends, found := v.get(q.key(queueTable)); found {
@@ -73,6 +73,19 @@ func (v *view) holderWord(h *head, holder *pb.KeyHolder) *pb.Answer {
 		})
 	}
 	return &pb.Answer{Answer: &pb.Answer_Holder{Holder: word}}
+}
+
+// cancelMayReach reports whether a cancel was asked of a commitment, or of any that it awaits. That moves down a chain by one link a step.
+func (v *view) cancelMayReach(h *head, c *tesselv1.Commitment) bool {
+	for ; c != nil; c = v.commitments.find(h.subject, c.Promise.After).GetCommitment() {
+		if c.CancelRequested || v.waiting(h, aboutCancel(c.Id)) != nil {
+			return true
+		}
+		if !commitment.AwaitsPrior(c) {
+			break
+		}
+	}
+	return false
 }
 
 // DeliverHere delivers parcels where one machine has every subject and key. It returns nil if they must wait.
