@@ -80,6 +80,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Open commitments, written back](commitments-written-back.md): no rows until they are needed, and loads from memory.
 - [Folding commitments](commitments-fold.md): a fulfilled one is read from the journal.
 - [Shedding](shedding.md): the other settled ones follow after a week.
+- [The order of a subject's inputs](order-of-inputs.md): what may pass the inbox, and how no queue shuts out another.
 - [Retiring subjects](retiring.md): a last entry, and a tombstone.
 - [Releasing again](releasing-again.md): how a commitment that never ran leaves doubt.
 - [Many rulings](many-rulings.md): ruling on many doubts at once.

@@ -94,7 +94,9 @@ func (a *incarnation) nextAlarm(now env.Bounds) (next alarm, due time.Time, foun
 		consider(alarm{subject: a.id, name: c.Id}, c.Promise.Deadline.AsTime())
 	}
 	// The report on any other action may be waiting at the site.
-	for _, c := range a.view.Owed(func(c *tesselv1.Commitment) bool { return c.Promise.OnBoard && commitment.Accepted.Has(c) }) {
+	for _, c := range a.view.Owed(func(c *tesselv1.Commitment) bool {
+		return c.Promise.OnBoard && commitment.Accepted.Has(c) && !a.wordWaits(c.Id)
+	}) {
 		consider(alarm{subject: a.id, name: c.Id, report: true}, c.Acceptance.ReportBy.AsTime())
 	}
 	return next, due, found

@@ -51,7 +51,9 @@ type attempt struct {
 	pause time.Duration
 	// setback is what its last call said, if that was not carried out.
 	setback
-	saved  bool
+	saved bool
+	// wakes is as in a request, for its outcome.
+	wakes  uint32
 	report *report
 	// flight is for the step that records its outcome.
 	flight flight

@@ -37,6 +37,10 @@ const (
 	stepsPerTurn = 128
 	// longTurn ends a turn of slow steps sooner, so that the subject's actions go on beside a backlog.
 	longTurn = time.Second
+	// turnOnBoard stands in for that on a tractor. A halt waits for one turn to be owed, and for another to start.
+	turnOnBoard = 10 * time.Millisecond
+	// askedAhead is how many inbox items have their settled commitments read together.
+	askedAhead = 128
 	// hostLoads is shared out among the shards, so that one with no leader cannot use it all. A server of a large
 	// site runs the subjects of only two or three shards, so each share must be enough by itself.
 	hostLoads     = 768

@@ -32,7 +32,7 @@ func (a *incarnation) startChecks() {
 	for _, c := range a.view.Owed(commitment.InDoubt.Has) {
 		action := a.kind.actions[c.Promise.Action]
 		// One that lost its key after a restore must not ask about, or close, the key of another.
-		if action == nil || c.AwaitingKey || a.checking[c.Id] {
+		if action == nil || c.AwaitingKey || a.checking[c.Id] || a.awaitsWord(c) {
 			continue
 		}
 		repeats := a.repeats(c, action)

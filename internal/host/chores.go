@@ -48,7 +48,15 @@ type retry struct {
 // choreCause is the cause of the steps that stepChores takes.
 type choreCause struct{}
 
-func (a *incarnation) stepChores() {
+func (a *incarnation) stepChores() bool {
+	due := a.choresDue && !a.choresPutOff() && a.mayDoChores()
+	if due {
+		a.doChores()
+	}
+	return due
+}
+
+func (a *incarnation) doChores() {
 	a.choresDue = false
 	a.dropMootTrials()
 	if !a.view.Owes() {

@@ -35,10 +35,10 @@
 //
 // # A subject's states
 //
-// A turn never waits. Whatever keeps a subject from deciding is a state, in which its requests stay in line.
+// A turn never waits, and takes the sorts of input in rotation (order.go). Whatever keeps a subject from deciding is a state, in which its requests stay in line.
 //
 //	Asleep     It has no view. A load runs outside its turn, and comes back as mail (load.go).
-//	Behind     Its inbox may hold something that came before the request, and is read first (inbox.go).
+//	Behind     Its inbox may hold something that came before the request, and is read first (backlog.go).
 //	Full       It has as many flights as it may, until some land.
 //	Set back   The shard rejected a flight, and so every later one. It drops its view, loads, and decides those requests again.
 //	Fenced     Another run has the subject. Once its flights have landed, its requests are refused as moving.

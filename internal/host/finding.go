@@ -11,6 +11,8 @@ import (
 // finding is what this host has learnt of a commitment from the outside system, and has yet to record.
 type finding struct {
 	commitment string
+	// wakes is as in a request.
+	wakes uint32
 	evidence
 }
 
@@ -55,7 +57,7 @@ func (h heardOnBoard) bearsOn(c *tesselv1.Commitment) bool {
 func (h heardOnBoard) record(d *decide.Draft, c *tesselv1.Commitment) { d.Report(c, h.report) }
 
 func (a *incarnation) addFinding(id string, e evidence) {
-	a.findings = append(a.findings, &finding{commitment: id, evidence: e})
+	a.findings = append(a.findings, &finding{commitment: id, wakes: a.wakes, evidence: e})
 }
 
 func (a *incarnation) hasFinding(id string) bool {

@@ -29,9 +29,9 @@ type flight struct {
 	result atomic.Pointer[pb.Result]
 
 	// These are what it needs of its entry. receipt is nil if that answers no request.
-	position, epoch, run uint64
-	bytes                int32
-	endsEpoch, vetoed    bool
+	position, epoch, run        uint64
+	bytes                       int32
+	endsEpoch, endsEcho, vetoed bool
 	// answers says that it takes a message.
 	answers bool
 	receipt *tesselv1.Receipt
@@ -65,6 +65,8 @@ type setbacks struct {
 	broken bool
 	// refusals is keyed by the cause of a step that the shard refused.
 	refusals map[any]refusals
+	// putOff has the causes whose steps had to follow the inbox.
+	putOff map[any]bool
 	// Until outboxFullUntil, steps that send are not tried. Those that take a message have more room, and so a time of their own.
 	outboxFullUntil, answersFullUntil time.Duration
 }
@@ -139,16 +141,20 @@ func (a *incarnation) takeOffFrom(place *corePlace, f *flight) {
 
 func (a *incarnation) submit(f *flight, step *decide.Step) {
 	entry := &step.Entry
-	f.changes, a.kit.drafted = entry.Commitments, nil
+	f.changes, f.endsEcho, a.kit.drafted = entry.Commitments, entry.EndsEcho != nil, nil
 	a.noteChanges(f)
+	a.dropQuestions(f)
 	f.position, f.epoch, f.run, f.bytes, f.endsEpoch = entry.Position, entry.Epoch, entry.Run, int32(len(step.Raw)), entry.HandOver != nil || entry.Retires != nil
 	// A refusal from the inbox may only clear the copy of a request that ran on a tractor, so repeats must ask for the first result.
 	if f.request != nil && (entry.Takes == 0 || entry.Request.Refusal == nil) {
 		f.receipt = entry.Receipt()
 	}
 	a.inFlight.push(f)
-	step.Command.GetStep().Validity = a.validity(f)
-	a.table.submitStep(&step.Command, a, f)
+	if step.Command.GetStep().Validity = a.validity(f); a.mayStrandMail(f, entry) {
+		a.submitIfNoMail(f, step.Command.CloneVT())
+	} else {
+		a.table.submitStep(&step.Command, a, f)
+	}
 }
 
 // landAlone is a short turn on the goroutine that brought a result. For most steps all
@@ -191,8 +197,9 @@ func (a *incarnation) accepted(f *flight, result *pb.Result) {
 	if a.saved = f.position; a.failures > 0 {
 		a.failures = 0
 	}
-	if len(a.refusals) > 0 {
+	if len(a.refusals)+len(a.putOff) > 0 {
 		delete(a.refusals, f.cause)
+		delete(a.putOff, f.cause)
 	}
 	if a.epoch != f.epoch {
 		a.hold(f.epoch)
@@ -243,7 +250,7 @@ func (a *incarnation) rejected(f *flight, result *pb.Result) {
 
 // judge acts on the verdict that broke the chain of flights.
 func (a *incarnation) judge(f *flight, result *pb.Result) {
-	if a.heedFence(f.run, result) || result.Verdict == pb.Verdict_DUPLICATE && f.cause == any(f.request) {
+	if a.heedFence(f.run, result) || a.notePutOff(f, result) || result.Verdict == pb.Verdict_DUPLICATE && f.cause == any(f.request) {
 		return
 	}
 	why := cmp.Or(result.Refusal, refusal.New(refusal.Internal, "the shard answered %s", result.Verdict))

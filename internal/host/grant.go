@@ -25,16 +25,20 @@ func (h *Host) Grant(subject, commitment string, done func(recorded bool)) bool 
 }
 
 // stepGrant leaves a grant to the inbox if that holds anything, such as a wish to cancel, which must come first.
-func (a *incarnation) stepGrant() {
+func (a *incarnation) stepGrant() bool {
+	if a.grants.empty() {
+		return false
+	}
 	g := a.grants.pop()
 	c := a.view.Commitment(g.commitment)
 	if !c.GetAwaitingKey() || c.EchoMs > 0 || a.view.Begins() || a.moreItems || a.wakesRead != a.wakes {
 		g.done(false)
-		return
+		return true
 	}
 	f := a.draftStep(g)
 	a.draft.Grant(c.Id)
 	a.takeOff(f)
+	return true
 }
 
 // declineGrants ends a turn. No grant waits for a later one, since the inbox will do as well.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -215,17 +214,10 @@ func (a *incarnation) noTime() *tesselv1.Refusal {
 // seekMove reads an inbox on from a sequence for a turn that cannot, and hurries that if an operator's move waits.
 // An item that is parked for that is tried again as the move ends, wherever that leads.
 func (t *table) seekMove(m *member, id string, turn, after uint64) {
-	for more := true; more; {
-		answer, _ := t.query(&pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: &pb.ReadInbox{Subject: id, After: after}}})
-		items := answer.GetInbox().GetItems()
-		isMove := func(item *tesselv1.InboxItem) bool { return item.GetMove() != nil }
-		if p := t.host.provisional; slices.ContainsFunc(items, isMove) || p != nil && p.MoveWaits() {
-			t.hurry(id)
-			break
-		}
-		if more = answer.GetInbox().GetMore() && len(items) > 0; len(items) > 0 {
-			after = items[len(items)-1].Sequence
-		}
+	found := false
+	_, _ = t.scanInbox(id, after, func(item *tesselv1.InboxItem) { found, after = found || item.GetMove() != nil, item.Sequence })
+	if p := t.host.provisional; found || p != nil && p.MoveWaits() {
+		t.hurry(id)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

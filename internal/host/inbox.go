@@ -17,12 +17,12 @@ type inbox struct {
 	items fifo.Queue[*tesselv1.InboxItem]
 	// endingRuns holds the runs of the RunEnded notices among the items.
 	endingRuns []uint64
-	// wakes counts hints that the inbox grew, and wakesRead those that a whole read has followed.
+	// wakes counts hints that the inbox grew, and wakesRead those after which its end was seen.
 	wakes, wakesRead   uint32
 	moreItems, reading bool
-	asked              *question
-	// choresFirst says that the items have just had a long turn.
-	choresFirst bool
+	backlog
+	// asked is keyed by commitment.
+	asked map[string]*question
 	// answering says that a message is being decided, for which the shard has more room in the outbox.
 	answering bool
 	// aside has the items that wait for checks.
@@ -36,13 +36,6 @@ type inbox struct {
 	readAtUptime time.Duration
 }
 
-// question asks the shard about a commitment that has left the view.
-type question struct {
-	id       string
-	answered bool
-	answer   *tesselv1.Commitment
-}
-
 func (a *incarnation) stock(page *pb.Inbox, readAt time.Duration, wakes uint32) {
 	a.parked = nil
 	if len(page.GetItems()) > 0 {
@@ -51,30 +44,48 @@ func (a *incarnation) stock(page *pb.Inbox, readAt time.Duration, wakes uint32) 
 	for _, item := range page.GetItems() {
 		a.items.Push(item)
 		a.inboxRead = item.Sequence
+		a.see(item.Sequence, wordOf(item))
 		if ended := item.GetRunEnded(); ended != nil {
 			a.endingRuns = append(a.endingRuns, ended.Run)
 		}
 	}
 	if a.moreItems = page.GetMore(); !a.moreItems {
-		a.wakesRead = wakes
+		a.chart(wakes)
 	}
 }
 
 // readInbox fetches the next page, if the last is used up and there may be another.
-func (a *incarnation) readInbox() {
-	if a.reading || a.items.Len() > 0 || a.saved < a.parkedAt || !a.moreItems && a.wakesRead == a.wakes {
-		return
-	}
-	a.reading = true
-	wakes, ask := a.wakes, &pb.ReadInbox{Subject: a.id, After: a.inboxRead}
-	a.read(&pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: ask}}, func(answer *pb.Answer, readAt time.Duration) {
-		a.reading = false
-		if a.epoch != 0 && a.epoch <= answer.GetInbox().GetEndedEpoch() {
-			a.fence()
-		} else {
-			a.stock(answer.GetInbox(), readAt, wakes)
+// If that will take a while, it surveys the rest for the inputs that need their places.
+func (a *incarnation) readInbox(slow bool) {
+	switch {
+	case a.reading:
+	case a.items.Len() > 0:
+		if slow && a.unseen(a.wakes) && (a.waiting.first != nil || a.view.Owes() || len(a.findings) > 0) {
+			a.survey()
 		}
-	})
+	case a.saved >= a.parkedAt && (a.moreItems || a.wakesRead != a.wakes):
+		a.reading = true
+		wakes := a.wakes
+		a.read(inboxQuery(a.id, a.inboxRead), func(answer *pb.Answer, readAt time.Duration) {
+			if a.endReading(answer.GetInbox()) {
+				a.stock(answer.GetInbox(), readAt, wakes)
+			}
+		})
+	}
+}
+
+func inboxQuery(subject string, after uint64) *pb.Query {
+	return &pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: &pb.ReadInbox{Subject: subject, After: after}}}
+}
+
+// endReading reports whether the subject's epoch had not ended when a page was read.
+func (a *incarnation) endReading(page *pb.Inbox) bool {
+	a.reading = false
+	ended := a.epoch != 0 && a.epoch <= page.GetEndedEpoch()
+	if ended {
+		a.fence()
+	}
+	return !ended
 }
 
 // read runs a query for the present view, and gives its answer to a later turn.
@@ -104,28 +115,6 @@ func (a *incarnation) timedQuery(q *pb.Query) (_ *pb.Answer, readAt time.Duratio
 	return answer, readAt, err
 }
 
-// letChoresPass reports whether chores are due that may go ahead of the items, as they go ahead of those that are not yet read.
-func (a *incarnation) letChoresPass() bool {
-	a.choresFirst = false
-	return a.choresDue && !a.mayBeCalledOff() && a.mayDoChores()
-}
-
-// letFindingPass is the same for the first finding, if its commitment is unsettled.
-func (a *incarnation) letFindingPass() bool {
-	if len(a.findings) == 0 {
-		return false
-	}
-	id := a.findings[0].commitment
-	return a.view.Commitment(id) != nil && !a.mayBeCalledOff() && a.mayDecide(pb.TrialInput_CHECK_INPUT, commitmentSuspect(id))
-}
-
-// mayBeCalledOff reports whether an item waits that could call an action off, or end its doubt.
-func (a *incarnation) mayBeCalledOff() bool {
-	return slices.ContainsFunc(a.items.Items(), func(item *tesselv1.InboxItem) bool {
-		return item.GetCancel() != nil || item.GetRuling() != nil || item.GetReport() != nil || item.GetMove() != nil
-	})
-}
-
 func (a *incarnation) stepInbox() bool {
 	item := a.items.First()
 	if wish := item.GetMove(); wish != nil && slices.ContainsFunc(a.aside, a.stillPatient) {
@@ -140,12 +129,12 @@ func (a *incarnation) stepInbox() bool {
 		return a.stepBegin()
 	}
 	if a.parked != nil && shard.WaitsBehind(item) && a.parked[shard.SenderOf(item)] || a.standsAside(item) {
-		a.items.Pop()
+		a.popItem()
 		return true
 	}
 	needed, ready := a.readyToTake(item)
 	if ready {
-		a.takeItem(a.items.Pop(), needed)
+		a.takeItem(a.popItem(), needed)
 	}
 	return ready
 }
@@ -165,6 +154,7 @@ func (a *incarnation) readyToTake(item *tesselv1.InboxItem) (needed *tesselv1.Co
 }
 
 func (a *incarnation) takeItem(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
+	delete(a.asked, item.Needs())
 	if item.GetRunEnded() != nil {
 		a.endingRuns, a.choresDue = a.endingRuns[1:], true
 	}
@@ -190,12 +180,19 @@ func (a *incarnation) takeItem(item *tesselv1.InboxItem, needed *tesselv1.Commit
 }
 
 func (a *incarnation) stepFinding() bool {
-	found := a.findings[0]
-	c, known := a.commitment(found.commitment)
-	if !known {
+	i := slices.IndexFunc(a.findings, func(found *finding) bool {
+		return !a.behindWordOf(found.commitment, found.wakes) && !a.stillPutOff(found)
+	})
+	if i < 0 {
 		return false
 	}
-	a.findings = a.findings[1:]
+	found := a.findings[i]
+	c, known := a.commitment(found.commitment)
+	if !known || !a.mayDecide(pb.TrialInput_CHECK_INPUT, commitmentSuspect(found.commitment)) {
+		return false
+	}
+	a.findings = slices.Delete(a.findings, i, i+1)
+	delete(a.asked, found.commitment)
 	if !found.bearsOn(c) {
 		return true
 	}
@@ -215,30 +212,6 @@ func (a *incarnation) noteParked(item *tesselv1.InboxItem, position uint64) {
 		a.parked = map[shard.Sender]bool{}
 	}
 	a.parked[shard.SenderOf(item)], a.parkedAt = true, position
-}
-
-// commitment finds a commitment that an item is about, which is nil if there is
-// none. A settled one must be asked for, once the step that settled it has landed.
-func (a *incarnation) commitment(id string) (_ *tesselv1.Commitment, known bool) {
-	q := a.asked
-	if c := a.view.Commitment(id); c != nil {
-		return c, true
-	}
-	switch {
-	case q != nil && q.id == id && q.answered:
-		a.asked = nil
-		return q.answer, true
-	case (q == nil || q.id != id) && a.inFlight.Len() == 0:
-		q = &question{id: id}
-		a.asked = q
-		ask := &tesselv1.GetCommitmentRequest{Subject: a.id, Id: id}
-		a.read(&pb.Query{Query: &pb.Query_Commitment{Commitment: ask}}, func(answer *pb.Answer, _ time.Duration) {
-			if q.answered = true; answer.GetCommitment().GetState().Settled() {
-				q.answer = answer.GetCommitment()
-			}
-		})
-	}
-	return nil, false
 }
 
 // InboxTime implements decide.Host. No jump of this host's wall clock moves it.

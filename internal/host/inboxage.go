@@ -24,7 +24,7 @@ func WhenRead(subject string, page *pb.Inbox, asked time.Duration, clock env.Clo
 		return came, nil
 	}
 	for now := came; ; {
-		answer, err := query(&pb.Query{Relaxed: true, Query: &pb.Query_Inbox{Inbox: &pb.ReadInbox{Subject: subject, After: math.MaxUint64}}})
+		answer, err := query(inboxQuery(subject, math.MaxUint64))
 		if err != nil {
 			return 0, err
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 )
@@ -106,53 +105,8 @@ func (a *incarnation) advance() bool {
 		return false
 	}
 	a.launch()
-	a.kit.slowFor = 0
-	for range stepsPerTurn {
-		if a.flightsFull() {
-			a.choresDue = a.choresDue || a.view.Timed() || a.onBoard() // So that stepAlarm sees the last step.
-			return false
-		}
-		if !a.step() {
-			a.readInbox()
-			return false
-		}
-		if a.view == nil || a.run != a.table.run.Load() || a.cutShort.Load() || a.table.endingActions.Load() {
-			break
-		}
-		if a.kit.slowFor >= longTurn {
-			a.choresFirst = a.items.Len() > 0
-			break
-		}
-	}
-	return true
-}
-
-// step sees to the most pressing thing, and reports whether there was one that could be.
-func (a *incarnation) step() bool {
-	switch {
-	case !a.ended.empty() && a.mayTakeOutcome(a.ended.first):
-		return a.stepOutcome()
-	case a.onlyEnds():
-		return false
-	case a.choresFirst && a.letFindingPass():
-		return a.stepFinding()
-	case a.choresFirst && a.letChoresPass():
-		a.stepChores()
-		return true
-	case a.stepAside():
-		return true
-	case a.items.Len() > 0:
-		return a.stepInbox()
-	case !a.grants.empty():
-		a.stepGrant()
-		return true
-	case len(a.findings) > 0:
-		return a.mayDecide(pb.TrialInput_CHECK_INPUT, commitmentSuspect(a.findings[0].commitment)) && a.stepFinding()
-	case a.choresDue && a.mayDoChores():
-		a.stepChores()
-		return true
-	}
-	return a.stepAlarm() || a.stepRequest() || a.stepBegin()
+	a.readInbox(a.moreItems || a.rota != rota{})
+	return a.takeSteps()
 }
 
 // rest gives back what a subject no longer needs at the end of a turn.
@@ -186,7 +140,7 @@ func (a *incarnation) busy() bool {
 // busyBesideCalls is busy, but for the subject's flights and attempts, whose ends bring their own turns.
 func (a *incarnation) busyBesideCalls() bool {
 	return a.waiting.first != nil || a.leaving != nil || a.loading != nil || a.trial != nil || a.wantsView() ||
-		a.reading || a.items.Len()+len(a.aside) > 0 || a.asked != nil || a.alarm != nil && (a.before(a.firstCheckAt) || a.quietEndsSoon()) ||
+		a.reading || a.items.Len()+len(a.aside) > 0 || a.choresDue && a.view != nil || a.alarm != nil && (a.before(a.firstCheckAt) || a.quietEndsSoon()) ||
 		!a.ended.empty() || len(a.findings)+len(a.checking) > 0 || a.seats.Waiting()
 }
 
@@ -232,7 +186,7 @@ func (a *incarnation) lose() {
 		a.saved = 0 // What was accepted may since have been rejected.
 	}
 	a.loader, a.woken, a.wakesRead = loader{}, a.invitedIfPinned != 0, a.wakes
-	a.refusals, a.findings = nil, nil
+	a.refusals, a.putOff, a.findings = nil, nil, nil
 	a.forgetAllTries()
 	a.stopAlarm()
 	for at := range a.ended.drain() {

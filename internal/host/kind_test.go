@@ -34,6 +34,13 @@ type script struct {
 	Cancels  []string            `json:",omitempty"`
 	Messages []*tesselv1.Message `json:",omitempty"`
 	Timers   []*tesselv1.Timer   `json:",omitempty"`
+	Retire   bool                `json:",omitempty"`
+	// Bulk only takes room.
+	Bulk string `json:",omitempty"`
+	// Again has an outcome owe the same once more, and a message go back to its sender.
+	Again bool `json:",omitempty"`
+	// Chain has each of Opens follow the last.
+	Chain bool `json:",omitempty"`
 	// OverdueTakes is for a promise's script.
 	OverdueTakes time.Duration `json:",omitempty"`
 }
@@ -141,7 +148,16 @@ func (c *counter) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 	if s.Note != "" {
 		out.Events = []*tesselv1.Event{{Type: "note", Data: []byte(s.Note + strings.Repeat(" ", s.Pad))}}
 	}
-	for _, promise := range s.Opens {
+	if s.Again && in.Settled != nil {
+		s.Opens = append(s.Opens, in.Settled.Promise)
+	} else if s.Again {
+		s.Messages = append(s.Messages, &tesselv1.Message{To: in.From, Command: in.Command, Data: in.Data})
+	}
+	out.Retire = s.Retire
+	for i, promise := range s.Opens {
+		if s.Chain && i > 0 {
+			promise.After = out.Opens[i-1].ID
+		}
 		out.Opens = append(out.Opens, kind.Open{ID: in.NewID(), Promise: promise})
 	}
 	out.Reply, out.Cancels, out.Messages, out.Timers = []byte(strconv.Itoa(c.count)), s.Cancels, s.Messages, s.Timers

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
 // A late report that a call had no effect frees its chosen key, or has that sent again. But a check that is under way may have
@@ -59,7 +60,8 @@ func (a *incarnation) stepAside() bool {
 		return false
 	}
 	item := a.aside[i].item
-	needed, ready := a.readyToTake(item)
+	needed, known := a.commitment(item.Needs())
+	ready := known && a.mayDecide(pb.TrialInput_INBOX_INPUT, 0)
 	if ready {
 		a.aside = slices.Delete(a.aside, i, i+1)
 		a.takeItem(item, needed)

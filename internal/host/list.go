@@ -60,6 +60,24 @@ func (l *list[T, P]) pop() *T {
 	return item
 }
 
+// find returns the first item that matches, or nil.
+func (l *list[T, P]) find(matches func(*T) bool) *T {
+	item := l.first
+	for item != nil && !matches(item) {
+		item = *P(item).link()
+	}
+	return item
+}
+
+// remove takes out an item, which must be there.
+func (l *list[T, P]) remove(item *T) {
+	var ahead list[T, P]
+	for other := l.pop(); other != item; other = l.pop() {
+		ahead.push(other)
+	}
+	l.prepend(ahead)
+}
+
 // extract removes the items that match, and returns them in their order.
 func (l *list[T, P]) extract(matches func(*T) bool) (found list[T, P]) {
 	for item := range l.drain() {

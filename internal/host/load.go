@@ -81,7 +81,7 @@ func (a *incarnation) load(bare bool) {
 	urgent := bare || a.waiting.first != nil || a.waitForView()
 	l := a.loading
 	if l == nil {
-		l = &load{a: a, strict: bare || a.failures > 1, bare: bare, wakes: a.wakes}
+		l = &load{a: a, strict: bare || a.failures > 1 || len(a.putOff) > 0, bare: bare, wakes: a.wakes}
 		l.repeats = a.woken || a.waiting.first != nil && a.waiting.first.send.Retry
 		a.loading = l
 		if !urgent {
@@ -157,7 +157,7 @@ func (a *incarnation) install(l *load, held bool) {
 	if l.image.QuietMs > uint64(quietPoll.Milliseconds()) {
 		a.table.moveClock()
 	}
-	a.inboxRead = 0
+	a.inboxRead, a.uncharted = 0, true
 	a.notePin(l.image.Authority.GetPinnedTo() != "")
 	a.stock(l.image.Inbox, l.readAt, l.wakes)
 	if held {

@@ -31,7 +31,7 @@ func (a *incarnation) MayRelease(c *tesselv1.Commitment) bool {
 	if a.checking[c.Id] && (mayHaveRun || c.Promise.Key != "") {
 		return false // The check could close the key under the call.
 	}
-	if !a.siteAdmits(c) || !a.mayStart(c) || !a.termsAdmit(c) || a.askedToWait(c) {
+	if a.awaitsWord(c) || !a.siteAdmits(c) || !a.mayStart(c) || !a.termsAdmit(c) || a.askedToWait(c) {
 		return false
 	}
 	if len(a.draft.Step().Released) == stepReleases {
@@ -218,7 +218,7 @@ func (a *incarnation) end(at *attempt, result kind.Result) {
 // its release lasts, and by a report after it.
 func (a *incarnation) record(at *attempt, result kind.Result) {
 	a.drop(at)
-	at.report = a.table.host.report(at.commitment, result)
+	at.report, at.wakes = a.table.host.report(at.commitment, result), a.wakes
 	if at.report.NotBefore = at.notBefore; at.report.GetUnstarted() {
 		at.report.Failure = at.failure
 	}
@@ -244,15 +244,24 @@ func (a *incarnation) current(at *attempt) bool {
 	return commitment.Under(a.view.Commitment(at.commitment.Id), at.commitment.Release)
 }
 
+// outcomeReady reports whether an attempt that has ended need wait for nothing.
+func (a *incarnation) outcomeReady(at *attempt) bool {
+	switch c := at.commitment; {
+	case !a.current(at):
+		return !a.changing(c.Id) // If the step that overtook the release were lost, the release would look like an orphan.
+	case c.ReportWithinMs > 0 && at.report.GetAccepted() == nil && a.behindWordOf(c.Id, at.wakes):
+		return a.table.endingActions.Load() // The outside system may have reported during the call.
+	default:
+		return !a.stillPutOff(at)
+	}
+}
+
 func (a *incarnation) stepOutcome() bool {
-	at := a.ended.first
-	current := a.current(at)
-	// If the step that overtook the release were lost, the release would look like an orphan.
-	if !current && a.inFlight.Len() > 0 {
+	at := a.ended.find(a.outcomeReady)
+	if at == nil || !a.mayTakeOutcome(at) {
 		return false
 	}
-	a.ended.pop()
-	if !current {
+	if a.ended.remove(at); !a.current(at) {
 		at.post()
 		return true
 	}

@@ -124,10 +124,9 @@ func (a *incarnation) stepRequest() bool {
 	if r == nil || r.lookups > 0 {
 		return false
 	}
-	behindInbox := a.items.Len() > 0 || a.moreItems || a.wakesRead < r.wakes
 	var place *corePlace
 	if r.known == nil {
-		if behindInbox || !a.shardHasRoom(r) || !a.mayDecideRequest(r) {
+		if a.behindInbox(r.wakes) || !a.shardHasRoom(r) || !a.mayDecideRequest(r) {
 			return false
 		}
 		var ok bool
@@ -201,6 +200,7 @@ func (a *incarnation) requeue() { a.waiting.prepend(a.redo.take()) }
 func (a *incarnation) finish(r *request, receipt *tesselv1.Receipt) {
 	a.byID.remove(r)
 	delete(a.refusals, r)
+	delete(a.putOff, r)
 	a.answer(r, receipt)
 	for repeat := r.repeats.pop(); repeat != nil; repeat = r.repeats.pop() {
 		if receipt != nil && repeat.digest == r.digest {

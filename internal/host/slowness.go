@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// One step in timedOneIn is timed, and each while its kind counts as slow.
+	// One step in timedOneIn is timed, and each on a tractor or while its kind counts as slow.
 	timedOneIn = 16
 	// A step that takes slowStep makes its kind slow, until quickSteps in a row have not.
 	slowStep   = 100 * time.Microsecond
@@ -25,7 +25,7 @@ func (a *incarnation) beginDeciding() {
 		a.table.propose()
 		a.table.mu.Unlock()
 	}
-	if k.steps, k.began = k.steps+1, (time.Time{}); slow || k.steps%timedOneIn == 0 {
+	if k.steps, k.began = k.steps+1, (time.Time{}); slow || k.steps%timedOneIn == 0 || k.host.provisional != nil {
 		k.began = time.Now()
 	}
 }

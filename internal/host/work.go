@@ -45,6 +45,7 @@ type duties struct {
 	setbacks
 	loader
 	inbox
+	rota
 	commitments
 	suspicion
 	leaving *departure

@@ -1,0 +1,118 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// This file chooses a subject's next step. Each sort of input has a queue, and one that must wait holds up no other.
+// A sort that has had the most of a full turn goes last in the next, so none waits for another's later inputs for more than a few turns.
+// backlog.go says what must follow the inbox's earlier items.
+
+// inputSort lists the most pressing first.
+type inputSort uint8
+
+const (
+	outcomeSort inputSort = iota
+	inboxSort
+	findingSort
+	choreSort
+	alarmSort
+	requestSort
+	inputSorts
+)
+
+// rota is zero unless the subject's last turn was full.
+type rota struct {
+	// The sorts from lead on go ahead of the others, once. Outcomes go ahead of all unless outcomesLast, since a crash would lose them.
+	lead         inputSort
+	outcomesLast bool
+}
+
+func (r *rota) putLast(sort inputSort) {
+	if r.outcomesLast = sort == outcomeSort; !r.outcomesLast {
+		r.lead = (sort + 1) % inputSorts
+	}
+}
+
+// takeSteps fills a turn, and reports whether there is more to do.
+func (a *incarnation) takeSteps() bool {
+	length := longTurn
+	if a.table.host.provisional != nil {
+		length = turnOnBoard
+	}
+	var spent [inputSorts]time.Duration
+	a.kit.slowFor = 0
+	for range stepsPerTurn {
+		if a.flightsFull() {
+			a.choresDue = a.choresDue || a.view.Timed() || a.onBoard() // So that stepAlarm sees the last step.
+			return false
+		}
+		before := a.kit.slowFor
+		sort, stepped := a.step()
+		if !stepped {
+			a.rota = rota{}
+			a.readInbox(true)
+			return false
+		}
+		if a.table.endingActions.Load() {
+			a.rota = rota{}
+			return true
+		}
+		spent[sort] += max(a.kit.slowFor-before, length/stepsPerTurn)
+		if a.view == nil || a.run != a.table.run.Load() || a.cutShort.Load() || a.kit.slowFor >= length {
+			break
+		}
+	}
+	a.putLast(inputSort(slices.Index(spent[:], slices.Max(spent[:]))))
+	return true
+}
+
+// step sees to one input, and reports whether there was one that could be.
+func (a *incarnation) step() (inputSort, bool) {
+	if only := a.onlyEnds(); only || !a.outcomesLast {
+		if stepped := a.stepOutcome(); stepped || only {
+			return outcomeSort, stepped
+		}
+	}
+	for ; a.lead != outcomeSort; a.lead = (a.lead + 1) % inputSorts {
+		if a.stepSort(a.lead) {
+			return a.lead, true
+		}
+	}
+	for sort := inboxSort; sort < inputSorts; sort++ {
+		if a.stepSort(sort) {
+			return sort, true
+		}
+	}
+	return outcomeSort, a.outcomesLast && a.stepOutcome()
+}
+
+func (a *incarnation) stepSort(sort inputSort) bool {
+	switch {
+	case sort == inboxSort && a.items.Len() > 0:
+		return a.stepAside() || a.stepRequest() || a.stepInbox() // A request that need not follow the first item came before it.
+	case sort == inboxSort:
+		return a.stepAside() || a.stepGrant()
+	case a.mustStartNothing():
+		return false
+	case sort == findingSort:
+		return a.stepFinding()
+	case sort == choreSort:
+		return a.stepChores()
+	case sort == alarmSort:
+		return a.stepAlarm()
+	default:
+		return a.stepRequest() || a.items.Len() == 0 && a.stepBegin()
+	}
+}
+
+// mustStartNothing holds while the subject's next input may kill the process, or it is taken up only to be moved on.
+func (a *incarnation) mustStartNothing() bool {
+	if t := a.trial; t != nil && !t.saved && (t.note.Input == pb.TrialInput_INBOX_INPUT || t.note.Input == pb.TrialInput_CHECK_INPUT) {
+		return true
+	}
+	return a.epoch == 0 && a.items.Len() > 0 && a.items.First().GetMove() != nil
+}

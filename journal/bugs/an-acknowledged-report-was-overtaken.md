@@ -1,0 +1,8 @@
+# An acknowledged report was overtaken, so a key was freed or work ordered again
+
+- **Found by** a reading of the code, and then a model's test runs on real processes.
+- **How it showed.** `FAILED` waited behind a backlog of messages. If the call was then refused, its chosen key was freed, and a second action ran under it. If the call's answer was lost, a check closed the key, and the work was ordered again.
+- **Cause.** A call's outcome always went ahead of the inbox. Findings and releases waited only for what was in the page that the host had read.
+- **Fix.** The host [surveys the whole inbox](../order-of-inputs.md). An outcome, a finding, a check or a release waits for the earlier items on its own commitment.
+- **Cost.** Such an outcome is only in memory for as long as the backlog takes.
+- **Tests.** `host.TestACallsAnswerFollowsAReportThatWaitsBehindABacklog`, `host.TestAFindingFollowsAReportThatWaitsBehindABacklog`.

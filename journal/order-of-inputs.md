@@ -1,0 +1,30 @@
+# The order of a subject's inputs
+
+## Problem
+
+Outcomes, inbox items, findings, chores, alarms and requests were separate queues with fixed priorities, and each overtaking had its own patch.
+Test runs on real processes found twelve more bugs of two kinds. Something that cannot be undone passed an item that was already saved, or one queue shut out another.
+
+## Options
+
+Only the kept design was built. The others were rejected by reading.
+
+| Option | Verdict |
+| --- | --- |
+| One queue, in order of arrival | Every outcome would wait in memory behind a backlog, where a crash turns it into a doubt. A tractor's halt would wait too. |
+| Send an outcome that must wait through the inbox | It would be saved, and in order. But a load takes a release with no attempt in memory for one that never started, and hands it back. The action would run twice. |
+| Hold the whole inbox in memory | Up to 16 MiB for each subject with a backlog, in place of 1. |
+| Have the shard say where its inbox ends, and refuse what overtakes | It needs a new format, so every bug would stay until an upgrade's finish. Each refusal costs a load. |
+| Survey the inbox, and rotate the queues | Kept. |
+
+## Design
+
+- **A place.** A request, an outcome or a finding notes how many wakes came before it. When its subject has more than a turn's work in its inbox, the host reads on to the end. It keeps only the last sequence, and which commitments have a cancel, a ruling or a report.
+- **Who waits.** A request follows all earlier items. A finding, and a long action's outcome, follow those on their own commitment. So do checks and releases. A step that retires its subject [follows all](bugs/a-retiring-outcome-stranded-earlier-mail.md).
+- **Turns.** An input that waits holds up no other sort. The sort that had the most of a full turn goes last in the next. A turn is 128 steps or a second, and on a tractor 10 ms.
+
+## Cost
+
+- A backlog's items may be read twice.
+- Beside a backlog, outcomes wait for up to one turn, and get at least every other one.
+- On a tractor, a due timer passes earlier messages after one turn. So a message that would have cancelled it may come too late.
