@@ -42,6 +42,14 @@ type Distant interface {
 	AnswerTime() time.Duration
 }
 
+// Linked is a Backend that can tell when an answer may be on its way.
+type Linked interface {
+	// Arriving reports whether something has partly come from a shard.
+	Arriving(shard uint32) bool
+	// BeginRead may wait, for as long as that lasts.
+	BeginRead(ctx context.Context, shard uint32, subject string) (end func())
+}
+
 // Rerouter is a Backend whose routes change.
 type Rerouter interface {
 	// Rerouted returns a channel that closes when Routes may have changed.

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/api/lane"
 	"github.com/tessel-freight/tessel/internal/api/settle"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
@@ -103,14 +105,21 @@ func (s *service) shardOf(id string, checks ...*tesselv1.Refusal) (shard, error)
 
 func (at *Site) shardOf(id string) shard { return shard{at.Backend, subject.Shard(id, at.Shards)} }
 
-// query gives up if the shard does not answer soon.
-func (s shard) query(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+// query gives up if the shard does not begin to answer soon.
+func (s shard) query(caller context.Context, q *pb.Query) (*pb.Answer, error) {
 	patience := readTimeout + time.Duration(q.WaitMs)*time.Millisecond
 	if far, is := s.backend.(Distant); is {
 		patience += far.AnswerTime()
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+	ctx := apiwire.WithPatience(caller, patience)
+	defer ctx.Close()
+	if link, is := s.backend.(Linked); is {
+		last := time.Now().Add(limits.Crossing(apiwire.ReplyMessageBytes))
+		ctx.Watch(func() bool { return link.Arriving(s.id) && time.Now().Before(last) })
+		if q.WaitMs == 0 {
+			defer link.BeginRead(ctx, s.id, q.Subject())()
+		}
+	}
 	q.Reader = true
 	answer, err := s.backend.Query(ctx, s.id, q)
 	if err == nil {

@@ -143,6 +143,12 @@ func (m *Mesh) linkBroke(l *link) {
 	})
 }
 
+// Arriving reports whether part of a frame has come from a peer, and not yet the rest.
+func (m *Mesh) Arriving(from string) bool {
+	l := m.linkTo(from)
+	return l != nil && l.partway.Load()
+}
+
 func (m *Mesh) receive(l *link) error {
 	frames := frameReader{from: bufio.NewReaderSize(l, bufferSize), limit: MaxFrame, partway: &l.partway}
 	for {

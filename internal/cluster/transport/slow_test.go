@@ -1,9 +1,6 @@
 package transport_test
 
 import (
-	"context"
-	"net"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,46 +9,15 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/pki/pkitest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
-
-// slowNet carries 50 KB a second each way on the connections that it dials.
-type slowNet struct{ env.Network }
-
-type slowConn struct{ net.Conn }
-
-const (
-	packet   = 1000
-	byteTime = 20 * time.Microsecond
-)
-
-func (n slowNet) Dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := n.Network.Dial(ctx, address)
-	return slowConn{conn}, err
-}
-
-func (c slowConn) Read(into []byte) (int, error) {
-	n, err := c.Conn.Read(into[:min(len(into), packet)])
-	time.Sleep(time.Duration(n) * byteTime)
-	return n, err
-}
-
-func (c slowConn) Write(data []byte) (written int, _ error) {
-	for chunk := range slices.Chunk(data, packet) {
-		time.Sleep(time.Duration(len(chunk)) * byteTime)
-		n, err := c.Conn.Write(chunk)
-		if written += n; err != nil {
-			return written, err
-		}
-	}
-	return written, nil
-}
 
 // overSlowLink links the server a and the worker w.
 func overSlowLink(t *testing.T, secure bool, test func(s *site, a, w *node)) {
 	simulate(t, 1, []string{"a"}, func(s *site) {
 		authority := pkitest.New(s.t)
 		start := func(name string) *node {
-			cfg := transport.Config{Cluster: "c", Site: "yard", Name: name, Env: env.Env{Net: slowNet{s.Boot(name)}}}
+			cfg := transport.Config{Cluster: "c", Site: "yard", Name: name, Env: env.Env{Net: fault.SlowNet{Network: s.Boot(name)}}}
 			if secure {
 				cfg.Keys = authority.Keys(authority.Issue(server(name)))
 			}

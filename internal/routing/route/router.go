@@ -43,6 +43,7 @@ type Router struct {
 	calls   map[uint64]chan *pb.Reply
 
 	serving, servingReaders chan struct{}
+	asked                   [1024]askedReads
 }
 
 // New starts a router on a mesh that has not started.

@@ -59,7 +59,7 @@ func (r *Router) serve(from string, frame []byte) {
 	r.tasks.Go(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, servedQueryTime)
 		defer cancel()
-		answer(r.local.Query(ctx, ask.Ticket.Shard, ask.Query))
+		answer(r.shorten(from, ask.Query, r.local.Query(ctx, ask.Ticket.Shard, ask.Query)))
 		<-places
 	})
 }
