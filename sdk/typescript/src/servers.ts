@@ -53,6 +53,8 @@ interface Heard {
 
 /** How long a first attempt's server may be silent. Each one that is gives the next twice as long. */
 const patienceMs = 3000;
+/** A large request has longer, to cross two slow links. */
+const slowestBytesPerMs = 25;
 const devServers = '127.0.0.1:7411,127.0.0.1:7412,127.0.0.1:7413';
 /** Every server's certificate has this name, whatever its address. */
 const servername = 'server.tessel.internal';
@@ -106,7 +108,8 @@ export class Servers {
     const [protocol, aborter] = [this.#secure ? https : http, new AbortController()];
     const options = { agent: this.#agent, signal: aborter.signal };
     const giveUpAfter = (ms: number) => setTimeout(() => aborter.abort(), Math.min(ms, 2 ** 31 - 1));
-    const [silence, deadline] = [giveUpAfter(patience), giveUpAfter(msUntil(end))];
+    const text = request && JSON.stringify({ ...request, await_settlement_ms: waitMs });
+    const [silence, deadline] = [giveUpAfter(patience + (text?.length ?? 0) / slowestBytesPerMs), giveUpAfter(msUntil(end))];
     // A server that waits for settlements says nothing, just as a frozen one does.
     const waitEnd = performance.now() + (waitMs ?? 0);
     const probes = setInterval(() => {
@@ -125,7 +128,7 @@ export class Servers {
               connected = true;
             });
         });
-        sent.on('error', reject).end(request && JSON.stringify({ ...request, await_settlement_ms: waitMs }));
+        sent.on('error', reject).end(text);
       });
       let source = '';
       for await (const part of response.setEncoding('utf8')) {

@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { Client, Kind, OutcomeUnknown } from '@tessel-freight/sdk';
 import { z } from 'zod';
 import { answer, hangUp, serve } from './server.js';
@@ -86,4 +87,16 @@ test('a wait for settlements leaves a frozen server, with the time that is left'
   await new Client({ servers: [frozen.address, sound.address] }).send(add, 'yard/sum/a', 1, { awaitSettlementMs: 60_000 });
   const left = JSON.parse(sound.got[0]?.body ?? '').await_settlement_ms;
   assert.ok(left > 1 && left < 60_000, left);
+});
+
+test('an answer that is still arriving is not asked for again', async (t) => {
+  const server = await serve(
+    t,
+    async (response) => {
+      for (let i = 0; i < 40; i++) await sleep(100, response.write(' '));
+      response.end('{"position":"7","version":1,"data":{}}');
+    },
+    hangUp,
+  );
+  assert.equal((await new Client({ servers: [server.address] }).state(sum, 'yard/sum/a'))?.position, 7);
 });
