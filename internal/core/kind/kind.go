@@ -140,6 +140,8 @@ type Hosted struct {
 	TargetsIn func(command string, data []byte) []string
 	// Show turns a snapshot's data into what readers get. It is nil if that is the same.
 	Show func(snapshot []byte) []byte
+	// ForReaders builds the copies of states that readers get, and lets steps go first. It is nil if Kind will do.
+	ForReaders Kind
 	// CopiesState says that each event takes time in proportion to the whole state.
 	CopiesState bool
 	// Build and Trouble are set for code that runs in another process. Trouble says how that has lately failed, if it has.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -35,7 +36,9 @@ type Config struct {
 	Path string
 	// DataDir is the host's, if it has one.
 	DataDir string
-	Log     *slog.Logger
+	// Withheld names the host's variables that children do not get.
+	Withheld []string
+	Log      *slog.Logger
 }
 
 // App is an application's children: one for its handlers, and one for its actions, so that a handler's crash puts nothing in doubt.
@@ -44,13 +47,18 @@ type App struct {
 	description       *description
 	kinds             []kind.Hosted
 	handlers, actions *keeper
+	// suspects runs the calls that may have killed the actions' child.
+	suspects    func() *keeper
+	deadlyCalls deadlyCalls
 	// alone has a token for each child that runs one suspected call.
-	alone   chan struct{}
-	deadly  deadlyRebuilds
-	lock    *os.File
-	tasks   *syncx.Group
-	failed  syncx.Failure
-	trouble atomic.Pointer[trouble]
+	alone chan struct{}
+	// asked has one for each call that the handlers' child has, and reading for a reader's.
+	asked, reading chan struct{}
+	deadly         deadlyRebuilds
+	lock           *os.File
+	tasks          *syncx.Group
+	failed         syncx.Failure
+	trouble        atomic.Pointer[trouble]
 }
 
 type trouble struct {
@@ -58,9 +66,16 @@ type trouble struct {
 	at   time.Time
 }
 
+func newApp(config Config) *App {
+	return &App{
+		Config: config, tasks: syncx.NewGroup(), failed: syncx.NewFailure(),
+		alone: make(chan struct{}, mostAlone), asked: make(chan struct{}, mostAsked), reading: make(chan struct{}, 1),
+	}
+}
+
 // Start returns once the application has described its kinds.
 func Start(config Config) (*App, error) {
-	a := &App{Config: config, alone: make(chan struct{}, mostAlone), tasks: syncx.NewGroup(), failed: syncx.NewFailure()}
+	a := newApp(config)
 	if err := a.start(); err != nil {
 		a.Close()
 		return nil, fmt.Errorf("the app %s: %w", config.Path, err)
@@ -85,6 +100,7 @@ func (a *App) start() (err error) {
 		return err
 	}
 	if slices.ContainsFunc(a.kinds, func(k kind.Hosted) bool { return len(k.Performers) > 0 }) {
+		a.suspects = a.keepOnDemand("suspected calls", longPatience)
 		a.actions, err = a.keep("actions", longPatience)
 	}
 	return err
@@ -119,6 +135,10 @@ func (a *App) command() *exec.Cmd {
 	if cmd.Dir = filepath.Dir(a.Path); a.lock != nil {
 		cmd.ExtraFiles = []*os.File{a.lock}
 	}
+	cmd.Env = slices.DeleteFunc(cmd.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return slices.Contains(a.Withheld, name)
+	})
 	return cmd
 }
 

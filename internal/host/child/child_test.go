@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -254,4 +255,12 @@ func TestASnapshotOfAnotherShapeIsPassedOver(t *testing.T) {
 	require.ErrorContains(t, err, `lacks the field "b"`)
 	_, err = hosted.Kind.Restore(1, []byte(`{"a":1,"b":null}`))
 	require.ErrorContains(t, err, "no upgrade")
+}
+
+func TestAChildDoesNotGetWithheldVariables(t *testing.T) {
+	t.Setenv("ARCHIVE_KEY", "secret")
+	t.Setenv("CRANE_URL", "crane")
+	given := newApp(Config{Path: "/app", Withheld: []string{"ARCHIVE_KEY"}}).command().Environ()
+	require.True(t, slices.Contains(given, "CRANE_URL=crane"))
+	require.False(t, slices.Contains(given, "ARCHIVE_KEY=secret"))
 }

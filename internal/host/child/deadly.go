@@ -39,6 +39,25 @@ func keyOf(r *request) rebuildKey {
 	return rebuildKey(h.Sum64())
 }
 
+// inputKeyOf stands for a decision's input, whatever the state. One that has killed the shared child stays out of it too.
+func inputKeyOf(r *request) rebuildKey {
+	parts := [4]string{r.Input.Subject, r.Input.Command, r.Input.Data}
+	if r.Commitment != nil {
+		parts[3] = r.Commitment.ID
+	}
+	return rebuildKey(maphash.Comparable(rebuildSeed, parts))
+}
+
+func (d *deadlyRebuilds) suspects(r *request, key rebuildKey) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_, found := d.known[key]
+	if !found && len(d.known) > 0 && r.Op == opDecide {
+		_, found = d.known[inputKeyOf(r)]
+	}
+	return found
+}
+
 func (d *deadlyRebuilds) get(key rebuildKey) (verdict, bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -40,8 +40,10 @@ func (a *App) define() (kinds []kind.Hosted, _ error) {
 func (a *App) defineKind(d kindDefinition) (kind.Hosted, error) {
 	code := &tesselv1.KindCode{Name: d.Name, Commands: slices.Sorted(slices.Values(d.Commands))}
 	k := &childKind{app: a, definition: d, code: code, actions: map[string]*actionDefinition{}, fields: objectOf([]byte(d.Initial)), maker: makerOf(d)}
+	forReaders := *k
+	forReaders.turn = readerTurn
 	hosted := kind.Hosted{
-		Kind: k, Code: code, Build: a.description.Build, Trouble: a.recentTrouble, Show: show, CopiesState: true,
+		Kind: k, ForReaders: &forReaders, Code: code, Build: a.description.Build, Trouble: a.recentTrouble, Show: show, CopiesState: true,
 		Performers: map[string]kind.Performer{}, Limits: map[string]kind.Limits{}, Repeats: map[string]tesselv1.Repeat{},
 		ReportWithin: map[string]time.Duration{},
 	}

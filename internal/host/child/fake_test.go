@@ -31,7 +31,7 @@ func playApp() {
 	calls, _ := os.OpenFile("calls", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	send := func(line any) { _ = json.NewEncoder(out).Encode(line) }
 	send(description{Protocol: protocolVersion, Build: "b" + string(build), Kinds: []kindDefinition{{
-		Name: "counter", Initial: "0", Version: 1, Events: []form{{Name: "e", Version: 1}}, Actions: []actionDefinition{{form: form{Name: "a", Version: 1}}},
+		Name: "counter", Initial: "0", Version: 1, Events: []form{{Name: "e", Version: 1}}, Actions: []actionDefinition{{form: form{Name: "a", Version: 1}, Check: true}},
 	}}})
 	misbehave := func(how string) {
 		switch how {
@@ -70,6 +70,9 @@ func playApp() {
 		case opDo:
 			payload, a.WantsLease = r.Commitment.Data, true
 			misbehave(r.Commitment.Key)
+		case opCheck:
+			misbehave(r.Commitment.Data)
+			a.Result = &result{Ending: r.Commitment.Data}
 		case opLease:
 			if a.Result = (&result{Ending: "notSent"}); r.Denied == "" {
 				misbehave(payload)

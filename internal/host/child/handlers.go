@@ -14,7 +14,7 @@ const (
 	handlerPatience = 2 * time.Second
 	// longPatience is for a child that holds up nothing else, or whose death would put actions in doubt.
 	longPatience = 10 * time.Second
-	// childWait bounds a call's wait for a child that lives. With its tries alone, it ends before the host gives a handler up.
+	// childWait bounds a call's wait for a child that lives, and has room for it.
 	childWait = 10 * time.Second
 	// A suspected call has aloneTries, and mostAlone run at once.
 	aloneTries, mostAlone = 2, 2
@@ -59,30 +59,30 @@ func (a *App) askInTurns(r *request, key rebuildKey) (*answer, *tesselv1.Refusal
 // That one goes to a child of its own, and the others to the next.
 func (a *App) askOnce(r *request, key rebuildKey) (*answer, *tesselv1.Refusal) {
 	for until := time.Now().Add(childWait); time.Now().Before(until); {
-		p := a.handlers.await(a.tasks.Context(), until)
-		if p == nil {
-			break
-		}
-		if _, suspected := a.deadly.get(key); suspected {
-			return a.askAlone(r, until)
-		}
-		if got := p.call(r); got != nil {
-			return got, nil
-		} else if p.suspect == r.ID {
-			if r.Op != opDecide {
+		got, atFault, refused := a.askShared(r, key)
+		if got != nil || refused != nil {
+			return got, refused
+		} else if atFault {
+			if r.Op == opDecide {
+				key = inputKeyOf(r)
+			}
+			if _, known := a.deadly.get(key); !known {
 				a.deadly.put(key, verdict{})
 			}
-			return a.askAlone(r, until)
+			if got, refused = a.askAlone(r); refused == nil && r.Op == opDecide {
+				a.deadly.forget(key)
+			}
+			return got, refused
 		}
 	}
 	return nil, errNoChild
 }
 
-func (a *App) askAlone(r *request, until time.Time) (*answer, *tesselv1.Refusal) {
+func (a *App) askAlone(r *request) (*answer, *tesselv1.Refusal) {
 	select {
 	case a.alone <- struct{}{}:
 		defer func() { <-a.alone }()
-	case <-time.After(time.Until(until)):
+	case <-time.After(childWait):
 		return nil, errNoChild
 	}
 	for tries := 1; ; tries++ {

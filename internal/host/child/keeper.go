@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,7 @@ type keeper struct {
 	patience time.Duration
 	current  atomic.Pointer[process]
 	replaced syncx.Signal
+	first    *process
 }
 
 func (a *App) keep(role string, patience time.Duration) (*keeper, error) {
@@ -29,17 +31,30 @@ func (a *App) keep(role string, patience time.Duration) (*keeper, error) {
 	if err := k.start(a.tasks.Context()); err != nil {
 		return nil, err
 	}
+	k.first = k.current.Load()
 	a.tasks.Go(k.run)
 	return k, nil
 }
 
+// keepOnDemand starts the first child when the function that it returns is called.
+func (a *App) keepOnDemand(role string, patience time.Duration) func() *keeper {
+	return sync.OnceValue(func() *keeper {
+		k := &keeper{app: a, role: role, patience: patience}
+		a.tasks.Go(k.run)
+		return k
+	})
+}
+
+func (k *keeper) hasLostChild() bool { return k.first.isDead() }
+
 func (k *keeper) run(ctx context.Context) {
 	for {
-		p := k.current.Load()
-		if <-p.dead; ctx.Err() != nil {
-			return
+		if p := k.current.Load(); p != nil {
+			if <-p.dead; ctx.Err() != nil {
+				return
+			}
+			k.app.noteDeath(k.role, p)
 		}
-		k.app.noteDeath(k.role, p)
 		if err := k.start(ctx); err != nil {
 			k.app.failed.Report(fmt.Errorf("the app %s cannot be started again: %w", k.app.Path, err))
 			return
@@ -65,14 +80,14 @@ func (k *keeper) start(ctx context.Context) error {
 
 // await returns a child that is not known to be dead, or nil if none comes in time.
 func (k *keeper) await(ctx context.Context, until time.Time) *process {
-	if p := k.current.Load(); !p.isDead() {
+	if p := k.current.Load(); p != nil && !p.isDead() {
 		return p
 	}
 	ctx, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
 	for {
 		replaced := k.replaced.Next()
-		if p := k.current.Load(); !p.isDead() {
+		if p := k.current.Load(); p != nil && !p.isDead() {
 			return p
 		}
 		select {

@@ -3,6 +3,7 @@ package child
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -12,6 +13,8 @@ import (
 
 // endings leaves any other word as kind.Unknown.
 var endings = map[string]kind.Ending{"done": kind.Done, "accepted": kind.Accepted, "failed": kind.Failed, "notSent": kind.NotSent}
+
+const noActionsChild = "the process of the kind's actions is being started again"
 
 // performer implements kind.Performer. It gives no call to a second child.
 type performer struct {
@@ -36,18 +39,34 @@ func (p performer) Check(ctx context.Context, c *tesselv1.Commitment) kind.Resul
 	return result
 }
 
-// call relies on a child asking for the lease before it starts an action. Until that is granted, its death proves that nothing was sent.
 func (p performer) call(ctx context.Context, op operation, c *tesselv1.Commitment) kind.Result {
-	child := p.kind.app.actions.await(ctx, time.Now().Add(childWait))
-	if child == nil {
-		return kind.Result{Ending: kind.NotSent, Reason: "the process of the kind's actions is being started again"}
+	app, key := p.kind.app, callKey{op, p.kind.Name(), c.Promise.GetAction(), c.Subject + " " + c.Id}
+	count, suspected := app.deadlyCalls.get(key)
+	if time.Now().Before(count.restsUntil) {
+		why := fmt.Sprintf("a child of the app died %d times in a row during this call, so it rests until %s", count.deaths, count.restsUntil.UTC().Format(time.RFC3339))
+		return kind.Result{Ending: kind.NotSent, Unreadable: true, Reason: why}
 	}
+	keeper := app.actions
+	if suspected || op == opCheck && keeper.hasLostChild() {
+		keeper = app.suspects()
+	}
+	child := keeper.await(ctx, time.Now().Add(childWait))
+	if child == nil {
+		return kind.Result{Ending: kind.NotSent, Reason: noActionsChild}
+	}
+	return p.callIn(ctx, child, key, c)
+}
+
+// callIn relies on a child asking for the lease before it starts an action. Until that is granted, its death proves that nothing was sent.
+func (p performer) callIn(ctx context.Context, child *process, key callKey, c *tesselv1.Commitment) kind.Result {
+	op, deadly := key.op, &p.kind.app.deadlyCalls
 	r := &request{Op: op, Kind: p.kind.Name(), Commitment: owedOf(c)}
 	answers, cancelled, ifDead := child.begin(r), ctx.Done(), kind.NotSent
 	for {
 		select {
 		case got := <-answers:
 			if !got.WantsLease {
+				deadly.returned(key)
 				return got.result()
 			}
 			lease := &request{ID: r.ID, Op: opLease}
@@ -67,6 +86,7 @@ func (p performer) call(ctx context.Context, op operation, c *tesselv1.Commitmen
 			if got := lastWords(answers); got != nil {
 				return got.result()
 			}
+			deadly.died(key, child)
 			return kind.Result{Ending: ifDead, Reason: refusal.Clip("the process of the kind's actions " + child.cause.Error())}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"os/exec"
@@ -48,7 +49,7 @@ type process struct {
 
 	// writing keeps the lines in the order of their ids.
 	writing sync.Mutex
-	in      *os.File
+	in      io.WriteCloser
 	lastID  uint64
 
 	mu   sync.Mutex

@@ -70,6 +70,8 @@ type request struct {
 	Events     []event   `json:"events,omitempty"`
 	Input      *input    `json:"input,omitempty"`
 	Commitment *owed     `json:"commitment,omitempty"`
+	// TurnMS is how soon the child should leave the rest of the events, if that is sooner than usual.
+	TurnMS int64 `json:"turnMs,omitempty"`
 	// Denied is why there is no lease.
 	Denied string `json:"denied,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
@@ -25,6 +26,8 @@ type childKind struct {
 	// fields are those of the initial state.
 	fields object
 	maker  maker
+	// turn is set if the states are readers'.
+	turn time.Duration
 }
 
 func (k *childKind) Name() string { return k.definition.Name }
@@ -84,7 +87,7 @@ func (s *state) replace(r *request) error {
 }
 
 func (s *state) ask(r *request) (*answer, *tesselv1.Refusal) {
-	r.Kind, r.State, r.Events = s.kind.Name(), s.text, s.held
+	r.Kind, r.State, r.Events, r.TurnMS = s.kind.Name(), s.text, s.held, s.kind.turn.Milliseconds()
 	got, refused := s.kind.app.ask(r)
 	if refused == nil { // After a failure it must start where it did, to be known again.
 		s.text, s.held = r.State, r.Events

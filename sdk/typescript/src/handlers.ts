@@ -14,7 +14,7 @@ export function answerPure(kind: Kind<object>, request: Pure): Answer {
   try {
     if (request.op === 'upgrade')
       return { id: request.id, state: writeState(copy(kind.form.read(request.version, readState(request.state)), 'the state')) };
-    const replayed = apply(kind, request.state, request.events, replayTurnMs);
+    const replayed = apply(kind, request.state, request.events, request.turnMs ?? replayTurnMs);
     if (request.op === 'apply' || replayed.left > 0) return { id: request.id, ...replayed };
     state = replayed.state;
   } catch (error) {

@@ -73,6 +73,7 @@ interface AboutState {
   kind: string;
   state: string;
   events?: StoredEvent[];
+  turnMs?: number;
 }
 
 export type Decide = AboutState & { op: 'decide'; input: Input; commitment?: Commitment };
