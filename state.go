@@ -3,6 +3,7 @@ package tessel
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -100,6 +101,9 @@ func (s *state[S]) Apply(_ uint64, event *tesselv1.Event) error {
 
 func (s *state[S]) Snapshot() (uint32, []byte, error) {
 	data, err := s.kind.snapshots.encode(&s.value)
+	if inexact, is := errors.AsType[*exactjson.InexactError](err); is {
+		err = &kind.InexactError{Version: s.kind.snapshots.version, Shown: inexact.JSON, Why: err}
+	}
 	return s.kind.snapshots.version, data, err
 }
 

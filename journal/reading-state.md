@@ -23,9 +23,9 @@ the replay, at the price of another user of memory. It is left out until someone
 
 - A guest from another site hears no workers, so it asks the shard's leader, which chooses the host.
 - A read runs user code, so one subject's hanging `apply` could have taken every turn: the console alone asks every 3 s. A read that is slow gives its turn back,
-  and later reads of that subject are refused until it returns.
+  and [goes on without its readers](bugs/a-retired-state-could-not-be-read.md).
 - A client takes a read from server to server, and would carry a deadly `apply` along. A read is refused if the subject is set aside for its journal, or was just blamed for a death.
-  A death that only a read causes is not counted, since that would be a write.
+  A death that only a read caused was at first not counted, since that is a write. [That was a mistake](bugs/a-state-read-killed-servers-for-ever.md).
 - A tractor's mirror has steps that are not yet flushed. The provisional read waits for the flush of its position, so that a power cut takes back nothing that was shown.
 - The readable form of a state was first an optional method of the state. A tractor with a credential wraps each state, which hid that method, so it gave raw snapshots.
   It is now a function of the hosted kind, which no wrapper touches.

@@ -15,7 +15,10 @@ import (
 
 type hostedKind struct {
 	kind.Kind
-	// copiesState, show and trouble are as in kind.Hosted.
+	// apart means that its code runs in another process, which is watched for deaths and hangs.
+	apart bool
+	// forReaders, copiesState, show and trouble are as in kind.Hosted.
+	forReaders     kind.Kind
 	copiesState    bool
 	show           func([]byte) []byte
 	trouble        func() string
@@ -60,6 +63,10 @@ func (action *action) barred() error {
 
 func newHostedKind(hosted kind.Hosted, e *executor.Executor, mayCall func() error) *hostedKind {
 	k := &hostedKind{Kind: hosted.Kind, code: hosted.Code, copiesState: hosted.CopiesState, show: hosted.Show, trouble: hosted.Trouble, actions: map[string]*action{}}
+	k.apart, k.forReaders = hosted.Trouble != nil, hosted.ForReaders
+	if k.forReaders == nil {
+		k.forReaders = hosted.Kind
+	}
 	for name, performer := range hosted.Performers {
 		calls, checks := e.Add(k.Name(), name, hosted.Limits[name], hosted.CallsAtOnce)
 		within := hosted.ReportWithin[name]

@@ -158,6 +158,8 @@ type Host struct {
 	markSuspect func(digest uint32) (unmark func())
 	diedIn      func(digest uint32) bool
 
+	readers *stateReaders
+
 	// follower is nil without Replicas.
 	follower     *follower
 	standbyBytes atomic.Int64
@@ -192,7 +194,7 @@ func New(config Config) *Host {
 	h.trialRoom, h.startedAt, h.build, h.markTrial = semaphore.NewWeighted(mostTrials), h.clock.Uptime(), config.Build, config.MarkTrial
 	h.mayStart, h.onBoard = config.MayStart, config.OnBoard
 	h.markSuspect, h.diedIn = config.MarkSuspect, config.DiedIn
-	h.inquire = config.Inquire
+	h.inquire, h.readers = config.Inquire, newStateReaders()
 	if config.Cores != nil {
 		h.cores.read, h.cores.places = config.Cores, map[coreLane][]*corePlace{}
 		h.cores.count, _ = config.Cores()

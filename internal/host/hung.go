@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
@@ -86,7 +88,7 @@ func (t *table) watchMembers(stalled *tesselv1.Stalled) (named []*member) {
 			if call := m.calls.Running(); m.turns != m.seenTurn || call != m.seenCall {
 				m.seenTurn, m.seenCall, m.seenFor, m.hung = m.turns, call, 0, ""
 			}
-			patience := a.patience()
+			patience := a.kind.patience(a)
 			if m.seenFor >= min(hungAfter, patience) && m.hung == "" {
 				m.hung = a.id
 				named = append(named, &member{goroutine: m.goroutine, hung: m.hung})
@@ -246,9 +248,12 @@ func (t *table) hurryAll() {
 }
 
 // patience is how long one call of the kind's code may last. The caller holds the lock. a may be nil.
-func (a *incarnation) patience() time.Duration {
+// Code in another process has a watch of its own, which can tell a hang from a wait behind other subjects.
+func (k *hostedKind) patience(a *incarnation) time.Duration {
 	if a != nil && a.scheduled && a.mail.hurried {
 		return hurriedGiveUpAfter
+	} else if k != nil && k.apart {
+		return math.MaxInt64
 	}
 	return giveUpAfter
 }
@@ -256,5 +261,6 @@ func (a *incarnation) patience() time.Duration {
 func (t *table) patienceWith(id string) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.subjects.find(id).patience()
+	parsed, _ := subject.Parse(id)
+	return t.host.kinds[parsed.Kind].patience(t.subjects.find(id))
 }

@@ -1,10 +1,9 @@
 package host
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -12,115 +11,164 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
-// A shard's states are built for stateReadsAtOnce readers at a time, and maxStateReads may be under way or waiting.
-const stateReadsAtOnce, maxStateReads = 4, 1024
-
-// stateReads bounds a table's readers of states.
-type stateReads struct {
-	open  atomic.Int32
-	turns chan struct{}
-	// slow is the set of subjects whose code is keeping a reader. Such a read gives its turn back, and no other joins it.
-	slow sync.Map
-}
-
-// ReadState builds a copy of a subject's state from what its cluster has accepted. It leaves the subject's incarnation
-// alone, since that runs ahead of what is saved. So any host that has the kind can answer; see journal/reading-state.md.
-func (h *Host) ReadState(ctx context.Context, id string) (*tesselv1.SubjectState, error) {
-	parsed, _ := subject.Parse(id)
-	r := &stateRead{table: h.table(id), id: id, kind: h.kinds[parsed.Kind]}
-	if r.kind == nil {
-		return nil, refusal.New(refusal.NoHost, "%s does not have the kind %q", h.self.Name, parsed.Kind)
-	}
-	reads := &r.table.stateReads
-	defer reads.open.Add(-1)
-	if reads.open.Add(1) > maxStateReads {
-		return nil, refusal.New(refusal.Overloaded, "%s has too many readers of states", h.self.Name)
-	}
-	select {
-	case reads.turns <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	r.endTurn = sync.OnceFunc(func() { <-reads.turns })
-	defer r.endTurn()
-	if _, slow := reads.slow.Load(id); slow {
-		return nil, refusal.New(refusal.Unavailable, "the code of %s is still at work for an earlier reader", id)
-	}
-	return r.build(ctx)
-}
-
+// stateRead builds one copy of a subject's state.
 type stateRead struct {
-	table   *table
-	id      string
-	kind    *hostedKind
-	endTurn func()
+	table *table
+	id    string
+	kind  *hostedKind
+
+	// The lock of stateReaders guards these, and suspected is as in Suspect.
+	audience  *audience
+	readers   int
+	suspected bool
+	cancel    context.CancelFunc
+	slow      atomic.Bool
 
 	image *pb.Image
-	view  *decide.View
+	// earlier is what a slow read has left.
+	earlier, built built
 	// suspect is as in load.
 	suspect atomic.Uint64
+
+	done    chan struct{}
+	version uint32
+	data    []byte
+	err     error
 }
 
-func (r *stateRead) build(ctx context.Context) (*tesselv1.SubjectState, error) {
+// built is a state as of an entry. Its view is nil if there is none.
+type built struct {
+	view     *decide.View
+	position uint64
+	hash     []byte
+	// bytes is about its encoded size.
+	bytes int
+}
+
+func (b built) weight() int {
+	if b.view == nil {
+		return 0
+	}
+	return min(max(b.bytes, leastBuiltBytes), limits.SnapshotBytes)
+}
+
+func (r *stateRead) run(ctx context.Context) error {
+	r.built = r.earlier
+	leave, err := takePlace(ctx, r.table.stateReads)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	if err := r.fetch(ctx, 0); err != nil {
+		return err
+	}
+	end, err := r.beginTrial(ctx)
+	if err != nil {
+		return err
+	}
+	err = r.table.host.readers.inPlace(ctx, r, leave)
+	end(err == nil || refusal.Is(err, refusal.Stopped) || refusal.Is(err, refusal.TooLarge))
+	return err
+}
+
+func (r *stateRead) fetch(ctx context.Context, snapshotBefore uint64) error {
+	ask := &pb.Load{Subject: r.id, EventsOnly: r.table.host.provisional == nil, SnapshotBefore: snapshotBefore}
+	answer, err := r.query(ctx, &pb.Query{Query: &pb.Query_Load{Load: ask}})
+	if err != nil {
+		return err
+	}
+	if r.image = answer.GetImage(); r.image.GetPosition() == 0 {
+		return refusal.New(refusal.NotFound, "%s has no journal", r.id)
+	}
+	return r.checkRunnable()
+}
+
+func (r *stateRead) build(ctx context.Context) error {
 	if err := r.restore(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	if err := r.replay(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	state := &tesselv1.SubjectState{Subject: r.id, Position: r.image.Position, Hash: r.image.Hash}
-	if err := r.errand(func(calls *decide.Calls) error {
-		return r.call(calls, EncoderSuspect, func() error {
-			snapshot, err := r.view.Snapshot()
-			if state.Version, state.Data = snapshot.GetVersion(), snapshot.GetData(); err == nil && r.kind.show != nil {
-				state.Data = r.kind.show(state.Data)
-			}
+	view := r.built.view
+	var snapshot *tesselv1.Snapshot
+	err := r.errand(func(calls *decide.Calls) error {
+		return r.call(calls, EncoderSuspect, func() (err error) {
+			snapshot, err = r.kind.shown(view)
 			return err
 		})
-	}); err != nil {
-		if _, large := errors.AsType[decide.StateTooLargeError](err); large {
-			return nil, refusal.New(refusal.TooLarge, "%v", err)
-		}
-		return nil, r.stopped(err)
+	})
+	if _, large := errors.AsType[decide.StateTooLargeError](err); large {
+		return refusal.New(refusal.TooLarge, "%v", err)
+	} else if err != nil {
+		return r.stopped(err)
 	}
-	return state, nil
+	r.version, r.data, r.built.bytes = snapshot.Version, snapshot.Data, len(snapshot.Data)
+	return nil
 }
 
-// restore starts from the newest snapshot that the code can use.
+// shown encodes a state for readers, who do not need it to come back as it is.
+func (k *hostedKind) shown(view *decide.View) (*tesselv1.Snapshot, error) {
+	snapshot, err := view.Snapshot()
+	switch inexact, is := errors.AsType[*kind.InexactError](err); {
+	case is && len(inexact.Shown) > limits.SnapshotBytes:
+		return nil, decide.StateTooLargeError(len(inexact.Shown))
+	case is:
+		return &tesselv1.Snapshot{Version: inexact.Version, Data: inexact.Shown}, nil
+	case err == nil && k.show != nil:
+		snapshot.Data = k.show(snapshot.Data)
+	}
+	return snapshot, err
+}
+
+// restore starts from the newest snapshot that the code can use, or from an earlier read's state if that is newer.
 func (r *stateRead) restore(ctx context.Context) error {
-	for before := uint64(0); ; before = r.image.Snapshot.Position {
-		ask := &pb.Load{Subject: r.id, EventsOnly: r.table.host.provisional == nil, SnapshotBefore: before}
-		answer, err := r.query(ctx, &pb.Query{Query: &pb.Query_Load{Load: ask}})
-		if err != nil {
-			return err
-		}
-		if r.image = answer.GetImage(); r.image.GetPosition() == 0 {
-			return refusal.New(refusal.NotFound, "%s has no journal", r.id)
-		}
-		if err := r.checkRunnable(); err != nil {
-			return err
-		}
+	for {
 		view, snapshot := new(decide.View), r.image.Snapshot
+		if resumes, err := r.resumes(ctx); resumes || err != nil {
+			r.built = r.earlier
+			return err
+		}
 		var unusable error
 		if err := r.errand(func(calls *decide.Calls) error {
 			return r.call(calls, snapshotSuspect(snapshot.GetPosition()), func() error {
-				unusable = view.Restore(r.kind.Kind, snapshot)
+				unusable = view.Restore(r.kind.forReaders, snapshot)
 				return nil
 			})
 		}); err != nil {
 			return r.stopped(err)
 		}
-		if r.view = view; unusable == nil {
+		if unusable == nil {
+			r.built = built{view, snapshot.GetPosition(), snapshot.GetHash(), len(snapshot.GetData())}
 			return nil
 		} else if snapshot == nil {
 			return r.stopped(unusable)
 		}
+		if err := r.fetch(ctx, snapshot.Position); err != nil {
+			return err
+		}
 	}
+}
+
+// resumes reports whether the earlier state is past the image's snapshot, and of the same history.
+func (r *stateRead) resumes(ctx context.Context) (bool, error) {
+	from := r.earlier
+	if len(from.hash) == 0 || from.position < r.image.Snapshot.GetPosition() || from.position > r.image.Position {
+		return false, nil
+	} else if from.position == r.image.Position {
+		return bytes.Equal(from.hash, r.image.Hash), nil
+	}
+	ask := &tesselv1.ReadJournalRequest{Subject: r.id, After: from.position - 1, AnyHistory: true, Limit: 1}
+	answer, err := r.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: ask}})
+	if err != nil && refusal.From(err).Retryable() {
+		return false, err
+	}
+	entries := answer.GetJournal().GetEntries()
+	return len(entries) > 0 && bytes.Equal(entries[0].Hash, from.hash), nil
 }
 
 // checkRunnable keeps a reader from carrying code that kills processes from one host to the next.
@@ -140,38 +188,42 @@ func (r *stateRead) checkRunnable() error {
 }
 
 func (r *stateRead) replay(ctx context.Context) error {
-	at, hash := r.image.Snapshot.GetPosition(), r.image.Snapshot.GetHash()
-	for page := r.image.Tail; at < r.image.Position; page = nil {
+	b, page := &r.built, r.image.Tail
+	for page = page[min(b.position-r.image.Snapshot.GetPosition(), uint64(len(page))):]; b.position < r.image.Position; page = nil {
 		if len(page) == 0 {
-			ask := &tesselv1.ReadJournalRequest{Subject: r.id, After: at, AfterHash: hash}
+			ask := &tesselv1.ReadJournalRequest{Subject: r.id, After: b.position, AfterHash: b.hash}
 			answer, err := r.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: ask}})
 			if err != nil {
 				return err
 			}
 			page = answer.GetJournal().GetEntries()
 		}
-		if len(page) == 0 || page[0].Entry.GetPosition() != at+1 {
-			return refusal.New(refusal.Unavailable, "the shard did not give entry %d of %s", at+1, r.id)
+		if len(page) == 0 || page[0].Entry.GetPosition() != b.position+1 {
+			return refusal.New(refusal.Unavailable, "the shard did not give entry %d of %s", b.position+1, r.id)
 		}
-		entries := page[:min(uint64(len(page)), r.image.Position-at)]
-		if err := r.errand(func(calls *decide.Calls) error { return r.apply(ctx, calls, entries) }); err != nil {
-			return cmp.Or(ctx.Err(), r.stopped(err))
+		next, entries := *b, page[:min(uint64(len(page)), r.image.Position-b.position)]
+		if err := r.errand(func(calls *decide.Calls) error { return r.apply(ctx, calls, &next, entries) }); err != nil {
+			return r.stopped(err)
 		}
-		at, hash = at+uint64(len(entries)), entries[len(entries)-1].Hash
+		if *b = next; ctx.Err() != nil {
+			return ctx.Err()
+		}
 	}
-	if len(hash) > 0 && string(hash) != string(r.image.Hash) {
+	if len(b.hash) > 0 && !bytes.Equal(b.hash, r.image.Hash) {
+		*b = built{}
 		return refusal.New(refusal.Unavailable, "the journal of %s was replaced as it was read", r.id)
 	}
 	return nil
 }
 
-func (r *stateRead) apply(ctx context.Context, calls *decide.Calls, entries []*tesselv1.JournalEntry) error {
-	for _, linked := range entries {
-		entry := linked.Entry
-		err := r.call(calls, entrySuspect(entry.Position), func() error { return r.view.Apply(entry.Position, entry.Events) })
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+// apply stops between two entries if ctx ends.
+func (r *stateRead) apply(ctx context.Context, calls *decide.Calls, to *built, entries []*tesselv1.JournalEntry) error {
+	for ; len(entries) > 0 && ctx.Err() == nil; entries = entries[1:] {
+		entry := entries[0].Entry
+		if err := r.call(calls, entrySuspect(entry.Position), func() error { return to.view.Apply(entry.Position, entry.Events) }); err != nil {
 			return err
 		}
+		to.position, to.hash, to.bytes = entry.Position, entries[0].Hash, to.bytes+entry.SizeVT()
 	}
 	return nil
 }
@@ -182,22 +234,17 @@ func (r *stateRead) query(ctx context.Context, q *pb.Query) (*pb.Answer, error) 
 	return r.table.host.cluster.Query(ctx, r.table.shard, q)
 }
 
-// errand runs the kind's code, and gives it up if it hangs.
+// errand runs the kind's code, and gives it up if it hangs. After a failure, the state is of no more use.
 func (r *stateRead) errand(work func(*decide.Calls) error) error {
-	slow, marked := &r.table.stateReads.slow, false
 	var failure error
-	err := r.table.runErrand(errand{r.id, shown}, func() {
-		slow.Store(r.id, nil)
-		marked = true
-		r.endTurn()
-	}, r.suspect.Load, func(calls *decide.Calls) { failure = work(calls) })
-	if marked {
-		slow.Delete(r.id)
+	err := r.table.runErrand(errand{r.id, shown}, nil, r.suspect.Load, func(calls *decide.Calls) { failure = work(calls) })
+	if err == nil {
+		err = failure
 	}
 	if err != nil {
-		return err
+		r.built = built{}
 	}
-	return failure
+	return err
 }
 
 func (r *stateRead) call(calls *decide.Calls, suspect uint64, code func() error) (err error) {

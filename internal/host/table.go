@@ -31,7 +31,9 @@ type table struct {
 	standbys     standbys
 	stash        stash
 	receipts     receipts
-	stateReads   stateReads
+	// stateReads has a token for each read of a state under way, and stateReaders counts those who wait for one.
+	stateReads   chan struct{}
+	stateReaders atomic.Int32
 	// snapshotting is this shard's part of the host's.
 	snapshotting atomic.Int64
 	// openTrials has the notes of the trials that have begun and not ended.
@@ -75,7 +77,7 @@ func newTable(h *Host, shard uint32, shards int) *table {
 		host: h, shard: shard, sweptAt: h.clock.Uptime(), subjects: newRoll(),
 		loads:      newPool(min(max(hostLoads/shards, minShardLoads), maxShardLoads), &h.goroutines),
 		reads:      newPool(maxShardReads, &h.goroutines),
-		stateReads: stateReads{turns: make(chan struct{}, stateReadsAtOnce)},
+		stateReads: make(chan struct{}, stateReadsAtOnce),
 	}
 	t.crew.wake, t.standbys.total = make(chan struct{}, 1), &h.standbyBytes
 	t.receipts.asking = make(chan struct{}, receiptsAtOnce)

@@ -12,18 +12,29 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
-// stateTime bounds the work for another process's reader.
-const stateTime = 5 * time.Second
+const (
+	// stateTime bounds the wait of another process's reader. It is less than a gateway's, so that the reader hears why.
+	stateTime = 2500 * time.Millisecond
+	// suspectRound marks the ticket of an ask whose last host was lost during it.
+	suspectRound = 1
+	// mostLostReads are remembered.
+	mostLostReads = 4096
+)
 
 // stateReaders takes each read of a state to a host that has the kind's code.
 type stateReaders struct {
 	node *lifetime
 	// open holds a chan *pb.Answer for each stateAsk.
 	open sync.Map
+
+	mu sync.Mutex
+	// lost has the subjects of those asks. A worker has no disk on which to mark what it died in.
+	lost map[string]bool
 }
 
 type stateAsk struct {
@@ -53,6 +64,9 @@ func (s *stateReaders) listen(n *lifetime) {
 func (s *stateReaders) serve(ctx context.Context, from string, ask *pb.Ask) {
 	ctx, cancel := context.WithTimeout(ctx, stateTime)
 	defer cancel()
+	if ask.Ticket.GetRound() == suspectRound {
+		ctx = host.Suspect(ctx)
+	}
 	n, read := s.node, s.node.host.ReadState
 	if n.cfg.isServer() && n.roster.View().Heard[from].GetGuest() {
 		read = s.read
@@ -68,57 +82,79 @@ func (s *stateReaders) serve(ctx context.Context, from string, ask *pb.Ask) {
 	}
 }
 
-func (s *stateReaders) read(ctx context.Context, id string) (*tesselv1.SubjectState, error) {
+// read prefers this process.
+func (s *stateReaders) read(ctx context.Context, id string) (state *tesselv1.SubjectState, err error) {
 	if s.node.roster.Format() < version.ReadsStates {
 		return nil, refusal.AwaitsFinish("reading a state", version.ReadsStates)
 	}
-	host, err := s.choose(id)
-	switch {
-	case err != nil:
-		return nil, err
-	case host == s.node.roster.Name():
-		return s.node.host.ReadState(ctx, id)
-	}
-	return s.ask(ctx, host, id)
-}
-
-// choose prefers this process. A guest hears no workers, so it leaves the choice to the shard's leader.
-func (s *stateReaders) choose(id string) (string, error) {
 	n := s.node
-	if n.cfg.guest {
-		return n.roster.View().Leaders[subject.Shard(id, n.cfg.Shards)].Link.Name, nil
+	if n.cfg.guest { // It hears no workers, so it leaves the choice to the shard's leader.
+		return s.ask(ctx, n.roster.View().Leaders[subject.Shard(id, n.cfg.Shards)].Link.Name, id)
 	}
 	view, kindName := n.viewFor(id)
 	if len(view.Heard) == 0 {
-		return "", refusal.New(refusal.Unavailable, "the shard of %s did not answer", id)
+		return nil, refusal.New(refusal.Unavailable, "the shard of %s did not answer", id)
 	}
-	if view.Heard[n.roster.Name()].Runs(kindName) {
-		return n.roster.Name(), nil
+	err = refusal.New(refusal.NoHost, "no running server or worker of version %d or later has the kind %q", version.ReadsStates, kindName)
+	// A shard does not list a retired subject's events. So where one build fails on a journal, each other is asked.
+	for view = view.Since(version.ReadsStates); ; {
+		name := n.roster.Name()
+		if view.Heard[name].Runs(kindName) {
+			state, err = n.host.ReadState(ctx, id)
+		} else if name = view.Choose(id, kindName, ""); name != "" {
+			state, err = s.ask(ctx, name, id)
+		}
+		if name == "" || !refusal.Is(err, refusal.Stopped) {
+			return state, err
+		}
+		view = view.Unlike(name)
 	}
-	if host := view.Since(version.ReadsStates).Choose(id, kindName, ""); host != "" {
-		return host, nil
-	}
-	return "", refusal.New(refusal.NoHost, "no running server or worker of version %d or later has the kind %q", version.ReadsStates, kindName)
 }
 
-func (s *stateReaders) ask(ctx context.Context, host, id string) (*tesselv1.SubjectState, error) {
-	n, key, answered := s.node, stateAsk{host, rand.Uint64()}, make(chan *pb.Answer, 1)
+func (s *stateReaders) ask(ctx context.Context, name, id string) (*tesselv1.SubjectState, error) {
+	n, key, answered := s.node, stateAsk{name, rand.Uint64()}, make(chan *pb.Answer, 1)
 	s.open.Store(key, answered)
 	defer s.open.Delete(key)
-	ask := &pb.Ask{Ticket: &pb.Ticket{Tag: key.tag}, Query: &pb.Query{Query: &pb.Query_State{State: &tesselv1.GetStateRequest{Subject: id}}}}
+	ask := &pb.Ask{Ticket: s.ticket(key.tag, id), Query: &pb.Query{Query: &pb.Query_State{State: &tesselv1.GetStateRequest{Subject: id}}}}
 	view, changed := n.roster.Watch()
-	link := view.Link(host)
-	for sent := n.mesh.Offer(host, membership.StateChannel, pb.Encode(ask)); sent && view.Link(host) == link; view, changed = n.roster.Watch() {
+	link := view.Link(name)
+	for sent := n.mesh.Offer(name, membership.StateChannel, pb.Encode(ask)); sent; view, changed = n.roster.Watch() {
+		if view.Link(name) != link {
+			s.noteLost(id, true)
+			break
+		}
 		select {
 		case answer := <-answered:
 			if refused := answer.GetRefusal(); refused != nil {
 				return nil, refused
 			}
+			s.noteLost(id, false)
 			return answer.GetState(), nil
 		case <-changed:
 		case <-ctx.Done():
 			sent = false
 		}
 	}
-	return nil, refusal.New(refusal.Unavailable, "the host %q did not give the state of %s", host, id)
+	return nil, refusal.New(refusal.Unavailable, "the host %q did not give the state of %s", name, id)
+}
+
+func (s *stateReaders) ticket(tag uint64, id string) *pb.Ticket {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lost[id] {
+		return &pb.Ticket{Tag: tag, Round: suspectRound}
+	}
+	return &pb.Ticket{Tag: tag}
+}
+
+func (s *stateReaders) noteLost(id string, lost bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.lost, id); !lost {
+		return
+	}
+	if s.lost == nil || len(s.lost) >= mostLostReads {
+		s.lost = map[string]bool{}
+	}
+	s.lost[id] = true
 }

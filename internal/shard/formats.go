@@ -101,6 +101,8 @@ const (
 	lingeringIsTriedByHost rule = 4
 	// An entry may be its subject's last.
 	subjectsRetire rule = Retires
+	// A retired subject keeps its large snapshots, and counts the deaths of its readers' hosts.
+	retiredStatesStayReadable rule = KeepsRetiredReadable
 	// A trial records when it set its subject aside.
 	settingAsideIsTimed rule = 4
 )

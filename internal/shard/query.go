@@ -50,6 +50,10 @@ func Refused(why *tesselv1.Refusal) *pb.Answer {
 }
 
 func (v *view) answer(q *pb.Query) *pb.Answer {
+	load := v.load
+	if q.GetReader() {
+		load = v.loadForReader
+	}
 	switch q := q.GetQuery().(type) {
 	case *pb.Query_Describe:
 		return ask(v, q.Describe, v.describe)
@@ -60,7 +64,7 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 	case *pb.Query_Commitment:
 		return ask(v, q.Commitment, v.getCommitment)
 	case *pb.Query_Load:
-		return ask(v, q.Load, v.load)
+		return ask(v, q.Load, load)
 	case *pb.Query_Inbox:
 		return ask(v, q.Inbox, v.readInbox)
 	case *pb.Query_Rejected:

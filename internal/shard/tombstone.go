@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -15,8 +16,11 @@ import (
 // A retired subject has no holder and no inbox, so its shard sees to all that comes for it. It refuses
 // requests, parks messages with no try to come, and notes evidence against a settlement in the commitment's row.
 
-// shortJournal is how many entries a reader of a state may be left to replay. A longer journal keeps its snapshots.
-const shortJournal = 1000
+// A reader of a state may be left to replay shortJournal entries, unless a snapshot has over smallStateBytes, which an app copies at each event.
+const shortJournal, smallStateBytes = 1000, 4 << 10
+
+// KeepsRetiredReadable is the first format in which a large state keeps its snapshots, and a retired subject has trials.
+const KeepsRetiredReadable = 6
 
 // Retired is how a retired subject refuses.
 func Retired(subject string) *tesselv1.Refusal {
@@ -34,7 +38,11 @@ func (h *head) checkAlive() *tesselv1.Refusal {
 // bury follows a last entry. The tombstone keeps what readers, late messages and the subject's own outbox need.
 func (m *Machine) bury(h *head, last *tesselv1.Entry) {
 	m.closeInbox(h)
-	if h.position <= shortJournal {
+	large := func(position uint64) bool {
+		row, _ := m.get(snapshotKey(h.subject, position))
+		return len(row) > smallStateBytes
+	}
+	if h.position <= shortJournal && (!m.follows(retiredStatesStayReadable) || !slices.ContainsFunc(h.Snapshots, large)) {
 		for _, position := range h.Snapshots {
 			m.remove(snapshotKey(h.subject, position))
 		}

@@ -48,7 +48,7 @@ func (m *Machine) trial(t *pb.Trial) *tesselv1.Refusal {
 		}
 	}
 	switch {
-	case h.Retired: // Its host learns that from its step.
+	case h.Retired && (t.Input != pb.TrialInput_LINGERING_INPUT || !m.follows(retiredStatesStayReadable)): // Its host learns that from its step.
 	case t.Stage == pb.TrialStage_TRIAL_BEGUN && !same:
 		isNew := last == nil
 		if isNew && t.Suspect != 0 {
@@ -139,4 +139,13 @@ func (v *view) noteTrials(h *head, image *pb.Image) {
 	for _, t := range image.Trials {
 		h.excuse(t)
 	}
+}
+
+// loadForReader adds the trials that reads have left, though the subject is held.
+func (v *view) loadForReader(h *head, q *pb.Load) *pb.Answer {
+	answer := v.load(h, q)
+	if image := answer.GetImage(); image.Authority.Holder != nil {
+		image.Trials = slices.DeleteFunc(v.trials(h.subject), func(t *pb.Trial) bool { return t.Input != pb.TrialInput_LINGERING_INPUT })
+	}
+	return answer
 }

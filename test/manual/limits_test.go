@@ -155,6 +155,9 @@ var limitSources = map[string]string{
 	"Pages of journals, descriptions and listings that a server builds at once for callers": "shard/replica.leastTurns",
 	"Further pages, which wait for entries that are not on the server":                      "shard/replica.farPages",
 	"Callers' reads that other servers have passed to a leader":                             "routing/route.maxServedQueries",
+	"States that are being built for readers":                                               "host.stateBuildsAtOnce host.maxSlowBuilds",
+	"Slow ones that are kept for the next reader":                                           "host.builtBytes host.keepBuiltFor",
+	"A page of another site's journal":                                                      "routing/route.guestPageBytes",
 	"Reads of states, for each shard":                                                       "host.stateReadsAtOnce host.maxStateReads",
 
 	"A child's start":                "host/child.startTime host/child.maxFailedStarts",

@@ -65,6 +65,11 @@ func (v *View) Since(version uint32) *View {
 	return v.without(func(m Member) bool { return m.GetCode().GetVersion() < version })
 }
 
+// Unlike narrows the view to the hosts whose code differs from that of one.
+func (v *View) Unlike(host string) *View {
+	return v.without(func(m Member) bool { return proto.Equal(m.GetCode(), v.Heard[host].GetCode()) })
+}
+
 // Replaceable reports whether each kind that a host runs has another that takes it, and reads all that the first does.
 func (v *View) Replaceable(host string) bool {
 	return !slices.ContainsFunc(v.Heard[host].GetKinds(), func(kindName string) bool {

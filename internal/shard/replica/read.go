@@ -23,7 +23,7 @@ func (r *Replica) query(ctx context.Context, q *pb.Query) *pb.Answer {
 	}
 	read := q.GetJournal()
 	if read == nil || q.WaitMs == 0 {
-		answer := t.courier.explain(r.withSurvivors(ctx, r.withAbandonments(r.askWithRuns(ctx, t, r.inThisHistory(q)))))
+		answer := t.courier.explain(r.withSurvivors(ctx, q, r.withAbandonments(r.askWithRuns(ctx, t, r.inThisHistory(q)))))
 		return r.withBounds(q, r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, answer))))
 	}
 	grown, leave := r.followers.join(read.Subject)

@@ -19,9 +19,9 @@ const (
 
 // withSurvivors keeps a subject from being suspected for hosts that were only frozen, cut off or overtaken, or were killed outside its handlers.
 // It judges anew at each load, since a process may fall silent some time before it ends.
-func (r *Replica) withSurvivors(ctx context.Context, answer *pb.Answer) *pb.Answer {
+func (r *Replica) withSurvivors(ctx context.Context, q *pb.Query, answer *pb.Answer) *pb.Answer {
 	image := answer.GetImage()
-	if image != nil && image.Authority.GetHolder() == nil {
+	if image != nil && (image.Authority.GetHolder() == nil || q.Reader) {
 		// A host that dies before it has saved a step of the subject leaves no trace in the shard.
 		image.AnotherFell = slices.ContainsFunc(r.Roster.Troubled(), func(host *tesselv1.Host) bool {
 			return host.Boot != image.Fallen.GetBoot() && r.mayHaveDied(host)
