@@ -1,6 +1,10 @@
 package edge
 
 import (
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/edge/dedup"
@@ -57,5 +61,15 @@ func (t *Tractor) HearOfQueued(count uint64) int {
 func (t *Tractor) DoubtID(name string) {
 	if err := t.ledger.seen.Add([]dedup.Mark{markOf(name, 0)}, t.cfg.Env.Clock.Uptime()); err != nil {
 		panic(err)
+	}
+}
+
+// EncodeTailOtherwise gives the kept entries other bytes with the same meaning, as an older release does to fields that it lacks.
+func (t *Tractor) EncodeTailOtherwise() {
+	t.ledger.mu.Lock()
+	defer t.ledger.mu.Unlock()
+	for i, raw := range t.ledger.tail {
+		_, _, size := protowire.ConsumeField(raw)
+		t.ledger.tail[i] = slices.Concat(raw[size:], raw[:size])
 	}
 }

@@ -24,7 +24,7 @@ func (l *ledger) noteFormat(format uint32) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.heardFormat = format; l.claims() && format > l.siteFormat {
+	if l.heardFormat, l.hasHeardFormat = format, true; l.claims() && format > l.siteFormat {
 		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_SiteFormat{SiteFormat: format}}, nil)
 		l.applyFormat(format)
 	}

@@ -66,3 +66,22 @@ func TestASiteRestoredToBeforeItsFinishListsATractorsNewerSteps(t *testing.T) {
 		require.Equal(t, []string{"before", "after"}, tr.events())
 	}, func(y *yard) { y.Unfinished() })
 }
+
+func TestARetryOnATractorThatMissedTheFinishUsesUpNoQueuedRequest(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		y.Finish()
+		request := tr.request("queued", &tesselv1.Call{Target: "crane", Destination: "north", Data: []byte("lift")})
+		request.QueueSeconds = 600
+		receipt, err := y.client.Send(y.ctx, request)
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.Status_QUEUED, receipt.Status)
+
+		receipt, _ = tr.Send(y.ctx, request)
+		require.True(t, receipt.Refusal.Retryable(), receipt)
+		tr.heal()
+		y.await("it has run", func() bool { return len(tr.events()) > 0 })
+		require.Equal(t, []string{"queued"}, tr.events())
+	}, func(y *yard) { y.Unfinished() })
+}

@@ -67,5 +67,7 @@ func (l *ledger) tailHashes() []chain.Hash {
 	for i, raw := range l.tail {
 		hashes = append(hashes, chain.Next(hashes[i], raw))
 	}
+	// The site's entries were encoded again for the spool, and a release that lacks one of their fields puts that elsewhere.
+	_, hashes[len(l.tail)] = l.mirror.Head()
 	return hashes
 }

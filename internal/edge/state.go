@@ -22,8 +22,11 @@ func (t *Tractor) readState(ctx context.Context, q *pb.Query) (*pb.Answer, error
 	var answer *pb.Answer
 	err := t.uplink.Try(ctx, func(session *uplink.Session) (err error) {
 		// A new link has yet to bring the site's word.
-		if l := t.ledger; !l.siteReadsStates() && (!syncx.Sleep(ctx, linkWait) || !l.siteReadsStates()) {
-			return refusal.AwaitsFinish("reading a state", version.ReadsStates)
+		if t.ledger.checkSiteReadsStates() != nil {
+			syncx.Sleep(ctx, linkWait)
+		}
+		if refused := t.ledger.checkSiteReadsStates(); refused != nil {
+			return refused
 		}
 		answer, err = session.Query(ctx, q)
 		return err
@@ -31,10 +34,16 @@ func (t *Tractor) readState(ctx context.Context, q *pb.Query) (*pb.Answer, error
 	return answer, err
 }
 
-func (l *ledger) siteReadsStates() bool {
+func (l *ledger) checkSiteReadsStates() *tesselv1.Refusal {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.heardFormat >= version.ReadsStates
+	switch {
+	case !l.hasHeardFormat:
+		return refusal.New(refusal.Unavailable, "this tractor has yet to hear from its shard")
+	case l.heardFormat < version.ReadsStates:
+		return refusal.AwaitsFinish("reading a state", version.ReadsStates)
+	}
+	return nil
 }
 
 // heldRun is 0 unless the tractor holds its subject.

@@ -3,10 +3,12 @@ package edge_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
 )
 
 func TestATractorGivesItsOwnStateOnlyAsProvisional(t *testing.T) {
@@ -36,5 +38,32 @@ func TestATractorGivesItsOwnStateOnlyAsProvisional(t *testing.T) {
 		tr.heal()
 		y.await("its steps are rejected", func() bool { return len(tr.rejectedEvents()) == 2 })
 		read(tr.onBoard().API(), false, 1)
+	})
+}
+
+func TestATractorGivesItsOwnStateFromAnOlderReleasesSpool(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.record(saved, "a")
+		tr.EncodeTailOtherwise()
+		state, err := tr.ownAPI().GetState(y.ctx, &tesselv1.GetStateRequest{Subject: tr.subject, Provisional: true})
+		require.NoError(t, err)
+		require.Contains(t, string(state.Data), `{"events":1,`)
+	})
+}
+
+func TestATractorThatHasYetToHearItsSitesFormatBlamesNoUpgrade(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.record(saved, "a")
+		y.Kill(y.Servers()[1:]...)
+		time.Sleep(5 * time.Second)
+		tr.reboot()
+		for range 10 {
+			_, err := tr.ownAPI().GetState(y.ctx, &tesselv1.GetStateRequest{Subject: tr.subject})
+			refused, _ := apiwire.FromStatus(err)
+			require.True(t, refused.Retryable(), err)
+			time.Sleep(time.Second)
+		}
 	})
 }
