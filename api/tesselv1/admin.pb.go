@@ -354,7 +354,9 @@ type AbandonRequest struct {
 	// The operator knows that the survivors have every saved step. Pending work then goes on as new work.
 	NothingLost bool `protobuf:"varint,4,opt,name=nothing_lost,json=nothingLost,proto3" json:"nothing_lost,omitempty"`
 	// The operator knows that the silent rooms of these servers are down, and not just cut off. Two such rooms could be saving on their own.
-	RoomsDown     bool `protobuf:"varint,5,opt,name=rooms_down,json=roomsDown,proto3" json:"rooms_down,omitempty"`
+	RoomsDown bool `protobuf:"varint,5,opt,name=rooms_down,json=roomsDown,proto3" json:"rooms_down,omitempty"`
+	// The operator accepts that actions may run twice, and messages be lost. A site that still uses format 4 needs this.
+	MayRepeat     bool `protobuf:"varint,6,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *AbandonRequest) GetNothingLost() bool {
 func (x *AbandonRequest) GetRoomsDown() bool {
 	if x != nil {
 		return x.RoomsDown
+	}
+	return false
+}
+
+func (x *AbandonRequest) GetMayRepeat() bool {
+	if x != nil {
+		return x.MayRepeat
 	}
 	return false
 }
@@ -2069,14 +2078,16 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\rServerRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\"\x9e\x01\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"\xc3\x01\n" +
 	"\x0eAbandonRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x10\n" +
 	"\x03yes\x18\x03 \x01(\bR\x03yes\x12'\n" +
 	"\fnothing_lost\x18\x04 \x01(\bB\x04\xf8\xf3(\x05R\vnothingLost\x12#\n" +
 	"\n" +
-	"rooms_down\x18\x05 \x01(\bB\x04\xf8\xf3(\x05R\troomsDown\";\n" +
+	"rooms_down\x18\x05 \x01(\bB\x04\xf8\xf3(\x05R\troomsDown\x12#\n" +
+	"\n" +
+	"may_repeat\x18\x06 \x01(\bB\x04\xf8\xf3(\x06R\tmayRepeat\";\n" +
 	"\vAbandonment\x12,\n" +
 	"\x06shards\x18\x01 \x03(\v2\x14.tessel.v1.ShardLossR\x06shards\"\x94\x02\n" +
 	"\tShardLoss\x12\x14\n" +

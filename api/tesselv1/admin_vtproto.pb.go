@@ -84,6 +84,7 @@ func (m *AbandonRequest) CloneVT() *AbandonRequest {
 	r.Yes = m.Yes
 	r.NothingLost = m.NothingLost
 	r.RoomsDown = m.RoomsDown
+	r.MayRepeat = m.MayRepeat
 	if rhs := m.Servers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -734,6 +735,16 @@ func (m *AbandonRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayRepeat {
+		i--
+		if m.MayRepeat {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.RoomsDown {
 		i--
@@ -2358,6 +2369,9 @@ func (m *AbandonRequest) SizeVT() (n int) {
 	if m.RoomsDown {
 		n += 2
 	}
+	if m.MayRepeat {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3431,6 +3445,26 @@ func (m *AbandonRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RoomsDown = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayRepeat", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayRepeat = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8023,6 +8057,26 @@ func (m *AbandonRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RoomsDown = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayRepeat", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayRepeat = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -66,13 +66,19 @@ func New(cfg Config) *Rescuer {
 // Close ends this server's part in any rescue.
 func (r *Rescuer) Close() { r.tasks.Stop() }
 
+var errMayRepeat = refusal.New(refusal.WrongState, "the site still uses format 4, which cannot put pending work in doubt, so actions may run twice and messages be lost; "+
+	"bring a lost server back, or restore a backup, or accept that with --may-repeat")
+
 // Abandon says what each stuck group would lose without some servers, and with Yes has it go on.
 func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*tesselv1.Abandonment, error) {
-	// Until an upgrade is finished, all pending work goes on anyway.
-	m, servers, nothingLost := r.Maps.Map(), req.Servers, req.NothingLost && r.Roster.Format() >= version.DatesAbandonments
+	marks := r.Roster.Format() >= version.DatesAbandonments
+	m, servers, nothingLost := r.Maps.Map(), req.Servers, req.NothingLost && marks
 	without, err := r.lostIDs(m, servers)
 	if err == nil && req.Yes && !req.RoomsDown {
 		err = checkRooms(m, r.Roster.View(), without)
+	}
+	if err == nil && req.Yes && !marks && !req.MayRepeat {
+		err = errMayRepeat
 	}
 	if err != nil {
 		return nil, err

@@ -75,7 +75,24 @@ func (y *yard) abandonWithTimers(req *tesselv1.AbandonRequest) (work map[tesselv
 	return work, jobs
 }
 
-func TestPendingWorkGoesOnIfNothingWasLostOrTheUpgradeIsNotFinished(t *testing.T) {
+func TestASiteThatCannotPutPendingWorkInDoubtAbandonsNothingUnasked(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.Unfinished()
+		y.found()
+		lost := y.Servers()[:2]
+		y.Kill(lost...)
+		time.Sleep(3 * time.Second)
+		for _, nothingLost := range []bool{false, true} {
+			_, err := y.client.Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: lost, Yes: true, NothingLost: nothingLost})
+			require.ErrorContains(t, err, "--may-repeat")
+		}
+		preview, err := y.client.Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: lost})
+		require.NoError(t, err)
+		require.Len(t, preview.Shards, nodetest.Shards+1, "every group is still stuck")
+	})
+}
+
+func TestPendingWorkGoesOnOnlyIfNothingWasLostOrRepeatsAreAccepted(t *testing.T) {
 	for _, c := range []struct {
 		work        tesselv1.PendingWork
 		servers     int
@@ -98,7 +115,7 @@ func TestPendingWorkGoesOnIfNothingWasLostOrTheUpgradeIsNotFinished(t *testing.T
 				y.found()
 				time.Sleep(5 * time.Second) // for the witnesses to be chosen
 				lost := y.AwaitHealth().Shards[subject.Shard(named("0"), nodetest.Shards)].Replicas[:2]
-				work, jobs := y.abandonWithTimers(&tesselv1.AbandonRequest{Servers: lost, NothingLost: c.nothingLost})
+				work, jobs := y.abandonWithTimers(&tesselv1.AbandonRequest{Servers: lost, NothingLost: c.nothingLost, MayRepeat: c.unfinished})
 				require.Equal(t, map[tesselv1.PendingWork]bool{c.work: true}, work)
 				for _, job := range jobs {
 					y.awaitState(job, c.state)
