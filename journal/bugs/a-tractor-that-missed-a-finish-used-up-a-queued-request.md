@@ -6,6 +6,8 @@
 
 **Fix.** A tractor journals no such refusal. It answers `unavailable`, with what it has heard. Adding a sixth code was the other way. That changes a verdict, so it would have waited for the next finish, and each later feature would have had the same window.
 
+The first try did nothing: it asked `OnTractor`, which is false in format 4.
+
 **Cost.** On a site that really is unfinished, a client on board retries until its deadline, where it was refused at once.
 
 **Test.** `edge.TestARetryOnATractorThatMissedTheFinishUsesUpNoQueuedRequest`.

@@ -30,7 +30,7 @@ func (d *Draft) Request(r Request) (postponed *tesselv1.Refusal) {
 	d.step.save.FirstSentUnixMs = r.FirstSentUnixMS
 	d.in = kind.Input{Command: r.Command, Data: r.Data}
 	handled.Refusal, _ = d.handle()
-	if handled.Refusal != nil && d.host.OnTractor() && refusal.IsAwaitingFinish(handled.Refusal) {
+	if handled.Refusal != nil && d.host.Self().IsTractor() && refusal.IsAwaitingFinish(handled.Refusal) {
 		// The site may have finished unheard, and have a copy in its queue.
 		return refusal.New(refusal.Unavailable, "as far as this tractor has heard, %s", handled.Refusal.Reason)
 	}
