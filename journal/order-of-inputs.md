@@ -14,7 +14,7 @@ Only the kept design was built. The others were rejected by reading.
 | One queue, in order of arrival | Every outcome would wait in memory behind a backlog, where a crash turns it into a doubt. A tractor's halt would wait too. |
 | Send an outcome that must wait through the inbox | It would be saved, and in order. But a load takes a release with no attempt in memory for one that never started, and hands it back. The action would run twice. |
 | Hold the whole inbox in memory | Up to 16 MiB for each subject with a backlog, in place of 1. |
-| Have the shard say where its inbox ends, and refuse what overtakes | It needs a new format, so every bug would stay until an upgrade's finish. Each refusal costs a load. |
+| Have the shard say where its inbox ends, and refuse what overtakes | It needs a new format, so every bug would stay until an upgrade's finish. Each refusal costs a load. It is kept only as [the last word on reports](bugs/an-acknowledged-report-was-overtaken.md). |
 | Survey the inbox, and rotate the queues | Kept. |
 
 ## Design
@@ -28,3 +28,8 @@ Only the kept design was built. The others were rejected by reading.
 - A backlog's items may be read twice.
 - Beside a backlog, outcomes wait for up to one turn, and get at least every other one.
 - On a tractor, a due timer passes earlier messages after one turn. So a message that would have cancelled it may come too late.
+
+## Test
+
+`host.TestABacklogOfEverySortChangesNoSettlementAndShutsNothingOut` plays seeded stories on one subject, alone and then beside endless messages, outcomes and failing handlers.
+With 4 s of messages always waiting, each input must be taken within 16 s, and each commitment must end the same way, after as many calls. All four seeds failed before.

@@ -65,8 +65,8 @@ type setbacks struct {
 	broken bool
 	// refusals is keyed by the cause of a step that the shard refused.
 	refusals map[any]refusals
-	// putOff has the causes whose steps had to follow the inbox.
-	putOff map[any]bool
+	// putOff has, by their causes, the results of steps that had to follow the inbox.
+	putOff map[any]*pb.Result
 	// Until outboxFullUntil, steps that send are not tried. Those that take a message have more room, and so a time of their own.
 	outboxFullUntil, answersFullUntil time.Duration
 }

@@ -64,16 +64,22 @@ func (a *incarnation) leave() {
 		if wish := a.leaving.wish; wish != nil {
 			a.draft.Take(wish, nil)
 		}
-		a.handBackOrphans()
-		// The others go by reports.
-		unstarted := a.ended.extract(func(at *attempt) bool { return at.report.GetUnstarted() && a.current(at) })
-		for at := range unstarted.drain() {
-			a.draft.Report(a.view.Commitment(at.commitment.Id), &at.report.Report)
-			f.outcomes.push(at)
+		if a.putOff[a.leaving] == nil {
+			a.handBackUnstarted(f)
 		}
 		a.draft.HandOver(a.leaving.to, a.leaving.reason)
 		a.takeOff(f)
 		a.discard()
+	}
+}
+
+// handBackUnstarted leaves the other outcomes to go by reports.
+func (a *incarnation) handBackUnstarted(f *flight) {
+	a.handBackOrphans()
+	unstarted := a.ended.extract(func(at *attempt) bool { return at.report.GetUnstarted() && a.current(at) })
+	for at := range unstarted.drain() {
+		a.draft.Report(a.view.Commitment(at.commitment.Id), &at.report.Report)
+		f.outcomes.push(at)
 	}
 }
 

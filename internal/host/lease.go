@@ -81,7 +81,7 @@ type lease struct {
 	length  time.Duration
 	// saveTook is how long the answer took.
 	saveTook time.Duration
-	// unconfirmed means that the commitment has been in doubt or may have been cancelled, so the shard must first say that no ruling or cancel waits.
+	// unconfirmed means that the commitment has been in doubt or may have been cancelled, so the shard must first say that no ruling, cancel or report waits.
 	unconfirmed bool
 	// priorFulfilled is as in the commitment, for one that was released ahead.
 	priorFulfilled bool

@@ -263,3 +263,35 @@ func TestARetirementStrandsNoMailWhoseWakeWasLost(t *testing.T) {
 		require.Equal(t, []string{"queued", "last"}, s.notes(box))
 	})
 }
+
+func TestACallsAnswerFollowsAReportWhoseWakeWasLost(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.crane.busy.shut()
+		id := s.start("a", long).owe()
+		pass(time.Second)
+		s.chosen.Store(nil)
+		s.report(id, tesselv1.CommitmentState_CANCELLED)
+		s.crane.busy.open()
+		pass(time.Second)
+		require.Equal(t, tesselv1.Basis_OUTSIDE_REPORT, s.commitment(box, id).Settlement.GetBasis())
+		require.Equal(t, []string{"CANCELLED"}, s.notes(box))
+	})
+}
+
+func TestAHandOverHandsNothingBackAheadOfAReport(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", long)
+		s.crane.ends(kind.NotSent)
+		s.crane.busy.shut()
+		id := a.owe()
+		a.sendBacklog(12 * time.Second)
+		pass(time.Second)
+		s.report(id, tesselv1.CommitmentState_FULFILLED)
+		s.crane.busy.open()
+		pass(2 * time.Second)
+		require.NoError(t, a.HandOver(t.Context(), box, "b", "planned"))
+		s.start("b", long)
+		pass(20 * time.Second)
+		require.Equal(t, tesselv1.Basis_OUTSIDE_REPORT, s.commitment(box, id).Settlement.GetBasis())
+	})
+}

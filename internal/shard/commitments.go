@@ -28,6 +28,9 @@ func (s *commitmentStore) draft(d *draft) *tesselv1.Refusal {
 		if reason := step.Forbids(e.after, change); reason != "" {
 			return wrongState("change %d, to commitment %s, is not allowed: %s", i, change.Id, reason)
 		}
+		if refused := s.checkOrder(d, change, e.after.GetCommitment()); refused != nil {
+			return refused
+		}
 		commitment.Apply(d.room.editable(e), d.room.releases.take(), d.head.subject, change, d.entry)
 		if !s.follows(handBacksAreNoted) {
 			e.after.Commitment.HandedBack = false
@@ -40,7 +43,7 @@ func (s *commitmentStore) draft(d *draft) *tesselv1.Refusal {
 				e.after.OpeningIndex = uint32(opened - d.head.Opened - 1)
 			}
 		}
-		d.draftClaim(i, change, e.after.Commitment)
+		s.draftClaim(d, i, change, e.after.Commitment)
 	}
 	for _, row := range s.noticed(d) {
 		if refused := step.CheckHeeded(d.current(row)); refused != nil {
@@ -100,17 +103,19 @@ func (d *draft) checkUnsettledRoom() *tesselv1.Refusal {
 }
 
 // confirmRelease is the last word before an action starts that has been in doubt. A holder
-// may have left that doubt before it saw a ruling or a wish, and a tractor cannot be refused for it.
-func (v *view) confirmRelease(c *pb.Confirm) *tesselv1.Refusal {
+// may have left that doubt before it saw a ruling, a wish or a report, and a tractor cannot be refused for it.
+func (m *Machine) confirmRelease(c *pb.Confirm) *tesselv1.Refusal {
 	if c.Commitment == "" {
 		return nil
 	}
-	h, owed := v.head(c.Subject), v.commitments.find(c.Subject, c.Commitment).GetCommitment()
+	h, owed := m.head(c.Subject), m.commitments.find(c.Subject, c.Commitment).GetCommitment()
 	switch {
 	case owed.GetState() != tesselv1.CommitmentState_OPEN || owed.Release.GetPosition() != c.ReleasedAt:
 		return wrongState("the commitment is no longer open under that release")
-	case owed.CancelRequested, v.waiting(h, aboutRuling(owed.Id)) != nil, v.waiting(h, aboutCancel(owed.Id)) != nil:
+	case owed.CancelRequested, m.waiting(h, aboutRuling(owed.Id)) != nil, m.waiting(h, aboutCancel(owed.Id)) != nil:
 		return wrongState("a ruling or a cancel comes first")
+	case m.commitments.heldForReport(h, owed):
+		return wrongState("a report comes first")
 	}
 	return nil
 }

@@ -33,6 +33,8 @@ const (
 	keysAreSealed rule = 5
 	// A step's result says that it released a commitment whose cancel waits.
 	releasesHearOfCancels rule = 4
+	// While an outside report waits, its commitment frees no key and starts no call, and no server ends its release.
+	reportsAreNotOvertaken rule = 6
 	// A change may be a setback, or say why a call failed.
 	failuresAreNoted rule = commitment.NotesFailures
 	// A promise's destination is a name.

@@ -129,6 +129,7 @@ func (ib *inboxStore) enqueue(h *head, item *tesselv1.InboxItem) {
 	h.MailItems += weight.items
 	h.MailBytes += weight.bytes
 	ib.countInboxRequest(h, item, 1)
+	ib.indexReport(h, item)
 	ib.noteItemsEcho(h, item)
 	ib.stir(h.subject)
 }
@@ -143,6 +144,7 @@ func (ib *inboxStore) enqueueOnce(h *head, item *tesselv1.InboxItem) {
 func (ib *inboxStore) dequeue(h *head, item *tesselv1.InboxItem) {
 	ib.remove(inboxKey(h.subject, item.Sequence))
 	ib.unindexSender(h, item)
+	ib.unindexReport(h, item)
 	if t := about(item); t != nil {
 		ib.remove(waitingKey(h.subject, t))
 	}

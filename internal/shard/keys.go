@@ -15,14 +15,14 @@ type claimParts struct {
 }
 
 // draftClaim asks for a chosen key when its commitment opens, and gives it up when that frees it.
-func (d *draft) draftClaim(index int, change *tesselv1.CommitmentChange, c *tesselv1.Commitment) {
+func (s *commitmentStore) draftClaim(d *draft, index int, change *tesselv1.CommitmentChange, c *tesselv1.Commitment) {
 	switch key := c.Promise.GetKey(); {
 	case key == "":
 	case change.GetOpen() != nil:
 		p := d.claims.take()
 		p.content.Claim, p.parcel.Content = c.Id, &p.content
 		d.send(toKey, key, index, &p.parcel)
-	case d.facts().FreesKey(c, change):
+	case d.facts().FreesKey(c, change) && !s.heldForReport(d.head, c):
 		d.send(toKey, key, index, &pb.Parcel{Content: &pb.Parcel_Unclaim{Unclaim: c.Id}})
 	}
 }

@@ -1533,7 +1533,7 @@ type Confirm struct {
 	// With a subject: asks for a lease of this length, if that is longer than the host's own.
 	LeaseMs uint32 `protobuf:"varint,10,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// With a subject: it is accepted only if this commitment is open under the release at
-	// this position, and neither a ruling on it nor a wish to cancel it waits in the inbox.
+	// this position, and no ruling, wish to cancel or, from format 6, outside report waits for it in the inbox.
 	Commitment string `protobuf:"bytes,11,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	ReleasedAt uint64 `protobuf:"varint,12,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
 	// Without a subject, from format 4: the run is this server's or worker's, and counts as live though it holds nothing yet.

@@ -55,13 +55,21 @@ func (d *Draft) Report(c *tesselv1.Commitment, report *tesselv1.Report) {
 	}
 	change := commitment.OnReport(c, report, d.host)
 	if change.GetStrayReport() != nil { // The view lacks c if that is settled.
-		d.changeFrom(c, change)
+		d.heedOvertaken(d.changeFrom(c, change), report.GetOutside())
 		return
 	}
 	if change != nil && report.Failure != c.LastFailure {
 		change.Failure = report.Failure
 	}
 	d.take(change)
+}
+
+// heedOvertaken calls a commitment off for a failure that would have cancelled it when it was acknowledged.
+// A tractor may have left that release behind before it could read the report.
+func (d *Draft) heedOvertaken(c *tesselv1.Commitment, report *tesselv1.OutsideReport) {
+	if !report.Stray && report.State == tesselv1.CommitmentState_CANCELLED && commitment.Unsettled.Has(c) && c.Repeats == 0 && c.EchoMs == 0 {
+		d.take(commitment.Cancel(c, report.By, report.Reason))
+	}
 }
 
 // Setback records why a call or a check has left a commitment as it was, and any wait that was asked for.
