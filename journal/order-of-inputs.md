@@ -23,6 +23,12 @@ Only the kept design was built. The others were rejected by reading.
 - **Who waits.** A request follows all earlier items. A finding, and a long action's outcome, follow those on their own commitment. So do checks and releases. A step that retires its subject [follows all](bugs/a-retiring-outcome-stranded-earlier-mail.md).
 - **Turns.** An input that waits holds up no other sort. The sort that had the most of a full turn goes last in the next. A turn is 128 steps or a second, and on a tractor 10 ms.
 
+## What went wrong
+
+The fixed priorities had kept a finding ahead of any release, though nothing said so. The first version let a repeat pass a finding that waited for the inbox, and so sent a closed key again.
+A second reading found that, and an older fault of the same kind: a call's refusal passed a `FAILED` that was given on board. Releases, checks and a long action's outcome now follow their commitment's findings too.
+The tests are `host.TestNoRepeatPassesAFindingThatWaitsForTheInbox` and `host.TestACallsAnswerFollowsAReportThatWasGivenOnBoard`.
+
 ## Cost
 
 - A backlog's items may be read twice.

@@ -95,7 +95,7 @@ func (a *incarnation) nextAlarm(now env.Bounds) (next alarm, due time.Time, foun
 	}
 	// The report on any other action may be waiting at the site.
 	for _, c := range a.view.Owed(func(c *tesselv1.Commitment) bool {
-		return c.Promise.OnBoard && commitment.Accepted.Has(c) && !a.wordWaits(c.Id)
+		return c.Promise.OnBoard && commitment.Accepted.Has(c) && !a.newsWaits(c.Id)
 	}) {
 		consider(alarm{subject: a.id, name: c.Id, report: true}, c.Acceptance.ReportBy.AsTime())
 	}

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -113,10 +114,15 @@ func (a *incarnation) wordWaits(id string) bool {
 	return found && last >= a.nextItem()
 }
 
-// awaitsWord reports whether a commitment's release or check must wait for the inbox, and if so arranges to look again.
+// newsWaits reports whether the host knows of any word on a commitment that it has yet to record.
+func (a *incarnation) newsWaits(id string) bool {
+	return a.wordWaits(id) || a.hasFinding(id) || slices.ContainsFunc(a.aside, func(late lateReport) bool { return wordOf(late.item) == id })
+}
+
+// awaitsWord reports whether a commitment's release or check must wait for the inbox or a finding, and if so arranges to look again.
 // The shard has the last word on a release, so a first one need not wait for a survey.
 func (a *incarnation) awaitsWord(c *tesselv1.Commitment) bool {
-	waits := a.wordWaits(c.Id) || a.uncharted && c.Release != nil
+	waits := a.newsWaits(c.Id) || a.uncharted && c.Release != nil
 	if waits {
 		a.choresWait = true
 	}

@@ -193,6 +193,7 @@ func (a *incarnation) stepFinding() bool {
 	}
 	a.findings = slices.Delete(a.findings, i, i+1)
 	delete(a.asked, found.commitment)
+	a.resumeChores()
 	if !found.bearsOn(c) {
 		return true
 	}

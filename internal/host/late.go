@@ -64,6 +64,7 @@ func (a *incarnation) stepAside() bool {
 	ready := known && a.mayDecide(pb.TrialInput_INBOX_INPUT, 0)
 	if ready {
 		a.aside = slices.Delete(a.aside, i, i+1)
+		a.resumeChores()
 		a.takeItem(item, needed)
 	}
 	return ready

@@ -295,3 +295,44 @@ func TestAHandOverHandsNothingBackAheadOfAReport(t *testing.T) {
 		require.Equal(t, tesselv1.Basis_OUTSIDE_REPORT, s.commitment(box, id).Settlement.GetBasis())
 	})
 }
+
+func TestNoRepeatPassesAFindingThatWaitsForTheInbox(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", func(config *host.Config) {
+			config.Kinds[0].Repeats = map[string]tesselv1.Repeat{"lift": tesselv1.Repeat_DEDUPLICATED}
+		})
+		s.crane.ends(kind.Unknown)
+		s.crane.finds(kind.Failed)
+		s.crane.slow.shut()
+		id := a.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Key: "job-88", Repeat: tesselv1.Repeat_DEDUPLICATED}}}).Commitments[0]
+		for waited := 0; s.crane.checks.Load() == 0; waited++ {
+			require.Less(t, waited, 600)
+			pass(time.Second)
+		}
+		calls := s.crane.called(id)
+		a.queries.shut()
+		a.Wake(box)
+		s.crane.slow.open()
+		pass(2 * time.Minute)
+		a.queries.open()
+		pass(time.Second)
+		require.Equal(t, calls, s.crane.called(id))
+		require.Equal(t, tesselv1.Basis_KEY_CLOSED, s.commitment(box, id).Settlement.GetBasis())
+	})
+}
+
+func TestACallsAnswerFollowsAReportThatWasGivenOnBoard(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		tractor := s.start("t", long, new(board).carries, func(config *host.Config) { config.Self.Class = tesselv1.HostClass_TRACTOR })
+		s.crane.ends(kind.Failed)
+		s.crane.busy.shut()
+		id := tractor.owe()
+		tractor.begin(script{Sleep: 2 * time.Second}.to(box))
+		pass(time.Second)
+		failed := &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: s.commitment(box, id).Release}, State: tesselv1.CommitmentState_CANCELLED, By: "crane"}
+		tractor.Hear(box, commitment.FromOutside(id, failed))
+		s.crane.busy.open()
+		pass(2 * time.Second)
+		require.Equal(t, tesselv1.Basis_OUTSIDE_REPORT, s.commitment(box, id).Settlement.GetBasis())
+	})
+}

@@ -249,7 +249,7 @@ func (a *incarnation) outcomeReady(at *attempt) bool {
 	switch c := at.commitment; {
 	case !a.current(at):
 		return !a.changing(c.Id) // If the step that overtook the release were lost, the release would look like an orphan.
-	case c.ReportWithinMs > 0 && at.report.GetAccepted() == nil && a.behindWordOf(c.Id, at.wakes):
+	case c.ReportWithinMs > 0 && at.report.GetAccepted() == nil && (a.behindWordOf(c.Id, at.wakes) || a.hasFinding(c.Id)):
 		return a.table.endingActions.Load() // The outside system may have reported during the call.
 	default:
 		return !a.stillPutOff(at)
