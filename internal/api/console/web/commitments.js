@@ -84,16 +84,31 @@ async function search(asked, token) {
   for await (const filter of readings(asked)) {
     found = await find(filter);
     if (filter.key && !token && decoded(filter.key) !== filter.key) found.items.push(...(await find({ ...filter, key: decoded(filter.key) })).items);
-    if (found.items.length > 0) break;
+    if (found.items.length > 0) return found;
   }
-  return found;
+  return asked.key && !token ? { items: await withID(asked) } : found;
+}
+
+const idForm = /^[0-9a-f]+-\d/;
+const mostScanned = 10_000;
+
+/** An id is no part of a chosen key, and has no index. So without a subject, only unsettled commitments are looked through. */
+async function withID({ key, ...filter }) {
+  const [id, subject] = [key.trim(), filter.subject?.trim()];
+  if (!idForm.test(id)) return [];
+  for (const states of subject || filter.states ? [filter.states] : ['IN_DOUBT', 'OPEN']) {
+    const { items } = await list('v1/commitments', 'commitments', { ...filter, subject, states }, mostScanned);
+    const found = items.filter(c => c.id === id);
+    if (found.length > 0) return found;
+  }
+  return [];
 }
 
 export function commitmentsPage({ query, site, signal, go }) {
   const { subject, states, overdue, key, kind, action } = query;
   const card = new Card('Results', 'By shard, not by time.');
   paged(card, token => search({ site, subject, states, overdue, key, kind, action }, token),
-    found => (found.length ? commitmentTable(found) : empty('No commitment matches. A key must be given whole.')), signal);
+    found => (found.length ? commitmentTable(found) : empty('No commitment matches. A key must be given whole. For an id, give its subject too.')), signal);
   const option = value => el('option', { value, selected: value === (states ?? '') }, word(value) || 'any');
   return [
     heading('Commitments', 'What subjects owe the outside world, or owed.'),

@@ -31,7 +31,7 @@ function confirmationForm({ noun, about, confirmation, send }, answers, attempts
       announce(await send(answers));
       close();
     } catch (error) {
-      attempts.unsure ||= ['unreachable', 'unknown'].includes(error.code);
+      attempts.unsure = ['unreachable', 'unknown'].includes(error.code) || (attempts.unsure && error.code !== 'wrong_state');
       fill(failure, attempts.unsure ? `The ${noun} may or may not be saved, and is safe to repeat: ` : `Your ${noun} was not saved: `, said(error.message), '.');
       if (failure.isConnected) leave.focus();
       else announce(failure.textContent); // The form was left before the answer came.
@@ -68,7 +68,7 @@ export function askForDecision(describe) {
     dialog.replaceChildren(content);
     content.querySelector(focus).focus();
   };
-  // A refusal says nothing of an earlier attempt whose answer was lost.
+  // Only wrong_state tells of an earlier attempt whose answer was lost: a repeat of one that was saved never gets it.
   const attempts = { unsure: false };
   const first = firstForm(describe(), close, answers => {
     localStorage.setItem('by', answers.by);

@@ -36,7 +36,12 @@ export class Journal {
   #turns = 0;
   #table = el('div.journal', table(['Position', 'Time', 'Step'], []));
   #none = empty('No entries to show. New ones appear here as they are recorded.');
+  /** The pager's parts are never replaced, since a click is lost if its button goes while it is held down. */
+  #span = el('span');
+  #older = button('Older', () => this.#goTo(this.#bounds()[0]));
+  #newer = button('Newer', () => this.#turnTo(this.#bounds()[1], Math.min(shown, this.#end - this.#bounds()[1])));
   #pager = el('p.more');
+  #gap = new Text(' ');
 
   /** openAt is the position to show first, if not the newest. */
   constructor(subject, signal, openAt) {
@@ -57,7 +62,8 @@ export class Journal {
   async reaches(end, provisionalCount, offline) {
     this.#offline = offline;
     if (this.#live) this.#showLive();
-    [this.#head, this.#end] = [Math.max(this.#head, end - provisionalCount), end];
+    this.#head = Math.max(this.#head, end - provisionalCount);
+    this.#end = Math.max(end, this.#live ? this.#bounds()[1] : 0);
     if (this.#started) {
       this.#drawPager();
       // Saved entries never change, but provisional ones are saved or withdrawn.
@@ -125,6 +131,7 @@ export class Journal {
     this.#saved = [...this.#saved, ...entries].slice(-shown);
     const savedTo = entries.length ? positionOf(entries.at(-1)) : 0;
     this.#provisional = [...(withdrawn ? [] : this.#provisional), ...provisional].filter(p => positionOf(p) > savedTo).slice(-shown);
+    this.#end = Math.max(this.#end, this.#bounds()[1]);
     return withdrawn || entries.length + provisional.length > 0;
   }
 
@@ -239,13 +246,17 @@ export class Journal {
     this.card.show(this.#table, this.#none, this.#pager);
   }
 
-  #drawPager() {
+  /** The position before the first entry that is shown, and that of the last. */
+  #bounds() {
     const entries = this.#visible();
-    const [before, last] = entries.length ? [positionOf(entries[0]) - 1, positionOf(entries.at(-1))] : [this.#head, this.#head];
-    const older = before > 0 && button('Older', () => this.#goTo(before));
-    const newer = this.#paused && last < this.#end && button('Newer', () => this.#turnTo(last, Math.min(shown, this.#end - last)));
-    const span = entries.length > 0 && `Entries ${number(before + 1)} to ${number(last)} of ${number(Math.max(last, this.#end))}. `;
+    return entries.length ? [positionOf(entries[0]) - 1, positionOf(entries.at(-1))] : [this.#head, this.#head];
+  }
+
+  #drawPager() {
+    const [before, last] = this.#bounds();
+    const [older, newer] = [before > 0 && this.#older, this.#paused && last < this.#end && this.#newer];
+    this.#span.textContent = last > before ? `Entries ${number(before + 1)} to ${number(last)} of ${number(Math.max(last, this.#end))}. ` : '';
     this.#pager.hidden = !older && !newer;
-    fill(this.#pager, span, older, ' ', newer);
+    fill(this.#pager, this.#span, older, this.#gap, newer);
   }
 }

@@ -30,8 +30,12 @@ export async function poll(signal, load, show, fail) {
   for (let shown; !signal.aborted; await rest(outdated ? 0 : refreshMS)) {
     outdated = false;
     if (document.hidden && shown) continue;
+    const slow = shown && shown !== 'failed' && setTimeout(() => {
+      shown = 'failed';
+      fail(new Error('the server is slow to answer'));
+    }, refreshMS);
     try {
-      const value = await load();
+      const value = await load().finally(() => clearTimeout(slow));
       const print = JSON.stringify(value);
       if (print !== shown && !signal.aborted) show(value);
       shown = print;

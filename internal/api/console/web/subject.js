@@ -26,7 +26,7 @@ const identity = d => facts({
 });
 
 const stateFacts = s => facts({
-  'As of position': [number(s.position), ' ', s.provisional && badge('provisional', 'warn')],
+  'As of position': [number(s.position), ' ', s.provisional_count && badge('provisional', 'warn')],
   State: payload(s),
 });
 

@@ -59,15 +59,21 @@ const shownInline = 100;
 /** Sets apart each string that may run from right to left, or its neighbours would change places with it. */
 const inOrder = json => tokens(json).map(token => (/[^\0-\x7f]/.test(token) ? said(token) : visible(token)));
 
+/** Data that is not JSON comes as base64, though it may well be text. */
+function textOf(base64) {
+  const text = new TextDecoder('utf-8', { ignoreBOM: true }).decode(Uint8Array.from(atob(base64), c => c.charCodeAt(0)));
+  return /[\0-\x08\x0e-\x1f\ufffd]/.test(text) ? `base64 ${base64}` : text;
+}
+
 /** The data of an event, promise or reply. A long one is folded, and laid out only when it is opened. */
 export function payload(holder) {
-  const text = holder?.data ?? (holder?.data_base64 && `base64 ${holder.data_base64}`);
+  const text = holder?.data ?? (holder?.data_base64 && textOf(holder.data_base64));
   if (!text) return null;
   if (text.length <= shownInline) return el('code.soft', inOrder(text));
   const whole = el('pre');
   const ontoggle = () => {
     whole.replaceChildren();
-    for (const part of inOrder(indented(text))) whole.append(part);
+    for (const part of inOrder(holder.data ? indented(text) : text)) whole.append(part);
     whole.normalize();
   };
   return el('details', { ontoggle }, el('summary', el('code.soft', inOrder(text.slice(0, shownInline).toWellFormed()), '…')), whole);
