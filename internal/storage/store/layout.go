@@ -156,6 +156,7 @@ const (
 	tapesDir    = "tapes"
 	slipsDir    = "slips"
 	segmentsDir = "segments"
+	sumsDir     = "sums"
 	// draftsDir holds tables until Pebble takes them in.
 	draftsDir = "drafts"
 )
@@ -185,6 +186,9 @@ func (s *Store) recover() (err error) {
 	if s.sealed.Folder, err = segment.OpenFolder(s.config.FS, cmp.Or(s.config.SegmentDir, s.config.FS.PathJoin(s.config.Dir, segmentsDir)), s.config.Log); err != nil {
 		return err
 	}
+	if err := s.sealed.Folder.KeepSumsIn(s.config.FS.PathJoin(s.config.Dir, sumsDir)); err != nil {
+		return err
+	}
 	tapeEnds, slipEnds := make(map[tape.ID]tape.Extent), make(map[tape.ID]tape.Extent)
 	for id, c := range s.found {
 		tapeEnds[tape.ID{Shard: id, Edition: c.tape.edition}] = tape.Extent{Front: c.front.Front, End: c.tape.end}
@@ -197,7 +201,7 @@ func (s *Store) recover() (err error) {
 func (s *Store) makeFolders() error {
 	fs := s.config.FS
 	drafts := fs.PathJoin(s.config.Dir, draftsDir)
-	if err := errors.Join(fs.MkdirAll(s.tapes.Dir, 0o755), fs.MkdirAll(s.slips.Dir, 0o755), fs.MkdirAll(drafts, 0o755)); err != nil {
+	if err := errors.Join(fs.MkdirAll(s.tapes.Dir, 0o755), fs.MkdirAll(s.slips.Dir, 0o755), fs.MkdirAll(drafts, 0o755), fs.MkdirAll(fs.PathJoin(s.config.Dir, sumsDir), 0o755)); err != nil {
 		return err
 	}
 	names, err := fs.List(drafts)

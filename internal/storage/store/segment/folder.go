@@ -30,9 +30,9 @@ var ErrNotHere = errors.New("this server has no copy")
 
 // Folder holds a server's segments. Each file stands for itself, so the folder needs no other record. It is safe for concurrent use.
 type Folder struct {
-	fs  vfs.FS
-	dir string
-	log *slog.Logger
+	fs           vfs.FS
+	dir, sumsDir string
+	log          *slog.Logger
 
 	mu sync.RWMutex
 	// sound has the files of each shard. One that is damaged keeps its bytes under another name until it is mended, since it may be the last.
@@ -170,6 +170,7 @@ func (f *Folder) Keep(file File) error {
 	if err := f.put(f.path(segment), file.Data); err != nil {
 		return err
 	}
+	f.saveSums(file)
 	f.handles.drop(segment)
 	f.add(segment)
 	return errors.Join(f.removeDamaged(segment), f.removeRemnants(segment))
@@ -244,10 +245,10 @@ func (f *Folder) removeDamaged(segment Info) error {
 // Remove deletes the copy, sound or damaged.
 func (f *Folder) Remove(segment Info) error {
 	f.forget(segment)
-	return errors.Join(f.remove(f.path(segment)), f.removeDamaged(segment))
+	return errors.Join(f.remove(f.path(segment)), f.removeDamaged(segment), f.removeSums(segment))
 }
 
-// ReadAt reads the copy, unchecked.
+// ReadAt reads a part of the copy.
 func (f *Folder) ReadAt(_ context.Context, segment Info, p []byte, at int64) error {
 	return f.open(segment, func(file Source) error { return file.ReadAt(context.Background(), segment, p, at) })
 }
@@ -267,14 +268,19 @@ func (f *Folder) open(segment Info, use func(Source) error) error {
 	if !f.Has(segment) {
 		return f.openRemnant(segment, use)
 	}
-	file, err := f.handles.get(segment, func(segment Info) (vfs.File, error) { return f.fs.Open(f.path(segment)) })
-	if err == nil {
-		err = errors.Join(use(openFile{file}), file.Close())
-	}
+	err := f.lend(segment, Info.Name, use)
 	if isDamage(err) {
 		f.condemn(segment, err)
 	}
 	return err
+}
+
+func (f *Folder) lend(segment Info, name func(Info) string, use func(Source) error) error {
+	file, err := f.handles.get(segment, func(segment Info) (vfs.File, error) { return f.fs.Open(f.fs.PathJoin(f.dir, name(segment))) })
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(checkedFile{f, file}), file.Close())
 }
 
 func isDamage(err error) bool {
@@ -294,11 +300,18 @@ func (f *Folder) condemn(segment Info, why error) {
 	f.damaged[segment] = struct{}{}
 }
 
+func (i Info) hasBytes(at int64, count int) error {
+	if at < 0 || int64(count) > i.Bytes-at {
+		return fmt.Errorf("%v has no bytes %d to %d", i, at, at+int64(count))
+	}
+	return nil
+}
+
 type openFile struct{ vfs.File }
 
 func (f openFile) ReadAt(_ context.Context, segment Info, p []byte, at int64) error {
-	if at < 0 || int64(len(p)) > segment.Bytes-at {
-		return fmt.Errorf("%v has no bytes %d to %d", segment, at, at+int64(len(p)))
+	if err := segment.hasBytes(at, len(p)); err != nil {
+		return err
 	}
 	switch n, err := f.File.ReadAt(p, at); {
 	case n == len(p):

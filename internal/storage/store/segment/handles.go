@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // A failover makes thousands of small reads a second from the newest segments, and opening a file costs more than one of those.
@@ -24,6 +26,9 @@ type handles struct {
 type handle struct {
 	vfs.File
 	users atomic.Int32
+	// summing is held to set sums.
+	summing syncx.Lock
+	sums    atomic.Pointer[[]byte]
 }
 
 // Close ends one use.
@@ -35,7 +40,7 @@ func (h *handle) Close() error {
 }
 
 // get returns a segment's file, which the caller must close.
-func (hs *handles) get(segment Info, open func(Info) (vfs.File, error)) (vfs.File, error) {
+func (hs *handles) get(segment Info, open func(Info) (vfs.File, error)) (*handle, error) {
 	hs.mu.RLock()
 	h := hs.open[segment]
 	if h != nil {
@@ -51,14 +56,19 @@ func (hs *handles) get(segment Info, open func(Info) (vfs.File, error)) (vfs.Fil
 	}
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	if hs.open[segment] != nil || len(hs.open) >= maxHandles {
-		return file, nil
+	if h = hs.open[segment]; h != nil {
+		h.users.Add(1)
+		_ = file.Close() // It was not even read.
+		return h, nil
+	}
+	h = &handle{File: file, summing: syncx.NewLock()}
+	if h.users.Store(1); len(hs.open) >= maxHandles {
+		return h, nil
 	}
 	if hs.open == nil {
 		hs.open = map[Info]*handle{}
 	}
-	h = &handle{File: file}
-	h.users.Store(2)
+	h.users.Add(1)
 	hs.open[segment] = h
 	time.AfterFunc(handleTime, func() { hs.drop(segment) })
 	return h, nil

@@ -162,7 +162,9 @@ type noSource struct{}
 func (noSource) ReadAt(context.Context, Info, []byte, int64) error { return ErrUnavailable }
 
 func (k KeysReader) scan(rows Info, from, to []byte, visit func(key, value []byte) bool) error {
+	stem, whole := shard.StemOf(from)
 	read := func(ctx context.Context, source Source) error {
+		promised := whole
 		fences, err := k.reader.footer(ctx, source, rows)
 		if err != nil {
 			return err
@@ -174,10 +176,14 @@ func (k KeysReader) scan(rows Info, from, to []byte, visit func(key, value []byt
 				return err
 			}
 			for p := stored.open(); p.next(); {
-				if bytes.Compare(p.subject, from) >= 0 && (bytes.Compare(p.subject, to) >= 0 || !visit(p.subject, p.value)) {
+				promised = promised && !bytes.Equal(p.subject, stem)
+				if !promised && bytes.Compare(p.subject, from) >= 0 && (bytes.Compare(p.subject, to) >= 0 || !visit(p.subject, p.value)) {
 					return nil
 				}
 			}
+		}
+		if promised {
+			return fmt.Errorf("%w: it lacks a row whose digest names it", ErrDamaged)
 		}
 		return nil
 	}

@@ -105,3 +105,12 @@ func (ps *pages) keep(key pageKey, p *checkedPage) {
 	}
 	ps.kept[key] = p
 }
+
+func (ps *pages) drop(key pageKey) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if kept := ps.kept[key]; kept != nil {
+		ps.size -= kept.size
+		delete(ps.kept, key)
+	}
+}

@@ -64,6 +64,9 @@ func (r *Reader) try(ctx context.Context, segment Info, patience time.Duration, 
 	if others := r.others.Load(); err != nil && others != nil && mayGoFar(ctx) {
 		for _, source := range (*others)(segment) {
 			archive, isArchive := source.(archiveSource)
+			if isArchive && segment.IsDigests() && patience != wholeTime {
+				continue // Only their hash tells them from another history's, which would free used keys. A repair fetches them whole.
+			}
 			ctx, cancel := ctx, func() {}
 			if !isArchive || patience != wholeTime {
 				ctx, cancel = context.WithTimeout(ctx, patience)
@@ -73,8 +76,10 @@ func (r *Reader) try(ctx context.Context, segment Info, patience time.Duration, 
 				return nil
 			}
 			delete(readAheadOf(ctx), segment.Hash)
-			if isArchive && errors.Is(failed, ErrDamaged) {
-				archive.Suspect(segment, failed)
+			if errors.Is(failed, ErrDamaged) {
+				if r.forget(segment); isArchive {
+					archive.Suspect(segment, failed)
+				}
 			}
 			err = fmt.Errorf("%w; %w", err, failed)
 		}
@@ -135,6 +140,18 @@ func (r *Reader) keepFooter(segment Info, fences []fence) {
 	}
 	r.fences += len(fences) - len(r.footers[segment.Hash])
 	r.footers[segment.Hash] = fences
+}
+
+// forget drops what is kept of a segment, which may have come from a wrong copy.
+func (r *Reader) forget(segment Info) {
+	r.mu.Lock()
+	fences := r.footers[segment.Hash]
+	r.fences -= len(fences)
+	delete(r.footers, segment.Hash)
+	r.mu.Unlock()
+	for _, f := range fences {
+		r.pages.drop(pageKey{segment.Hash, f.at})
+	}
 }
 
 // journal reads one subject's entries after a position, through another.

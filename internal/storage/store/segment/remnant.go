@@ -62,10 +62,7 @@ func (f *Folder) openRemnant(part Info, use func(Source) error) error {
 	if i < 0 {
 		return ErrNotHere
 	}
-	file, err := f.fs.Open(f.fs.PathJoin(f.dir, all[i].Name()))
-	if err == nil {
-		err = errors.Join(use(openFile{file}), file.Close())
-	}
+	err := f.lend(part, func(Info) string { return all[i].Name() }, use)
 	if isDamage(err) {
 		f.mu.Lock()
 		defer f.mu.Unlock()

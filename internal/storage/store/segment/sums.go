@@ -1,0 +1,136 @@
+package segment
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/platform/scratch"
+)
+
+// A block's own checksum does not say where it belongs, and the log's hash vouches only for a whole file. So a copy that matches
+// its hash gets a sum for each page, against which every read is checked. Sums that are lost or wrong cost one read of the whole file.
+const (
+	summedBytes = 4 << 10
+	sumBytes    = 4
+	sumsSuffix  = ".sums"
+	// sumsRoom must be free before sums are written, since a write may wait for room.
+	sumsRoom = 1 << 20
+)
+
+func appendSums(dst []byte, of Info, pages []byte) []byte {
+	for page := range slices.Chunk(pages, summedBytes) {
+		dst = binary.BigEndian.AppendUint32(dst, uint32(xxhash.Sum64(page))^binary.BigEndian.Uint32(of.Hash[:]))
+	}
+	return dst
+}
+
+// KeepSumsIn names a folder for the sums, before any other use. Without one they last only while their file is open.
+func (f *Folder) KeepSumsIn(dir string) error {
+	f.sumsDir = dir
+	names, err := f.fs.List(dir)
+	for _, name := range names {
+		if segment, _ := ParseName(strings.TrimSuffix(name, sumsSuffix)); !f.Has(segment) {
+			err = errors.Join(err, f.fs.Remove(f.fs.PathJoin(dir, name)))
+		}
+	}
+	return err
+}
+
+func (f *Folder) sumsPath(segment Info) string {
+	return f.fs.PathJoin(f.sumsDir, segment.Name()+sumsSuffix)
+}
+
+// loadSums leaves zeros for those that cannot be read.
+func (f *Folder) loadSums(segment Info) []byte {
+	sums := make([]byte, (segment.Bytes+summedBytes-1)/summedBytes*sumBytes)
+	if f.sumsDir == "" {
+		return sums
+	}
+	if file, err := f.fs.Open(f.sumsPath(segment)); err == nil {
+		_, _ = io.ReadFull(file, sums)
+		_ = file.Close()
+	}
+	return sums
+}
+
+// saveSums takes a file that matches its hash, and returns its sums. It flushes nothing.
+func (f *Folder) saveSums(sound File) []byte {
+	sums := appendSums(nil, sound.Info, sound.Data)
+	if f.sumsDir == "" {
+		return sums
+	}
+	if usage, err := f.fs.GetDiskUsage(f.sumsDir); err == nil && usage.AvailBytes < sumsRoom {
+		return sums
+	}
+	file, err := f.fs.Create(f.sumsPath(sound.Info), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.Write(slices.Clone(sums))
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		f.log.Debug("could not keep a segment's sums", "error", err)
+	}
+	return sums
+}
+
+func (f *Folder) removeSums(segment Info) error {
+	if f.sumsDir == "" {
+		return nil
+	}
+	return f.remove(f.sumsPath(segment))
+}
+
+// checkedFile is a copy in a folder. It gives only bytes that its hash vouches for.
+type checkedFile struct {
+	folder *Folder
+	handle *handle
+}
+
+var sparePages scratch.Pool[byte]
+
+func (c checkedFile) ReadAt(ctx context.Context, segment Info, p []byte, at int64) error {
+	if err := segment.hasBytes(at, len(p)); err != nil {
+		return err
+	}
+	from, to := at/summedBytes*summedBytes, min((at+int64(len(p))+summedBytes-1)/summedBytes*summedBytes, segment.Bytes)
+	pages := p
+	if size := int(to - from); size != len(p) {
+		pages = sparePages.Get(size)[:size]
+		defer sparePages.Put(pages)
+	}
+	h := c.handle
+	if err := (openFile{h}).ReadAt(ctx, segment, pages, from); err != nil {
+		return err
+	}
+	copy(p, pages[at-from:])
+	found := appendSums(make([]byte, 0, 16*sumBytes), segment, pages)
+	match := func(sums *[]byte) bool {
+		return sums != nil && bytes.HasPrefix((*sums)[from/summedBytes*sumBytes:], found)
+	}
+	if match(h.sums.Load()) {
+		return nil
+	}
+	h.summing.Lock()
+	defer h.summing.Unlock()
+	if h.sums.Load() == nil {
+		h.sums.Store(new(c.folder.loadSums(segment)))
+	}
+	if match(h.sums.Load()) {
+		return nil
+	}
+	data, err := Read(ctx, openFile{h}, segment)
+	if err != nil {
+		return err
+	}
+	h.sums.Store(new(c.folder.saveSums(File{Info: segment, Data: data})))
+	copy(p, data[at:])
+	return nil
+}
