@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
@@ -76,14 +75,11 @@ func (f *folder) fold() *SealedError {
 		reach = fewEntries
 	}
 	unread := stopsAtSealed(func() {
-		var previous chain.Hash
-		f.links(f.of, f.next.position-1, func(link Link) bool {
+		f.checkedLinks(f.of, f.next.position-1, nil, func(link Link) bool {
 			// A busy subject has hundreds of entries between one opening and its settlement.
 			if bytes.Contains(link.Entry, only) {
-				f.check(previous, link)
 				f.read(link)
 			}
-			previous = link.Hash
 			return f.seeks(link.Position+1) || len(f.unsettled) > 0 && link.Position < f.last+reach
 		})
 	})
@@ -121,13 +117,6 @@ func (f *folder) takeCards(overdue func(*commitment.Record) bool) {
 }
 
 func (f *folder) seeks(position uint64) bool { return f.left > 0 && position <= f.last }
-
-// check takes the first entry on trust, as checkedLinks does.
-func (f *folder) check(previous chain.Hash, link Link) {
-	if previous != (chain.Hash{}) && link.Hash != chain.Next(previous, link.Entry) {
-		must(fmt.Errorf("%w, at entry %d of %s", ErrBrokenChain, link.Position, f.of.subject))
-	}
-}
 
 func (f *folder) read(link Link) {
 	f.bytesRead += len(link.Entry)

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"bytes"
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
@@ -291,6 +292,17 @@ func TestAFoldedCommitmentsSettlementMustFollowItsChain(t *testing.T) {
 	r.ok(r.change(job))
 	r.ok(r.change(job, fulfil(id)))
 	r.tables.journals[job][3].Hash[0]++
+	_, err := shard.Query(r.tables, askCommitment(job, id))
+	require.ErrorIs(t, err, shard.ErrBrokenChain)
+}
+
+func TestAFoldedCommitmentWhoseOpeningChangedIsNotCalledUnknown(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	id := r.start()
+	r.ok(r.change(job, fulfil(id)))
+	opening := &r.tables.journals[job][1]
+	opening.Entry = bytes.ReplaceAll(opening.Entry, []byte(id), bytes.Repeat([]byte("x"), len(id)))
 	_, err := shard.Query(r.tables, askCommitment(job, id))
 	require.ErrorIs(t, err, shard.ErrBrokenChain)
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -148,27 +147,6 @@ func (v *view) links(h *head, after uint64, visit func(Link) bool) {
 	must(err)
 	if more {
 		damaged("%q lacks entry %d", h.subject, after+1)
-	}
-}
-
-// ErrBrokenChain ends a query that met an entry which is not what was saved. The comparison of replicas decides who is at fault.
-var ErrBrokenChain = errors.New("this replica's journal does not follow its hash chain")
-
-// checkedLinks is links for an answer. previous is the hash at after, or nil if that is not at hand. The first entry is then taken on trust.
-func (v *view) checkedLinks(h *head, after uint64, previous []byte, visit func(Link) bool) {
-	var hash chain.Hash
-	known := copy(hash[:], previous) == len(hash)
-	if after == 0 {
-		hash, known = chain.Origin(h.subject), true
-	}
-	sound := true
-	v.links(h, after, func(link Link) bool {
-		sound = !known || link.Hash == chain.Next(hash, link.Entry)
-		after, hash, known = link.Position, link.Hash, true
-		return sound && visit(link)
-	})
-	if !sound {
-		must(fmt.Errorf("%w, at entry %d of %s", ErrBrokenChain, after, h.subject))
 	}
 }
 

@@ -271,7 +271,7 @@ func (v *view) openedAt(h *head, row *commitment.Record, effort *page) (at time.
 	if commitment.OfRejectedStep(c) {
 		return v.rejectedOpening(h, c, effort)
 	}
-	v.links(h, c.OpenedAt-1, func(link Link) bool {
+	v.checkedLinks(h, c.OpenedAt-1, nil, func(link Link) bool {
 		effort.bytes -= len(link.Entry)
 		at = decode[tesselv1.Entry](link.Entry).Time.AsTime()
 		return false

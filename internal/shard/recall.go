@@ -51,7 +51,7 @@ func (v *view) requestsIn(h *head, stretch *pb.Recall, take func(*tesselv1.Entry
 		start := max(stretch.After, end-min(end, stride))
 		var entries []*tesselv1.Entry
 		if sealed := stopsAtSealed(func() {
-			v.links(h, start, func(link Link) bool {
+			v.checkedLinks(h, start, nil, func(link Link) bool {
 				entry := decode[tesselv1.Entry](link.Entry)
 				entry.Events, entries, read = nil, append(entries, entry), read+len(link.Entry)
 				return link.Position < end && read < recallReadBytes

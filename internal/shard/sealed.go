@@ -218,7 +218,7 @@ func Excerpt(tables Reader, lack *pb.Excerpt) (*pb.Excerpt, error) {
 			excerpt = v.excerptOfCommitment(lack)
 			return
 		}
-		v.links(v.head(lack.Subject), lack.First-1, func(link Link) bool {
+		v.checkedLinks(v.head(lack.Subject), lack.First-1, nil, func(link Link) bool {
 			if excerpt.Hashes = append(excerpt.Hashes, slices.Clone(link.Hash[:])); lack.Count == 1 {
 				excerpt.Entry = slices.Clone(link.Entry)
 			}
@@ -253,8 +253,11 @@ func (v *view) receiptAt(h *head, position uint64) *tesselv1.Receipt {
 	if sealed := stopsAtSealed(func() { link, found = v.linkAt(h, position, true) }); sealed != nil && !v.history.near {
 		must(sealed)
 	}
-	if found {
+	if found && link.Follows(hashAtHand(v.tables, h.subject, position-1)) {
 		return decode[tesselv1.Entry](link.Entry).Receipt()
+	}
+	if applying := v.heads != nil; found && !applying {
+		must(&BrokenChainError{h.subject, position})
 	}
 	return refusal.Receipt(refusal.New(refusal.Unknown, "%s %d, which cannot be read now", answeredAt, position))
 }

@@ -41,6 +41,9 @@ func TestAnEntryThatChangedAfterItWasSavedIsNeitherReadNorReplayed(t *testing.T)
 	for _, q := range []*pb.Query{
 		{Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: job}}},
 		{Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: job, After: 1, AfterHash: links[0].Hash[:]}}},
+		{Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: job, After: 1}}},
+		{Query: &pb.Query_Outcome{Outcome: &tesselv1.GetOutcomeRequest{Subject: job, RequestId: "right"}}},
+		{Query: &pb.Query_Recall{Recall: &pb.Recall{Subject: job, After: 1, Through: 2}}},
 		{Query: &pb.Query_Describe{Describe: &tesselv1.DescribeRequest{Subject: job}}},
 		{Query: &pb.Query_Load{Load: &pb.Load{Subject: job}}},
 		{Query: &pb.Query_Load{Load: &pb.Load{Subject: job, EventsOnly: true, After: 1, AfterHash: links[0].Hash[:]}}},
@@ -48,6 +51,9 @@ func TestAnEntryThatChangedAfterItWasSavedIsNeitherReadNorReplayed(t *testing.T)
 		_, err := shard.Query(r.tables, q)
 		require.ErrorIs(t, err, shard.ErrBrokenChain, q)
 	}
+	_, err := shard.Excerpt(r.tables, &pb.Excerpt{Subject: job, First: 2, Count: 1})
+	require.ErrorIs(t, err, shard.ErrBrokenChain)
+	require.True(t, shard.IsUnread(r.do(r.handle(job, &tesselv1.RequestID{Name: "right"}, "x", 0)).Receipt), "a retry's receipt")
 }
 
 func TestARowThatChangedAfterItWasWrittenGivesNoWrongAnswer(t *testing.T) {

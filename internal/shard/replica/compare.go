@@ -63,21 +63,24 @@ func (s *Set) Hurry(shard uint32) {
 	}
 }
 
-// awaitSlice reports false if the tenure ends before the next slice is due.
-func (c *comparison) awaitSlice(ctx context.Context) bool {
+// awaitSlice returns what the next slice must take in out of turn. It reports false if the tenure ends before that is due.
+func (r *Replica) awaitSlice(ctx context.Context) (suspect *pb.Slice, due bool) {
+	c := &r.comparison
 	select {
 	case <-ctx.Done():
-		return false
-	case <-c.hurried:
-		return c.hurry.Wait(ctx) == nil
+		return nil, false
 	case <-time.After(compareEvery/2 + rand.N(compareEvery)):
-		return true
+		return nil, true
+	case <-c.hurried:
+	case broken := <-r.state.Broken():
+		suspect = &pb.Slice{Stretches: []*pb.Stretch{broken}}
 	}
+	return suspect, c.hurry.Wait(ctx) == nil
 }
 
 // compareSlices puts one slice after another in the log, for every replica to digest at that very entry.
 func (r *Replica) compareSlices(ctx context.Context, _ *tenure) {
-	for r.comparison.awaitSlice(ctx) {
+	for suspect, due := r.awaitSlice(ctx); due; suspect, due = r.awaitSlice(ctx) {
 		var slice *pb.Slice
 		if r.state.InspectLive(func(tables shard.Reader) (err error) {
 			slice, err = shard.NextSlice(tables, r.comparison.bookmark.Load())
@@ -85,6 +88,7 @@ func (r *Replica) compareSlices(ctx context.Context, _ *tenure) {
 		}) != nil {
 			return // The store has failed, or the shard was dropped.
 		}
+		slice.Keys, slice.Stretches = append(slice.Keys, suspect.GetKeys()...), append(slice.Stretches, suspect.GetStretches()...)
 		r.comparison.due.Store(slice)
 		r.group.Notify()
 	}

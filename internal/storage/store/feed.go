@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,13 +21,20 @@ func (s *Shard) Count() uint64 { return s.state.Load().count() }
 
 func (s *state) count() uint64 { return s.beforeActive + uint64(s.active.Count()) }
 
-// Feed visits the entries after a number, in order, until visit returns false.
-// What visit is given is good only until it returns. Feed returns the shard's count.
+// Feed visits the entries after a number, in order, until give returns false.
+// What it is given is good only until it returns. Feed returns the shard's count.
 // At a segment that is not on this server it stops as unavailable, with an error that is also a *segment.Loan to wait for.
-func (s *Shard) Feed(after uint64, visit func(subject []byte, link shard.Link) bool) (uint64, error) {
+func (s *Shard) Feed(after uint64, give func(subject []byte, link shard.Link) bool) (uint64, error) {
 	now, d, err := s.pin()
 	if err != nil {
 		return 0, err
+	}
+	d.ctx = Near
+	var broken error
+	tables := now.over(d)
+	visit := func(subject []byte, link shard.Link) bool {
+		broken = s.store.fed.check(tables, subject, link)
+		return broken == nil && give(subject, link)
 	}
 	// The disk may have the frozen table's entries too, so it is read only up to those.
 	before, more := now.beforeActive-uint64(now.frozen.Count()), true
@@ -45,7 +53,7 @@ func (s *Shard) Feed(after uint64, visit func(subject []byte, link shard.Link) b
 		more = more && view.InOrder(int(min(max(after, before)-before, math.MaxInt32)), visit)
 		before += uint64(view.Count())
 	}
-	if err = s.unpin(now, d, err); err != nil && loan != nil {
+	if err = s.unpin(now, d, cmp.Or(err, broken)); err != nil && loan != nil {
 		return 0, errors.Join(err, loan)
 	} else if err != nil {
 		return 0, err

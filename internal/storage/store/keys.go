@@ -129,13 +129,3 @@ func (s *Shard) FindOnDisk(command []byte) *pb.Finding {
 	now := s.state.Load()
 	return now.generations.Find(command, s.store.sealed.Keys(Near, now.keys).Absent)
 }
-
-func (p pinned) withSealedKeys(tables shard.Reader) shard.Reader {
-	if p.generations.Sealed == 0 || p.disk.ctx == nil {
-		return tables
-	}
-	return struct {
-		shard.Reader
-		segment.KeysReader
-	}{tables, p.disk.store.sealed.Keys(p.disk.ctx, p.keys)}
-}

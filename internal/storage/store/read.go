@@ -42,7 +42,8 @@ func (s *Shard) unpin(now *state, d *disk, outcome error) error {
 	if sealed, ok := errors.AsType[*shard.SealedError](outcome); ok && failed == nil {
 		return refusal.New(refusal.Unavailable, "%v", sealed)
 	}
-	if errors.Is(outcome, shard.ErrBrokenChain) && failed == nil {
+	if broken, ok := errors.AsType[*shard.BrokenChainError](outcome); ok && failed == nil {
+		s.suspect(broken)
 		return refusal.New(refusal.Unavailable, "%v", outcome)
 	}
 	if err := errors.Join(outcome, failed); err != nil {

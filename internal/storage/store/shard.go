@@ -45,6 +45,8 @@ type Shard struct {
 	// dropped is set under all three locks.
 	dropped bool
 
+	broken chan *pb.Stretch
+
 	durable     atomic.Uint64
 	activeBytes atomic.Int64
 	claimed     atomic.Bool
@@ -87,7 +89,7 @@ type state struct {
 }
 
 func openShard(store *Store, id uint32, saved checkpoint) (*Shard, error) {
-	s := &Shard{store: store, id: id, turn: make(chan struct{}, 1)}
+	s := &Shard{store: store, id: id, turn: make(chan struct{}, 1), broken: make(chan *pb.Stretch, 1)}
 	t, first := store.tapes.Open(tape.ID{Shard: id, Edition: saved.tape.edition}, saved.front.Front), new(state)
 	if err := s.start(first, saved, t); err != nil {
 		return nil, errors.Join(err, t.Release())

@@ -80,6 +80,7 @@ type Store struct {
 	blocks       *blockCache
 	tapes, slips tape.Folder
 	sealed       segment.Reader
+	fed          fedHashes
 	// serial numbers drafts and the editions of tapes.
 	serial atomic.Uint64
 

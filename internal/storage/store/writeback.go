@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
 // pinned is a shard at one moment, whose rows within a scope are up to date.
@@ -15,7 +16,25 @@ type pinned struct {
 }
 
 func (p pinned) tables() shard.Reader {
-	return p.withSealedKeys(p.scope.Confine(p.over(p.disk)))
+	tables := p.scope.Confine(p.over(p.disk))
+	if p.disk.ctx == nil {
+		return tables
+	}
+	return &farTables{tables, p.disk.store.sealed.Keys(p.disk.ctx, p.keys), p.disk}
+}
+
+// farTables also read what is sealed, wherever it is.
+type farTables struct {
+	shard.Reader
+	segment.KeysReader
+	disk *disk
+}
+
+func (t *farTables) Nearby(work func()) {
+	ctx := t.disk.ctx
+	defer func() { t.disk.ctx = ctx }()
+	t.disk.ctx = Near
+	work()
 }
 
 func (s *state) over(d *disk) shard.Reader { return s.active.Over(s.frozen.Over(d)) }
