@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -256,16 +258,33 @@ func TestAServerThatMissedTheEndOfItsDisputeTakesACopy(t *testing.T) {
 	})
 }
 
+func storedVerdicts(t *testing.T, s *nodetest.Site, server string) []uint32 {
+	const checksumBytes = 8
+	file, err := s.Disks[server].Open("/data/outvoted")
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	stored, err := io.ReadAll(file)
+	require.NoError(t, err)
+	set := new(pb.ShardSet)
+	require.NoError(t, set.UnmarshalVT(stored[:len(stored)-checksumBytes]))
+	return set.Shards
+}
+
 func TestAServerRemembersEveryShardInWhichItWasOutvoted(t *testing.T) {
 	inIdleTrimmedSite(t, func(t *testing.T, s *nodetest.Site) {
 		other := outsideShardZero("s/log/a")
 		pad(t, s, other, 24)
-		s.Kill("s1")
+		// New leaders compare at once, so both verdicts come before the rebuild.
+		s.Kill("s1", "s2", "s3")
 		plantStray(t, s, "s1", shard.BatchFormat)
 		misleadShard(t, s, "s1", subject.Shard(other, nodetest.Shards), shard.BatchFormat, shardtest.Queue(other, &tesselv1.RequestID{Name: "stray"}, nil))
-		s.Start("s1")
-		awaitProblem(s, "is to be rebuilt")
-		time.Sleep(700 * time.Millisecond)
+		s.Start("s1", "s2", "s3")
+		for began := time.Now(); len(storedVerdicts(t, s, "s1")) < 2; time.Sleep(10 * time.Millisecond) {
+			require.Less(t, time.Since(began), 30*time.Second, "two verdicts were never stored")
+		}
+		time.Sleep(10 * time.Millisecond)
 		s.Kill("s2")
 		pad(t, s, other, 1)
 		saveInShardZero(t, s)

@@ -10,4 +10,4 @@
 
 **Cost.** By reading, version 5 takes the new file for shard 0's verdict, and so still rebuilds the store.
 
-**Test.** `node.TestAServerRemembersEveryShardInWhichItWasOutvoted` failed without the fix.
+**Test.** `node.TestAServerRemembersEveryShardInWhichItWasOutvoted` failed without the fix. At first it slept for the second verdict, and failed once by chance. It now waits for the file.
