@@ -64,6 +64,15 @@ func (g *groups) confirmCopy(shard uint32) {
 	}
 }
 
+// independent reports whether a server's replica is a voice of its own.
+func (g *groups) independent(shard uint32, server string) bool {
+	if server == g.node.cfg.Name {
+		return !g.copied[shard].Load() && !g.outvoted(shard)
+	}
+	g.noteBoot(server)
+	return g.jury.Independent(shard, server)
+}
+
 func (g *groups) verdict(group uint32) recovery.Verdict {
 	switch {
 	case g.isControl(group):

@@ -12,7 +12,7 @@ func (g *groups) keepHistory() {
 	n := g.node
 	cfg := history.Config{
 		Store: g.state, Replicas: g.shards, Roster: n.roster, Map: n.maps.Map, MayErase: n.maps.MayErase, MostRate: n.cfg.CopyRate, Clock: n.clock, Log: n.cfg.Log,
-		Full: g.lowOnRoom,
+		Full: g.lowOnRoom, Independent: g.independent,
 		Dial: func(ctx context.Context, server string) (io.ReadWriteCloser, error) {
 			return g.transport().connect(ctx, server, forSegments)
 		},

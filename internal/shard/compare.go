@@ -14,6 +14,9 @@ import (
 // DigestFormat must rise whenever one log may give other rows, or other digests of them.
 const DigestFormat = 8
 
+// wholeKeys is added to the format of a digest that covers whole generations of keys. Version 5 passes over that, and so must not be compared.
+const wholeKeys = 1 << 16
+
 // What a slice takes in, of rows and again of entries. The last one may take it over the bytes.
 const (
 	sliceRows     = 512
@@ -102,7 +105,7 @@ func (v *view) journalAfter(subject string) *pb.Stretch {
 // Digest sums up the trail and a slice, and checks its entries against their chains. A slice with no
 // beginning asks for the trail alone. Replicas that have applied the same log give the same digest.
 func Digest(tables Reader, slice *pb.Slice) (*pb.Digest, error) {
-	d := digester{sum: xxhash.New()}
+	d := digester{sum: xxhash.New(), format: DigestFormat}
 	err := guard(func() {
 		d.view = newView(tables)
 		if d.lookUp(trailTable.key()); slice.GetFrom() == nil {
@@ -118,12 +121,13 @@ func Digest(tables Reader, slice *pb.Slice) (*pb.Digest, error) {
 			d.reread(stretch, sealed)
 		}
 	})
-	return &pb.Digest{Format: DigestFormat, Sum: d.sum.Sum64(), Broken: d.broken}, err
+	return &pb.Digest{Format: d.format, Sum: d.sum.Sum64(), Broken: d.broken}, err
 }
 
 type digester struct {
 	*view
 	sum    *xxhash.Digest
+	format uint32
 	broken string
 }
 
@@ -162,6 +166,14 @@ func (d *digester) lookUp(key rowKey) {
 	case generationTable:
 		if decodeNumber(key[1:]) <= d.history.keys.Sealed {
 			return // Likewise.
+		}
+		if len(key) == MaxGroupBytes {
+			d.format |= wholeKeys
+			d.scanUnder(key, func(rest, value []byte) bool {
+				d.add(rest, value)
+				return true
+			})
+			return
 		}
 	case subjectTable:
 		position, hash, err := d.tables.Head(string(key[1:]))

@@ -184,7 +184,15 @@ func HasUncutKeys(tables Reader) (has bool, err error) {
 	return has, err
 }
 
-// ScanCut visits, in order, the rows of the generation that awaits its seal. None of those is deferred. visit keeps neither argument.
-func (g KeyGenerations) ScanCut(tables Reader, visit func(key, value []byte) bool) error {
-	return guard(func() { viewOf(tables).scanUnder(generationTable.key().number(g.Sealed+1), visit) })
+// LiveRows lists what the rows of each generation that is not sealed start with. Among a slice's keys, that stands for them all.
+func (g KeyGenerations) LiveRows() (starts [][]byte) {
+	for generation := g.Sealed + 1; generation <= g.Open; generation++ {
+		starts = append(starts, generationTable.key().number(generation))
+	}
+	return starts
+}
+
+// ScanCut visits, in order, the rows of a generation that is cut. None of those is deferred. visit keeps neither argument.
+func ScanCut(tables Reader, generation uint64, visit func(key, value []byte) bool) error {
+	return guard(func() { viewOf(tables).scanUnder(generationTable.key().number(generation), visit) })
 }

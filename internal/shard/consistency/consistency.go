@@ -133,12 +133,21 @@ func (d *docket) decidedElsewhere() bool {
 		last := kept[len(kept)-1]
 		h := hearing{theirs: d.alongside(last)}
 		objects := func(o *pb.Digest) bool { return !agree(last, o) || o.Dispute != nil || o.Broken != "" }
-		voice := func(o *pb.Digest) bool { return !o.Copied && !o.Outvoted }
-		if last.Index > max(d.own.GetIndex(), d.dispute.GetIndex()) && h.count(objects) == 0 && h.count(voice) > 1 {
+		if last.Index > max(d.own.GetIndex(), d.dispute.GetIndex()) && h.count(objects) == 0 && h.count(independent) > 1 {
 			return true
 		}
 	}
 	return false
+}
+
+func independent(d *pb.Digest) bool { return !d.Copied && !d.Outvoted }
+
+// Independent reports whether another server's replica is known to be neither a recent copy nor outvoted.
+func (j *Jury) Independent(shard uint32, server string) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	kept := j.docket(shard).theirs[server]
+	return len(kept) > 0 && independent(kept[len(kept)-1])
 }
 
 // Running takes another server's boot. What it digested in an earlier one says nothing of what it has read from its disk since.

@@ -34,6 +34,8 @@ type comparison struct {
 	// hurried rings when a copy waits for the next slice, and hurry paces those.
 	hurried syncx.Bell
 	hurry   *rate.Limiter
+	// keysDoubted rings when the next slice is to cover all the keys that are not sealed.
+	keysDoubted syncx.Bell
 	// agreedAt is the last index at which another replica gave the same digest, and agreed fires when that moves.
 	agreedAt atomic.Uint64
 	agreed   syncx.Signal
@@ -52,7 +54,7 @@ type comparison struct {
 // open takes the rules of the state that the replica found on its disk.
 func (c *comparison) open(rules uint32) {
 	c.busy, c.doubted, c.weighed, c.hurried = make(chan struct{}, 1), syncx.NewBell(), syncx.NewBell(), syncx.NewBell()
-	c.compared = map[multiraft.NodeID]uint64{}
+	c.compared, c.keysDoubted = map[multiraft.NodeID]uint64{}, syncx.NewBell()
 	c.unvouched.Store(shard.LeavesTrail(rules))
 }
 
@@ -63,24 +65,35 @@ func (s *Set) Hurry(shard uint32) {
 	}
 }
 
-// awaitSlice returns what the next slice must take in out of turn. It reports false if the tenure ends before that is due.
-func (r *Replica) awaitSlice(ctx context.Context) (suspect *pb.Slice, due bool) {
+// CompareKeys has a leader's next slice come soon, and cover all the keys that are not sealed.
+func (r *Replica) CompareKeys() { r.comparison.keysDoubted.Ring() }
+
+// haste is why a slice comes early.
+type haste struct {
+	copied, keys bool
+	broken       *pb.Stretch
+}
+
+// awaitSlice reports false if the tenure ends before the next slice is due.
+func (r *Replica) awaitSlice(ctx context.Context) (why haste, due bool) {
 	c := &r.comparison
 	select {
 	case <-ctx.Done():
-		return nil, false
+		return why, false
 	case <-time.After(compareEvery/2 + rand.N(compareEvery)):
-		return nil, true
+		return why, true
 	case <-c.hurried:
-	case broken := <-r.state.Broken():
-		suspect = &pb.Slice{Stretches: []*pb.Stretch{broken}}
+		why.copied = true
+	case <-c.keysDoubted:
+		why.keys = true
+	case why.broken = <-r.state.Broken():
 	}
-	return suspect, c.hurry.Wait(ctx) == nil
+	return why, c.hurry.Wait(ctx) == nil
 }
 
 // compareSlices puts one slice after another in the log, for every replica to digest at that very entry.
 func (r *Replica) compareSlices(ctx context.Context, _ *tenure) {
-	for suspect, due := r.awaitSlice(ctx); due; suspect, due = r.awaitSlice(ctx) {
+	for why, due := r.awaitSlice(ctx); due; why, due = r.awaitSlice(ctx) {
 		var slice *pb.Slice
 		if r.state.InspectLive(func(tables shard.Reader) (err error) {
 			slice, err = shard.NextSlice(tables, r.comparison.bookmark.Load())
@@ -88,7 +101,13 @@ func (r *Replica) compareSlices(ctx context.Context, _ *tenure) {
 		}) != nil {
 			return // The store has failed, or the shard was dropped.
 		}
-		slice.Keys, slice.Stretches = append(slice.Keys, suspect.GetKeys()...), append(slice.Stretches, suspect.GetStretches()...)
+		if why.broken != nil {
+			slice.Stretches = append(slice.Stretches, why.broken)
+		}
+		// A lap names only the keys that the leader has. A copy that lacks the same ones must not become a voice by it.
+		if why.keys || why.copied && slice.To.Lap != slice.From.Lap {
+			slice.Keys = append(slice.Keys, r.state.KeyGenerations().LiveRows()...)
+		}
 		r.comparison.due.Store(slice)
 		r.group.Notify()
 	}

@@ -70,15 +70,20 @@ func subject(i int) string { return fmt.Sprint("s/log/", i%subjects) }
 func (s *site) write(events int) {
 	s.T.Helper()
 	for range events {
-		data := make([]byte, 16<<10)
-		_, _ = s.random.Read(data)
-		request := nodetest.Append(subject(s.events), "")
-		request.Data = pb.Encode(&tesselv1.Append{Events: []*tesselv1.Event{{Type: "e", Data: data}}})
-		_, err := s.client.Send(s.T.Context(), request)
-		require.NoError(s.T, err)
+		s.writeTo(subject(s.events))
 		s.events++
-		time.Sleep(100 * time.Millisecond)
 	}
+}
+
+func (s *site) writeTo(id string) {
+	s.T.Helper()
+	data := make([]byte, 16<<10)
+	_, _ = s.random.Read(data)
+	request := nodetest.Append(id, "")
+	request.Data = pb.Encode(&tesselv1.Append{Events: []*tesselv1.Event{{Type: "e", Data: data}}})
+	_, err := s.client.Send(s.T.Context(), request)
+	require.NoError(s.T, err)
+	time.Sleep(100 * time.Millisecond)
 }
 
 // local lists a server's segments of entries, oldest first.

@@ -47,6 +47,8 @@ type Config struct {
 	Dial func(ctx context.Context, server string) (io.ReadWriteCloser, error)
 	// Full says that the disk is down to its reserve.
 	Full func() bool
+	// Independent says that a server's replica of a shard is no recent copy, which has the faults of its source.
+	Independent func(shard uint32, server string) bool
 	// Archive is nil unless the site has one.
 	Archive Archive
 	// MostRate bounds the bytes a second that repairs fetch, and that they are sent. Zero leaves that to callers' waits.
@@ -79,7 +81,7 @@ type Keeper struct {
 func Start(cfg Config) *Keeper {
 	k := &Keeper{Config: cfg, folder: cfg.Store.Segments(), tasks: syncx.NewGroup(), surveys: map[uint32]*survey{}, disputed: map[segment.Info]bool{}}
 	k.peers.init(cfg.Dial)
-	k.repair = repair{under: map[segment.Info]bool{}, failed: map[segment.Info]failure{}, due: syncx.NewBell()}
+	k.repair = repair{under: map[segment.Info]bool{}, failed: map[segment.Info]failure{}, urgent: lane{due: syncx.NewBell()}, archived: lane{due: syncx.NewBell()}}
 	k.sealing.init(cfg.Clock, cfg.Replicas.SavesAreSlow)
 	for _, t := range []*throttle{&k.fetching, &k.sending} {
 		t.init(cfg.Clock, cfg.Replicas.RepairSlowsSaves)
@@ -93,7 +95,8 @@ func Start(cfg Config) *Keeper {
 	k.tasks.Go(k.watch)
 	k.tasks.Go(k.scrub)
 	for range fetchers {
-		k.tasks.Go(k.fetch)
+		k.tasks.Go(func(ctx context.Context) { k.fetch(ctx, &k.repair.urgent) })
+		k.tasks.Go(func(ctx context.Context) { k.fetch(ctx, &k.repair.archived) })
 	}
 	return k
 }

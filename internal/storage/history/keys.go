@@ -20,10 +20,11 @@ import (
 // those by hash. Digests are merged in the same way. So the log names only files that a majority have made alike, and have flushed.
 
 // The leader waits for every replica, since any may be the last to survive. A majority will do once another is
-// silent or this late, and for a seal only when so many generations' rows have gathered meanwhile.
+// silent or this late, and for a seal only when so many generations' rows have gathered meanwhile. A recent copy is no part of a seal's majority.
 const (
 	replicaPatience    = 5 * time.Second
 	patientGenerations = 4
+	recompareAfter     = 15 * time.Second
 )
 
 // keyWork is what sealing keys remembers of one replica.
@@ -34,14 +35,16 @@ type keyWork struct {
 	// bareAt is one more than the checkpoint at which the shard was last seen to have no keys.
 	bareAt uint64
 	// filtered is how the shard stood when its filters were last loaded.
-	filtered  standing
-	notBefore time.Duration
+	filtered                    standing
+	notBefore, compareNotBefore time.Duration
 }
 
 // offer is files that this server has made, and that the log may come to name.
 type offer struct {
 	files  []segment.Info
 	madeAt time.Duration
+	// late says that a replica which is heard has lacked them for too long.
+	late bool
 	// They were made from this cut, or from these files.
 	keys store.CutKeys
 	from []segment.Info
@@ -99,9 +102,9 @@ func (k *Keeper) nextKeyStep(ctx context.Context, w *keyWork, leads bool) (*pb.K
 		return nil, err
 	}
 	switch {
-	case k.enoughHave(ctx, w, w.cut, g.Rows >= patientGenerations*most):
+	case k.maySeal(ctx, w, g.Rows >= patientGenerations*most):
 		return w.cut.keys.Seal(), nil
-	case k.enoughHave(ctx, w, w.merged, true):
+	case k.enoughHave(ctx, w, &w.merged, func(string) bool { return true }):
 		return &pb.KeyStep{Step: &pb.KeyStep_Merged{Merged: store.Seal(w.merged.files[0])}}, nil
 	case g.Open == 0 && w.hasKeys(), g.Rows >= most && !g.AwaitsSeal():
 		return &pb.KeyStep{Step: &pb.KeyStep_Cut{Cut: &pb.KeyCut{Generation: g.Open, Id: rand.Uint64()}}}, nil
@@ -161,23 +164,36 @@ func (k *Keeper) offerMerged(ctx context.Context, w *keyWork) error {
 	return k.folder.Keep(file)
 }
 
-// enoughHave asks the shard's other replicas for an offer's files.
-func (k *Keeper) enoughHave(ctx context.Context, w *keyWork, o offer, majorityWillDo bool) bool {
+// enoughHave asks the shard's other replicas for an offer's files. Short of them all, it needs a majority of those that count.
+func (k *Keeper) enoughHave(ctx context.Context, w *keyWork, o *offer, counts func(server string) bool) bool {
 	if o.files == nil {
 		return false
 	}
-	voters, lacking := w.Raft().Status().Voters, 0
+	voters, lacking, counted := w.Raft().Status().Voters, 0, 0
 	for _, id := range voters {
 		name := k.Map().Server(uint64(id)).GetName()
-		_, heard := k.Roster.View().Heard[name]
-		if name == k.Roster.Name() || heard && k.serverHas(ctx, name, o.files) {
-			continue
-		}
-		if lacking++; !majorityWillDo || heard && k.Clock.Uptime()-o.madeAt < replicaPatience {
+		switch _, heard := k.Roster.View().Heard[name]; {
+		case name == k.Roster.Name() || heard && k.serverHas(ctx, name, o.files):
+			if counts(name) {
+				counted++
+			}
+		case heard && k.Clock.Uptime()-o.madeAt < replicaPatience:
 			return false
+		default:
+			lacking, o.late = lacking+1, o.late || heard
 		}
 	}
-	return 2*lacking < len(voters)
+	return lacking == 0 || 2*counted > len(voters)
+}
+
+// maySeal also has a cut compared if a replica is late with it, since that may have made other files. The seal would leave nothing to compare.
+func (k *Keeper) maySeal(ctx context.Context, w *keyWork, overdue bool) bool {
+	enough := k.enoughHave(ctx, w, &w.cut, func(server string) bool { return overdue && k.Independent(w.shard, server) })
+	if now := k.Clock.Uptime(); !enough && w.cut.late && now >= w.compareNotBefore {
+		w.cut.late, w.compareNotBefore = false, now+recompareAfter
+		w.CompareKeys()
+	}
+	return enough
 }
 
 func (k *Keeper) serverHas(ctx context.Context, name string, files []segment.Info) bool {

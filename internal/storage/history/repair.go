@@ -12,13 +12,14 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/store"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
 // A repair has no state but the files that have come. So it goes on through any election or restart, and loses at most the files on their way.
 
 const (
-	// fetchers is how many segments are fetched at once.
+	// fetchers is how many segments of each lane are fetched at once.
 	fetchers = 4
 	// queued is more than can be fetched between two surveys.
 	queued = 4096
@@ -30,12 +31,20 @@ const (
 
 var refetch = syncx.Backoff{First: time.Second, Last: time.Minute}
 
-type repair struct {
+// lane is a queue with fetchers of its own.
+type lane struct {
 	queue []segment.Info
+	due   syncx.Bell
+}
+
+func isUrgent(info segment.Info, archived bool) bool { return !archived || info.IsDigests() }
+
+type repair struct {
+	// What the archive has may wait for it, and must not hold up what is at risk, or what every claim needs.
+	urgent, archived lane
 	// under has the segments that are on their way.
 	under  map[segment.Info]bool
 	failed map[segment.Info]failure
-	due    syncx.Bell
 
 	// fetched and busy are the bytes and the time of recent work, which fade. countedAt is when they last did.
 	fetched, busy float64
@@ -52,38 +61,42 @@ type failure struct {
 func (k *Keeper) plan(now time.Duration) {
 	r := &k.repair
 	r.age(now)
-	var left [][]segment.Info
+	var urgent, archived [][]segment.Info
 	copying := false
 	for _, shard := range slices.Sorted(maps.Keys(k.surveys)) {
 		s := k.surveys[shard]
-		if copying = copying || s.of.replica.State().Importing(); len(s.absent) > 0 {
-			left = append(left, s.absent)
-		}
+		copying = copying || s.of.replica.State().Importing()
+		urgent, archived = append(urgent, s.urgent), append(archived, s.archived)
 	}
 	maps.DeleteFunc(r.failed, func(info segment.Info, last failure) bool {
 		return k.surveys[info.Shard] == nil || k.folder.Has(info) || now > last.notBefore+refetch.Last
 	})
 	// Live state goes first.
-	if r.queue = nil; copying || k.Full() {
+	if r.urgent.queue, r.archived.queue = nil, nil; copying || k.Full() {
 		return
 	}
-	for len(left) > 0 && len(r.queue) < queued {
+	r.fill(&r.urgent, urgent, now)
+	r.fill(&r.archived, archived, now)
+}
+
+func (r *repair) fill(l *lane, left [][]segment.Info, now time.Duration) {
+	for len(left) > 0 && len(l.queue) < queued {
+		left = slices.DeleteFunc(left, func(absent []segment.Info) bool { return len(absent) == 0 })
 		for i, absent := range left {
 			next := absent[len(absent)-1]
 			if left[i] = absent[:len(absent)-1]; now >= r.failed[next].notBefore {
-				r.queue = append(r.queue, next)
+				l.queue = append(l.queue, next)
 			}
 		}
-		left = slices.DeleteFunc(left, func(absent []segment.Info) bool { return len(absent) == 0 })
 	}
-	if len(r.queue) > 0 {
-		r.due.Ring()
+	if len(l.queue) > 0 {
+		l.due.Ring()
 	}
 }
 
 func (r *repair) age(now time.Duration) {
 	passed := (now - r.countedAt).Seconds()
-	if r.countedAt = now; len(r.under) == 0 && len(r.queue) == 0 {
+	if r.countedAt = now; len(r.under)+len(r.urgent.queue)+len(r.archived.queue) == 0 {
 		r.fetched, r.busy = 0, 0
 		return
 	}
@@ -103,31 +116,33 @@ func (r *repair) report(to *pb.HistoryReport) {
 	to.Unavailable = uint32(len(r.failed))
 }
 
-func (k *Keeper) fetch(ctx context.Context) {
+func (k *Keeper) fetch(ctx context.Context, l *lane) {
 	for ctx.Err() == nil {
-		if info, found := k.take(); found {
-			k.finish(info, k.fetchOne(ctx, info))
+		if info, tried, found := k.take(l); found {
+			// Just after a copy, nothing is known to be archived.
+			k.finish(info, k.fetchOne(ctx, info, k.Archive != nil && l == &k.repair.urgent && !tried && !info.IsDigests()))
 			continue
 		}
 		select {
-		case <-k.repair.due:
+		case <-l.due:
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (k *Keeper) take() (next segment.Info, found bool) {
+func (k *Keeper) take(l *lane) (next segment.Info, tried, found bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	// A repair can use up a small reserve before the next survey.
-	for r := &k.repair; len(r.queue) > 0 && !k.Full(); {
-		if next, r.queue = r.queue[0], r.queue[1:]; !r.under[next] && !k.folder.Has(next) {
+	for r := &k.repair; len(l.queue) > 0 && !k.Full(); {
+		next, l.queue = l.queue[0], l.queue[1:]
+		if !r.under[next] && !k.folder.Has(next) && (l == &r.archived || isUrgent(next, k.archived(next))) {
 			r.under[next] = true
-			r.due.Ring()
-			return next, true
+			l.due.Ring()
+			return next, r.failed[next].count > 0, true
 		}
 	}
-	return next, false
+	return next, false, false
 }
 
 func (k *Keeper) finish(info segment.Info, err error) {
@@ -145,9 +160,12 @@ func (k *Keeper) finish(info segment.Info, err error) {
 
 var errNoHolder = errors.New("no server that may have it is heard")
 
-func (k *Keeper) fetchOne(ctx context.Context, info segment.Info) error {
+func (k *Keeper) fetchOne(ctx context.Context, info segment.Info, serversOnly bool) error {
 	failed, data := errNoHolder, make([]byte, info.Bytes)
 	for i, source := range k.sources(info, &k.fetching) {
+		if _, isArchive := source.(Archive); isArchive && serversOnly {
+			return failed
+		}
 		err := source.ReadAt(ctx, info, data, 0)
 		if err == nil {
 			if err = k.folder.Install(info, data); !errors.Is(err, segment.ErrDamaged) {
@@ -165,10 +183,15 @@ func (k *Keeper) fetchOne(ctx context.Context, info segment.Info) error {
 	return failed
 }
 
-// derive makes an index or digests again. They hold nothing that the segments below them do not.
+// derive makes an index or digests again. They hold nothing that the segments below them do not. It makes keys too, if their rows are still here.
 func (k *Keeper) derive(ctx context.Context, info segment.Info) (segment.File, error) {
 	switch r := k.Replicas.Get(info.Shard); {
 	case r == nil:
+	case info.OfKeys() && r.State().HasUnfiledKeys():
+		if err := r.State().Flush(); err != nil {
+			return segment.File{}, err
+		}
+		return k.Store.Fetch(store.Near, info)
 	case info.IsIndex():
 		list := r.State().History()
 		return k.merge(ctx, list, list.Below(info))

@@ -27,8 +27,8 @@ type survey struct {
 	of        inventory
 	at        time.Duration
 	shortlist shortlist
-	// absent has what is to be fetched, the most urgent last: every claim needs the digests of keys, and loads read the newest entries.
-	absent []segment.Info
+	// These have what each lane is to fetch, the most urgent last: every claim needs the digests of keys, and loads read the newest entries.
+	urgent, archived []segment.Info
 	// indexes has those that can be made here.
 	indexes []segment.Info
 	// missing counts only the absent ones that are not archived.
@@ -45,7 +45,7 @@ type survey struct {
 
 // life is short while there is work, which the archive's word may spare.
 func (s *survey) life() time.Duration {
-	if len(s.absent) > 0 {
+	if len(s.urgent)+len(s.archived) > 0 {
 		return progressEvery
 	}
 	return recountEvery
@@ -133,12 +133,14 @@ func (k *Keeper) count(of inventory, last *survey, now time.Duration) *survey {
 
 func (s *survey) lack(info segment.Info, archived bool) {
 	s.incomplete = true
-	waits := info.Through <= s.of.waiting
-	if info.OfKeys() {
-		waits = s.of.waiting > 0 && !info.IsDigests()
-	}
-	if !waits {
-		s.absent = append(s.absent, info)
+	// Nothing says which files of keys the absent server has.
+	waits := !info.OfKeys() && info.Through <= s.of.waiting
+	switch {
+	case waits:
+	case !isUrgent(info, archived):
+		s.archived = append(s.archived, info)
+	default:
+		s.urgent = append(s.urgent, info)
 	}
 	if archived {
 		return

@@ -78,9 +78,14 @@ func (s *Shard) freeze() (last *state, size int64, _ error) {
 
 // save puts the active table's entries on the tape and its amendments on a slip, and then all else in the database, at once.
 func (s *Shard) save(last *state) (saved checkpoint, slips indexdelta.Stack, err error) {
-	saved = s.saved
+	saved, discarded := s.saved, last.active.Table.Discarded()
+	if filed, err := s.fileKeys(last); err != nil {
+		return checkpoint{}, nil, err
+	} else if !filed {
+		discarded = nil // A later discard covers these too.
+	}
 	w := &saver{shard: s.id, old: s.store.diskOf(last), tape: last.tape.Extend(saved.tape.end), draft: s.store.newDraft()}
-	runs := w.runs(last.runs, last.active.Table)
+	runs := w.runs(last.runs, last.active.Table, discarded)
 	slips, saved.slips, err = s.keepAmendments(w, last, w.journals(last.active))
 	if err == nil {
 		w.order(last.beforeActive, saved.tape.end)

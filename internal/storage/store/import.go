@@ -28,7 +28,7 @@ func (s *Shard) Import(mark Mark, from io.Reader) error {
 	refused := in.receive(mark, &frameReader{from: from})
 	failed := errors.Join(in.tape.Close(), in.slips.Close(), slips.Release())
 	if refused == nil && failed == nil {
-		refused = in.secureTape(mark)
+		refused = errors.Join(in.secureTape(mark), in.secureKeys())
 	}
 	if refused == nil && failed == nil {
 		in.next.mark, in.next.tape.end, in.next.slips.end = mark, in.tape.End(), in.slips.End()
@@ -58,6 +58,8 @@ type intake struct {
 	key   []byte
 	// replacing has the copy's segments that may hold entries which this replica has only on its tape or in its log.
 	replacing []*pb.Segment
+	// keyFiles has its files of keys that were sealed since, unless this replica is empty.
+	keyFiles []segment.Info
 }
 
 // begin starts the tape where the sender's does, since the index has offsets on it.
@@ -162,6 +164,9 @@ func (in *intake) noteSegment(key, value []byte) {
 		return
 	}
 	s := shard.SegmentIn(key[1:], value)
+	if s.GetLevel() == shard.KeysLevel && in.Mark().Index > 0 && s.After >= in.History().Through(shard.KeysLevel) {
+		in.keyFiles = append(in.keyFiles, infoOf(in.id, s))
+	}
 	if s == nil || s.Level > 0 || in.Count() == 0 {
 		return
 	}

@@ -39,6 +39,8 @@ var ErrNoCut = errors.New("store: no keys are cut")
 // at either of these, which a usual generation stays under. They are part of the format, since replicas must make the same files.
 const mostRowsInFile, mostRowBytesInFile = 40 << 10, 8 << 20
 
+func fillsAFile(rows, bytes int) bool { return rows == mostRowsInFile || bytes >= mostRowBytesInFile }
+
 // BuildKeys makes those files one after another in a buffer, and lends each to keep. After each segment.PauseBytes it calls pause. An error of either ends it.
 func (s *Shard) BuildKeys(buffer *[]byte, pause func(bytes int) error, keep func(segment.File) error) (cut CutKeys, stopped error) {
 	now, d, err := s.pin()
@@ -49,10 +51,24 @@ func (s *Shard) BuildKeys(buffer *[]byte, pause func(bytes int) error, keep func
 	if !g.AwaitsSeal() {
 		return cut, cmp.Or(s.unpin(now, d, nil), ErrNoCut)
 	}
+	cut, stopped, err = s.buildKeys(now.over(d), now.keysSealed(), buffer, pause, keep)
+	cut.CutID = g.CutID
+	return cut, cmp.Or(s.unpin(now, d, err), stopped)
+}
+
+// keyMark counts sealed generations, and their files of rows.
+type keyMark struct{ generations, files uint64 }
+
+func (s *state) keysSealed() keyMark {
+	return keyMark{s.generations.Sealed, s.history.Through(shard.KeysLevel)}
+}
+
+// buildKeys makes the files of the generation that follows a mark. Only failed blames the tables.
+func (s *Shard) buildKeys(tables shard.Reader, after keyMark, buffer *[]byte, pause func(bytes int) error, keep func(segment.File) error) (cut CutKeys, stopped, failed error) {
 	var w *segment.KeysWriter
 	var rowsInFile, bytesInFile, unpaused int
 	begin := func() {
-		number := now.history.Through(shard.KeysLevel) + uint64(len(cut.Rows)) + 1
+		number := after.files + uint64(len(cut.Rows)) + 1
 		w, rowsInFile, bytesInFile = segment.NewKeysWriter(s.id, number, min(s.store.GenerationRows()*5/4, mostRowsInFile), *buffer), 0, 0
 	}
 	finish := func() error {
@@ -61,8 +77,8 @@ func (s *Shard) BuildKeys(buffer *[]byte, pause func(bytes int) error, keep func
 		return errors.Join(keep(rows), keep(digests))
 	}
 	begin()
-	err = s.unpin(now, d, g.ScanCut(now.over(d), func(key, value []byte) bool {
-		if rowsInFile == mostRowsInFile || bytesInFile >= mostRowBytesInFile {
+	failed = shard.ScanCut(tables, after.generations+1, func(key, value []byte) bool {
+		if fillsAFile(rowsInFile, bytesInFile) {
 			if stopped = finish(); stopped != nil {
 				return false
 			}
@@ -74,11 +90,11 @@ func (s *Shard) BuildKeys(buffer *[]byte, pause func(bytes int) error, keep func
 			unpaused, stopped = 0, pause(unpaused)
 		}
 		return stopped == nil
-	}))
-	if err = cmp.Or(err, stopped); err == nil {
-		cut.CutID, err = g.CutID, finish()
+	})
+	if cmp.Or(failed, stopped) == nil {
+		stopped = finish()
 	}
-	return cut, err
+	return cut, stopped, failed
 }
 
 // Seal is the step that names the files.

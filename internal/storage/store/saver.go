@@ -107,8 +107,8 @@ func (w *saver) extend(h *head, subject []byte, links []shard.Link, ranks []uint
 
 // runs writes the rows that pile up, as a run for each group, and returns the shard's runs with those.
 // Each run has tables of its own, which overlap none of Pebble's and so are never merged there.
-func (w *saver) runs(set tier.Set, table *memtable.Table) tier.Set {
-	for _, discarded := range table.Discarded() {
+func (w *saver) runs(set tier.Set, table *memtable.Table, discards []memtable.Span) tier.Set {
+	for _, discarded := range discards {
 		var spans []pebble.KeyRange
 		set, spans = set.Without(discarded.From, discarded.To)
 		w.discarded = append(append(w.discarded, spans...), pebble.KeyRange{Start: w.old.rowKey(nil, discarded.From), End: w.old.rowKey(nil, discarded.To)})

@@ -82,6 +82,8 @@ type state struct {
 	keys           segment.Keys
 	runs           tier.Set
 	small          smallTables
+	// unfiled, if set, is where the generations begin that are sealed, and whose files are yet to be made here.
+	unfiled *keyMark
 	// still, if set, is read in place of the database.
 	still *still
 	// beforeActive counts the entries that are older than the active table.
@@ -120,7 +122,7 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 	s.machine, s.saved, s.unsaved = machine, saved, false
 	s.durable.Store(saved.mark.Index)
 	next.active, next.tape, next.slips, next.beforeActive = memtable.New(&s.store.pool).View(), t, slips, count
-	next.runs, next.small = d.runs, d.small
+	next.runs, next.small, next.unfiled = d.runs, d.small, nil
 	next.front, next.history = saved.front, withSegments(segment.List{}, s.id, segments)
 	next.keys = next.keys.In(next.history)
 	s.summarize(next, saved.mark)
@@ -206,6 +208,7 @@ func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err e
 		if len(result.Sealed) > 0 {
 			next.history = withSegments(next.history, s.id, result.Sealed)
 			next.keys = next.keys.In(next.history)
+			s.noteUnfiled(s.state.Load(), &next)
 		}
 		s.summarize(&next, through)
 		s.publish(&next)

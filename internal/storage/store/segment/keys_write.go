@@ -164,3 +164,11 @@ func (f File) eachRowsDigest(visit func(digest)) error {
 	}
 	return s.err
 }
+
+// CountRows counts those in a file of keys, and the bytes of their keys and values.
+func (f File) CountRows() (rows, bytes int) {
+	for s := f.scan(); s.next(); rows++ {
+		bytes += len(s.subject) + len(s.value)
+	}
+	return rows, bytes
+}

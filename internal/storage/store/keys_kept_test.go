@@ -1,0 +1,49 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+)
+
+// keyedPair returns a leader that has sealed three keys, and a follower that stopped with the first in its rows.
+func keyedPair(t *testing.T, cut bool) (leader, follower keySealer) {
+	leader, follower = keySealer{open(t, vfs.NewMem())}, keySealer{open(t, vfs.NewMem())}
+	leader.cut()
+	if leader.supplied(claimAlone(0, "first")); cut {
+		leader.cut()
+	}
+	follower.replay(leader.log)
+	require.NoError(t, follower.Flush())
+	for key := range 2 {
+		leader.supplied(claimAlone(1+key, "first"))
+		leader.sealAll()
+	}
+	return leader, follower
+}
+
+func TestAReplicaThatReplaysSealsMakesTheirFilesBeforeItDropsTheRows(t *testing.T) {
+	leader, follower := keyedPair(t, false)
+	follower.replay(leader.log)
+	require.NoError(t, follower.Flush())
+	require.ElementsMatch(t, leader.Segments(), follower.store.Segments().Of(shardID))
+	require.NotContains(t, fmt.Sprint(follower.content()), "key-")
+}
+
+func TestACopyReplacesKeysOnlyOnceTheirFileIsHere(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		leader, follower := keyedPair(t, cut)
+		if !cut { // Otherwise it can make the file by itself.
+			follower.store.SetSources(func(segment.Info) []segment.Source { return []segment.Source{leader.store.Segments()} })
+		}
+		mark, stream := leader.export()
+		require.NoError(t, follower.Import(mark, bytes.NewReader(stream)))
+		require.True(t, follower.store.Segments().Has(leader.History().After(shard.KeysLevel, 0, 1)[0]))
+	}
+}
