@@ -33,7 +33,7 @@ func (s *Shard) fileKeys(last *state) (filed bool, _ error) {
 		switch {
 		case !last.history.Has(file.Info):
 			return errOtherKeys
-		case s.store.Segments().Has(file.Info):
+		case s.store.Segments().Has(file.Info), last.history.Replaced(file.Info):
 			return nil
 		}
 		return s.store.Segments().Keep(file)
