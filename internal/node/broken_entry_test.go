@@ -23,7 +23,8 @@ func alterTapes(t *testing.T, disk vfs.FS, from, to string) (chunks int) {
 		require.NoError(t, err)
 		tape, err := io.ReadAll(file)
 		require.NoError(t, err)
-		for at, size := 0, 0; at < len(tape); at += size {
+		var size int
+		for at := 0; at < len(tape); at += size {
 			size = int(binary.BigEndian.Uint32(tape[at+4:]))
 			if chunk := tape[at:][:size]; bytes.Contains(chunk, []byte(from)) {
 				chunk, chunks = bytes.ReplaceAll(chunk, []byte(from), []byte(to)), chunks+1

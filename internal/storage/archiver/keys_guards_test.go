@@ -46,7 +46,7 @@ func (s *keyedSite) cutBehindTheLog(server string, unseen ...*pb.Command) {
 }
 
 func TestAReplicaThatLacksAKeyAndItsCopySealNothing(t *testing.T) {
-	onKeyedSite(t, false, func(t *testing.T, s *keyedSite) {
+	onKeyedSite(t, false, func(_ *testing.T, s *keyedSite) {
 		adjust := s.Adjust
 		s.Adjust = func(cfg *node.Config) {
 			adjust(cfg)
@@ -68,7 +68,7 @@ func TestAReplicaThatLacksAKeyAndItsCopySealNothing(t *testing.T) {
 }
 
 func TestALeaderWhoseKeysMatchNoOthersIsOutvoted(t *testing.T) {
-	onKeyedSite(t, false, func(t *testing.T, s *keyedSite) {
+	onKeyedSite(t, false, func(_ *testing.T, s *keyedSite) {
 		s.client = s.Found().Client()
 		s.requireClaims(0, 1, fulfilled)
 		s.write(20)
