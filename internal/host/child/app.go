@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/env"
@@ -52,8 +54,9 @@ type App struct {
 	deadlyCalls deadlyCalls
 	// alone has a token for each child that runs one suspected call.
 	alone chan struct{}
-	// asked has one for each call that the handlers' child has, and reading for a reader's.
-	asked, reading chan struct{}
+	// asked counts the calls that the handlers' child has, and reading those of readers. slow is about its last answer.
+	asked, reading *semaphore.Weighted
+	slow           atomic.Bool
 	deadly         deadlyRebuilds
 	lock           *os.File
 	tasks          *syncx.Group
@@ -69,7 +72,7 @@ type trouble struct {
 func newApp(config Config) *App {
 	return &App{
 		Config: config, tasks: syncx.NewGroup(), failed: syncx.NewFailure(),
-		alone: make(chan struct{}, mostAlone), asked: make(chan struct{}, mostAsked), reading: make(chan struct{}, 1),
+		alone: make(chan struct{}, mostAlone), asked: semaphore.NewWeighted(mostAsked), reading: semaphore.NewWeighted(1),
 	}
 }
 

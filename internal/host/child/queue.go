@@ -1,7 +1,10 @@
 package child
 
 import (
+	"context"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -9,52 +12,55 @@ import (
 
 const (
 	// mostAsked calls may be with the handlers' child at once. That keeps it busy, and the rest wait where they can still be refused.
-	mostAsked = 16
+	// While its answers take over slowAnswer, it is mostAskedIfSlow.
+	mostAsked, mostAskedIfSlow, slowAnswer = 256, 16, 500 * time.Millisecond
 	// Readers have one of those between them, and their replays give way after readerTurn.
 	readerTurn = 20 * time.Millisecond
 )
 
-var errBusy = refusal.New(refusal.Unavailable, "the process of the kind's handlers has been busy with other calls for %v", childWait)
+var errBusy = refusal.New(refusal.Unavailable, "the process of the kind's handlers is busy with other calls")
 
-// awaitPlace refuses only a decision. A rebuild would lose its progress, and the host bounds those.
-func (a *App) awaitPlace(places chan struct{}, r *request) *tesselv1.Refusal {
-	select {
-	case places <- struct{}{}:
+// awaitPlace refuses only a request. A rebuild would lose its progress, and any other input would count as having failed.
+func (a *App) awaitPlace(places *semaphore.Weighted, weight int64, r *request) *tesselv1.Refusal {
+	if places.TryAcquire(weight) {
 		return nil
-	default:
 	}
-	var late <-chan time.Time
-	if r.Op == opDecide {
-		late = time.After(childWait)
+	ctx := a.tasks.Context()
+	if r.Op == opDecide && r.Commitment == nil && r.Input.From == "" && r.Input.Timer == "" {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, childWait)
+		defer cancel()
 	}
-	select {
-	case places <- struct{}{}:
-		return nil
-	case <-late:
+	if places.Acquire(ctx, weight) != nil {
 		return errBusy
-	case <-a.tasks.Context().Done():
-		return errNoChild
 	}
+	return nil
 }
 
 // askShared gives a call to the child of the moment, once it has a place. With neither an answer nor a refusal, that child has died.
 func (a *App) askShared(r *request, key rebuildKey) (_ *answer, atFault bool, _ *tesselv1.Refusal) {
 	if r.TurnMS != 0 {
-		if refused := a.awaitPlace(a.reading, r); refused != nil {
+		if refused := a.awaitPlace(a.reading, 1, r); refused != nil {
 			return nil, false, refused
 		}
-		defer func() { <-a.reading }()
+		defer a.reading.Release(1)
 	}
-	if refused := a.awaitPlace(a.asked, r); refused != nil {
+	weight := int64(1)
+	if a.slow.Load() {
+		weight = mostAsked / mostAskedIfSlow
+	}
+	if refused := a.awaitPlace(a.asked, weight, r); refused != nil {
 		return nil, false, refused
 	}
-	defer func() { <-a.asked }()
+	defer a.asked.Release(weight)
 	p := a.handlers.await(a.tasks.Context(), time.Now().Add(childWait))
 	if p == nil {
 		return nil, false, errNoChild
 	} else if a.deadly.suspects(r, key) {
 		return nil, true, nil
 	}
+	began := time.Now()
 	got := p.call(r)
+	a.slow.Store(time.Since(began) > slowAnswer)
 	return got, got == nil && p.suspect == r.ID, nil
 }

@@ -56,23 +56,31 @@ func withSlowChild(t *testing.T, test func(*testing.T, kind.Hosted)) {
 	})
 }
 
-func TestDecisionsThatFindNoPlaceAreRefusedForNow(t *testing.T) {
+func TestRequestsThatFindNoPlaceAreRefusedForNow(t *testing.T) {
 	withSlowChild(t, func(t *testing.T, hosted kind.Hosted) {
 		var all sync.WaitGroup
 		var decided atomic.Int32
 		began := time.Now()
-		for range 200 {
+		for i := range 1000 {
 			all.Go(func() {
-				var out kind.Output
-				if refused := hosted.Kind.New().Decide(&kind.Input{NewID: func() string { return "id" }}, &out); refused == nil {
+				in, out, asked := kind.Input{NewID: func() string { return "id" }}, kind.Output{}, time.Now()
+				if i%100 == 0 {
+					in.From = "a/k/sender"
+				}
+				refused := hosted.Kind.New().Decide(&in, &out)
+				if refused == nil {
 					decided.Add(1)
+				}
+				if in.From != "" {
+					assert.Nil(t, refused, "a message waits on")
 				} else {
-					assert.True(t, refused.Retryable() && out.Undecided, refused)
+					assert.Less(t, time.Since(asked), 2*childWait)
+					assert.True(t, refused == nil || refused.Retryable() && out.Undecided, refused)
 				}
 			})
+			time.Sleep(70 * time.Millisecond)
 		}
 		all.Wait()
-		require.Less(t, time.Since(began), 2*childWait)
 		require.Equal(t, time.Since(began), time.Duration(decided.Load())*300*time.Millisecond, "the child wasted no time")
 	})
 }
