@@ -203,3 +203,29 @@ func TestDecisionsAreJournaledUnderTheProvedName(t *testing.T) {
 		require.Equal(t, []string{"ops", "taken over by ops: it burnt", "ops", "moved by ops"}, signed)
 	}, withTLS)
 }
+
+func TestATractorLearnsOfARevokedServerAndRemembersIt(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, older := y.tractor("t1"), y.Authority.List()
+		y.Authority.Revoke(pkitest.Read(t, y.Disks[y.Server(1)], "/credential.pem"))
+		y.Authority.Install(y.Disks[y.Server(2)], nil)
+		time.Sleep(20 * time.Second)
+		y.Kill(y.Server(2), y.Server(3))
+		requireOffline := func() {
+			time.Sleep(10 * time.Second)
+			for range 100 {
+				require.False(t, tr.Status().Online)
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		requireOffline()
+
+		tr.kill()
+		cfg := tr.config()
+		pkitest.Write(t, tr.disk, cfg.TLS.Revocations, older)
+		var err error
+		tr.Tractor, err = edge.Start(cfg)
+		require.NoError(t, err)
+		requireOffline()
+	}, withTLS)
+}

@@ -154,6 +154,7 @@ func (t *Tractor) start(site string) (err error) {
 		return err
 	}
 	t.parts.Add(t.data.Close)
+	keys.Recall(t.data)
 	if t.ledger, err = openLedger(cfg, t.self, t.data, t.failed.Report); err != nil {
 		return err
 	}
@@ -186,6 +187,7 @@ func (t *Tractor) start(site string) (err error) {
 	t.tasks.Go(t.followApp)
 	t.tasks.Go(t.keepSilentWhileStranded)
 	t.tasks.Go(func(ctx context.Context) { keys.Follow(ctx, cfg.Log) })
+	t.tasks.Go(func(ctx context.Context) { keys.Keep(ctx, t.data, cfg.Log) })
 	if cfg.APIListen == "" {
 		return nil
 	}

@@ -141,6 +141,7 @@ func (n *lifetime) run(replicas reconciler.Replicas) {
 	n.spawn(n.followRoom)
 	n.spawn(n.announceUnreadable)
 	n.spawn(n.announceExpiry)
+	n.shareRevocations()
 	if n.cfg.isServer() {
 		n.spawn(n.roster.RelayCommands)
 	}

@@ -46,7 +46,7 @@ func (n *lifetime) startServer() error {
 	n.groups.attach(files, data, state)
 	n.parts.Add(n.groups.close)
 	n.watchDisk(files)
-	tractors := relay.New(relay.Config{Site: n.backend(), Fleet: n.fleet, Roster: n.roster, Clock: n.clock, LongTargets: n.dispatcher.LongTargets})
+	tractors := relay.New(relay.Config{Site: n.backend(), Fleet: n.fleet, Roster: n.roster, Clock: n.clock, Keys: n.cfg.keys, LongTargets: n.dispatcher.LongTargets})
 	n.parts.AddStop(tractors.Close)
 	slowness := n.watchSlowness()
 	n.run(n.groups)

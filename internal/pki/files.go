@@ -55,7 +55,7 @@ func parseRevocations(file []byte, authorities []*x509.Certificate) (*x509.Revoc
 		return nil, err
 	}
 	if list.Number == nil || !slices.ContainsFunc(authorities, func(a *x509.Certificate) bool { return list.CheckSignatureFrom(a) == nil }) {
-		return nil, errors.New("the list of revocations is not signed by this cluster's authority")
+		return nil, errForeignList
 	}
 	return list, nil
 }
@@ -101,3 +101,5 @@ func serialsIn(list *x509.RevocationList) map[string]bool {
 
 // withoutMark drops the byte order mark that some editors add, which would hide the first block.
 func withoutMark(file []byte) []byte { return bytes.TrimPrefix(file, []byte("\uFEFF")) }
+
+var errForeignList = errors.New("the list of revocations is not signed by this cluster's authority")

@@ -37,6 +37,12 @@ type Keys struct {
 	files   Files
 	env     env.Env
 	current atomic.Pointer[keyring]
+	// changing is held from reading current to replacing it.
+	changing sync.Mutex
+	// enforced is the ring by which connections were last closed.
+	enforced atomic.Pointer[keyring]
+	// filed is the list that its file last held. It belongs to Follow.
+	filed []byte
 
 	mu sync.Mutex
 	// open holds the connections whose other end has proved who it is.
@@ -69,7 +75,9 @@ func Load(machine env.Env, files Files) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
+	k.filed = list
 	k.current.Store(ring)
+	k.enforced.Store(ring)
 	return k, nil
 }
 
@@ -186,12 +194,19 @@ func (k *Keys) Follow(ctx context.Context, log *slog.Logger) {
 // reload takes up each file by itself, so that a bad credential holds up no revocation, and a bad list no renewal.
 func (k *Keys) reload(log *slog.Logger) error {
 	credential, credentialErr := k.readFile(k.files.Credential)
+	list, listErr := k.readFile(k.files.Revocations)
+	k.changing.Lock()
+	defer k.changing.Unlock()
 	if credentialErr == nil {
 		credentialErr = k.adopt(log, credential, k.current.Load().list)
 	}
-	list, listErr := k.readFile(k.files.Revocations)
-	if listErr == nil {
-		listErr = k.adopt(log, k.current.Load().credential, list)
+	if errors.Is(credentialErr, errForeignList) && k.files.Revocations == "" {
+		credentialErr = k.adopt(log, credential, nil) // What was learnt goes with its authority.
+	}
+	if listErr == nil && !bytes.Equal(list, k.filed) {
+		if listErr = k.adopt(log, k.current.Load().credential, list); listErr == nil {
+			k.filed = list
+		}
 	}
 	return errors.Join(credentialErr, listErr)
 }
@@ -229,4 +244,5 @@ func (k *Keys) closeUnwelcome(now time.Time) {
 	for _, c := range unwelcome {
 		_ = c.Close()
 	}
+	k.enforced.Store(ring)
 }

@@ -38,6 +38,8 @@ const (
 	// StateChannel carries a read of a subject's state to a host that has its kind. It is from version 5.
 	StateChannel
 	StateAnswerChannel
+	// RevocationsChannel carries the signed list of revoked credentials. It is from version 6.
+	RevocationsChannel
 )
 
 // OpenChannels says who besides the site's own servers may send on a channel. Raft and the site map are not among them.
@@ -50,5 +52,7 @@ func OpenChannels() map[transport.Channel]transport.Rank {
 		StateChannel: transport.Worker, StateAnswerChannel: transport.Worker,
 		// A guest passes on the calls of its own site's operators.
 		RescueChannel: transport.Guest,
+		// The list is signed, so it may come from anyone.
+		RevocationsChannel: transport.Guest,
 	}
 }

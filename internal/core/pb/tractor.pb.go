@@ -343,8 +343,10 @@ type Down struct {
 	// With server: its room.
 	Room string `protobuf:"bytes,102,opt,name=room,proto3" json:"room,omitempty"`
 	// Servers that the site has just begun to suspect. A tractor that uses one should take its other link.
-	Suspects      []string         `protobuf:"bytes,101,rep,name=suspects,proto3" json:"suspects,omitempty"`
-	Question      *RequestQuestion `protobuf:"bytes,200,opt,name=question,proto3" json:"question,omitempty"`
+	Suspects []string         `protobuf:"bytes,101,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	Question *RequestQuestion `protobuf:"bytes,200,opt,name=question,proto3" json:"question,omitempty"`
+	// The cluster's signed list of revoked credentials, once for each link and whenever it changes, unless it is empty.
+	Revocations   []byte `protobuf:"bytes,201,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +482,13 @@ func (x *Down) GetSuspects() []string {
 func (x *Down) GetQuestion() *RequestQuestion {
 	if x != nil {
 		return x.Question
+	}
+	return nil
+}
+
+func (x *Down) GetRevocations() []byte {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -1762,7 +1771,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x04send\x18\x03 \x01(\v2\x16.tessel.v1.SendRequestH\x00R\x04send\x12\x19\n" +
 	"\bheard_ms\x18\n" +
 	" \x01(\x04R\aheardMsB\x06\n" +
-	"\x04call\"\x97\x04\n" +
+	"\x04call\"\xc4\x04\n" +
 	"\x04Down\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.tessel.cluster.ResultR\x06result\x12.\n" +
@@ -1778,7 +1787,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x06server\x18d \x01(\tR\x06server\x12\x1c\n" +
 	"\x04room\x18f \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x04room\x12\x1a\n" +
 	"\bsuspects\x18e \x03(\tR\bsuspects\x12<\n" +
-	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\"\x7f\n" +
+	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\x12+\n" +
+	"\vrevocations\x18\xc9\x01 \x01(\fB\b\xf8\xf3(\x06\x80\xf4(\x01R\vrevocations\"\x7f\n" +
 	"\bTimeWord\x12\x19\n" +
 	"\basked_ms\x18\x01 \x01(\x04R\aaskedMs\x12&\n" +
 	"\x0freached_unix_ms\x18\x02 \x01(\x03R\rreachedUnixMs\x12*\n" +

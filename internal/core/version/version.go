@@ -63,4 +63,6 @@ const (
 	SparesRefusedTractors = 5
 	// DatesAbandonments is that an abandonment puts pending work in doubt, and refuses the retries that were first sent before it.
 	DatesAbandonments = 5
+	// PassesRevocations is that processes give each other the list of revoked credentials.
+	PassesRevocations = 6
 )

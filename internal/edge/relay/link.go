@@ -36,6 +36,8 @@ type link struct {
 	// quota is set once the link's tractor is known. joining is what an unfinished call has taken of it, and belongs to the receiver.
 	quota   atomic.Pointer[quota]
 	joining int
+	// revocations is the list that the tractor was last given, and belongs to the receiver.
+	revocations []byte
 
 	mu              sync.Mutex
 	tractor         *pb.TractorLink
@@ -98,7 +100,10 @@ func (l *link) heartbeat(up *pb.Up) error {
 		down.Server, down.Room = l.Roster.Name(), l.Roster.View().Heard[l.Roster.Name()].GetRoom()
 	}
 	l.budget.want(&l.account, up.WantsCredit)
-	if up.Tag == 0 || down.Leader != "" {
+	if down.Revocations = l.Keys.NewsAfter(l.revocations); down.Revocations != nil {
+		l.revocations = down.Revocations
+	}
+	if up.Tag == 0 || down.Leader != "" || down.Revocations != nil {
 		l.send(down)
 	}
 	return nil

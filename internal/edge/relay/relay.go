@@ -43,7 +43,9 @@ type Config struct {
 	Fleet  *liveness.Fleet
 	Roster *membership.Roster
 	Clock  env.Clock
-	// LongTargets are kept from tractors of the last release.
+	// Keys has the revocations that tractors are given. It is nil without TLS.
+	Keys *pki.Keys
+	// LongTargets are kept from tractors of version 4.
 	LongTargets kind.LongTargets
 }
 

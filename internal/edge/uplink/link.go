@@ -148,6 +148,7 @@ func (l *link) dial() (*Wire, error) {
 
 func (l *link) receive(down *pb.Down) {
 	c := l.client
+	c.cfg.Keys.Learn(down.Revocations)
 	if down.Time != nil {
 		c.cfg.HeardTime(down.Time)
 	}
