@@ -35,6 +35,14 @@ The tests are `host.TestNoRepeatPassesAFindingThatWaitsForTheInbox` and `host.Te
 - Beside a backlog, outcomes wait for up to one turn, and get at least every other one.
 - On a tractor, a due timer passes earlier messages after one turn. So a message that would have cancelled it may come too late.
 
+The host's own benchmarks ran three times each, in turn, with four threads on an idle machine. The later commit has some unrelated fixes too. Every range overlaps.
+
+| µs for each | Before | After |
+| --- | --- | --- |
+| A request, one subject | 4.6, 4.2, 4.7 | 4.5, 4.9, 4.8 |
+| A request, 200,000 subjects | 1.8, 1.7, 2.0 | 1.7, 1.9, 1.9 |
+| A commitment | 17.5, 14.9, 16.1 | 14.8, 15.2, 16.8 |
+
 ## Test
 
 `host.TestABacklogOfEverySortChangesNoSettlementAndShutsNothingOut` plays seeded stories on one subject, alone and then beside endless messages, outcomes and failing handlers.
