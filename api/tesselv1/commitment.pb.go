@@ -376,6 +376,8 @@ type Commitment struct {
 	HandedBack bool `protobuf:"varint,24,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
 	// How many times it has gone on under a fresh key.
 	FreshKeys uint32 `protobuf:"varint,20,opt,name=fresh_keys,json=freshKeys,proto3" json:"fresh_keys,omitempty"`
+	// While fresh_keys is below this, a tractor may have closed the key in steps that were rejected. It is in no journal.
+	SuspectKeys uint32 `protobuf:"varint,70,opt,name=suspect_keys,json=suspectKeys,proto3" json:"suspect_keys,omitempty"`
 	// How many times it was released under its present key although it may have run. See Repeat.
 	Repeats uint32 `protobuf:"varint,21,opt,name=repeats,proto3" json:"repeats,omitempty"`
 	// Why it has not started, if it is open and not released. It is worked out for each read, and is in no journal.
@@ -578,6 +580,13 @@ func (x *Commitment) GetFreshKeys() uint32 {
 	return 0
 }
 
+func (x *Commitment) GetSuspectKeys() uint32 {
+	if x != nil {
+		return x.SuspectKeys
+	}
+	return 0
+}
+
 func (x *Commitment) GetRepeats() uint32 {
 	if x != nil {
 		return x.Repeats
@@ -723,9 +732,11 @@ type Token struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
 	// Which of the commitment's keys the call had.
-	FreshKeys     uint32 `protobuf:"varint,2,opt,name=fresh_keys,json=freshKeys,proto3" json:"fresh_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FreshKeys uint32 `protobuf:"varint,2,opt,name=fresh_keys,json=freshKeys,proto3" json:"fresh_keys,omitempty"`
+	// The call started offline, and its release was never saved. The shard sets this on a tractor's word that the work is done.
+	StartedOffline bool `protobuf:"varint,3,opt,name=started_offline,json=startedOffline,proto3" json:"started_offline,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
@@ -770,6 +781,13 @@ func (x *Token) GetFreshKeys() uint32 {
 		return x.FreshKeys
 	}
 	return 0
+}
+
+func (x *Token) GetStartedOffline() bool {
+	if x != nil {
+		return x.StartedOffline
+	}
+	return false
 }
 
 // OutsideReport is what the outside system says of a long action.
@@ -1673,7 +1691,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xb0\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xdd\n" +
 	"\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
@@ -1702,7 +1720,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\vhanded_back\x18\x18 \x01(\bR\n" +
 	"handedBack\x12\x1d\n" +
 	"\n" +
-	"fresh_keys\x18\x14 \x01(\rR\tfreshKeys\x12\x18\n" +
+	"fresh_keys\x18\x14 \x01(\rR\tfreshKeys\x12+\n" +
+	"\fsuspect_keys\x18F \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vsuspectKeys\x12\x18\n" +
 	"\arepeats\x18\x15 \x01(\rR\arepeats\x12#\n" +
 	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
@@ -1721,11 +1740,12 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"Acceptance\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x127\n" +
-	"\treport_by\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\breportBy:\x04\xf8\xf3(\x05\"Z\n" +
+	"\treport_by\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\breportBy:\x04\xf8\xf3(\x05\"\x89\x01\n" +
 	"\x05Token\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.tessel.v1.ReleaseR\arelease\x12\x1d\n" +
 	"\n" +
-	"fresh_keys\x18\x02 \x01(\rR\tfreshKeys:\x04\xf8\xf3(\x05\"\xc1\x01\n" +
+	"fresh_keys\x18\x02 \x01(\rR\tfreshKeys\x12-\n" +
+	"\x0fstarted_offline\x18\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0estartedOffline:\x04\xf8\xf3(\x05\"\xc1\x01\n" +
 	"\rOutsideReport\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.tessel.v1.TokenR\x05token\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.tessel.v1.CommitmentStateR\x05state\x12\x0e\n" +

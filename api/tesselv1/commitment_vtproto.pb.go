@@ -49,6 +49,7 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.OverduePutOff = m.OverduePutOff
 	r.HandedBack = m.HandedBack
 	r.FreshKeys = m.FreshKeys
+	r.SuspectKeys = m.SuspectKeys
 	r.Repeats = m.Repeats
 	r.Wait = m.Wait.CloneVT()
 	r.EchoMs = m.EchoMs
@@ -97,6 +98,7 @@ func (m *Token) CloneVT() *Token {
 	r := new(Token)
 	r.Release = m.Release.CloneVT()
 	r.FreshKeys = m.FreshKeys
+	r.StartedOffline = m.StartedOffline
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -452,6 +454,13 @@ func (m *Commitment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.SuspectKeys != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectKeys))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.StrayReport != nil {
 		size, err := m.StrayReport.MarshalToSizedBufferVT(dAtA[:i])
@@ -821,6 +830,16 @@ func (m *Token) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartedOffline {
+		i--
+		if m.StartedOffline {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.FreshKeys != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreshKeys))
@@ -1819,6 +1838,9 @@ func (m *Commitment) SizeVT() (n int) {
 		l = m.StrayReport.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SuspectKeys != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectKeys))
+	}
 	if m.EchoUntilUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoUntilUnixMs))
 	}
@@ -1860,6 +1882,9 @@ func (m *Token) SizeVT() (n int) {
 	}
 	if m.FreshKeys != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FreshKeys))
+	}
+	if m.StartedOffline {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3119,6 +3144,25 @@ func (m *Commitment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectKeys", wireType)
+			}
+			m.SuspectKeys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspectKeys |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
@@ -3395,6 +3439,26 @@ func (m *Token) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedOffline", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartedOffline = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6312,6 +6376,25 @@ func (m *Commitment) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectKeys", wireType)
+			}
+			m.SuspectKeys = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspectKeys |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
@@ -6596,6 +6679,26 @@ func (m *Token) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedOffline", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartedOffline = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -89,10 +89,10 @@ func (action *action) checksAfter(c *tesselv1.Commitment, n uint32) bool {
 	return action.canCheck && n >= repeatsBeforeCheck && c.EchoMs == 0
 }
 
-// refusedAfterCheck reports whether what refused a call may be a key that was closed since the last repeat.
+// refusedAfterCheck reports whether what refused a call may be a key that was closed since the last repeat, or in rejected steps.
 func (at *attempt) refusedAfterCheck(result kind.Result) bool {
 	c := at.commitment
-	return result.Ending == kind.Failed && c.Repeats > 0 && at.action.checksAfter(c, c.Repeats-1)
+	return result.Ending == kind.Failed && (c.Repeats > 0 && at.action.checksAfter(c, c.Repeats-1) || c.FreshKeys < c.SuspectKeys && at.action.checksAfter(c, repeatsBeforeCheck))
 }
 
 // MayHaveClosedKey implements decide.Host. A check can follow a doubt that is never saved,

@@ -46,7 +46,10 @@ func (n *lifetime) startServer() error {
 	n.groups.attach(files, data, state)
 	n.parts.Add(n.groups.close)
 	n.watchDisk(files)
-	tractors := relay.New(relay.Config{Site: n.backend(), Fleet: n.fleet, Roster: n.roster, Clock: n.clock, Keys: n.cfg.keys, LongTargets: n.dispatcher.LongTargets})
+	requests := metrics.NewRequests()
+	tractors := relay.New(relay.Config{
+		Site: n.backend(), Fleet: n.fleet, Roster: n.roster, Clock: n.clock, Keys: n.cfg.keys, LongTargets: n.dispatcher.LongTargets, StrayReport: n.strayNoter(requests),
+	})
 	n.parts.AddStop(tractors.Close)
 	slowness := n.watchSlowness()
 	n.run(n.groups)
@@ -54,7 +57,7 @@ func (n *lifetime) startServer() error {
 	n.spawn(slowness.Run)
 	n.spawn(n.followReadiness)
 	n.parts.AddStop(files.SetPatient())
-	return n.serveAPI(api, tractors)
+	return n.serveAPI(api, tractors, requests)
 }
 
 func (n *lifetime) openDisk() (*diskhealth.FS, *datadir.Folder, *store.Store, error) {
@@ -84,17 +87,21 @@ func (n *lifetime) openDisk() (*diskhealth.FS, *datadir.Folder, *store.Store, er
 	return files, data, state, nil
 }
 
-func (n *lifetime) serveAPI(api net.Listener, tractors *relay.Relay) (err error) {
-	cfg := &n.cfg
-	requests := metrics.NewRequests()
-	strayed := func(subject, commitment string) {
+// strayNoter shows a report that settles nothing. After a restore there may be no commitment to show it on.
+func (n *lifetime) strayNoter(requests *metrics.Requests) func(string, *tesselv1.Report) {
+	return func(subject string, report *tesselv1.Report) {
 		requests.CountStrayReport()
-		n.upkeep.NoteStrayReport(subject, commitment)
+		n.upkeep.NoteStrayReport(subject, report.Commitment)
+		n.cfg.Log.Warn("a report matches no saved release", "subject", subject, "commitment", report.Commitment, "state", report.GetOutside().State, "by", report.GetOutside().By)
 	}
+}
+
+func (n *lifetime) serveAPI(api net.Listener, tractors *relay.Relay, requests *metrics.Requests) (err error) {
+	cfg := &n.cfg
 	n.gateway, err = gateway.Start(gateway.Config{
 		Site: cfg.Site, Shards: cfg.Shards, Backend: n.backend(), Operator: n.backend(), Visit: n.visitSite,
 		Addresses: []string{cfg.APIListen, cfg.APIAdvertise, cfg.PeerAdvertise, cfg.addresses()[cfg.Name]}, Hosts: cfg.APIHosts, Connections: cfg.shares.Callers,
-		Monitor: &gateway.Monitor{Requests: requests, Metrics: n.metrics(requests), Profile: metrics.Profile, Ready: n.ready, Stoppable: n.stoppable, StrayReport: strayed},
+		Monitor: &gateway.Monitor{Requests: requests, Metrics: n.metrics(requests), Profile: metrics.Profile, Ready: n.ready, Stoppable: n.stoppable, StrayReport: n.strayNoter(requests)},
 		Uplink:  tractors.Serve, Backup: n.groups.backups.Take, Listener: api, Keys: cfg.keys, Env: n.onSiteTime(), Log: cfg.Log,
 	})
 	if err != nil {

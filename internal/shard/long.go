@@ -40,6 +40,9 @@ func (v *view) endingWaits(c *tesselv1.Commitment) (waits bool) {
 // judgeOutside says whether a report is news for the inbox.
 func (m *Machine) judgeOutside(row *commitment.Record, report *tesselv1.OutsideReport) bool {
 	c := row.Commitment
+	if m.follows(rejectedStepsLeaveEvidence) {
+		commitment.VouchForOfflineCall(c, report)
+	}
 	bearing := commitment.BearingOf(c, report)
 	report.Stray = bearing == commitment.Strays
 	if row.Orphaned != "" && commitment.Accepted.Has(c) && (bearing == commitment.Renews || bearing == commitment.Settles) {

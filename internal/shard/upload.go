@@ -163,6 +163,15 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 		}
 		return
 	}
+	if m.follows(rejectedStepsLeaveEvidence) {
+		if suspects := commitment.SuspectKeysAfter(row.Commitment, change); suspects != row.Commitment.SuspectKeys {
+			row.Commitment.SuspectKeys = suspects
+			m.commitments.amend(row)
+		}
+		if commitment.AcceptanceIsStale(row, change, m.wallUnixMS) {
+			return
+		}
+	}
 	report, passed := commitment.Step{Entry: entry, FirstRules: !m.follows(commitmentsAreStrict)}.Salvage(row, change)
 	if passed && m.follows(rejectedHandBacksAreExact) {
 		row.PassedRelease = row.Commitment.Release.Position

@@ -10,6 +10,7 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 )
@@ -21,7 +22,7 @@ type Monitor struct {
 	}
 	Metrics http.Handler
 	// StrayReport is told of each report that matches no saved release. It may be nil.
-	StrayReport func(subject, commitment string)
+	StrayReport func(subject string, report *tesselv1.Report)
 	// Profile gives one of the process's profiles. Only the processor's takes a span.
 	Profile func(ctx context.Context, name string, span time.Duration, debug int) ([]byte, error)
 	// Ready says why callers should go to another server, if they should.
@@ -43,9 +44,9 @@ func (m *Monitor) end(began time.Time, replies []reply.Reply) {
 	}
 }
 
-func (m *Monitor) noteStray(subject, commitment string) {
+func (m *Monitor) noteStray(subject string, report *tesselv1.Report) {
 	if m != nil && m.StrayReport != nil {
-		m.StrayReport(subject, commitment)
+		m.StrayReport(subject, report)
 	}
 }
 

@@ -56,10 +56,17 @@ func (s *service) ReportCommitment(ctx context.Context, req *tesselv1.ReportComm
 	if c, provisional, err := board.Hear(ctx, report); err != nil {
 		return nil, err
 	} else if c != nil {
+		// No step records a report that agrees with a settlement, and that may yet be rejected.
+		if provisional && c.State.Settled() && c.Settlement.Basis != tesselv1.Basis_OUTSIDE_REPORT {
+			if err := board.Keep(ctx, report); err != nil {
+				return nil, err
+			}
+		}
 		return &tesselv1.ReportCommitmentResponse{State: c.State, Provisional: provisional, CancelRequested: c.CancelRequested}, nil
 	}
 	answer, err := s.reportAtSite(ctx, subject, report)
-	if !refusal.Is(err, refusal.Offline) {
+	// A word that work goes on bears no time, so it would be taken as new whenever it came.
+	if !refusal.Is(err, refusal.Offline) || !report.GetOutside().State.Settled() {
 		return answer, err
 	}
 	if err := board.Keep(ctx, report); err != nil {
@@ -93,9 +100,7 @@ func (s *service) reportAtSite(ctx context.Context, subject string, report *tess
 	}
 	if strays(first, err) {
 		outside.Stray = true
-		s.monitor.noteStray(subject, report.Commitment)
-		// After a restore there may be no commitment to show it on.
-		s.log.Warn("a report matches no saved release", "subject", subject, "commitment", report.Commitment, "state", outside.State, "by", outside.By)
+		s.monitor.noteStray(subject, report)
 	}
 	if err == nil && commitment.OnOutsideReport(first, outside) != nil {
 		post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}}

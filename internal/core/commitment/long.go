@@ -54,6 +54,8 @@ func BearingOf(c *tesselv1.Commitment, report *tesselv1.OutsideReport) Bearing {
 func speaksFor(c *tesselv1.Commitment, token *tesselv1.Token, state tesselv1.CommitmentState) bool {
 	release, repeat := token.GetRelease(), c.Promise.GetRepeat()
 	switch {
+	case token.GetStartedOffline():
+		return doneByAnyCall(c, state)
 	case c.ReportWithinMs == 0 || token.GetFreshKeys() != c.FreshKeys:
 		return false
 	case state == tesselv1.CommitmentState_CANCELLED && c.EchoMs > 0 && c.Promise.GetKey() == "" && repeat != tesselv1.Repeat_HARMLESS:
@@ -65,6 +67,18 @@ func speaksFor(c *tesselv1.Commitment, token *tesselv1.Token, state tesselv1.Com
 		// A system that drops repeats has one piece of work for all of them.
 		// A harmless echo is released anew, so an earlier position may be one of the lost steps.
 		return earlierCall && (repeat == tesselv1.Repeat_DEDUPLICATED || state == tesselv1.CommitmentState_FULFILLED && c.EchoMs == 0)
+	}
+}
+
+// doneByAnyCall reports whether an ending holds though its call's release is unknown. Only a harmless action starts with none saved.
+func doneByAnyCall(c *tesselv1.Commitment, state tesselv1.CommitmentState) bool {
+	return state == tesselv1.CommitmentState_FULFILLED && c.Promise.GetStartsOffline() && !mayBeARivals(c)
+}
+
+// VouchForOfflineCall lets a report that a tractor has brought settle c, if only its release is missing.
+func VouchForOfflineCall(c *tesselv1.Commitment, report *tesselv1.OutsideReport) {
+	if !report.Stray && BearingOf(c, report) == Strays && doneByAnyCall(c, report.State) {
+		report.Token = &tesselv1.Token{Release: report.Token.Release, FreshKeys: report.Token.FreshKeys, StartedOffline: true}
 	}
 }
 
@@ -137,10 +151,15 @@ func ReportBy(c *tesselv1.Commitment) int64 {
 
 // OnAtWork takes a commitment out of doubt, since a check has found its work under way.
 func OnAtWork(c *tesselv1.Commitment, found *tesselv1.Acceptance) *Change {
-	if !InDoubt.Has(c) || c.ReportWithinMs == 0 {
+	if !InDoubt.Has(c) || c.ReportWithinMs == 0 || checkProvesNoWork(c) {
 		return nil
 	}
 	return accepting(c.Id, found.By, found.Reason)
+}
+
+// checkProvesNoWork reports whether work that a check finds under way may be another's. An acceptance keeps the key for good.
+func checkProvesNoWork(c *tesselv1.Commitment) bool {
+	return InDoubt.Has(c) && mayBeARivals(c) && c.Acceptance == nil
 }
 
 // OnSilence puts accepted work in doubt, unless there has been word of it since a report was due at that time.
@@ -161,8 +180,8 @@ func takesAcceptance(c *tesselv1.Commitment) bool {
 	return Unsettled.Has(c) && c.ReportWithinMs > 0 && c.Acceptance == nil
 }
 
-// outsideReportIn returns the one that a change with a token records.
-func outsideReportIn(change *Change) *tesselv1.Report {
+// OutsideReportIn returns the one that a change with a token records.
+func OutsideReportIn(change *Change) *tesselv1.Report {
 	accepted := change.GetAccept()
 	report := &tesselv1.OutsideReport{Token: change.Token, State: tesselv1.CommitmentState_OPEN, By: accepted.GetBy(), Reason: accepted.GetReason()}
 	if ending := endingIn(change); ending != nil {
@@ -185,7 +204,7 @@ func endingIn(change *Change) *tesselv1.Settlement {
 
 // guardToken is for each change that an outside report makes. A tractor may have been given the report on board.
 func (s Step) guardToken(r *Record, change *Change) string {
-	made, taken := outsideReportIn(change).GetOutside(), s.Taken.GetReport()
+	made, taken := OutsideReportIn(change).GetOutside(), s.Taken.GetReport()
 	if !speaksFor(r.Commitment, made.Token, made.State) {
 		return "the report matches no saved release of a long action"
 	}

@@ -212,9 +212,8 @@ func OnEvidence(c *tesselv1.Commitment, evidence *tesselv1.Settlement) *Change {
 	switch chosen := c.Promise.Key != ""; {
 	case closed && (c.Reopened || c.EchoMs > 0 && !chosen):
 		return nil // It may have run under another key.
-	case lookedUp && !closed && c.EchoMs > 0 && chosen:
-		// The key was used, which does not say by whom. After the backup this one may have lost it, or have been cancelled and freed it.
-		return nil
+	case lookedUp && !closed && mayBeARivals(c):
+		return nil // The key was used, which does not say by whom.
 	case contradicts(c, evidence.State):
 		return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_Contradict{Contradict: evidence}}
 	case Settled.Has(c):
@@ -227,3 +226,6 @@ func OnEvidence(c *tesselv1.Commitment, evidence *tesselv1.Settlement) *Change {
 	}
 	return settling(c.Id, evidence)
 }
+
+// mayBeARivals reports whether, in steps that are lost, c may have lost its key, or have been cancelled and freed it.
+func mayBeARivals(c *tesselv1.Commitment) bool { return c.EchoMs > 0 && c.Promise.GetKey() != "" }

@@ -45,6 +45,7 @@ func copyTo(to, c *tesselv1.Commitment) {
 		OpenedAt:        c.OpenedAt,
 		AwaitingKey:     c.AwaitingKey,
 		Release:         c.Release,
+		SuspectKeys:     c.SuspectKeys,
 		Doubt:           c.Doubt,
 		CancelRequested: c.CancelRequested,
 		Overdue:         c.Overdue,

@@ -19,11 +19,31 @@ func OfRejectedStep(c *tesselv1.Commitment) bool {
 	return isWithdrawal(s) && s.By == "" && s.Reason == stepRejected
 }
 
+// SuspectKeysAfter is c's count once a rejected change is known. An action that starts offline is called and checked in unsaved steps alone.
+func SuspectKeysAfter(c *tesselv1.Commitment, change *Change) uint32 {
+	switch present := max(c.SuspectKeys, c.FreshKeys+1); {
+	case !c.Promise.GetStartsOffline() || Settled.Has(c):
+	case change.GetRelease():
+		return present
+	case change.GetFreshKey() != nil:
+		return present + 1
+	}
+	return c.SuspectKeys
+}
+
+// AcceptanceIsStale reports whether a rejected word that work goes on says nothing of the saved release now:
+// it is on a later call, or it only renews a wait, and that has run out.
+func AcceptanceIsStale(r *Record, change *Change, nowUnixMS int64) bool {
+	c, accepted := r.Commitment, change.GetAccept()
+	laterCall := change.Token == nil && r.PassedRelease != 0 && r.PassedRelease == c.Release.GetPosition()
+	return accepted != nil && (laterCall || c.Acceptance != nil && accepted.ReportBy.AsTime().UnixMilli() < nowUnixMS)
+}
+
 // Salvage returns the report that a change in a rejected step amounts to, or nil. If the change is a release that goes
 // on from the saved one, it says that this is passed: a later hand-back is of the new one, and proves nothing about it.
 func (s Step) Salvage(r *Record, change *Change) (report *tesselv1.Report, passed bool) {
 	if change.Token != nil {
-		return outsideReportIn(change), false
+		return OutsideReportIn(change), false
 	}
 	entry, release := s.Entry, r.Commitment.Release
 	if r.Commitment.EchoMs > 0 {

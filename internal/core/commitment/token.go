@@ -19,7 +19,11 @@ func TokenOf(c *tesselv1.Commitment) string {
 	if c.ReportWithinMs == 0 {
 		return ""
 	}
-	raw, _ := (&tesselv1.Commitment{Subject: c.Subject, Id: c.Id, FreshKeys: c.FreshKeys, Release: c.Release}).MarshalVT() // It cannot fail.
+	release := c.Release
+	if checkProvesNoWork(c) {
+		release = new(tesselv1.Release) // A report with a check's token is shown, and settles nothing.
+	}
+	raw, _ := (&tesselv1.Commitment{Subject: c.Subject, Id: c.Id, FreshKeys: c.FreshKeys, Release: release}).MarshalVT() // It cannot fail.
 	return tokenPrefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw)))
 }
 

@@ -71,7 +71,7 @@ func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error 
 		if l.misreadsLongTargets(from) && l.startsLongTarget(inner.Upload) {
 			inner.Upload.Forbidden = from.lacksLongActions()
 		}
-		answer = l.watchUpload(answer)
+		answer = l.watchUpload(l.showStrays(inner.Upload, from, answer))
 	case *pb.Command_Post:
 		l.tasks.Go(func(context.Context) { answer(&pb.Down{Result: l.post(c)}) })
 		return nil

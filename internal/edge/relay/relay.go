@@ -43,6 +43,8 @@ type Config struct {
 	Fleet  *liveness.Fleet
 	Roster *membership.Roster
 	Clock  env.Clock
+	// StrayReport hears of each outside report that a tractor has brought, and that settles nothing.
+	StrayReport func(subject string, report *tesselv1.Report)
 	// Keys has the revocations that tractors are given. It is nil without TLS.
 	Keys *pki.Keys
 	// LongTargets are kept from tractors of version 4.

@@ -1,0 +1,183 @@
+package edge_test
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/edge"
+)
+
+// rebootWith gives the tractor alone another performer for an action.
+func (tr *tractor) rebootWith(action string, performer kind.Performer) {
+	tr.kill()
+	cfg := tr.config()
+	cfg.Kinds[0].Performers[action] = performer
+	var err error
+	tr.Tractor, err = edge.Start(cfg)
+	require.NoError(tr.T, err)
+	tr.awaitHolding()
+}
+
+// startInALane saves a call, which starts once the tractor is offline.
+func (tr *tractor) startInALane(target string) (id string) {
+	call := within("job", 20*time.Second, 0)
+	call.Target = target
+	id = tr.record(saved, "owe", call).Commitments[0]
+	tr.awaitHolding().goOffline()
+	return id
+}
+
+func TestAReportThatAgreesWithARejectedCheckOutlastsATakeover(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, cab := y.tractor("t1"), &vehicle{tokens: map[string][]string{}}
+		tr.rebootWith("drive", cab)
+		id := tr.record(saved, "owe", &tesselv1.Call{Target: "drive", Data: []byte("no reply")}).Commitments[0]
+		tr.awaitState(id, inDoubt)
+		tr.awaitHolding().goOffline()
+		cab.answerChecks(kind.Done)
+		time.Sleep(time.Minute)
+		require.Equal(t, fulfilled, y.told(tr.onBoard().ReportDone(y.ctx, cab.calls(id)[0], []byte("there"))).State)
+		tr.takeOver()
+		tr.heal()
+		require.Equal(t, "there", string(tr.awaitState(id, fulfilled).Settlement.Data))
+	})
+}
+
+func TestDoneOnAnActionThatStartedOfflineOutlastsATakeover(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		id := tr.startInALane("coast")
+		y.await("it starts", func() bool { return len(y.vehicle.calls(id)) == 1 })
+		require.Equal(t, fulfilled, y.told(tr.onBoard().ReportDone(y.ctx, y.vehicle.calls(id)[0], []byte("there"))).State)
+		tr.takeOver()
+		tr.heal()
+		require.Equal(t, "there", string(tr.awaitState(id, fulfilled).Settlement.Data))
+		require.Len(t, y.vehicle.calls(id), 1)
+	})
+}
+
+// strictBrake refuses a key that a check has closed. Until it is well, its calls end unknown.
+type strictBrake struct {
+	mu           sync.Mutex
+	well, broken bool
+	closed       map[string]bool
+}
+
+func (b *strictBrake) Do(_ context.Context, c *tesselv1.Commitment) (result kind.Result) {
+	b.with(func() {
+		if b.closed[c.IdempotencyKey] || b.broken {
+			result.Ending = kind.Failed
+		} else if b.well {
+			result.Ending = kind.Done
+		}
+	})
+	return result
+}
+
+func (b *strictBrake) Check(_ context.Context, c *tesselv1.Commitment) kind.Result {
+	b.with(func() { b.closed[c.IdempotencyKey] = true })
+	return kind.Result{Ending: kind.Failed}
+}
+
+func (b *strictBrake) with(do func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	do()
+}
+
+func TestAKeyThatRejectedStepsClosedCancelsNoHalt(t *testing.T) {
+	for _, want := range []tesselv1.CommitmentState{fulfilled, cancelled} {
+		t.Run(want.String(), func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr, brake := y.tractor("t1"), &strictBrake{closed: map[string]bool{}}
+				tr.rebootWith("brake", brake)
+				id := tr.startInALane("brake")
+				for closed := 0; closed < 2; time.Sleep(time.Second) {
+					brake.with(func() { closed = len(brake.closed) })
+				}
+				tr.takeOver()
+				tr.heal()
+				y.await("its steps are rejected", func() bool { return tr.describe().RejectedCount > 0 && tr.Status().Backlog == 0 })
+				brake.with(func() { brake.well, brake.broken = true, want == cancelled })
+				tr.undock()
+				key := tr.awaitState(id, want).IdempotencyKey
+				brake.with(func() { require.False(t, brake.closed[key], "it ended under a closed key") })
+			})
+		})
+	}
+}
+
+func TestAKeptReportOnWhatARestoreLostShowsInTheStatus(t *testing.T) {
+	for name, docks := range map[string]bool{"kept": true, "in a rejected step": false} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, 1, func(_ *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				if docks {
+					tr.dock()
+					tr.awaitAshore()
+				}
+				file := y.Backup()
+				id, token := tr.accepted("after the backup", "")
+				tr.goOffline()
+				y.told(tr.onBoard().ReportDone(y.ctx, token, nil))
+				y.Restore(file)
+				y.client = y.Client()
+				tr.heal()
+				y.await("the status names it", func() bool {
+					status, _ := y.client.Admin().GetSite(y.ctx, new(tesselv1.GetSiteRequest))
+					return strings.Contains(strings.Join(status.GetWarnings(), " "), id)
+				})
+			})
+		})
+	}
+}
+
+func TestAnOldWordOfWorkFromATractorEndsNoDoubt(t *testing.T) {
+	for name, docks := range map[string]bool{"kept": true, "in a rejected step": false} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				if docks {
+					tr.dock()
+					tr.awaitAshore()
+				}
+				id, token := tr.accepted("to the crane", "")
+				tr.goOffline()
+				_, _ = tr.ownAPI().ReportCommitment(y.ctx, &tesselv1.ReportCommitmentRequest{Token: token, Outcome: tesselv1.ReportCommitmentRequest_WORKING})
+				if !docks {
+					tr.takeOver()
+				}
+				time.Sleep(reportWithin + time.Minute)
+				tr.heal()
+				for range 30 {
+					require.Equal(t, inDoubt, tr.commitment(id).State)
+					time.Sleep(time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestACheckAfterARestoreCreditsNoWorkUnderAKeyThatARivalMayHave(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		ashore := y.park("job")
+		id, _ := ashore.drive("no reply", "box")
+		y.Restore(y.Backup())
+		y.client = y.Client()
+		ashore.awaitState(id, inDoubt)
+		y.vehicle.answerChecks(kind.Accepted)
+		time.Sleep(2 * time.Minute)
+		c := ashore.commitment(id)
+		require.Equal(t, inDoubt, c.State)
+		require.Equal(t, refusal.WrongState, y.refusalOf(y.client.ReportDone(y.ctx, commitment.TokenOf(c), nil)), "a check's token")
+	})
+}

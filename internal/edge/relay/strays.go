@@ -1,0 +1,69 @@
+package relay
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// showStrays holds an upload's answer back until its reports are accounted for, since the tractor then forgets them.
+func (l *link) showStrays(upload *pb.Upload, from caller, answer func(*pb.Down)) func(*pb.Down) {
+	return func(down *pb.Down) {
+		reports := outsideReportsTaken(upload, down.Result)
+		if len(reports) == 0 {
+			answer(down)
+			return
+		}
+		l.tasks.Go(func(ctx context.Context) {
+			ctx, cancel := context.WithTimeout(ctx, queryTime)
+			defer cancel()
+			for _, report := range reports {
+				ask := &tesselv1.GetCommitmentRequest{Subject: from.subject, Id: report.Commitment}
+				found, err := l.Site.Query(ctx, from.shard, &pb.Query{Query: &pb.Query_Commitment{Commitment: ask}})
+				if err != nil && refusal.From(err).Retryable() {
+					l.end(err) // The tractor uploads them again.
+					break
+				}
+				if err != nil || commitment.BearingOf(found.GetCommitment(), report.GetOutside()) == commitment.Strays && !fulfilledBy(found.GetCommitment(), report) {
+					l.StrayReport(from.subject, report)
+				}
+			}
+			answer(down)
+		})
+	}
+}
+
+// fulfilledBy allows for the shard having vouched for a call that started offline.
+func fulfilledBy(c *tesselv1.Commitment, report *tesselv1.Report) bool {
+	vouched := report.GetOutside().CloneVT()
+	commitment.VouchForOfflineCall(c, vouched)
+	return vouched.Token.GetStartedOffline()
+}
+
+// outsideReportsTaken lists the last on each commitment, of those that the shard has taken from an upload and its rejected steps.
+func outsideReportsTaken(upload *pb.Upload, result *pb.Result) (last []*tesselv1.Report) {
+	add := func(report *tesselv1.Report) {
+		if report.GetOutside().GetToken() != nil {
+			last = append(slices.DeleteFunc(last, func(r *tesselv1.Report) bool { return r.Commitment == report.Commitment }), report)
+		}
+	}
+	if result.GetListed() {
+		for _, raw := range upload.Entries[result.SavedEntries:] {
+			entry := new(tesselv1.Entry)
+			_ = entry.UnmarshalVT(raw) // The shard has decoded what it lists.
+			for _, change := range entry.Commitments {
+				add(commitment.OutsideReportIn(change))
+			}
+		}
+	} else if result.GetVerdict() != pb.Verdict_ACCEPTED {
+		return nil
+	}
+	for _, report := range upload.Reports {
+		add(report)
+	}
+	return last
+}
