@@ -376,8 +376,6 @@ type Commitment struct {
 	HandedBack bool `protobuf:"varint,24,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
 	// How many times it has gone on under a fresh key.
 	FreshKeys uint32 `protobuf:"varint,20,opt,name=fresh_keys,json=freshKeys,proto3" json:"fresh_keys,omitempty"`
-	// While fresh_keys is below this, a tractor may have closed the key in steps that were rejected. It is in no journal.
-	SuspectKeys uint32 `protobuf:"varint,70,opt,name=suspect_keys,json=suspectKeys,proto3" json:"suspect_keys,omitempty"`
 	// How many times it was released under its present key although it may have run. See Repeat.
 	Repeats uint32 `protobuf:"varint,21,opt,name=repeats,proto3" json:"repeats,omitempty"`
 	// Why it has not started, if it is open and not released. It is worked out for each read, and is in no journal.
@@ -387,6 +385,8 @@ type Commitment struct {
 	EchoUntilUnixMs int64  `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
 	// It was opened by an echo, so the action may have run under another id and key.
 	Reopened bool `protobuf:"varint,41,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	// While fresh_keys is below this, a tractor may have closed the key in steps that were rejected. It is in no journal.
+	SuspectKeys uint32 `protobuf:"varint,70,opt,name=suspect_keys,json=suspectKeys,proto3" json:"suspect_keys,omitempty"`
 	// While it is in doubt: how often its shard has gone on without abandoned servers. It is in no journal.
 	Abandonments uint64 `protobuf:"varint,42,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
 	// A ruling that is saved, and waits for the subject's holder to apply it.
@@ -580,13 +580,6 @@ func (x *Commitment) GetFreshKeys() uint32 {
 	return 0
 }
 
-func (x *Commitment) GetSuspectKeys() uint32 {
-	if x != nil {
-		return x.SuspectKeys
-	}
-	return 0
-}
-
 func (x *Commitment) GetRepeats() uint32 {
 	if x != nil {
 		return x.Repeats
@@ -620,6 +613,13 @@ func (x *Commitment) GetReopened() bool {
 		return x.Reopened
 	}
 	return false
+}
+
+func (x *Commitment) GetSuspectKeys() uint32 {
+	if x != nil {
+		return x.SuspectKeys
+	}
+	return 0
 }
 
 func (x *Commitment) GetAbandonments() uint64 {
@@ -800,7 +800,9 @@ type OutsideReport struct {
 	Reason string          `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Data   []byte          `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// In an inbox: the token matched no saved release when the report came.
-	Stray         bool `protobuf:"varint,6,opt,name=stray,proto3" json:"stray,omitempty"`
+	Stray bool `protobuf:"varint,6,opt,name=stray,proto3" json:"stray,omitempty"`
+	// In an upload: when a tractor was told that work goes on, by the site's time.
+	KeptUnixMs    int64 `protobuf:"varint,7,opt,name=kept_unix_ms,json=keptUnixMs,proto3" json:"kept_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +877,13 @@ func (x *OutsideReport) GetStray() bool {
 		return x.Stray
 	}
 	return false
+}
+
+func (x *OutsideReport) GetKeptUnixMs() int64 {
+	if x != nil {
+		return x.KeptUnixMs
+	}
+	return 0
 }
 
 // Promise is what a commitment is for.
@@ -1720,13 +1729,13 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\vhanded_back\x18\x18 \x01(\bR\n" +
 	"handedBack\x12\x1d\n" +
 	"\n" +
-	"fresh_keys\x18\x14 \x01(\rR\tfreshKeys\x12+\n" +
-	"\fsuspect_keys\x18F \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vsuspectKeys\x12\x18\n" +
+	"fresh_keys\x18\x14 \x01(\rR\tfreshKeys\x12\x18\n" +
 	"\arepeats\x18\x15 \x01(\rR\arepeats\x12#\n" +
 	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12\x1a\n" +
-	"\breopened\x18) \x01(\bR\breopened\x12\"\n" +
+	"\breopened\x18) \x01(\bR\breopened\x12+\n" +
+	"\fsuspect_keys\x18F \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vsuspectKeys\x12\"\n" +
 	"\fabandonments\x18* \x01(\x04R\fabandonments\x12<\n" +
 	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\x129\n" +
 	"\n" +
@@ -1745,14 +1754,16 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\arelease\x18\x01 \x01(\v2\x12.tessel.v1.ReleaseR\arelease\x12\x1d\n" +
 	"\n" +
 	"fresh_keys\x18\x02 \x01(\rR\tfreshKeys\x12-\n" +
-	"\x0fstarted_offline\x18\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0estartedOffline:\x04\xf8\xf3(\x05\"\xc1\x01\n" +
+	"\x0fstarted_offline\x18\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0estartedOffline:\x04\xf8\xf3(\x05\"\xe9\x01\n" +
 	"\rOutsideReport\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.tessel.v1.TokenR\x05token\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.tessel.v1.CommitmentStateR\x05state\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x14\n" +
-	"\x05stray\x18\x06 \x01(\bR\x05stray:\x04\xf8\xf3(\x05\"\xa9\x04\n" +
+	"\x05stray\x18\x06 \x01(\bR\x05stray\x12&\n" +
+	"\fkept_unix_ms\x18\a \x01(\x03B\x04\xf8\xf3(\x06R\n" +
+	"keptUnixMs:\x04\xf8\xf3(\x05\"\xa9\x04\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +

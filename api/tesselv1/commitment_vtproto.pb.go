@@ -49,12 +49,12 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.OverduePutOff = m.OverduePutOff
 	r.HandedBack = m.HandedBack
 	r.FreshKeys = m.FreshKeys
-	r.SuspectKeys = m.SuspectKeys
 	r.Repeats = m.Repeats
 	r.Wait = m.Wait.CloneVT()
 	r.EchoMs = m.EchoMs
 	r.EchoUntilUnixMs = m.EchoUntilUnixMs
 	r.Reopened = m.Reopened
+	r.SuspectKeys = m.SuspectKeys
 	r.Abandonments = m.Abandonments
 	r.PendingRuling = m.PendingRuling.CloneVT()
 	r.NotBefore = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.NotBefore).CloneVT())
@@ -120,6 +120,7 @@ func (m *OutsideReport) CloneVT() *OutsideReport {
 	r.By = m.By
 	r.Reason = m.Reason
 	r.Stray = m.Stray
+	r.KeptUnixMs = m.KeptUnixMs
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -888,6 +889,11 @@ func (m *OutsideReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeptUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptUnixMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Stray {
 		i--
@@ -1917,6 +1923,9 @@ func (m *OutsideReport) SizeVT() (n int) {
 	}
 	if m.Stray {
 		n += 2
+	}
+	if m.KeptUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3683,6 +3692,25 @@ func (m *OutsideReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stray = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptUnixMs", wireType)
+			}
+			m.KeptUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6928,6 +6956,25 @@ func (m *OutsideReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stray = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptUnixMs", wireType)
+			}
+			m.KeptUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

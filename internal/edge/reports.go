@@ -81,8 +81,12 @@ func (l *ledger) commitment(id string) *tesselv1.Commitment { return l.mirror.Co
 // Keep implements gateway.Board.
 func (b backend) Keep(ctx context.Context, report *tesselv1.Report) error {
 	l, flushed := b.ledger, make(chan *pb.Result, 1)
-	if l.Format() < commitment.KnowsLongActions {
-		return refusal.New(refusal.Offline, "this tractor is offline, and has not heard that its site takes reports")
+	needs := uint32(commitment.KnowsLongActions)
+	if outside := report.GetOutside(); !outside.State.Settled() {
+		needs, outside.KeptUnixMs = commitment.KeepsEvidence, l.clock.Now().UnixMilli()
+	}
+	if l.Format() < needs {
+		return refusal.New(refusal.Offline, "this tractor is offline, and has not heard that its site takes such reports")
 	}
 	l.mu.Lock()
 	refused := l.refuseIfFull()

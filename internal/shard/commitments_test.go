@@ -232,6 +232,7 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	c := commitment.Fold(nil, job, keyed("c", "k"), at)
 	require.Equal(t, "site/k/k", c.IdempotencyKey)
 	require.Equal(t, "site/c/d", commitment.Fold(nil, job, plain("d"), at).IdempotencyKey)
+	c.SuspectKeys = 1 // No change sets it.
 	unhandled := st.Settle("c", fulfilled, byRuling)
 	unhandled.HandlerFailure, unhandled.OverduePutOff, unhandled.NotBefore = "it panicked", true, timestamppb.Now()
 	for _, change := range (changes{freshKey(1), st.Doubt("c"), st.HandBack("c"), longRelease(), acceptedUntil(1), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),

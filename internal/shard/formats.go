@@ -128,7 +128,7 @@ const (
 	// A rejected hand-back counts only for the release that was saved, and keeps its wait.
 	rejectedHandBacksAreExact rule = 4
 	// An offline call that is reported done fulfils, the keys of offline calls are suspect, and no stale acceptance is taken.
-	rejectedStepsLeaveEvidence rule = 6
+	rejectedStepsLeaveEvidence rule = commitment.KeepsEvidence
 )
 
 // Restores and forced recoveries.

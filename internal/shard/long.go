@@ -42,6 +42,10 @@ func (m *Machine) judgeOutside(row *commitment.Record, report *tesselv1.OutsideR
 	c := row.Commitment
 	if m.follows(rejectedStepsLeaveEvidence) {
 		commitment.VouchForOfflineCall(c, report)
+		if kept := report.KeptUnixMs; kept != 0 && c.Acceptance != nil && kept+int64(c.ReportWithinMs) < m.wallUnixMS {
+			return false
+		}
+		report.KeptUnixMs = 0 // An older tractor may be the holder.
 	}
 	bearing := commitment.BearingOf(c, report)
 	report.Stray = bearing == commitment.Strays

@@ -4,8 +4,9 @@
 
 **Cause.** A report bears no time, so it counts from when the site gets it. The same held for one in a rejected step.
 
-**Fix.** A tractor keeps only endings, and refuses `WORKING` as offline if it cannot record it. From format 6, the shard passes over a rejected renewal whose own wait has run out. A first acceptance still counts, since it shows that work began.
+**Fix.** From format 6 a tractor dates a `WORKING` that it keeps, and the shard passes over a kept or rejected renewal whose own wait has run out. A first acceptance still counts, since it shows that work began.
+The first fix refused every such `WORKING`. That broke the manual's word that a tractor keeps reports, and would have doubted work over a short outage.
 
-**Cost.** A vehicle on a docked tractor with no link gets a retryable refusal for `WORKING`.
+**Cost.** Until the finish, a vehicle on a docked tractor with no link gets a retryable refusal for `WORKING`.
 
 **Test.** `edge.TestAnOldWordOfWorkFromATractorEndsNoDoubt`.

@@ -65,8 +65,7 @@ func (s *service) ReportCommitment(ctx context.Context, req *tesselv1.ReportComm
 		return &tesselv1.ReportCommitmentResponse{State: c.State, Provisional: provisional, CancelRequested: c.CancelRequested}, nil
 	}
 	answer, err := s.reportAtSite(ctx, subject, report)
-	// A word that work goes on bears no time, so it would be taken as new whenever it came.
-	if !refusal.Is(err, refusal.Offline) || !report.GetOutside().State.Settled() {
+	if !refusal.Is(err, refusal.Offline) {
 		return answer, err
 	}
 	if err := board.Keep(ctx, report); err != nil {

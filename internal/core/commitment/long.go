@@ -16,6 +16,9 @@ import (
 // KnowsLongActions is the first format that has them.
 const KnowsLongActions = 5
 
+// KeepsEvidence is the first that takes what rejected steps and late answers show, and dates a word of work that a tractor kept.
+const KeepsEvidence = 6
+
 // Bearing is what an outside report means for a commitment as it stands.
 type Bearing uint8
 
