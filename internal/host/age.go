@@ -15,10 +15,10 @@ func (a *incarnation) outlived(r *request) bool {
 	return waited > r.patience() && !a.refusedForGood(r)
 }
 
-// refusedForGood holds for a cause whose step the shard can never accept. A request's refusal then goes in the journal, however late, and runs no handler.
+// refusedForGood holds for a cause whose step can never be saved as it was. A request's result then goes in the journal, however late.
 func (a *incarnation) refusedForGood(cause any) bool {
-	refused, found := a.refusals[cause]
-	return found && !refused.why.Retryable()
+	refused := a.refusals[cause]
+	return refused.final() || refused.lost != nil || refused.cannotRetire != nil
 }
 
 // timeFor is the uptime, to within a sweep. Only a request with a time to live is worth a system call.

@@ -124,7 +124,7 @@ func (a *incarnation) leaveToInbox(timer alarm) {
 		}
 	}
 	failed.Store(timer, nil)
-	delete(a.refusals, timer)
+	a.forgetRefusals(timer)
 }
 
 // lookAgainAt makes sure of a turn, with its chores, once the site's clock has come to a time.

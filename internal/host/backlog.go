@@ -119,10 +119,10 @@ func (a *incarnation) newsWaits(id string) bool {
 	return a.wordWaits(id) || a.hasFinding(id) || slices.ContainsFunc(a.aside, func(late lateReport) bool { return wordOf(late.item) == id })
 }
 
-// awaitsWord reports whether a commitment's release or check must wait for the inbox or a finding, and if so arranges to look again.
+// awaitsWord reports whether a commitment's release or check must wait for the inbox, a finding or a lost step, and if so arranges to look again.
 // The shard has the last word on a release, so a first one need not wait for a survey.
 func (a *incarnation) awaitsWord(c *tesselv1.Commitment) bool {
-	waits := a.newsWaits(c.Id) || a.uncharted && c.Release != nil
+	waits := a.newsWaits(c.Id) || a.awaitsCancel(c.Id) || a.uncharted && c.Release != nil
 	if waits {
 		a.choresWait = true
 	}

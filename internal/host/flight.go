@@ -32,6 +32,9 @@ type flight struct {
 	position, epoch, run        uint64
 	bytes                       int32
 	endsEpoch, endsEcho, vetoed bool
+	// These are as in decide.Draft.
+	worthSparing decide.Handler
+	cancels      []string
 	// answers says that it takes a message.
 	answers bool
 	receipt *tesselv1.Receipt
@@ -71,13 +74,6 @@ type setbacks struct {
 	outboxFullUntil, answersFullUntil time.Duration
 }
 
-type refusals struct {
-	count int
-	why   *tesselv1.Refusal
-	// These are for decide.Draft.Blame and Spare.
-	blamed, spared string
-}
-
 func (a *incarnation) flightsFull() bool {
 	return a.inFlight.Len() >= maxFlights || a.inFlight.bytes >= maxFlightBytes
 }
@@ -101,16 +97,17 @@ func flightFor(cause any) (f *flight) {
 }
 
 // draftStep begins the draft of a step. If the shard has refused this cause's step
-// for good, the draft runs no handler. The subject's own work may have lost a
+// for good, the draft has a veto. The subject's own work may have lost a
 // race, so it gets a second try first.
 func (a *incarnation) draftStep(cause any) *flight {
 	a.beginDeciding()
 	f := flightFor(cause)
 	f.work, f.view, f.cause, a.kit.drafted = a.work, a.view, cause, f
 	a.draft.Start(a.view, a, a.kit.stepTime())
-	if a.refusedForGood(cause) {
-		refused := a.refusals[cause]
-		if _, isRequest := cause.(*request); isRequest || refused.count >= vetoAfter {
+	if refused, found := a.refusals[cause]; found {
+		a.draft.Skip(refused.lost)
+		a.draft.BarRetirement(refused.cannotRetire)
+		if _, isRequest := cause.(*request); refused.final() && (isRequest || refused.count >= vetoAfter) {
 			a.draft.Veto(refused.why)
 			a.draft.Blame(refused.blamed)
 			a.draft.Spare(refused.spared)
@@ -142,6 +139,7 @@ func (a *incarnation) takeOffFrom(place *corePlace, f *flight) {
 func (a *incarnation) submit(f *flight, step *decide.Step) {
 	entry := &step.Entry
 	f.changes, f.endsEcho, a.kit.drafted = entry.Commitments, entry.EndsEcho != nil, nil
+	f.worthSparing, f.cancels = a.draft.WorthSparing(), a.draft.Cancels()
 	a.noteChanges(f)
 	a.dropQuestions(f)
 	f.position, f.epoch, f.run, f.bytes, f.endsEpoch = entry.Position, entry.Epoch, entry.Run, int32(len(step.Raw)), entry.HandOver != nil || entry.Retires != nil
@@ -198,7 +196,7 @@ func (a *incarnation) accepted(f *flight, result *pb.Result) {
 		a.failures = 0
 	}
 	if len(a.refusals)+len(a.putOff) > 0 {
-		delete(a.refusals, f.cause)
+		a.forgetRefusals(f.cause)
 		delete(a.putOff, f.cause)
 	}
 	if a.epoch != f.epoch {
@@ -235,6 +233,7 @@ func (a *incarnation) quietFor(ms uint64) time.Duration {
 
 func (a *incarnation) rejected(f *flight, result *pb.Result) {
 	a.undo(f)
+	a.holdCancelled(f.cause, f.cancels)
 	if result.Verdict == pb.Verdict_RUN_ENDED || !a.broken {
 		a.judge(f, result)
 	}
@@ -255,18 +254,7 @@ func (a *incarnation) judge(f *flight, result *pb.Result) {
 	}
 	why := cmp.Or(result.Refusal, refusal.New(refusal.Internal, "the shard answered %s", result.Verdict))
 	if result.Verdict == pb.Verdict_REFUSED && !mayBeSaved(result) {
-		if a.refusals == nil {
-			a.refusals = map[any]refusals{}
-		}
-		// The verdict does not say whose decision is at fault. So an overdue handler that is being
-		// retried runs alone next, and is blamed only if that is refused too. The outcome then goes ahead.
-		refused := refusals{count: a.refusals[f.cause].count + 1, why: why}
-		if f.vetoed {
-			refused.blamed = f.retried()
-		} else {
-			refused.spared = f.retried()
-		}
-		a.refusals[f.cause] = refused
+		a.amendRefusals(f.cause, func(r *refusals) { r.note(a.id, f, why) })
 		if why.Retryable() && !a.outboxFullFor(f.answers) {
 			if a.outboxFullUntil = a.uptime() + outboxWait; f.answers {
 				a.answersFullUntil = a.outboxFullUntil
@@ -276,14 +264,6 @@ func (a *incarnation) judge(f *flight, result *pb.Result) {
 		a.table.host.log.Warn("the shard refused a step", "subject", a.id, "position", f.position, "reason", why)
 	}
 	a.fail(why)
-}
-
-// retried names the commitment whose handlers the step ran again, if any.
-func (f *flight) retried() string {
-	if len(f.changes) > 0 && f.changes[0].GetHandlerRetried() {
-		return f.changes[0].Id
-	}
-	return ""
 }
 
 // mayBeSaved holds for a repeated step that its shard could not compare with the journal.

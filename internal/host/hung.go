@@ -179,12 +179,13 @@ func (t *table) finishTurn(a *incarnation, why *tesselv1.Refusal, hurried bool) 
 	t.endTurn(a, how)
 }
 
-// dropStep takes back the step that was being decided. Its input is decided again, with why in place of the handler.
+// dropStep takes back the step that was being decided. Its input is decided again, with why in place of the one handler.
 func (a *incarnation) dropStep(why *tesselv1.Refusal, hurried bool) {
-	f := a.kit.drafted
+	f, lost := a.kit.drafted, decide.Lost{Handler: a.draft.Latest(), Why: why, CutShort: hurried}
 	a.HandlerFailed(decide.Failure{Handler: a.draft.Handler(), Why: why})
 	a.noteReleases(f, a.draft.Step().Released)
 	a.undo(f)
+	a.holdCancelled(f.cause, a.draft.Cancels())
 	a.discard()
 	called := f.request != nil && f.cause == any(f.request) // A queued one is still in the inbox.
 	if called && hurried {
@@ -192,14 +193,7 @@ func (a *incarnation) dropStep(why *tesselv1.Refusal, hurried bool) {
 		a.refuse(f.request, a.noTime())
 		return
 	}
-	if a.refusals == nil {
-		a.refusals = map[any]refusals{}
-	}
-	refused := refusals{count: vetoAfter, why: why}
-	if !hurried {
-		refused.blamed = a.draft.InOverdue()
-	}
-	a.refusals[f.cause] = refused
+	a.amendRefusals(f.cause, func(r *refusals) { r.lost = append(r.lost, lost) })
 	if called {
 		a.redo.push(f.request)
 		a.requeue()

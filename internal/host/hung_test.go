@@ -66,15 +66,17 @@ func TestAQueuedRequestThatIsLostInAnOutcomeHandlerIsNotRunWithoutItsCommand(t *
 		a := s.start("a")
 		s.stuck.Store(true) // So the commitment waits for its key, and a cancel settles it at once.
 		id := a.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Key: "k", Data: script{Exit: true}.data()}}}).Commitments[0]
-		var answered atomic.Bool
+		var answeredWithout atomic.Bool
 		a.setRefuse(func(c *pb.Command) *pb.Result {
-			answered.CompareAndSwap(false, entryOf(c).Request != nil)
+			entry := entryOf(c)
+			answeredWithout.CompareAndSwap(false, entry.Request != nil && (entry.Request.Refusal != nil || len(entry.Events) == 0))
 			return nil
 		})
-		s.post(queued("q", script{Cancels: []string{id}}, time.Hour))
+		s.post(queued("q", script{Note: "called off", Cancels: []string{id}}, time.Hour))
 		pass(500 * time.Millisecond)
-		require.EqualValues(t, 1, s.describe(box).ParkedCount)
-		require.False(t, answered.Load())
+		require.Equal(t, []string{"called off"}, s.notes(box))
+		require.Equal(t, tesselv1.CommitmentState_CANCELLED, s.commitment(box, id).State)
+		require.False(t, answeredWithout.Load())
 	})
 }
 

@@ -1,7 +1,6 @@
 package host_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host"
 )
@@ -18,13 +16,7 @@ import (
 // endLateRefusing has a call's outcome overtake the notice of its deadline, while the shard refuses every step with a note.
 func (s *site) endLateRefusing(note string) *node {
 	a := s.start("a")
-	a.setRefuse(func(c *pb.Command) *pb.Result {
-		var entry tesselv1.Entry
-		if entry.UnmarshalVT(c.GetStep().GetEntry()) != nil || !slices.ContainsFunc(entry.Events, func(e *tesselv1.Event) bool { return string(e.Data) == note }) {
-			return nil
-		}
-		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Invalid, "not that")}
-	})
+	a.refuseNote(note)
 	s.crane.busy.shut()
 	a.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Deadline: timestamppb.New(time.Now().Add(2 * time.Second))}}})
 	pass(1500 * time.Millisecond)

@@ -199,7 +199,7 @@ func (a *incarnation) requeue() { a.waiting.prepend(a.redo.take()) }
 // a request that has no answer, goes on by itself.
 func (a *incarnation) finish(r *request, receipt *tesselv1.Receipt) {
 	a.byID.remove(r)
-	delete(a.refusals, r)
+	a.forgetRefusals(r)
 	delete(a.putOff, r)
 	a.answer(r, receipt)
 	for repeat := r.repeats.pop(); repeat != nil; repeat = r.repeats.pop() {

@@ -24,6 +24,12 @@ const hungRetry = 2 * time.Minute
 // catchUp is how much of a queue goes back to the inbox at a time, once its first item is decided.
 var catchUp = page{items: 256, bytes: 256 << 10}
 
+// EndsRequest reports whether a failure refuses even a queued request: its decision does not fit the subject's state.
+// No new code would mend that. A later try would fail alike, or retire a subject that has since gone on.
+func EndsRequest(failure *tesselv1.Refusal) bool {
+	return refusal.Is(failure, refusal.WrongState) && !refusal.IsAwaitingFinish(failure)
+}
+
 func checkParking(e *tesselv1.Entry) *tesselv1.Refusal {
 	p := e.Parked
 	if e.Takes == 0 || p.Cause == nil || p.Failure == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -23,6 +24,11 @@ const Retires = 5
 // CannotRetire refuses a retirement. The obstacle goes on from "while".
 func CannotRetire(subject, obstacle string) *tesselv1.Refusal {
 	return wrongState("%s cannot retire while %s", subject, obstacle)
+}
+
+// IsCannotRetire reports whether a failure, given as an error's text, is from CannotRetire.
+func IsCannotRetire(subject, failure string) bool {
+	return strings.HasPrefix(failure, CannotRetire(subject, "").Error())
 }
 
 // Obstacle names what a host too can see to stand in the way of a retirement, or returns "".

@@ -143,18 +143,19 @@ func (d *Draft) flagIfLate(c *tesselv1.Commitment) {
 	d.afterOverdue(c)
 }
 
-// catchUpOverdue runs an overdue handler that was put off, just ahead of the outcome handler.
-func (d *Draft) catchUpOverdue(c *tesselv1.Commitment) {
+// catchUpOverdue runs an overdue handler that was put off, just ahead of the outcome handler. It returns false if that is put off again.
+func (d *Draft) catchUpOverdue(c *tesselv1.Commitment) bool {
 	d.in = kind.Input{Overdue: c}
 	d.echo(shard.EchoIn(c))
 	_, _ = d.handle() // If it fails, the settlement ends its tries.
 	d.afterOverdue(c)
+	return !d.putsOffOverdue(c.Id)
 }
 
-// afterOverdue has the outcome handler run later if it cannot now. A veto that was for a hang must not count against it.
+// afterOverdue has the outcome handler run later if it cannot now.
 func (d *Draft) afterOverdue(c *tesselv1.Commitment) {
-	if d.view.spoiled || d.blamed == c.Id {
-		d.veto, d.blamed = refusal.New(refusal.HandlerFailed, "the step was lost to its overdue handler"), c.Id
+	if d.view.spoiled || d.blamed == overdueOf(c.Id) {
+		d.veto, d.blamed = refusal.New(refusal.HandlerFailed, "the step was lost to its overdue handler"), overdueOf(c.Id)
 	}
 }
 

@@ -83,8 +83,12 @@ type making struct {
 	step Step
 	now  time.Time
 	veto *tesselv1.Refusal
-	// blamed and spared are as in Blame and Spare.
-	blamed, spared string
+	// These are as in Blame, Spare, Skip and BarRetirement.
+	blamed, spared Handler
+	lost           []Lost
+	cannotRetire   *tesselv1.Refusal
+	// first is the first handler that the step came to.
+	first Handler
 
 	// notBefore is from the report, or the end of a run, that the step records.
 	notBefore *timestamppb.Timestamp
@@ -132,16 +136,8 @@ func (d *Draft) makeID() string {
 // Step is the step that was last started.
 func (d *Draft) Step() *Step { return &d.step }
 
-// Veto runs no handler in this step, and stands as their failure. It is the way
-// past an input whose step the shard refuses, or whose handler does not return.
-func (d *Draft) Veto(why *tesselv1.Refusal) { d.veto = why }
-
-// Blame names a commitment, or none, whose overdue handler is the cause of the veto. A settlement
-// ends that one's tries. Any other that the veto skips is put off, and runs before its outcome handler.
-func (d *Draft) Blame(id string) { d.blamed = id }
-
-// Spare names a commitment, or none, whose overdue handler runs in spite of the veto.
-func (d *Draft) Spare(id string) { d.spared = id }
+// Cancels lists the commitments that the step calls off, as far as it has got.
+func (d *Draft) Cancels() []string { return d.cancels }
 
 // Empty reports whether the draft has changed no commitment, and plans no change.
 func (d *Draft) Empty() bool { return len(d.step.Entry.Commitments)+len(d.cancels) == 0 }

@@ -60,9 +60,7 @@ func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentC
 	if change.GetSettle() != nil {
 		d.tellFollowers(c)
 	}
-	if c.State.Settled() && before.GetOverduePutOff() {
-		d.catchUpOverdue(before)
-	}
+	putOff := c.State.Settled() && before.GetOverduePutOff() && !d.catchUpOverdue(before)
 	if d.in = (kind.Input{Overdue: c}); c.State.Settled() {
 		d.in = kind.Input{Settled: c}
 	}
@@ -71,16 +69,13 @@ func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentC
 	if refused == nil {
 		return
 	}
-	change.OverduePutOff = (before.GetOverduePutOff() || !c.State.Settled()) && d.veto != nil && d.blamed != c.Id && d.spared != c.Id
+	change.OverduePutOff = putOff || !c.State.Settled() && d.putsOffOverdue(c.Id)
 	change.HandlerFailure = string(refusal.HandlerFailed) // changeBytes has room for this much.
 	if why := refusal.Clip(refused.Error()); d.bytes+len(why) <= decisionBytes {
 		change.HandlerFailure, d.bytes = why, d.bytes+len(why)
 	}
 	d.view.owed.put(commitment.Fold(before, d.view.subject, change, &d.step.Entry))
 }
-
-// InOverdue names the commitment whose overdue handler the draft last called, unless it has called another since.
-func (d *Draft) InOverdue() string { return d.in.Overdue.GetId() }
 
 // Handler names the handler that the draft last called.
 func (d *Draft) Handler() string {
@@ -93,16 +88,20 @@ func (d *Draft) Handler() string {
 // handle runs the handler on d.in, and adds its decision to the step whole or not at all.
 // own says that a refusal is what the handler decided, and so no failure.
 func (d *Draft) handle() (refused *tesselv1.Refusal, own bool) {
+	d.first = cmp.Or(d.first, d.Latest())
+	if why := d.standIn(); why != nil {
+		return why, shard.IsAnsweredAt(why)
+	}
 	refused, own, err := d.try()
 	if err != nil {
 		refused = refusal.New(refusal.HandlerFailed, "%v", err)
 	}
-	if refused != nil && !d.vetoed() && d.failed(refused, own) {
+	if refused != nil && d.failed(refused, own) {
 		d.host.HandlerFailed(Failure{Handler: d.Handler(), Why: refused, Stack: stackOf(err)})
 	}
 	if d.in.Overdue != nil && d.out.Undecided && refused.Retryable() {
 		// Its code is away, so it has not failed. The veto puts it off, and keeps the outcome handler behind it.
-		d.veto, d.spared = refused, ""
+		d.veto, d.spared = refused, Handler{}
 	}
 	return refused, own
 }
@@ -120,15 +119,7 @@ func (d *Draft) failed(refused *tesselv1.Refusal, own bool) bool {
 	}
 }
 
-// vetoed reports whether the handler for d.in may not run.
-func (d *Draft) vetoed() bool {
-	return d.veto != nil && (d.in.Overdue == nil || d.in.Overdue.Id != d.spared)
-}
-
 func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
-	if d.vetoed() {
-		return final(d.veto), shard.IsAnsweredAt(d.veto), nil
-	}
 	d.in.Subject, d.in.Position, d.in.Now, d.in.NewID = d.view.subject, d.view.position, d.now, d.newID
 	d.in.OnBoard, d.out = d.host.Self().IsTractor(), kind.Output{}
 	// A commitment that this step opened has another id at each try, so the handler that opened it answers for it.

@@ -3,17 +3,18 @@ package decide
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // accepted decides a message, a timer or a queued request, and returns the refusal that uses it up, if there is one.
-// Nobody can send these again, so any failure but the handler's own refusal parks the item. discard may be nil.
+// Nobody can send these again, so any failure but the handler's own refusal parks the item, unless it ends a request. discard may be nil.
 func (d *Draft) accepted(in kind.Input, parking *tesselv1.Parking, discard *tesselv1.Refusal) *tesselv1.Refusal {
 	if discard != nil {
 		return discard
 	}
 	d.in = in
 	refused, own := d.handle()
-	if refused == nil || own {
+	if refused == nil || own || parking.Request != nil && shard.EndsRequest(refused) {
 		return refused
 	}
 	parking.Failure, d.step.Entry.Parked = refused, parking

@@ -9,15 +9,15 @@ import (
 
 // checkRetirement also holds for the handlers that follow one which retires, in the same step. Only the shard knows of parked work.
 func (d *Draft) checkRetirement(out *kind.Output) *tesselv1.Refusal {
-	switch {
-	case !out.Retire && d.step.Entry.Retires == nil:
+	if !out.Retire && d.step.Entry.Retires == nil {
 		return nil
-	case d.host.Format() < shard.Retires:
-		return refusal.AwaitsFinish("retiring a subject", shard.Retires)
 	}
 	timers, _ := d.timersAfter(out.Timers)
 	if obstacle := shard.Obstacle(d.host.OnTractor(), int64(d.view.owed.count+len(out.Opens)), int64(timers)); obstacle != "" {
 		return shard.CannotRetire(d.view.subject, obstacle)
 	}
-	return nil
+	if d.host.Format() < shard.Retires {
+		return refusal.AwaitsFinish("retiring a subject", shard.Retires)
+	}
+	return d.cannotRetire
 }
