@@ -5,9 +5,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
-// FinalRefusal turns a handler's refusal into one that nobody will retry.
+// FinalRefusal turns a handler's refusal into one that nobody will retry, or take for its subject's end.
 func FinalRefusal(refused *tesselv1.Refusal) *tesselv1.Refusal {
-	if refused.Retryable() {
+	if refused.Retryable() || refusal.Is(refused, refusal.Retired) {
 		return refusal.New(refusal.HandlerFailed, "a handler may not use the runtime's code %q: %s", refused.Code, refused.Reason)
 	}
 	return refused
