@@ -11,7 +11,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/edge"
-	"github.com/tessel-freight/tessel/internal/host/executor"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
@@ -204,8 +203,8 @@ func TestAHaltNeedsNoLeaseAndIsRepeatedAfterAReboot(t *testing.T) {
 		tr.reboot()
 		y.crane.set(func() { y.crane.slow["halt"] = true })
 		id := tr.record(tesselv1.Status_PROVISIONAL, "stop", &tesselv1.Call{Target: "brake", Data: []byte("halt")}).Commitments[0]
-		for starts, pause := range []time.Duration{0, executor.Backoff.First} {
-			time.Sleep(pause + 50*time.Millisecond)
+		for starts := range 2 {
+			time.Sleep(50 * time.Millisecond)
 			require.Equal(t, starts+1, y.crane.started("halt"))
 			tr.reboot()
 		}

@@ -44,7 +44,9 @@ func (a *incarnation) startChecks() {
 			r.inDoubt, r.failures, r.at = true, int(c.Repeats+c.FreshKeys), max(r.at, a.uptime())
 			a.setRetry(c.Id, r)
 			// A late report may save the question. A check that follows a repeat has had its wait, before the repeat.
-			if repeats || c.Release.GetEpoch() != a.epoch || c.Repeats == 0 {
+			// A halt that a crash has cut short must not wait.
+			inherited := c.Release.GetEpoch() != a.epoch
+			if cutShort := repeats && inherited && c.Promise.StartsOffline; !cutShort && (repeats || inherited || c.Repeats == 0) {
 				a.delay(c.Id)
 			}
 			a.firstCheckAt = max(a.firstCheckAt, a.retries[c.Id].at)

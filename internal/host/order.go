@@ -58,7 +58,8 @@ func (a *incarnation) takeSteps() bool {
 			return false
 		}
 		if a.table.endingActions.Load() {
-			a.rota = rota{}
+			a.putLast(sort)
+			a.outcomesLast = false
 			return true
 		}
 		spent[sort] += max(a.kit.slowFor-before, length/stepsPerTurn)

@@ -6,8 +6,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // Provisional is a Cluster that accepts a step once it is on the host's own
@@ -58,12 +56,6 @@ type Provisional interface {
 	EarlierWait(name string) (until time.Time, found bool)
 }
 
-// endPoll is how often EndActions looks.
-const endPoll = 10 * time.Millisecond
-
-// lastOutcomesTime is enough to give a handler up, and record the outcomes that waited behind it.
-const lastOutcomesTime = 5 * time.Second
-
 // Resume makes a subject look again for commitments to release.
 func (h *Host) Resume(subject string) {
 	_ = h.table(subject).visit(subject, func(a *incarnation) { a.choresDue, a.woken = true, true })
@@ -81,44 +73,11 @@ func (h *Host) EndRun(subject string) (next uint64) {
 	return t.run.Load()
 }
 
-// EndActions gives back a subject's releases that have not started, and returns once every other has its outcome
-// on the disk, or ctx ends. MayRelease must say no by then.
-func (h *Host) EndActions(ctx context.Context, subject string) {
-	t, withdrawn := h.table(subject), make(chan struct{})
-	t.endingActions.Store(true)
-	if t.visit(subject, func(a *incarnation) { a.withdrawAll(); close(withdrawn) }) == nil {
-		t.hurry(subject)
-		await(ctx, withdrawn)
-	}
-	for t.ending.attempts.Load() > 0 || t.ending.releases.Load() > 0 {
-		// Until then, a handler that is only slow holds nothing up.
-		if end, ends := ctx.Deadline(); t.ending.actions.Load() == 0 || ends && time.Until(end) < lastOutcomesTime {
-			t.hurry(subject)
-		}
-		if !syncx.Sleep(ctx, endPoll) {
-			h.log.Warn("stopping with actions under way, which will be in doubt")
-			return
-		}
-	}
-}
-
-var errStoppedFirst = refusal.New(refusal.HandlerFailed, "its tractor was stopping, and had no time for the handler")
-
-// spareHandler lets a tractor that is stopping record an outcome that has had to wait. Its shard has the handler run later.
-func (a *incarnation) spareHandler(at *attempt) {
-	if a.table.endingActions.Load() && a.uptime()-at.endedAt > longTurn {
-		a.draft.Veto(errStoppedFirst)
-	}
-}
-
-// onlyEnds reports whether a tractor's stop waits for nothing but this subject's turns.
-func (a *incarnation) onlyEnds() bool {
-	return a.table.endingActions.Load() && a.table.ending.actions.Load() == 0
-}
-
 // awaitStart is awaitLease for a provisional cluster.
 func (at *attempt) awaitStart(ctx context.Context) (holds bool, denied *pb.Result) {
 	p := at.table.host.provisional
+	ctx, cancel := at.untilTooLate(ctx)
+	defer cancel()
 	for p.AwaitStart(ctx, at.commitment) {
 		if at.unconfirmed {
 			if result := p.Confirm(ctx, at.confirmation()); result == nil || result.Verdict != pb.Verdict_ACCEPTED {

@@ -17,6 +17,8 @@ import (
 type table struct {
 	// endingActions keeps every turn to one step, since a tractor's stop waits for what is in the mail.
 	endingActions atomic.Bool
+	// endingHalts follows once the calls that the stop waits for have ended.
+	endingHalts atomic.Bool
 	lingering     lingering
 
 	host         *Host

@@ -20,9 +20,7 @@ func (a *incarnation) termsAdmit(c *tesselv1.Commitment) bool {
 		return true
 	}
 	now := env.BoundsOf(h.clock)
-	waits := func(c *tesselv1.Commitment) bool {
-		return commitment.AwaitsPrior(c) || commitment.TooEarly(c.Promise, now.Earliest)
-	}
+	waits := func(c *tesselv1.Commitment) bool { return commitment.AwaitsTerms(c, now.Earliest) }
 	switch ahead := a.onBoard() && !promise.StartsOffline; {
 	case commitment.TooLate(promise, now.Latest), commitment.Timed(promise) && now == env.Unbounded:
 		a.lookAgainIn(recheck) // The bounds may narrow.
@@ -45,7 +43,7 @@ func (a *incarnation) termsAdmit(c *tesselv1.Commitment) bool {
 // siteAdmits reports whether a release would be saved soon, and no earlier run may still start an action.
 func (a *incarnation) siteAdmits(c *tesselv1.Commitment) bool {
 	if c.Promise.StartsOffline {
-		return !a.table.endingActions.Load()
+		return !a.table.endingHalts.Load()
 	}
 	p := a.table.host.provisional
 	return !a.quiet() && (p == nil || p.MayRelease())
@@ -55,6 +53,15 @@ func (a *incarnation) siteAdmits(c *tesselv1.Commitment) bool {
 func (at *attempt) inTime() bool {
 	promise := at.commitment.Promise
 	return promise.LatestStart == nil || !commitment.TooLate(promise, env.BoundsOf(at.table.host.clock).Latest)
+}
+
+// untilTooLate bounds a wait within a call, since a commitment does not expire while its call is under way.
+func (at *attempt) untilTooLate(ctx context.Context) (context.Context, context.CancelFunc) {
+	latest := at.commitment.Promise.LatestStart
+	if latest == nil || !at.claimed.Load() {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, latest.AsTime().Sub(env.BoundsOf(at.table.host.clock).Latest))
 }
 
 // awaitTerms reports whether those of an attempt on board are met. If not it waits a while, and the lease must then be checked again.

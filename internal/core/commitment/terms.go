@@ -38,6 +38,11 @@ func TooEarly(p *tesselv1.Promise, at time.Time) bool {
 	return p.EarliestStart != nil && at.Before(p.EarliestStart.AsTime())
 }
 
+// AwaitsTerms reports whether either holds a commitment back at a time.
+func AwaitsTerms(c *tesselv1.Commitment, at time.Time) bool {
+	return AwaitsPrior(c) || TooEarly(c.Promise, at)
+}
+
 // TooLate reports whether a promise's latest start has come by a time.
 func TooLate(p *tesselv1.Promise, at time.Time) bool {
 	return p.LatestStart != nil && !at.Before(p.LatestStart.AsTime())

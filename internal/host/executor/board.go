@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -36,13 +39,18 @@ func (b *board) admit() {
 	}
 }
 
+func (c *Call) heedTerms(of *tesselv1.Commitment) {
+	c.urgent = of.Promise.StartsOffline && !c.retried
+	c.ahead = commitment.AwaitsTerms(of, env.BoundsOf(c.seat.at.pool.executor.Clock).Earliest)
+}
+
 // Enter returns nil if the call may begin now, and then Do or Leave must follow. Otherwise the channel is closed when to try again.
 func (c *Call) Enter() <-chan struct{} {
 	d := c.seat.at
 	d.lock()
 	defer d.unlock()
 	d.saving.remove(c)
-	if d.setQueued(c, d.running >= d.calls() || !d.passes(c)); !c.queued {
+	if d.setQueued(c, d.running >= d.callsFor(c) || !d.passes(c)); !c.queued {
 		d.running++
 		d.join(c)
 		return nil
@@ -53,10 +61,18 @@ func (c *Call) Enter() <-chan struct{} {
 	return d.entering
 }
 
+// callsFor holds a halt only to the cap that its application has set.
+func (d *destination) callsFor(c *Call) int {
+	if c.urgent {
+		return d.limit.most
+	}
+	return d.calls()
+}
+
 // passes asks the breaker anew, since a release may be much older than its call.
 func (d *destination) passes(c *Call) bool {
 	b := &d.breaker
-	if probing := c.probe && c.era == b.era; b.open && !probing && d.pool.executor.now() < b.probeAt {
+	if probing := c.probe && c.era == b.era; b.open && !probing && !c.urgent && d.pool.executor.now() < b.probeAt {
 		return false
 	}
 	d.issue(c)

@@ -30,6 +30,8 @@ type Call struct {
 	heldBack    bool
 	// queued means that it waits for room on board.
 	queued bool
+	// urgent means that it is a halt's, which has not failed here. ahead means that it was released before its terms were met.
+	urgent, ahead bool
 }
 
 // Ended reports whether Do has given the slot back.

@@ -153,7 +153,9 @@ func (d *destination) take(c *Call) {
 		c.unsaved, c.watches = true, d.saving.watches
 		d.saving.young++
 	}
-	d.issue(c)
+	if !c.ahead { // It makes no call yet, so it must not use up a probe.
+		d.issue(c)
+	}
 }
 
 func (d *destination) issue(c *Call) {

@@ -105,11 +105,14 @@ func (s *Seats) leaveIfIdle(seat *Seat) {
 func (s *Seats) Take(p *Pool, w Waiter, c *tesselv1.Commitment, failures int) (_ Call, taken bool) {
 	seat := s.find(seatKey{p, c.Promise.Destination}, w)
 	call := Call{seat: seat, retried: failures > 0}
+	if p.executor.OnBoard && !p.checks {
+		call.heedTerms(c)
+	}
 	switch {
 	case seat.held >= subjectCalls:
 		seat.full = true
 		return Call{}, false
-	case seat.waits && !seat.called:
+	case seat.waits && !seat.called && !call.urgent:
 		seat.note(c, failures)
 	case s.takeOrQueue(&call, c, failures):
 		seat.held++
@@ -125,7 +128,7 @@ func (s *Seats) takeOrQueue(call *Call, c *tesselv1.Commitment, failures int) bo
 	defer d.unlock()
 	own := min(seat.offers, d.offered)
 	// Only a subject that was called may pass those that wait before it.
-	if (seat.called || d.queue.Len() == 0) && d.hasRoom(d.offered-own) {
+	if call.urgent || (seat.called || d.queue.Len() == 0) && d.hasRoom(d.offered-own) {
 		if own > 0 {
 			seat.offers, d.offered = seat.offers-1, d.offered-1
 		}
