@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
@@ -24,6 +25,8 @@ type siteClock struct {
 	// earlier is what the last process of this boot knew. Its upper bound only keeps Now in check: a machine that was
 	// rolled back has the same boot id, so no action may start by it.
 	earlier timeReading
+	// earlierSkew is how far the wall clock was ahead, when an earlier process could last tell.
+	earlierSkew time.Duration
 	// awaitedAt is the uptime of the next time that the host waits for.
 	awaitedAt atomic.Int64
 	// leapt says that what was planned or kept by the earlier bounds is off.
@@ -56,11 +59,13 @@ func (c *siteClock) hear(word timeWord, asked time.Duration) {
 		last, now := c.last.Load(), c.Uptime()
 		known, took := last.asOf(now), now-asked
 		heard := env.Bounds{Earliest: time.UnixMilli(word.GetReachedUnixMs()), Latest: time.UnixMilli(word.GetUnreachedUnixMs()).Add(took + took/(drift-1))}
+		reckoned := heard.Earliest
 		// The last answer before a lane is often a slow one. If it contradicts what was known, the site's clock has been set.
 		if !known.Earliest.After(heard.Latest) && !known.Latest.Before(heard.Earliest) {
+			reckoned = env.Bounds{Earliest: reckoned, Latest: reckoned.Add(took)}.Clamp(known.reckoning())
 			heard = env.Bounds{Earliest: known.Clamp(heard.Earliest), Latest: known.Clamp(heard.Latest)}
 		}
-		if c.last.CompareAndSwap(last, &timeReading{Bounds: heard, at: now}) {
+		if c.last.CompareAndSwap(last, &timeReading{heard, now, heard.Clamp(reckoned).Sub(heard.Earliest)}) {
 			if heard.Earliest.Sub(known.Earliest).Abs() > leap {
 				c.leapt.Ring()
 				c.flushDue.Ring()
@@ -73,36 +78,72 @@ func (c *siteClock) hear(word timeWord, asked time.Duration) {
 // Bounds is for env.BoundsOf.
 func (c *siteClock) Bounds() env.Bounds { return c.reading().Bounds }
 
-func (c *siteClock) reading() timeReading {
-	last, now := c.last.Load(), c.Uptime()
-	return timeReading{last.asOf(now), now, last.allowance + (now-last.at)/drift}
-}
+func (c *siteClock) reading() timeReading { return c.last.Load().asOf(c.Uptime()) }
+
+func (r timeReading) bounded() bool { return !r.Latest.Equal(env.Unbounded.Latest) }
 
 // reckoning is the site's time if the clocks have not drifted.
-func (c *siteClock) reckoning() time.Time {
-	now := c.reading()
-	return now.Earliest.Add(now.allowance)
-}
+func (r timeReading) reckoning() time.Time { return r.Earliest.Add(r.allowance) }
 
-func (r *timeReading) asOf(uptime time.Duration) env.Bounds {
-	now, since := r.Bounds, uptime-r.at
+func (r timeReading) asOf(uptime time.Duration) timeReading {
+	since := uptime - r.at
+	now := timeReading{r.Bounds, uptime, r.allowance + since/drift}
 	if !now.Earliest.IsZero() {
 		now.Earliest = now.Earliest.Add(since - since/drift)
 	}
-	if !now.Latest.Equal(env.Unbounded.Latest) {
+	if now.bounded() {
 		now.Latest = now.Latest.Add(since + since/(drift-1))
 	}
 	return now
 }
 
 // Now is the tractor's own time, as far as that can be the site's.
-// After a boot with no link it is all there is, and a jump ahead may be its correction.
-func (c *siteClock) Now() time.Time { return c.likely().Clamp(c.Clock.Now()) }
+// After a boot with no link, the wall clock may be as wrong as it was, or have been set right. It takes the earlier that is possible.
+func (c *siteClock) Now() time.Time {
+	known, wall := c.likely(), c.Clock.Now()
+	if righted := wall.Add(-c.earlierSkew); !known.bounded() && !righted.Before(known.Earliest) && (righted.Before(wall) || wall.Before(known.Earliest)) {
+		return righted
+	}
+	return known.Clamp(wall)
+}
+
+// skew is how far the wall clock is surely ahead of the site's, or last was.
+func (c *siteClock) skew() time.Duration {
+	if known, wall := c.likely(), c.Clock.Now(); known.bounded() {
+		return wall.Sub(known.Clamp(wall))
+	}
+	return c.earlierSkew
+}
+
+// hearTime takes the site's time from an answer that has just come. A server of version 4 gives it only with the inbox.
+func (l *ledger) hearTime(standing *pb.Standing, asked time.Duration) (known bool) {
+	var word timeWord = standing
+	if read := standing.Inbox.GetReadAtUnixMs(); standing.UnreachedUnixMs == 0 {
+		word = &pb.TimeWord{ReachedUnixMs: read, UnreachedUnixMs: read + 1}
+	}
+	l.clock.hear(word, asked)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.heardTime = l.heardTime || standing.Inbox != nil && l.clock.reading().bounded()
+	l.changed.Fire()
+	return l.heardTime
+}
+
+// SiteTime implements host.Provisional. Until the site is heard, the spool may know a later time than the clock has kept.
+func (s localShard) SiteTime() time.Time {
+	now := s.clock.reading()
+	if now.bounded() {
+		return now.reckoning()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.UnixMilli(max(s.inboxTime(), now.reckoning().UnixMilli()))
+}
 
 // likely is the reading, with the last process's upper bound until the site is heard.
 func (c *siteClock) likely() timeReading {
 	now := c.reading()
-	if now.Latest.Equal(env.Unbounded.Latest) {
+	if !now.bounded() {
 		now.Latest = c.earlier.asOf(now.at).Latest
 	}
 	return now

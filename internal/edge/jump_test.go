@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 type jumpingClock struct {
@@ -85,5 +87,49 @@ func TestAClockThatIsSetRightAfterABootOfflineIsFollowed(t *testing.T) {
 			step := journal[slices.IndexFunc(journal, func(e *tesselv1.Entry) bool { return len(e.Events) > 0 })]
 			require.WithinDuration(t, now, step.Time.AsTime(), time.Second, name)
 		}
+	})
+}
+
+// errorAfterReboots has a tractor's clock be ahead by one span while it is linked, and by another after two reboots in a lane.
+// It returns how far a handler's time is then off.
+func (y *yard) errorAfterReboots(linked, rebooted time.Duration) time.Duration {
+	tr := y.park("t1")
+	for boot, ahead := range []time.Duration{linked, rebooted, rebooted} {
+		if boot > 0 {
+			tr.kill()
+			time.Sleep(20 * time.Second)
+		}
+		cfg := tr.config()
+		clock := &jumpingClock{Clock: cfg.Env.Clock}
+		clock.ahead.Store(int64(ahead))
+		cfg.Env.Clock, cfg.Env.Machine = clock, fmt.Sprint("boot ", boot)
+		if tr.run(cfg); boot == 0 {
+			tr.awaitHolding()
+		}
+		time.Sleep(3 * time.Second)
+		tr.goOffline()
+	}
+	now := time.Now()
+	tr.record(provisional, "timed")
+	tr.heal()
+	journal := tr.awaitHolding().journal()
+	return journal[slices.IndexFunc(journal, func(e *tesselv1.Entry) bool { return len(e.Events) > 0 })].Time.AsTime().Sub(now).Abs()
+}
+
+func TestAClockThatWasSeenToBeWrongMisleadsNoHandlerAfterAReboot(t *testing.T) {
+	const days = 48 * time.Hour
+	for name, ahead := range map[string][2]time.Duration{
+		"right": {}, "ahead": {days, days}, "behind": {-days, -days}, "ahead and set right": {days, 0}, "behind and set right": {-days, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, 4, func(t *testing.T, y *yard) { require.Less(t, y.errorAfterReboots(ahead[0], ahead[1]), time.Second) })
+		})
+	}
+}
+
+func TestAClockThatFirstGoesWrongAtARebootMisleadsNoHandler(t *testing.T) {
+	knownbug.Expect(t, "it is taken for a long stop")
+	inYard(t, 5, func(t *testing.T, y *yard) {
+		require.Less(t, y.errorAfterReboots(0, 48*time.Hour), time.Hour, "it is taken for a long stop")
 	})
 }

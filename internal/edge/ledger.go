@@ -61,9 +61,8 @@ type ledger struct {
 	heardFormat    uint32
 	hasHeardFormat bool
 	format         atomic.Uint32
-	// heardTime is the site's latest word on its time in this process, which came at the uptime heardAt. It may be nil.
-	heardTime *time.Time
-	heardAt   time.Duration
+	// heardTime says that this process has looked at its inbox, and knows the site's time.
+	heardTime bool
 }
 
 // durable is what the spool's records add up to.
@@ -133,7 +132,7 @@ func (l *ledger) idle() bool { return !l.claims() && l.run != 0 && l.backlog() =
 // mayStart reports whether the run may start an action whose release is saved. Its end must be known to be late or not.
 func (l *ledger) mayStart() bool {
 	now := l.Env.Clock.Uptime()
-	return l.confirmed() && l.heardTime != nil && now < l.leaseUntil && now >= l.quietUntil
+	return l.confirmed() && l.heardTime && now < l.leaseUntil && now >= l.quietUntil
 }
 
 // vouchesFor reports whether a lifetime of this tractor starts nothing under any run but the present one.
@@ -287,14 +286,6 @@ func (l *ledger) noteHistory(s *pb.Standing) {
 		l.forked = true
 		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Restored{Restored: true}}, nil)
 	}
-}
-
-// noteTime takes the site's time from a page of the inbox that has just come, and may be empty.
-func (l *ledger) noteTime(page *pb.Inbox) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.heardTime, l.heardAt = new(time.UnixMilli(page.ReadAtUnixMs)), l.Env.Clock.Uptime()
-	l.changed.Fire()
 }
 
 // lose ends the chain. The caller must then end the host's run.

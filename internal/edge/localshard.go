@@ -259,16 +259,6 @@ func (s localShard) MayRelease() bool {
 	return may
 }
 
-// SiteTime implements host.Provisional. It goes on from the site's last word. Nothing on board can tell how long the tractor was off.
-func (s localShard) SiteTime() time.Time {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.heardTime == nil {
-		return time.UnixMilli(max(s.inboxTime(), s.clock.reckoning().UnixMilli()))
-	}
-	return s.heardTime.Add(s.Env.Clock.Uptime() - s.heardAt)
-}
-
 // AwaitStart implements host.Provisional.
 func (s localShard) AwaitStart(ctx context.Context, c *tesselv1.Commitment) bool {
 	release := c.Release

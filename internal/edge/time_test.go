@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"context"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/edge"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // run starts a process. With the same config as the last, that is no reboot.
@@ -118,5 +120,42 @@ func TestAfterAStartInALaneAHaltWaitsNoLongerThanItsTargetAsked(t *testing.T) {
 			time.Sleep(wait + 100*time.Millisecond)
 			require.Equal(t, 1, y.crane.started(name), name)
 		}
+	})
+}
+
+// drippingNet carries 10 KB a second downwards.
+type drippingNet struct{ env.Network }
+
+type drippingConn struct{ net.Conn }
+
+func (n drippingNet) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	return drippingConn{conn}, err
+}
+
+func (c drippingConn) Read(data []byte) (int, error) {
+	n, err := c.Conn.Read(data[:min(len(data), 1000)])
+	time.Sleep(time.Duration(n) * time.Second / 10_000)
+	return n, err
+}
+
+func TestASlowPageBeforeALaneDoesNotSetTheSitesTimeBack(t *testing.T) {
+	inYard(t, 6, func(t *testing.T, y *yard) {
+		tr := y.park("t1").startOver(func(n env.Network) env.Network { return drippingNet{n} }).awaitHolding()
+		tr.driveFarOff()
+		before := tr.Status().Position
+		go func() {
+			_, _ = y.client.Send(y.ctx, &tesselv1.SendRequest{Subject: tr.subject, Command: "append.proto", Data: largeAppend(130_000)})
+		}()
+		for tr.Status().Position == before { // The link must go before the next page.
+			time.Sleep(time.Millisecond)
+		}
+		tr.goOffline()
+		due := time.Now().Add(reportWithin)
+		id := tr.record(provisional, "coast", &tesselv1.Call{Target: "coast"}).Commitments[0]
+		time.Sleep(time.Second)
+		tr.heal()
+		tr.awaitAccepted(id)
+		require.WithinDuration(t, due, tr.commitment(id).Acceptance.ReportBy.AsTime(), 100*time.Millisecond)
 	})
 }

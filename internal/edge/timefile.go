@@ -20,6 +20,8 @@ const (
 	writeTimeEvery, flushTimeEvery = time.Second, time.Minute
 	// timeSlotBytes keeps the slots in different blocks.
 	timeSlotBytes = 4096
+	// skewStep is how far the wall clock must have moved for that to be worth a flush.
+	skewStep = 2 * time.Second
 )
 
 // timeFile keeps the lower bound on the site's time, without which a tractor that starts in a lane fires nothing.
@@ -27,6 +29,8 @@ const (
 type timeFile struct {
 	vfs.File
 	machine, flushes uint64
+	// skew is as in siteClock. It follows a slot with a sum of its own, where version 5 does not look.
+	skew time.Duration
 }
 
 // timeSlot is a time that the site's clock had reached at an uptime of one boot of the computer.
@@ -49,9 +53,9 @@ func openTimeFile(machine env.Env, data *datadir.Folder) (*timeFile, timeReading
 	}
 	f := &timeFile{File: file, machine: xxhash.Sum64String(machine.Machine)}
 	for i := range int64(2) {
-		if slot, whole := f.read(i); whole && slot.Flushes >= f.flushes {
+		if slot, skew, whole := f.read(i); whole && slot.Flushes >= f.flushes {
 			f.flushes, kept.Earliest, kept.at = slot.Flushes, time.UnixMilli(slot.ReachedUnixMS), now
-			kept.allowance, kept.Latest = slot.Allowance, env.Unbounded.Latest
+			f.skew, kept.allowance, kept.Latest = skew, slot.Allowance, env.Unbounded.Latest
 			if slot.Machine == f.machine && slot.Uptime <= now {
 				if kept.at = slot.Uptime; slot.UnreachedUnixMS != 0 {
 					kept.Latest = time.UnixMilli(slot.UnreachedUnixMS)
@@ -62,14 +66,18 @@ func openTimeFile(machine env.Env, data *datadir.Folder) (*timeFile, timeReading
 	return f, kept, errors.Join(f.flush(), env.SyncDir(machine.FS, machine.FS.PathDir(path)))
 }
 
-func (f *timeFile) read(index int64) (slot timeSlot, whole bool) {
-	data := make([]byte, binary.Size(slot)+8)
-	if n, _ := f.ReadAt(data, index*timeSlotBytes); n < len(data) {
-		return slot, false
-	}
+func (f *timeFile) read(index int64) (slot timeSlot, skew time.Duration, whole bool) {
+	data := make([]byte, timeSlotBytes)
+	_, _ = f.ReadAt(data, index*timeSlotBytes) // The sums tell what was read.
+	summed := func(end int) bool { return xxhash.Sum64(data[:end]) == binary.LittleEndian.Uint64(data[end:]) }
 	end, err := binary.Decode(data, binary.LittleEndian, &slot)
-	return slot, err == nil && xxhash.Sum64(data[:end]) == binary.LittleEndian.Uint64(data[end:])
+	if summed(end + 16) {
+		skew = time.Duration(binary.LittleEndian.Uint64(data[end+8:]))
+	}
+	return slot, skew, err == nil && summed(end)
 }
+
+func withSum(data []byte) []byte { return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)) }
 
 func (f *timeFile) write(known timeReading) error {
 	if known.Earliest.IsZero() {
@@ -81,7 +89,7 @@ func (f *timeFile) write(known timeReading) error {
 	}
 	data, err := binary.Append(nil, binary.LittleEndian, slot)
 	if err == nil {
-		_, err = f.WriteAt(binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)), int64(f.flushes%2)*timeSlotBytes)
+		_, err = f.WriteAt(withSum(binary.LittleEndian.AppendUint64(withSum(data), uint64(f.skew))), int64(f.flushes%2)*timeSlotBytes)
 	}
 	return err
 }
@@ -98,7 +106,7 @@ func (f *timeFile) flush() error {
 func (c *siteClock) keep(ctx context.Context, file *timeFile, failed func(error)) {
 	ticker := time.NewTicker(writeTimeEvery)
 	defer ticker.Stop()
-	for flushedAt := c.Uptime(); ; {
+	for flushedAt, flushedSkew := c.Uptime(), file.skew; ; {
 		var gap time.Duration
 		select {
 		case <-ctx.Done():
@@ -108,9 +116,10 @@ func (c *siteClock) keep(ctx context.Context, file *timeFile, failed func(error)
 			gap = c.flushGap(flushedAt)
 		}
 		now := c.likely()
+		file.skew = c.skew()
 		err := file.write(now)
-		if err == nil && now.at >= flushedAt+gap {
-			flushedAt, err = now.at, file.flush()
+		if err == nil && (now.at >= flushedAt+gap || (file.skew-flushedSkew).Abs() >= skewStep) {
+			flushedAt, flushedSkew, err = now.at, file.skew, file.flush()
 		}
 		failed(err)
 	}
@@ -139,6 +148,7 @@ func (t *Tractor) keepTime() {
 	kept.Latest = env.Unbounded.Latest
 	t.ledger.clock.last.Store(&kept)
 	if warn(err); file != nil {
+		t.ledger.clock.earlierSkew = file.skew
 		keeper := syncx.NewGroup()
 		t.parts.Add(file.Close)
 		t.parts.AddStop(keeper.Stop)

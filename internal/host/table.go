@@ -19,7 +19,7 @@ type table struct {
 	endingActions atomic.Bool
 	// endingHalts follows once the calls that the stop waits for have ended.
 	endingHalts atomic.Bool
-	lingering     lingering
+	lingering   lingering
 
 	host         *Host
 	shard        uint32
