@@ -111,7 +111,11 @@ func (l *ledger) flush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	frames, checkpoint := l.takeUnflushed(swept)
+	salvaged, err := l.salvageRunning(ctx)
+	if err != nil {
+		return err
+	}
+	frames, checkpoint := l.takeUnflushed(swept || salvaged)
 	for _, f := range frames {
 		var written spool.Frame
 		err := l.withRoom(ctx, func() (err error) {
@@ -146,7 +150,7 @@ func (l *ledger) flush(ctx context.Context) error {
 }
 
 // takeUnflushed also makes a checkpoint, if one is due, which is valid once the frames are flushed.
-func (l *ledger) takeUnflushed(swept bool) (frames []*frame, checkpoint *pb.Checkpoint) {
+func (l *ledger) takeUnflushed(due bool) (frames []*frame, checkpoint *pb.Checkpoint) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.unflushed) > 0 && l.noted != l.synced {
@@ -159,7 +163,7 @@ func (l *ledger) takeUnflushed(swept bool) (frames []*frame, checkpoint *pb.Chec
 		default:
 		}
 	}
-	if swept || l.checkpointDue() {
+	if due || l.checkpointDue() {
 		checkpoint = l.checkpoint()
 		l.checkpointEnd, l.checkpointSynced, l.checkpointSize = l.end, l.synced, uint64(checkpoint.SizeVT())
 	}

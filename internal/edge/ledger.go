@@ -30,6 +30,8 @@ type ledger struct {
 	clock  *siteClock
 	tasks  *syncx.Group
 	queued queuedIDs
+	// damage is nil unless some waits to be salvaged.
+	damage atomic.Pointer[damage]
 	// changed fires when an entry is flushed, saved or rejected, or the lease is renewed.
 	changed                                                syncx.Signal
 	flushDue, uploadDue, stewardDue, learnDue, strandedDue syncx.Bell

@@ -111,3 +111,50 @@ func TestALookupDoesNotDenyASalvagedRequest(t *testing.T) {
 		require.Equal(t, first.Position, verdict.Position)
 	})
 }
+
+func TestARunningTractorSalvagesItsBacklog(t *testing.T) {
+	for _, after := range []int{2, 200} { // A long backlog needs credit.
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			inYard(t, 10, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				tr.goOffline()
+				answers := make(chan tesselv1.Status, 4)
+				for _, id := range []string{"before", "damaged"} {
+					tr.Track(tr.request(id), func(receipt *tesselv1.Receipt) { answers <- receipt.Status })
+					require.Equal(t, provisional, <-answers)
+				}
+				whole := tr.recordMany(provisional, "whole", after)
+				tr.spoil(tr.segments()[0], "damaged")
+				tr.heal()
+				time.Sleep(15 * time.Second)
+				require.Empty(t, tr.Failed())
+				require.Equal(t, []tesselv1.Status{saved, tesselv1.Status_REJECTED}, []tesselv1.Status{<-answers, <-answers})
+				tr.awaitHolding().record(saved, "damaged")
+				require.Equal(t, []string{"before", "damaged"}, tr.events())
+				require.Equal(t, whole, tr.rejectedEvents())
+				require.Len(t, tr.files(func(name string) bool { return strings.HasPrefix(name, "damaged-") }), 1)
+				tr.goOffline()
+				tr.reboot()
+				tr.record(provisional, "in the next lane")
+			})
+		})
+	}
+}
+
+func TestDamageToStepsThatTheSiteHasCostsARunningTractorNothing(t *testing.T) {
+	inYard(t, 10, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		time.Sleep(time.Second)
+		for _, server := range y.Servers() {
+			y.Net.Cut(server, tr.machine)
+		}
+		tr.record(provisional, "unanswered")
+		tr.goOffline()
+		tr.record(provisional, "later")
+		require.Equal(t, []string{"unanswered"}, tr.events())
+		tr.spoil(tr.segments()[0], "unanswered")
+		tr.heal()
+		require.Equal(t, []string{"unanswered", "later"}, tr.awaitHolding().events())
+		require.EqualValues(t, 1, tr.describe().Epoch)
+	})
+}

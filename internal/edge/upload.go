@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/edge/spool"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
@@ -89,7 +91,11 @@ func (u *uploader) send() error {
 			break
 		}
 		b, err := u.read(end)
-		if err != nil {
+		if errors.Is(err, spool.ErrDamaged) {
+			l.noteDamage(&damage{u.next, err})
+			b = &batch{Upload: &pb.Upload{Subject: u.cfg.Subject}, end: u.next} // It gives the credit back.
+			end, u.resendAt = u.next, time.Now().Add(retryPause)
+		} else if err != nil {
 			return err
 		}
 		b.Anchored = len(u.underWay) == 0 || u.doomed(b)
@@ -185,7 +191,7 @@ func (u *uploader) land() {
 		if result.Verdict != pb.Verdict_ACCEPTED {
 			u.rejected = b.last
 		}
-		lost, release := u.ledger.advance(b, result)
+		lost, release := u.advance(b, result)
 		u.noteSoon(b)
 		if lost {
 			u.cfg.Log.Warn("the site rejected this tractor's steps", "from", b.first+uint64(result.SavedEntries), "reason", result.Refusal)
@@ -234,11 +240,14 @@ func (u *uploader) keep(result *pb.Result) {
 }
 
 // advance takes the verdict on a batch. It says whether that ends the chain, and whether releases may go on.
-func (l *ledger) advance(b *batch, result *pb.Result) (lost, release bool) {
+func (u *uploader) advance(b *batch, result *pb.Result) (lost, release bool) {
+	l := u.ledger
 	l.mu.Lock()
 	defer l.unlock()
 	held, confirmed := l.holds(), l.confirmed()
-	if l.mirror != nil && len(b.Entries) > 0 {
+	if lost = l.endsInGap(b, result); lost {
+		u.loseToDamage()
+	} else if l.mirror != nil && len(b.Entries) > 0 {
 		count := uint64(len(b.Entries))
 		if lost = result.Verdict != pb.Verdict_ACCEPTED; lost {
 			count = uint64(result.SavedEntries)
@@ -271,6 +280,18 @@ func (l *ledger) advance(b *batch, result *pb.Result) (lost, release bool) {
 	l.passVerdicts()
 	l.changed.Fire()
 	return lost, l.takeReleaseWish()
+}
+
+// endsInGap reports whether steps that the spool has lost leave the chain no way to go on.
+func (l *ledger) endsInGap(b *batch, result *pb.Result) bool {
+	switch {
+	case l.mirror == nil || l.salvaged == 0:
+		return false
+	case len(b.Entries) == 0:
+		return b.end == l.end && l.saved < l.head
+	default:
+		return b.first > l.saved+1 && result.Verdict != pb.Verdict_ACCEPTED && result.SavedEntries == 0
+	}
 }
 
 // lossAt says what the denial of an entry means. It tells a run that a twin has fenced from an old disk:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -141,10 +142,15 @@ func (s *Spool) readSegment(start uint64) (content []byte, err error) {
 		content, err = io.ReadAll(file)
 		err = errors.Join(err, file.Close())
 	}
-	if env.Unreadable(err) {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	return content, asDamage(err)
+}
+
+// asDamage marks an error which says that what was flushed cannot be read.
+func asDamage(err error) error {
+	if env.Unreadable(err) || errors.Is(err, io.EOF) || errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	return content, err
+	return err
 }
 
 // rewrite flushes the one frame that may be only in the page cache. If its flush

@@ -40,6 +40,17 @@ func Survey(fs vfs.FS, dir string) (found Damage, err error) {
 	return found, nil
 }
 
+// Salvage has Read pass over the damage in all that an open spool holds. It returns the new Bounds.Salvaged, and the file that has an offset.
+func (s *Spool) Salvage(damagedAt uint64) (salvaged uint64, file string, err error) {
+	if err := s.beginSegment(); err != nil {
+		return 0, "", err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.salvaged = s.end
+	return s.end, s.fs.PathBase(s.path(s.starts[max(s.segmentOf(damagedAt), 0)])), nil
+}
+
 // readSalvaged is Read for the part that was salvaged. A frame with no data stands for the rest of a segment that has no more.
 func (s *Spool) readSalvaged(offset uint64, limit int) ([]Frame, error) {
 	i := s.segmentOf(offset)
@@ -85,7 +96,7 @@ func (s *Spool) readAround(start uint64) ([]byte, error) {
 		return content, err
 	}
 	content, err = s.readBlocks(start)
-	if env.Unreadable(err) {
+	if errors.Is(asDamage(err), ErrDamaged) {
 		return nil, nil
 	}
 	return content, err

@@ -6,6 +6,7 @@ package spool
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 
@@ -27,7 +28,7 @@ type Frame struct {
 	Offset, End uint64
 }
 
-// Spool is safe for one writer, which calls Append and Trim, beside any number of readers.
+// Spool is safe for one writer, which calls Append, Trim and Salvage, beside any number of readers.
 type Spool struct {
 	fs  vfs.FS
 	dir string
@@ -115,7 +116,7 @@ func (s *Spool) Read(offset uint64, limit int) (frames []Frame, err error) {
 	start, end, file := s.starts[i], s.end, s.file
 	if i+1 < len(s.starts) {
 		if file, err = s.fs.Open(s.path(start)); err != nil {
-			return nil, err
+			return nil, asDamage(err)
 		}
 		defer file.Close()
 		end = s.starts[i+1]
@@ -123,7 +124,7 @@ func (s *Spool) Read(offset uint64, limit int) (frames []Frame, err error) {
 	for size := min(end-offset, max(uint64(limit), frameHeaderBytes)); ; {
 		data := make([]byte, size)
 		if n, err := file.ReadAt(data, int64(place(start, offset))); n < len(data) {
-			return nil, fmt.Errorf("reading %s: %w", s.path(start), err)
+			return nil, fmt.Errorf("reading %s: %w", s.path(start), asDamage(err))
 		}
 		if frames = decodeFrames(offset, data); len(frames) > 0 {
 			return frames, nil
@@ -152,7 +153,10 @@ func (s *Spool) Trim(offset uint64) error {
 		s.starts = s.starts[1:]
 		s.mu.Unlock()
 		// One at a time, so that a power cut leaves no hole between segments.
-		if err := errors.Join(s.fs.Remove(s.path(oldest)), env.SyncDir(s.fs, s.dir)); err != nil {
+		if err := s.fs.Remove(s.path(oldest)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		if err := env.SyncDir(s.fs, s.dir); err != nil {
 			return err
 		}
 	}
