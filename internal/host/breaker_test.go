@@ -16,7 +16,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/host"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -309,7 +308,6 @@ func TestATargetThatRefusesMostPayloadsFromTheStartIsNotTakenForDead(t *testing.
 }
 
 func TestAPerformerThatPutsOffMostPayloadsFromTheStartIsNotTakenForDead(t *testing.T) {
-	knownbug.Expect(t, "sound ones wait")
 	refusePayloads(t, 80, false)
 }
 

@@ -46,13 +46,17 @@ func TestANewCommitmentDoesNotWaitBehindADeadCranesBacklog(t *testing.T) {
 }
 
 func TestOneDeadCraneBehindASharedActionHoldsUpNoOther(t *testing.T) {
-	run(t, func(t *testing.T, s *site) {
-		require.Equal(t, fulfilled, s.oweAmongDead("crane 7", 50, 50), "it waits behind the dead crane")
-	})
+	for _, dead := range []string{"", "crane 7"} {
+		t.Run(dead, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				require.Equal(t, fulfilled, s.oweAmongDead(dead, 50, 50), "it waits behind the dead crane")
+			})
+		})
+	}
 }
 
 // oweAmongCranes has some subjects owe 400 lifts, of which only the middle one is for a crane that works. It returns how many were done within a minute.
-func (s *site) oweAmongCranes(subjects, dead int) (done int) {
+func (s *site) oweAmongCranes(subjects, dead int, named bool) (done int) {
 	a, to := s.startWith(func(c *tesselv1.Commitment) kind.Result {
 		if strings.Contains(string(c.Promise.Data), `"crane":71,`) {
 			return kind.Result{Ending: kind.Done}
@@ -65,7 +69,11 @@ func (s *site) oweAmongCranes(subjects, dead int) (done int) {
 			crane = 71
 		}
 		data := fmt.Appendf(nil, `{"box":"b%d","crane":%d,"row":%d}`, i, crane, i/7%5)
-		a.save(fmt.Sprint(other, i%subjects), script{Opens: []*tesselv1.Promise{{Action: "lift", Destination: fmt.Sprint(crane), Data: data}}})
+		promise := &tesselv1.Promise{Action: "lift", Data: data}
+		if named {
+			promise.Destination = fmt.Sprint(crane)
+		}
+		a.save(fmt.Sprint(other, i%subjects), script{Opens: []*tesselv1.Promise{promise}})
 		pass(time.Millisecond)
 	}
 	pass(time.Minute)
@@ -77,7 +85,17 @@ func TestTheOneSoundCraneIsCalledAmongDeadOnes(t *testing.T) {
 	for _, subjects := range []int{1, 30, 400} {
 		for _, dead := range []int{1, 50} {
 			t.Run(fmt.Sprint(subjects, "/", dead), func(t *testing.T) {
-				run(t, func(t *testing.T, s *site) { require.Equal(t, 1, s.oweAmongCranes(subjects, dead)) })
+				run(t, func(t *testing.T, s *site) { require.Equal(t, 1, s.oweAmongCranes(subjects, dead, true)) })
+			})
+		}
+	}
+}
+
+func TestAProbeFindsTheCommitmentThatIsUnlikeThoseThatFailed(t *testing.T) {
+	for _, subjects := range []int{1, 30, 400} {
+		for _, dead := range []int{1, 3} {
+			t.Run(fmt.Sprint(subjects, "/", dead), func(t *testing.T) {
+				run(t, func(t *testing.T, s *site) { require.Equal(t, 1, s.oweAmongCranes(subjects, dead, false)) })
 			})
 		}
 	}

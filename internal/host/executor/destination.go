@@ -37,8 +37,10 @@ type destination struct {
 	crowd   crowd
 	breaker breaker
 	hold    hold
-	catchUp catchUp
-	cancels cancelRun
+	// suspects is empty unless it has no name.
+	suspects suspects
+	catchUp  catchUp
+	cancels  cancelRun
 	runner
 	board
 
@@ -78,33 +80,46 @@ func (d *destination) lock() { d.pool.mu.Lock() }
 func (d *destination) unlock() {
 	p, load := d.pool, min(d.used, max(d.limit.calls, d.running))
 	p.load, d.load = p.load+load-d.load, load
-	next, promising := d.next()
+	offer := d.next()
 	d.noteBacklog()
 	if d.queue.Len() > 0 || d.entering != nil {
 		d.watchLater()
 	}
 	p.mu.Unlock()
-	if next != nil {
-		next.waiter.Offer(Offer{next, promising})
+	if offer.seat != nil {
+		offer.seat.waiter.Offer(offer)
 	}
 }
 
-func (d *destination) next() (next *Seat, promising bool) {
+func (d *destination) next() (offer Offer) {
 	if d.queue.Len() == 0 || !d.hasRoom(d.offered+d.gathered()) {
-		return nil, false
+		return Offer{}
 	}
-	// Some commitments fail by their own fault, and must not take every probe.
 	if d.breaker.open && d.worthASearch() {
-		next = slices.MinFunc(d.queue.Items(), byPromise)
-		promising = d.breaker.probesOutOfTurn(next.fewest.Load() == 0)
+		offer = d.outOfTurn()
 	}
-	if promising {
-		d.queue.DeleteFunc(func(s *Seat) bool { return s == next })
+	if offer.seat != nil {
+		d.queue.DeleteFunc(func(s *Seat) bool { return s == offer.seat })
 	} else {
-		next = d.queue.Pop()
+		offer.seat = d.queue.Pop()
 	}
-	next.queued, next.streak, d.offered = false, 0, d.offered+1
-	return next, promising
+	offer.seat.queued, offer.seat.streak, d.offered = false, 0, d.offered+1
+	return offer
+}
+
+// outOfTurn may give a probe to the most promising commitment. Some fail by their own fault, and must not take every one.
+func (d *destination) outOfTurn() Offer {
+	offer := Offer{slices.MinFunc(d.queue.Items(), byPromise), choice{promising: true}}
+	hope := allTried
+	if unlike, found := d.suspects.findUnlike(d.queue.Items()); found {
+		offer, hope = Offer{unlike.seat, choice{true, true, unlike.payload}}, someUnlike
+	} else if offer.seat.fewest.Load() == 0 {
+		hope = someUntried
+	}
+	if !d.breaker.probesOutOfTurn(hope) {
+		return Offer{}
+	}
+	return offer
 }
 
 // worthASearch counts an offer of a probe. When a host has lost its subjects they all decline in turn, so it looks through them ever more seldom.
