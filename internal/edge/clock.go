@@ -37,8 +37,8 @@ type siteClock struct {
 type timeReading struct {
 	env.Bounds
 	at time.Duration
-	// allowance is what Earliest has lost to drift since the site's last word.
-	allowance time.Duration
+	// reckoned is the site's time if the clocks have not drifted.
+	reckoned time.Time
 }
 
 func newSiteClock(own env.Clock) *siteClock {
@@ -62,10 +62,10 @@ func (c *siteClock) hear(word timeWord, asked time.Duration) {
 		reckoned := heard.Earliest
 		// The last answer before a lane is often a slow one. If it contradicts what was known, the site's clock has been set.
 		if !known.Earliest.After(heard.Latest) && !known.Latest.Before(heard.Earliest) {
-			reckoned = env.Bounds{Earliest: reckoned, Latest: reckoned.Add(took)}.Clamp(known.reckoning())
+			reckoned = known.reckon(reckoned, took)
 			heard = env.Bounds{Earliest: known.Clamp(heard.Earliest), Latest: known.Clamp(heard.Latest)}
 		}
-		if c.last.CompareAndSwap(last, &timeReading{heard, now, heard.Clamp(reckoned).Sub(heard.Earliest)}) {
+		if c.last.CompareAndSwap(last, &timeReading{heard, now, heard.Clamp(reckoned)}) {
 			if heard.Earliest.Sub(known.Earliest).Abs() > leap {
 				c.leapt.Ring()
 				c.flushDue.Ring()
@@ -75,6 +75,14 @@ func (c *siteClock) hear(word timeWord, asked time.Duration) {
 	}
 }
 
+// hearOneClock is hear for a server that gives no bounds: it is of version 4, or has too few others to compare its clock with.
+func (c *siteClock) hearOneClock(said time.Time, asked time.Duration) {
+	last := c.last.Load()
+	now := last.asOf(c.Uptime())
+	now.reckoned = now.reckon(said, now.at-asked)
+	c.last.CompareAndSwap(last, &now) // Any word that has come meanwhile is better.
+}
+
 // Bounds is for env.BoundsOf.
 func (c *siteClock) Bounds() env.Bounds { return c.reading().Bounds }
 
@@ -82,12 +90,14 @@ func (c *siteClock) reading() timeReading { return c.last.Load().asOf(c.Uptime()
 
 func (r timeReading) bounded() bool { return !r.Latest.Equal(env.Unbounded.Latest) }
 
-// reckoning is the site's time if the clocks have not drifted.
-func (r timeReading) reckoning() time.Time { return r.Earliest.Add(r.allowance) }
+// reckon moves the reckoning no further than an answer that took so long calls for.
+func (r timeReading) reckon(said time.Time, took time.Duration) time.Time {
+	return env.Bounds{Earliest: said, Latest: said.Add(took)}.Clamp(r.reckoned)
+}
 
 func (r timeReading) asOf(uptime time.Duration) timeReading {
 	since := uptime - r.at
-	now := timeReading{r.Bounds, uptime, r.allowance + since/drift}
+	now := timeReading{r.Bounds, uptime, r.reckoned.Add(since)}
 	if !now.Earliest.IsZero() {
 		now.Earliest = now.Earliest.Add(since - since/drift)
 	}
@@ -115,29 +125,29 @@ func (c *siteClock) skew() time.Duration {
 	return c.earlierSkew
 }
 
-// hearTime takes the site's time from an answer that has just come. A server of version 4 gives it only with the inbox.
-func (l *ledger) hearTime(standing *pb.Standing, asked time.Duration) (known bool) {
-	var word timeWord = standing
-	if read := standing.Inbox.GetReadAtUnixMs(); standing.UnreachedUnixMs == 0 {
-		word = &pb.TimeWord{ReachedUnixMs: read, UnreachedUnixMs: read + 1}
+// hearTime takes the site's time from an answer that has just come.
+func (l *ledger) hearTime(standing *pb.Standing, asked time.Duration) {
+	if l.clock.hear(standing, asked); standing.Inbox == nil {
+		return
 	}
-	l.clock.hear(word, asked)
+	if standing.ReachedUnixMs == 0 {
+		l.clock.hearOneClock(time.UnixMilli(standing.Inbox.ReadAtUnixMs), asked)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.heardTime = l.heardTime || standing.Inbox != nil && l.clock.reading().bounded()
+	l.heardTime = true
 	l.changed.Fire()
-	return l.heardTime
 }
 
 // SiteTime implements host.Provisional. Until the site is heard, the spool may know a later time than the clock has kept.
 func (s localShard) SiteTime() time.Time {
-	now := s.clock.reading()
-	if now.bounded() {
-		return now.reckoning()
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return time.UnixMilli(max(s.inboxTime(), now.reckoning().UnixMilli()))
+	reckoned := s.clock.reading().reckoned
+	if spooled := time.UnixMilli(s.inboxTime()); !s.heardTime && spooled.After(reckoned) {
+		return spooled
+	}
+	return reckoned
 }
 
 // likely is the reading, with the last process's upper bound until the site is heard.

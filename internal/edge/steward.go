@@ -30,8 +30,6 @@ type steward struct {
 	// tidyDue says that the shard may be waiting for a run that has stopped. tidyRun is the run as of the last look.
 	tidyDue bool
 	tidyRun uint64
-	// No action starts until knowsTime.
-	knowsTime bool
 	// twinSince is when another run of this tractor was first found to hold the subject.
 	twinSince, adoptedAt time.Time
 }
@@ -104,7 +102,7 @@ func (s *steward) keep(ctx context.Context, now glance) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	if early := s.ledger.stock(standing, readAt, now); early || !s.knowsTime {
+	if early := s.ledger.stock(standing, readAt, now); early {
 		pause = retryPause
 	}
 	s.stir()
@@ -198,7 +196,7 @@ func (s *steward) look(ctx context.Context, now glance) (*pb.Standing, error) {
 	if err != nil || standing == nil {
 		return nil, errors.Join(err, errors.New("the shard did not say how the tractor stands"))
 	}
-	s.knowsTime = s.ledger.hearTime(standing, asked)
+	s.ledger.hearTime(standing, asked)
 	s.ledger.noteHistory(standing)
 	s.ledger.noteFormat(standing.SiteFormat)
 	s.tidyDue = false

@@ -55,7 +55,7 @@ func openTimeFile(machine env.Env, data *datadir.Folder) (*timeFile, timeReading
 	for i := range int64(2) {
 		if slot, skew, whole := f.read(i); whole && slot.Flushes >= f.flushes {
 			f.flushes, kept.Earliest, kept.at = slot.Flushes, time.UnixMilli(slot.ReachedUnixMS), now
-			f.skew, kept.allowance, kept.Latest = skew, slot.Allowance, env.Unbounded.Latest
+			f.skew, kept.reckoned, kept.Latest = skew, kept.Earliest.Add(slot.Allowance), env.Unbounded.Latest
 			if slot.Machine == f.machine && slot.Uptime <= now {
 				if kept.at = slot.Uptime; slot.UnreachedUnixMS != 0 {
 					kept.Latest = time.UnixMilli(slot.UnreachedUnixMS)
@@ -83,8 +83,8 @@ func (f *timeFile) write(known timeReading) error {
 	if known.Earliest.IsZero() {
 		return nil
 	}
-	slot := timeSlot{Flushes: f.flushes, Machine: f.machine, ReachedUnixMS: known.Earliest.UnixMilli(), Uptime: known.at, Allowance: known.allowance}
-	if !known.Latest.Equal(env.Unbounded.Latest) {
+	slot := timeSlot{Flushes: f.flushes, Machine: f.machine, ReachedUnixMS: known.Earliest.UnixMilli(), Uptime: known.at, Allowance: known.reckoned.Sub(known.Earliest)}
+	if known.bounded() {
 		slot.UnreachedUnixMS = known.Latest.UnixMilli() + 1
 	}
 	data, err := binary.Append(nil, binary.LittleEndian, slot)
