@@ -87,10 +87,13 @@ func (k *Kind[S]) Hosted() Hosted {
 // rig such as package tesseltest to fill in.
 func (k *Kind[S]) Unbound() Hosted {
 	k.inUse.Store(true)
-	performers := map[string]kind.Performer{}
+	performers, aliases := map[string]kind.Performer{}, map[string]string{}
 	repeats, within := map[string]tesselv1.Repeat{}, map[string]time.Duration{}
 	for name, action := range k.actions {
 		performers[name], repeats[name], within[name] = nil, action.repeats(), action.reportWithin()
+		if name != action.Name() {
+			aliases[name] = action.Name()
+		}
 	}
-	return Hosted{Kind: untypedKind[S]{k}, Code: k.code(), Performers: performers, Repeats: repeats, ReportWithin: within, Show: k.show}
+	return Hosted{Kind: untypedKind[S]{k}, Code: k.code(), Performers: performers, Aliases: aliases, Repeats: repeats, ReportWithin: within, Show: k.show}
 }

@@ -33,6 +33,8 @@ type hostedKind struct {
 
 type action struct {
 	kind.Performer
+	// names has its present one first, and then its aliases.
+	names         []string
 	repeat        tesselv1.Repeat
 	canCheck      bool
 	reportWithin  time.Duration
@@ -68,10 +70,18 @@ func newHostedKind(hosted kind.Hosted, e *executor.Executor, mayCall func() erro
 		k.forReaders = hosted.Kind
 	}
 	for name, performer := range hosted.Performers {
+		if hosted.Aliases[name] != "" {
+			continue
+		}
 		calls, checks := e.Add(k.Name(), name, hosted.Limits[name], hosted.CallsAtOnce)
 		within := hosted.ReportWithin[name]
-		k.actions[name] = &action{Performer: performer, repeat: hosted.Repeats[name], canCheck: kind.CanCheck(performer), reportWithin: within, calls: calls, checks: checks, mayCall: mayCall}
+		k.actions[name] = &action{Performer: performer, names: []string{name}, repeat: hosted.Repeats[name], canCheck: kind.CanCheck(performer), reportWithin: within, calls: calls, checks: checks, mayCall: mayCall}
 		k.hasLongActions = k.hasLongActions || within > 0
+	}
+	for alias, name := range hosted.Aliases {
+		action := k.actions[name]
+		k.actions[alias], action.names = action, append(action.names, alias)
+		action.calls.Alias(alias)
 	}
 	return k
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -85,24 +86,34 @@ func (at *attempt) awaitLeave(ctx context.Context) (holds bool, denied *pb.Resul
 }
 
 // waitName names a destination in a tractor's file of waits.
-func waitName(p *tesselv1.Promise) string {
-	if p.Destination == "" {
-		return p.Action
+func waitName(action, destination string) string {
+	if destination == "" {
+		return action
 	}
-	return p.Action + "\n" + p.Destination
+	return action + "\n" + destination
+}
+
+// earlierWait is the latest that was kept under any of the action's names.
+func (action *action) earlierWait(p Provisional, destination string) (until time.Time, found bool) {
+	for _, name := range action.names {
+		if end, kept := p.EarlierWait(waitName(name, destination)); kept && end.After(until) {
+			until, found = end, true
+		}
+	}
+	return until, found
 }
 
 // keepWait makes a target's wait outlast a power cut, for all that is owed to it.
 func (at *attempt) keepWait(wait time.Duration) {
 	if p := at.table.host.provisional; p != nil && wait > briefWait {
-		p.KeepWait(waitName(at.commitment.Promise), p.SiteTime().Add(wait))
+		p.KeepWait(waitName(at.action.names[0], at.commitment.Promise.Destination), p.SiteTime().Add(wait))
 	}
 }
 
 // awaitEarlierWait sits out what is left of a wait from before the tractor started. The site's time is known once an action may start.
 func (at *attempt) awaitEarlierWait() {
 	p := at.table.host.provisional
-	if until, found := p.EarlierWait(waitName(at.commitment.Promise)); found {
+	if until, found := at.action.earlierWait(p, at.commitment.Promise.Destination); found {
 		syncx.Sleep(at.wanted, leftOfWait(until, p.SiteTime()))
 	}
 }
@@ -110,7 +121,8 @@ func (at *attempt) awaitEarlierWait() {
 // EarlierWait implements decide.Host. The doubt that a power cut leaves takes the wait along to the subject's next host.
 func (a *incarnation) EarlierWait(promise *tesselv1.Promise) *timestamppb.Timestamp {
 	if p := a.table.host.provisional; p != nil {
-		if until, found := p.EarlierWait(waitName(promise)); found && until.After(p.SiteTime()) {
+		action := cmp.Or(a.kind.actions[promise.Action], &action{names: []string{promise.Action}})
+		if until, found := action.earlierWait(p, promise.Destination); found && until.After(p.SiteTime()) {
 			return timestamppb.New(until)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 func ShareCalls(kinds []Hosted, calls int) []Hosted {
 	actions := 0
 	for _, hosted := range kinds {
-		actions += len(hosted.Performers)
+		actions += len(hosted.Performers) - len(hosted.Aliases)
 	}
 	if calls == 0 || actions == 0 {
 		return kinds

@@ -126,6 +126,8 @@ type Hosted struct {
 	Kind Kind
 	// Performers is keyed by action name.
 	Performers map[string]Performer
+	// Aliases gives the present name of each action that Performers has under an earlier one.
+	Aliases map[string]string
 	// Code says what the kind reads and writes. It is nil if it takes any event.
 	Code *tesselv1.KindCode
 	// CallsAtOnce bounds the calls and checks under way for each action. Zero leaves that to the host.

@@ -44,7 +44,7 @@ func (a *App) defineKind(d kindDefinition) (kind.Hosted, error) {
 	forReaders.turn = readerTurn
 	hosted := kind.Hosted{
 		Kind: k, ForReaders: &forReaders, Code: code, Build: a.description.Build, Trouble: a.recentTrouble, Show: show, CopiesState: true,
-		Performers: map[string]kind.Performer{}, Limits: map[string]kind.Limits{}, Repeats: map[string]tesselv1.Repeat{},
+		Performers: map[string]kind.Performer{}, Aliases: map[string]string{}, Limits: map[string]kind.Limits{}, Repeats: map[string]tesselv1.Repeat{},
 		ReportWithin: map[string]time.Duration{},
 	}
 	mistakes := []error{subject.CheckLabel("the name", d.Name)}
@@ -98,6 +98,9 @@ func (k *childKind) addAction(hosted *kind.Hosted, action actionDefinition) erro
 	within := time.Duration(action.ReportsWithinMS) * time.Millisecond
 	if err := kind.CheckReportWithin(within); within != 0 && err != nil {
 		return fmt.Errorf("action %q: reportsWithinMs: %w", action.Name, err)
+	}
+	for _, alias := range action.Aliases {
+		hosted.Aliases[alias] = action.Name
 	}
 	for _, name := range action.names() {
 		k.actions[name], hosted.ReportWithin[name] = &action, within

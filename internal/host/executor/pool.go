@@ -2,6 +2,7 @@ package executor
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ const tidyEvery = 100 * time.Millisecond
 type Pool struct {
 	executor     *Executor
 	kind, action string
+	aliases      []string
 	checks       bool
 	limits       kind.Limits
 	// most bounds the calls of all its destinations together, and each those of any one.
@@ -31,6 +33,13 @@ type Pool struct {
 	tidiedAt time.Duration
 	cancels  cancelRun
 	shared   shared
+}
+
+// Alias has the pool serve the commitments that were opened under an earlier name of its action.
+func (p *Pool) Alias(name string) { p.aliases = append(p.aliases, name) }
+
+func (p *Pool) serves(action string) bool {
+	return action == p.action || slices.Contains(p.aliases, action)
 }
 
 func (p *Pool) newDestination(name string) *destination {

@@ -197,7 +197,7 @@ func (s *Seats) Order(due []*tesselv1.Commitment, failures func(*tesselv1.Commit
 		}
 		best := -1
 		for i, c := range due {
-			if c.Promise.Action == seat.key.pool.action && c.Promise.Destination == seat.key.name && seat.choice.allows(c.Promise) && (best < 0 || failures(c) <= failures(due[best])) {
+			if seat.key.pool.serves(c.Promise.Action) && c.Promise.Destination == seat.key.name && seat.choice.allows(c.Promise) && (best < 0 || failures(c) <= failures(due[best])) {
 				best = i
 			}
 		}
