@@ -108,6 +108,8 @@ func (p lookupPerformer[A]) ask(ctx context.Context, c *Commitment) kind.Result 
 		return kind.KeyUsed(result.Data)
 	case result.Ending == kind.Failed:
 		return kind.KeyClosed(result.Reason)
+	case result.Ending == kind.Accepted:
+		return kind.Result{Reason: "the work is still under way"}
 	default:
 		return result
 	}

@@ -71,6 +71,7 @@ func TestALookupAsksAboutTheOthersKeyUntilItHasADecision(t *testing.T) {
 		want    kind.Result
 	}{
 		"used":        {[]error{busy, tessel.NotSent(busy), nil}, kind.KeyUsed([]byte("answer"))},
+		"under way":   {[]error{tessel.Accepted, tessel.Accepted, nil}, kind.KeyUsed([]byte("answer"))},
 		"closed":      {[]error{tessel.Failed(errors.New("closed"))}, kind.KeyClosed("closed")},
 		"unreachable": {[]error{tessel.NotSent(busy)}, kind.Result{Ending: kind.NotSent, Reason: "still lifting", Data: []byte("answer")}},
 		"undecided":   {[]error{busy}, kind.Result{Reason: "still lifting", Data: []byte("answer")}},

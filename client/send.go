@@ -338,6 +338,8 @@ func speaksOnlyForAttempt(receipt *tesselv1.Receipt) bool {
 	switch refusal.Code(receipt.Refusal.GetCode()) {
 	case refusal.Invalid, refusal.TooLarge, refusal.IDConflict: // Every attempt meets these alike.
 		return false
+	case refusal.Retired: // The shard has found no record of the id, and no attempt can run now.
+		return false
 	}
 	return true
 }

@@ -39,6 +39,7 @@ var sendCases = map[string]sendCase{
 	"a handler's refusal after a cut":    {{"cut busy", "refused busy"}},
 	"bad data after a cut":               {{"cut invalid", "refused invalid"}},
 	"a used id after a cut":              {{"cut id_conflict", "refused id_conflict"}},
+	"a retired subject after a cut":      {{"cut retired", "refused retired"}},
 	"one attempt's refusal after a cut":  {{"cut forbidden", "UNKNOWN"}},
 	"offline":                            {{"offline", "refused offline"}, {"offline", "refused offline"}, {"restored", "SAVED"}},
 	"offline after a cut":                {{"cut offline", "UNKNOWN"}, {"offline", "UNKNOWN"}, {"offline", "UNKNOWN"}, {"SAVED", "SAVED"}},

@@ -65,7 +65,7 @@ const isFinal = (body: Body) =>
   body.code ? !body.retry_after_ms && !body.provisional_run : body.status === 'SAVED' && (body.settlements ?? []).every(isSettled);
 
 /** Every attempt meets these alike. Of other refusals, only one that is in the journal speaks for an earlier attempt. */
-const refusedAlike = ['invalid', 'too_large', 'id_conflict'];
+const refusedAlike = ['invalid', 'too_large', 'id_conflict', 'retired'];
 
 /** Calls a site over HTTP. It goes from server to server, and sends a request again only under the same id. */
 export class Client {
