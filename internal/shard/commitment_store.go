@@ -257,7 +257,9 @@ func (s *commitmentStore) moveRetry(d *draft, e *edit[commitment.Record]) {
 		s.retries.clear(r)
 	case e.name == d.retried && handlerHung(e.after) && (handlerHung(e.before) || !s.follows(onlyASecondHangEndsTries)):
 		// As in nextTry. The first failure may have been that of another handler in the same step.
-		s.retries.set(r, noRetry, d.entry.GetRun())
+		s.retries.set(r, s.retries.afterHang(true), d.entry.GetRun())
+	case handlerHung(e.after) && s.follows(hungHandlersWaitAlike):
+		s.retries.set(r, s.retries.afterHang(false), d.entry.GetRun())
 	default:
 		s.retries.set(r, s.retries.after(failures, lastRetry), d.entry.GetRun())
 	}

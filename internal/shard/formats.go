@@ -69,6 +69,14 @@ const (
 	discardsYieldToTractors rule = 4
 	// A commitment's handler that hangs in a retry has one more try, if it had failed in another way before.
 	onlyASecondHangEndsTries rule = 5
+	// That try waits as long as a parked item's.
+	hungHandlersWaitAlike rule = 6
+	// A failed handler keeps its row while its try is in the inbox.
+	offeredRetriesStayListed rule = 6
+	// A request that an earlier release parked, and that this one would have refused, has no more tries.
+	unfitRequestsAreRefused rule = 6
+	// Handlers that fail only to retire have one order, and do not wait for each other.
+	retirementsHaveAnOrder rule = 6
 )
 
 // Messages and timers.

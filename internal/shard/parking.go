@@ -18,9 +18,6 @@ import (
 // lastLimitRetry is the longest wait after a failure for want of room, which passes with no new code.
 const lastLimitRetry = 30 * time.Second
 
-// hungRetry is the wait for the one more try of a handler that hung, which may have met a passing stall.
-const hungRetry = 2 * time.Minute
-
 // catchUp is how much of a queue goes back to the inbox at a time, once its first item is decided.
 var catchUp = page{items: 256, bytes: 256 << 10}
 
@@ -107,10 +104,8 @@ func (pk *parkingStore) park(h *head, item *tesselv1.InboxItem, entry *tesselv1.
 func (pk *parkingStore) nextTry(row *tesselv1.Parked, hungBefore bool) uint64 {
 	var at uint64
 	switch {
-	case refusal.Is(row.Failure, refusal.HandlerHung) && (hungBefore || !pk.follows(hungHandlersAreRetried)):
-		at = noRetry // Each try would cost its host a goroutine, and perhaps a core.
 	case refusal.Is(row.Failure, refusal.HandlerHung):
-		at = pk.clock + uint64(hungRetry.Milliseconds())
+		at = pk.retries.afterHang(hungBefore || !pk.follows(hungHandlersAreRetried))
 	case row.Failure.Retryable():
 		at = pk.retries.after(row.Failures, lastLimitRetry)
 	default:
@@ -147,6 +142,9 @@ func (pk *parkingStore) offer(h *head, sender Sender, after uint64, room page) {
 		return row.InboxSequence == 0 && !awaitsRuling(row) && gather(&room, &rows, row)
 	})
 	for i, row := range rows {
+		if row.Item.GetRequest() != nil && row.Item.AnsweredAt == 0 && EndsRequest(row.Failure) && pk.follows(unfitRequestsAreRefused) {
+			row.Item.Discard = cmp.Or(row.Item.Discard, row.Failure)
+		}
 		if row.Item.Discard != nil {
 			// Its discard had to wait; see shelveTries.
 			pk.evict(h, sender, row)

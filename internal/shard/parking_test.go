@@ -26,9 +26,11 @@ func mail(from string, first, count uint64) *pb.Command {
 }
 
 // park is a step that fails on the first item of job's inbox.
-func (r *rig) park() *pb.Command {
+func (r *rig) park() *pb.Command { return r.parkFor(refusal.New(refusal.HandlerFailed, "a bug")) }
+
+func (r *rig) parkFor(failure *tesselv1.Refusal) *pb.Command {
 	first := r.inbox(job)[0]
-	parking := &tesselv1.Parking{Cause: &tesselv1.Cause{Command: "do"}, Failure: refusal.New(refusal.HandlerFailed, "a bug")}
+	parking := &tesselv1.Parking{Cause: &tesselv1.Cause{Command: "do"}, Failure: failure}
 	return r.step(job, &entry{Takes: first.Sequence, EchoMs: first.EchoMs, Parked: parking})
 }
 

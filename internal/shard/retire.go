@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -64,23 +65,59 @@ func (m *Machine) checkRetirement(d *draft) *tesselv1.Refusal {
 	return CannotRetire(h.subject, obstacle)
 }
 
+// Work that has failed only to retire has one order, or two such would wait for each other: parked timers, which stay set and so bar
+// all the rest; then the handlers of commitments, as those were opened; then parked messages, as they came. The first to retire leaves the rest undone.
+
 func (m *Machine) leavesHandlerFailing(d *draft) bool {
-	fails := func(row *commitment.Record) bool { return row.Commitment.HandlerFailures > 0 }
-	failing := slices.ContainsFunc(d.commitments.list, func(e *edit[commitment.Record]) bool { return fails(e.after) })
-	if d.head.Opened > 0 {
-		for r := range m.owedRetries(rowKey{}.text(d.head.subject)) {
-			failing = failing || fails(d.current(m.commitments.named(r.subject, r.name)))
-		}
+	bars := func(row *commitment.Record) bool {
+		return row.Commitment.HandlerFailures > 0 && !m.goesBeforeHandler(d, row)
+	}
+	failing := slices.ContainsFunc(d.commitments.list, func(e *edit[commitment.Record]) bool { return bars(e.after) })
+	for _, r := range m.handlerTries(d.head) {
+		failing = failing || bars(d.current(m.commitments.named(r.subject, r.name)))
 	}
 	return failing
 }
 
-// leavesParked counts only what came before a parked item that the step takes. Two that both retire would otherwise wait for each other.
+func (m *Machine) goesBeforeHandler(d *draft, failed *commitment.Record) bool {
+	switch {
+	case !m.follows(retirementsHaveAnOrder) || !IsCannotRetire(d.head.subject, failed.Commitment.HandlerFailure):
+		return false
+	case d.retried != "":
+		return d.commitments.find(d.retried).after.Ordinal < failed.Ordinal
+	default:
+		return d.taken.GetTimer() != nil && len(d.commitments.list) == 0
+	}
+}
+
 func (m *Machine) leavesParked(d *draft) bool {
+	// No command can retire while anything is owed, so in a step that changes a commitment it was an outcome handler that did.
+	goesBeforeMessages := m.follows(retirementsHaveAnOrder) && (d.taken.GetTimer() != nil || len(d.commitments.list) > 0)
 	taken := d.taken.GetParkedId()
+	var passed Sender
 	return m.findParked(d.head, func() rowKey { return parkedTable.of(d.head.subject) }, func(row *tesselv1.Parked) bool {
-		return row.Item.GetTimer() == nil && (taken == 0 || row.Id < taken) // The step leaves no timer set.
+		if goesBeforeMessages && row.Failure != nil && IsCannotRetire(d.head.subject, row.Failure.Error()) {
+			passed = SenderOf(row.Item) // So is what waits behind it.
+		}
+		return SenderOf(row.Item) != passed && row.Item.GetTimer() == nil && (taken == 0 || row.Id < taken) // The step leaves no timer set.
 	}) != nil
+}
+
+// handlerTries is in the order of the commitments' ids.
+func (m *Machine) handlerTries(h *head) []retry {
+	if h.Opened == 0 {
+		return nil
+	}
+	return slices.SortedFunc(maps.Keys(m.owedRetries(rowKey{}.text(h.subject))), func(a, b retry) int { return strings.Compare(a.name, b.name) })
+}
+
+// endHandlerTries is for the handlers that a retirement went before. Their commitments keep the failures.
+func (m *Machine) endHandlerTries(h *head) {
+	if m.follows(retirementsHaveAnOrder) {
+		for _, r := range m.handlerTries(h) {
+			m.retries.clear(r)
+		}
+	}
 }
 
 // retire is an operator's command.

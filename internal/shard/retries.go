@@ -15,6 +15,10 @@ const (
 	lastRetry  = 10 * time.Minute
 	// noRetry is the time of a retry that waits for another holder, or for an operator.
 	noRetry = math.MaxUint64
+	// offered is the time of one that is in the inbox.
+	offered = noRetry - 1
+	// hungRetry is the wait for the one more try of a handler that hung, which may have met a passing stall.
+	hungRetry = 2 * time.Minute
 )
 
 // parkedAlarm is the retry of a sender's parked items, and retryAlarm that of a commitment's handler.
@@ -51,6 +55,16 @@ func (x *retryIndex) after(failures uint32, last time.Duration) uint64 {
 	return *x.clock + uint64(backoff(failures, last).Milliseconds())
 }
 
+func (x *retryIndex) afterHang(hungBefore bool) uint64 {
+	if hungBefore {
+		return noRetry // Each try would cost its host a goroutine, and perhaps a core.
+	}
+	return *x.clock + uint64(hungRetry.Milliseconds())
+}
+
+// keepOffered keeps a try that was cleared in the lists, since it may wait for its holder for long.
+func (x *retryIndex) keepOffered(r retry) { x.put(r.key(), rowKey{}.number(offered).number(0)) }
+
 // set replaces any earlier time. run is the one that failed.
 func (x *retryIndex) set(r retry, at, run uint64) {
 	x.clear(r)
@@ -62,7 +76,9 @@ func (x *retryIndex) set(r retry, at, run uint64) {
 func (x *retryIndex) clear(r retry) {
 	if at, found := x.get(r.key()); found {
 		x.remove(r.key())
-		x.remove(r.dueKey(decodeNumber(at)))
+		if decodeNumber(at) != offered {
+			x.remove(r.dueKey(decodeNumber(at)))
+		}
 	}
 }
 
@@ -81,7 +97,7 @@ func (x *retryIndex) hastenFailuresOf(run uint64) {
 func (x *retryIndex) hasten(prefix rowKey, failedOn func(run uint64) bool) {
 	var due []retry
 	x.scan(prefix, prefix.end(), func(key, value []byte) bool {
-		if failedOn(decodeNumber(value[numberBytes:])) {
+		if decodeNumber(value) != offered && failedOn(decodeNumber(value[numberBytes:])) {
 			due = append(due, cutRetry(key[1:]))
 		}
 		return true
@@ -111,7 +127,7 @@ func (x *retryIndex) due() (due []retry) {
 
 // retryIn is 0 unless a try has a time that is still to come.
 func (v *view) retryIn(r retry) (ms uint64) {
-	if at, found := v.get(r.key()); found && decodeNumber(at) != noRetry {
+	if at, found := v.get(r.key()); found && decodeNumber(at) < offered {
 		return max(decodeNumber(at), v.clock) - v.clock
 	}
 	return 0
@@ -130,6 +146,9 @@ func (m *Machine) fireRetries() {
 		switch {
 		case r.alarm == retryAlarm:
 			m.inboxes.enqueue(h, handlerRetry(r.name, m.commitments.named(r.subject, r.name).Commitment.HandlerFailures))
+			if m.follows(offeredRetriesStayListed) {
+				m.retries.keepOffered(r)
+			}
 		case m.heldByFirstRelease(h):
 			m.retries.set(r, noRetry, h.Run)
 		default:

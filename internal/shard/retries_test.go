@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
 
@@ -117,4 +118,34 @@ func TestAHandlerThatWasToRunAgainAtABackupIsAnEcho(t *testing.T) {
 			r.now(r.step(job, step))
 		}
 	}
+}
+
+func TestAHungOutcomeHandlerHasItsLastTryAfterTwoMinutes(t *testing.T) {
+	r, hung := newRig(t), refusal.New(refusal.HandlerHung, "it did not return").Error()
+	r.ok(r.begin(job, runA, plain("c")))
+	r.now(r.change(job, cancelling(hung)))
+	r.awaitTries(2*time.Minute - time.Millisecond)
+	require.Empty(t, r.inbox(job))
+	r.awaitTries(time.Millisecond)
+	r.now(r.take(job, retried(hung)))
+	r.awaitTries(time.Hour)
+	require.Empty(t, r.inbox(job))
+}
+
+func TestAFailedHandlerIsListedWhileItsTryWaitsInTheInbox(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA, plain("c")))
+	r.now(r.change(job, cancelling("panic")))
+	r.awaitTries(time.Hour)
+	r.ok(unpark(&pb.Unpark{Subject: job}))
+	r.awaitTries(time.Hour)
+	require.Len(t, r.inbox(job), 1)
+	require.Len(t, r.parked(), 1)
+	require.Zero(t, r.parked()[0].RetryInMs)
+	stalled, err := shard.Stalled(r.tables)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, stalled.FailedHandlers)
+
+	r.now(r.take(job, retried("")))
+	require.Empty(t, r.parked())
 }
