@@ -74,7 +74,7 @@ const (
 	// A failed handler keeps its row while its try is in the inbox.
 	offeredRetriesStayListed rule = 6
 	// A request that an earlier release parked, and that this one would have refused, has no more tries.
-	unfitRequestsAreRefused rule = 6
+	unfitRequestsAreRefused rule = EndsParkedRequests
 	// Handlers that fail only to retire have one order, and do not wait for each other.
 	retirementsHaveAnOrder rule = 6
 )

@@ -21,6 +21,9 @@ const lastLimitRetry = 30 * time.Second
 // catchUp is how much of a queue goes back to the inbox at a time, once its first item is decided.
 var catchUp = page{items: 256, bytes: 256 << 10}
 
+// EndsParkedRequests is the first format in which a request has no more tries once EndsRequest holds, whoever parked it.
+const EndsParkedRequests = 6
+
 // EndsRequest reports whether a failure refuses even a queued request: its decision does not fit the subject's state.
 // No new code would mend that. A later try would fail alike, or retire a subject that has since gone on.
 func EndsRequest(failure *tesselv1.Refusal) bool {

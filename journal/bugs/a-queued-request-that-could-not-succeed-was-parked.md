@@ -11,5 +11,6 @@ A queued append whose `after` had settled stayed `QUEUED`, though no try could p
 Messages, timers and outcomes are tried again as before. From format 6, the shard also refuses such a request that an earlier release has parked, in place of its next try.
 
 **Cost.** A queued request to retire no longer waits for a timer or a commitment to end. Its caller must send another.
+Before the finish a host cannot tell why a request was parked, so it refuses any parked one that retires.
 
-**Tests.** `host.TestAQueuedRequestThatDoesNotFitItsSubjectsStateIsRefused`, `shard.TestARequestToRetireThatAnEarlierReleaseParkedIsRefusedAtItsNextTry`.
+**Tests.** `host.TestAQueuedRequestThatDoesNotFitItsSubjectsStateIsRefused`, `host.TestBeforeTheFinishNoParkedRequestRetires`, `shard.TestARequestToRetireThatAnEarlierReleaseParkedIsRefusedAtItsNextTry`.

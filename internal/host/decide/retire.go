@@ -21,3 +21,10 @@ func (d *Draft) checkRetirement(out *kind.Output) *tesselv1.Refusal {
 	}
 	return d.cannotRetire
 }
+
+// barParkedRetirement is for a request. An earlier release may have parked it for failing to retire, and its item does not say.
+func (d *Draft) barParkedRetirement(wasParked bool) {
+	if wasParked && d.host.Format() < shard.EndsParkedRequests {
+		d.BarRetirement(shard.CannotRetire(d.view.subject, "its site's upgrade is unfinished, by a request that was parked; send a new one"))
+	}
+}
