@@ -36,6 +36,11 @@ func (n *lifetime) openStore(files vfs.FS, data *datadir.Folder) (*store.Store, 
 	if _, err := listSetAside(data); err != nil {
 		return nil, err
 	}
+	if data.SiteID != 0 {
+		if _, err := data.CheckParts(datadir.Label{SiteID: data.SiteID, Server: n.cfg.Name}, logFolder, storeFolder); err != nil {
+			return nil, err
+		}
+	}
 	damage := n.cfg.damage
 	if damage == nil {
 		state, err := n.tryStore(files, data)

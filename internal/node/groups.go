@@ -96,6 +96,10 @@ func (g *groups) open() error {
 	}
 	n, cfg := g.node, &g.node.cfg
 	self := multiraft.NodeID(n.maps.Map().ID(cfg.Name))
+	label := datadir.Label{SiteID: n.maps.Map().GetSiteId(), Server: cfg.Name}
+	if _, err := g.data.CheckParts(label, logFolder, storeFolder); err != nil {
+		return err
+	}
 	n.noteEmptyFolder()
 	engine, err := multiraft.Open(multiraft.Config{
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
@@ -106,6 +110,9 @@ func (g *groups) open() error {
 	})
 	if err != nil {
 		return err
+	}
+	if err := g.data.LabelParts(label, logFolder, storeFolder); err != nil {
+		return errors.Join(err, engine.Close())
 	}
 	g.engine.Store(engine)
 	g.shared = &replica.Config{

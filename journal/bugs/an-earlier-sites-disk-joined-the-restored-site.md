@@ -12,4 +12,4 @@ A disk that has a log, but neither the id nor a map, does not start.
 
 **Test.** `node.TestAnEarlierSitesDiskThatHasLostItsMapIsRefused`, which failed without the fix.
 
-**Not covered.** The log and the store have no id of their own, so nothing notices one of them being copied in from another site's folder.
+The log and the store got [labels of their own](an-earlier-sites-log-stopped-the-site.md) later.
