@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -18,6 +19,9 @@ func (p planner) followForcings() {
 	p.Version = max(p.Version, p.survey.Leaders[control].GetForcings()*versionLeap)
 	for i, group := range p.Groups {
 		report := p.survey.Leaders[i]
+		if report.GetForcings() > group.Forcings {
+			p.noteAbandoned(group)
+		}
 		group.Forcings = max(group.Forcings, report.GetForcings())
 		for _, id := range report.GetVoters() {
 			if group.Keeps(id) || p.Server(id) == nil {
@@ -29,4 +33,22 @@ func (p planner) followForcings() {
 			}
 		}
 	}
+	for i, server := range p.Servers {
+		server.Abandoned = server.Abandoned && !p.sighting(uint64(i+1)).Heard
+	}
+}
+
+// abandonedSince is the first format whose maps say which servers were abandoned.
+const abandonedSince = 6
+
+func (p planner) noteAbandoned(forced *pb.Placement) {
+	for _, id := range slices.Concat(forced.Want, forced.Leaving) {
+		p.Server(id).Abandoned = p.Logs() >= abandonedSince && !p.sighting(id).Heard
+	}
+}
+
+// givenUp says that an operator has both abandoned a former holder and removed it. No segment is awaited from it.
+func (p planner) givenUp(former *pb.Former) bool {
+	server := p.Server(former.Server)
+	return server.Abandoned && server.State == tesselv1.ServerState_LEAVING && p.sighting(former.Server).gone()
 }

@@ -64,7 +64,7 @@ func (p planner) history(id uint64, group int) *pb.ShardHistory {
 func (p planner) settled(i int) bool {
 	group := p.Groups[i]
 	lacks := func(id uint64) bool {
-		return !p.sighting(id).Heard || p.history(id, i).GetSince() != group.Since || p.history(id, i).Missing > 0
+		return !p.sighting(id).Heard || p.history(id, i).GetSince() != group.Since || p.history(id, i).Missing > p.history(id, i).Lost
 	}
 	return !group.Moving() && (len(group.Formers) == 0 || p.survey.Leaders[i].GetCopies() >= Copies && !slices.ContainsFunc(group.Want, lacks))
 }
@@ -76,7 +76,7 @@ func (p planner) expected(former *pb.Former) bool {
 
 func (p planner) finishHistory() {
 	for i, group := range p.Groups {
-		if p.settled(i) {
+		if group.Formers = slices.DeleteFunc(group.Formers, p.givenUp); p.settled(i) {
 			group.Formers = slices.DeleteFunc(group.Formers, func(f *pb.Former) bool { return !p.expected(f) })
 		}
 	}

@@ -606,6 +606,8 @@ type ShardHistory struct {
 	WaitingBytes int64 `protobuf:"varint,4,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"`
 	// It has the segments up to this entry, and perhaps more.
 	Held uint64 `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	// How many of the missing ones no server has, while `since` is set.
+	Lost uint32 `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
 	// It lacks some digests of keys, archived or not.
 	LacksDigests  bool `protobuf:"varint,6,opt,name=lacks_digests,json=lacksDigests,proto3" json:"lacks_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -677,6 +679,13 @@ func (x *ShardHistory) GetHeld() uint64 {
 	return 0
 }
 
+func (x *ShardHistory) GetLost() uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
 func (x *ShardHistory) GetLacksDigests() bool {
 	if x != nil {
 		return x.LacksDigests
@@ -735,13 +744,14 @@ const file_tessel_cluster_history_proto_rawDesc = "" +
 	"unreadKeys\x1aW\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.tessel.cluster.ShardHistoryR\x05value:\x028\x01\"\xcb\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.tessel.cluster.ShardHistoryR\x05value:\x028\x01\"\xe9\x01\n" +
 	"\fShardHistory\x12\x18\n" +
 	"\amissing\x18\x01 \x01(\rR\amissing\x12#\n" +
 	"\rmissing_bytes\x18\x02 \x01(\x03R\fmissingBytes\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x04R\x05since\x12#\n" +
 	"\rwaiting_bytes\x18\x04 \x01(\x03R\fwaitingBytes\x12\x12\n" +
-	"\x04held\x18\x05 \x01(\x04R\x04held\x12-\n" +
+	"\x04held\x18\x05 \x01(\x04R\x04held\x12\x1c\n" +
+	"\x04lost\x18\a \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\x04lost\x12-\n" +
 	"\rlacks_digests\x18\x06 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\flacksDigestsB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (

@@ -255,6 +255,7 @@ func (m *ShardHistory) CloneVT() *ShardHistory {
 	r.Since = m.Since
 	r.WaitingBytes = m.WaitingBytes
 	r.Held = m.Held
+	r.Lost = m.Lost
 	r.LacksDigests = m.LacksDigests
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -829,6 +830,11 @@ func (m *ShardHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lost != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lost))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LacksDigests {
 		i--
 		if m.LacksDigests {
@@ -1129,6 +1135,9 @@ func (m *ShardHistory) SizeVT() (n int) {
 	}
 	if m.LacksDigests {
 		n += 2
+	}
+	if m.Lost != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lost))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2584,6 +2593,25 @@ func (m *ShardHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksDigests = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
+			}
+			m.Lost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lost |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4070,6 +4098,25 @@ func (m *ShardHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksDigests = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
+			}
+			m.Lost = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lost |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -275,8 +275,10 @@ type Server struct {
 	// The last lifetime of it that awaited a map. This map was planned after that began.
 	Boot uint64 `protobuf:"fixed64,11,opt,name=boot,proto3" json:"boot,omitempty"`
 	// No server has a room until all have named theirs.
-	Room          string `protobuf:"bytes,12,opt,name=room,proto3" json:"room,omitempty"`
-	Far           bool   `protobuf:"varint,13,opt,name=far,proto3" json:"far,omitempty"`
+	Room string `protobuf:"bytes,12,opt,name=room,proto3" json:"room,omitempty"`
+	Far  bool   `protobuf:"varint,13,opt,name=far,proto3" json:"far,omitempty"`
+	// A group was forced to go on without it, and it has not been heard since.
+	Abandoned     bool `protobuf:"varint,34,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *Server) GetRoom() string {
 func (x *Server) GetFar() bool {
 	if x != nil {
 		return x.Far
+	}
+	return false
+}
+
+func (x *Server) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
 	}
 	return false
 }
@@ -882,7 +891,7 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x0ejoined_unix_ms\x18\x03 \x03(\x03R\fjoinedUnixMs\x12\x1a\n" +
 	"\bforcings\x18\x04 \x01(\x04R\bforcings\x12\x1a\n" +
 	"\bplanners\x18\x05 \x03(\aR\bplanners\x12)\n" +
-	"\x10earlier_planners\x18\x06 \x01(\x04R\x0fearlierPlanners\"\x93\x02\n" +
+	"\x10earlier_planners\x18\x06 \x01(\x04R\x0fearlierPlanners\"\xbb\x02\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -893,7 +902,8 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x06tokens\x18\x05 \x01(\v2\x16.tessel.cluster.TokensR\x06tokens\x12\x12\n" +
 	"\x04boot\x18\v \x01(\x06R\x04boot\x12\x18\n" +
 	"\x04room\x18\f \x01(\tB\x04\xf8\xf3(\x05R\x04room\x12\x16\n" +
-	"\x03far\x18\r \x01(\bB\x04\xf8\xf3(\x05R\x03far\"4\n" +
+	"\x03far\x18\r \x01(\bB\x04\xf8\xf3(\x05R\x03far\x12&\n" +
+	"\tabandoned\x18\" \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\tabandoned\"4\n" +
 	"\x06Tokens\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x12\x12\n" +
 	"\x04used\x18\x02 \x01(\x06R\x04used\"\xce\x01\n" +

@@ -195,6 +195,16 @@ func (a *Archiver) Evicts(info segment.Info) bool {
 	return a.surveys[info.Shard].Load().evicts(info) && !a.isBad(info) && !a.marked.unconfirmed.Load()
 }
 
+// StandsIn reads a segment's object back, and reports whether a server's copy may go for it. The audit reports an archive that fails.
+func (a *Archiver) StandsIn(ctx context.Context, info segment.Info) bool {
+	err := a.marked.confirm(ctx)
+	if err == nil {
+		err = a.Check(ctx, info)
+		_ = a.judge(info, err)
+	}
+	return err == nil && !a.marked.unconfirmed.Load()
+}
+
 // Spoiled counts the times that a copy was found bad.
 func (a *Archiver) Spoiled() uint64 { return a.spoiled.Load() }
 

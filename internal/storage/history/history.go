@@ -23,13 +23,15 @@ import (
 // lookEvery is how often each shard is looked at. One that has not changed costs a few comparisons.
 const lookEvery = 500 * time.Millisecond
 
-// Archive keeps segments outside the site. Its methods but ReadAt must be quick.
+// Archive keeps segments outside the site. Its methods that take no context must be quick.
 type Archive interface {
 	segment.Source
 	// Holds says that it has a checked copy, so the site need not have three.
 	Holds(segment.Info) bool
 	// Evicts says that a segment is past the limit on local history, and is not to be fetched.
 	Evicts(segment.Info) bool
+	// StandsIn reads its copy back, and reports whether a server's may go for it.
+	StandsIn(context.Context, segment.Info) bool
 	// Spoiled rises when a copy is found bad. But for those, it evicts each level's oldest segments.
 	Spoiled() uint64
 }
@@ -67,9 +69,10 @@ type Keeper struct {
 	sealing, fetching, sending throttle
 
 	// mu guards the rest.
-	mu      sync.Mutex
-	surveys map[uint32]*survey
-	repair  repair
+	mu        sync.Mutex
+	surveys   map[uint32]*survey
+	repair    repair
+	handovers map[uint32]handover
 	// disputed has the segments whose entries are not those on this server's tape.
 	disputed map[segment.Info]bool
 	// announced is the last report, which was made at announcedAt.
@@ -79,7 +82,7 @@ type Keeper struct {
 
 // Start makes the keeper the store's way to segments that are elsewhere.
 func Start(cfg Config) *Keeper {
-	k := &Keeper{Config: cfg, folder: cfg.Store.Segments(), tasks: syncx.NewGroup(), surveys: map[uint32]*survey{}, disputed: map[segment.Info]bool{}}
+	k := &Keeper{Config: cfg, folder: cfg.Store.Segments(), tasks: syncx.NewGroup(), surveys: map[uint32]*survey{}, disputed: map[segment.Info]bool{}, handovers: map[uint32]handover{}}
 	k.peers.init(cfg.Dial)
 	k.repair = repair{under: map[segment.Info]bool{}, failed: map[segment.Info]failure{}, urgent: lane{due: syncx.NewBell()}, archived: lane{due: syncx.NewBell()}}
 	k.sealing.init(cfg.Clock, cfg.Replicas.SavesAreSlow)
@@ -94,6 +97,7 @@ func Start(cfg Config) *Keeper {
 	k.tasks.Go(k.sealKeys)
 	k.tasks.Go(k.watch)
 	k.tasks.Go(k.scrub)
+	k.tasks.Go(k.takeOver)
 	for range fetchers {
 		k.tasks.Go(func(ctx context.Context) { k.fetch(ctx, &k.repair.urgent) })
 		k.tasks.Go(func(ctx context.Context) { k.fetch(ctx, &k.repair.archived) })

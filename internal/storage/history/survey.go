@@ -39,8 +39,9 @@ type survey struct {
 	strays, lacksDigests bool
 	// digested is the shard's list if this server has all its digests, but for those that are replaced. Otherwise it is empty.
 	digested segment.List
-	// incomplete says that some segment within the limit on local history is elsewhere, archived or not.
-	incomplete bool
+	// elsewhere has the segments within the limit on local history that are not here, archived or not. restsOnArchive says that some past it may not be.
+	elsewhere      []segment.Info
+	restsOnArchive bool
 }
 
 // life is short while there is work, which the archive's word may spare.
@@ -124,6 +125,7 @@ func (k *Keeper) count(of inventory, last *survey, now time.Duration) *survey {
 	for _, info := range digests {
 		s.lack(info, k.archived(info))
 	}
+	s.restsOnArchive = k.Archive != nil && len(s.shortlist.newestLeft) > 0
 	s.strays, s.digested = of.held > 0, list
 	if s.lacksDigests = len(digests) > 0; s.lacksDigests {
 		s.digested = segment.List{}
@@ -132,7 +134,7 @@ func (k *Keeper) count(of inventory, last *survey, now time.Duration) *survey {
 }
 
 func (s *survey) lack(info segment.Info, archived bool) {
-	s.incomplete = true
+	s.elsewhere = append(s.elsewhere, info)
 	// Nothing says which files of keys the absent server has.
 	waits := !info.OfKeys() && info.Through <= s.of.waiting
 	switch {
@@ -166,8 +168,8 @@ func (k *Keeper) report(m *pb.SiteMap) *pb.HistoryReport {
 	for shard, s := range k.surveys {
 		said := &pb.ShardHistory{Missing: s.missing, MissingBytes: s.missingBytes, WaitingBytes: s.waitingBytes, Held: s.held, LacksDigests: s.lacksDigests}
 		// This lets former holders delete their copies. Only history past the limit may rest on the archive.
-		if place := m.Groups[shard]; len(place.Formers) > 0 && s.of.replica.IsCurrent() && !s.incomplete {
-			said.Since = place.Since
+		if place := m.Groups[shard]; len(place.Formers) > 0 && s.of.replica.IsCurrent() && k.releases(m, shard) {
+			said.Since, said.Lost = place.Since, s.missing
 		}
 		if said.SizeVT() > 0 {
 			report.Shards[shard] = said
