@@ -29,7 +29,9 @@ type Day struct {
 	LogBudget int64
 	// SegmentBytes is tiny on most days, so that faults meet every stage of sealing and repair.
 	SegmentBytes int64
-	HistoryWait  time.Duration
+	// CacheBytes, if set, is dealt out to the servers in turn. Their rows are then compared at the end.
+	CacheBytes  []int64
+	HistoryWait time.Duration
 	// Latency is the slowest trip over the network, and Flush the time of a healthy disk.
 	Latency, Flush time.Duration
 	// Lease is the tractors'.

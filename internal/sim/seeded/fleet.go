@@ -79,6 +79,9 @@ func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 	}
 	if !slices.Contains(f.plan.Groups[workers].Servers, number) {
 		cfg.DataDir = dataDir
+		if sizes := f.day.CacheBytes; sizes != nil {
+			cfg.CacheBytes = sizes[int(number)%len(sizes)]
+		}
 		f.giveArchive(&cfg)
 	}
 	if f.day.retires() {

@@ -50,6 +50,9 @@ func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err e
 	}
 	for _, e := range endings {
 		unrecovered = errors.Join(unrecovered, e.compareReplicas())
+		if day.CacheBytes != nil {
+			unrecovered = errors.Join(unrecovered, e.compareRows())
+		}
 	}
 	result, err := checker.Check(job.Record)
 	if err != nil {
