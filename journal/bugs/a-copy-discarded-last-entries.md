@@ -25,3 +25,5 @@ A model's reading found that a seal leaps terms too, which made a sound remnant 
 `store.TestARemnantFromBeforeASealIsRead`, `store.TestARemnantFromBetweenAForcedRecoveryAndASealIsRead`. The second was not run on real processes.
 
 **Left.** Entries that were only in this server's log, and that it did not know to be saved, are not in a remnant.
+Once the others have trimmed their logs and lost the segment, nothing that they keep says whether a later leader replaced those entries, so serving them could show a step that was never saved.
+A record of each term's last entry in the shard's state would tell, and was not built. `node.TestACopyKeepsAnEntryThatOnlyItsLogHas` is expected to fail. It passes if the server first hears that the step is saved.

@@ -8,7 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
+	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
@@ -46,4 +49,14 @@ func TestACopyReplacesKeysOnlyOnceTheirFileIsHere(t *testing.T) {
 		require.NoError(t, follower.Import(mark, bytes.NewReader(stream)))
 		require.True(t, follower.store.Segments().Has(leader.History().After(shard.KeysLevel, 0, 1)[0]))
 	}
+}
+
+func TestALeaderThatMisreadsItsSealedKeysGrantsNoUsedOne(t *testing.T) {
+	knownbug.Expect(t, "granted twice")
+	s := keySealer{open(t, vfs.NewMem())}
+	s.supplied(claimAlone(1, "first"))
+	s.sealAll()
+	again := st.Batch(0, 0, st.Claims(claimOf(1, "second")))
+	again.Findings = []*pb.Finding{{CutId: s.KeyGenerations().SealedID}}
+	require.NotContains(t, s.Do(again, false).Granted, true, "granted twice")
 }

@@ -46,3 +46,37 @@ func (f Filter) MayHave(hash uint64) bool {
 	}
 	return all != 0
 }
+
+// Guarded is a finished filter that stays in memory for long. A line in which a bit has changed denies no hash.
+type Guarded struct {
+	filter Filter
+	parity []byte
+}
+
+// Guard takes a filter that nothing will change.
+func Guard(f Filter) *Guarded {
+	g := &Guarded{f, make([]byte, len(f)/lineBytes)}
+	for i := range g.parity {
+		g.parity[i] = parityOf((*[lineBytes]byte)(f[i*lineBytes:]))
+	}
+	return g
+}
+
+func parityOf(line *[lineBytes]byte) byte {
+	var all uint64
+	for i := 0; i < lineBytes; i += 8 {
+		all ^= binary.LittleEndian.Uint64(line[i:])
+	}
+	all ^= all >> 32
+	all ^= all >> 16
+	return byte(all ^ all>>8)
+}
+
+// Bytes is the filter's size.
+func (g *Guarded) Bytes() int64 { return int64(len(g.filter)) }
+
+// MayHave is true of every hash that was added.
+func (g *Guarded) MayHave(hash uint64) bool {
+	i, _ := bits.Mul64(hash, uint64(len(g.parity)))
+	return g.filter.MayHave(hash) || parityOf(g.filter.line(hash)) != g.parity[i]
+}

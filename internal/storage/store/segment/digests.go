@@ -144,7 +144,7 @@ type digestFile struct {
 	label uint64
 	// pages is 0 until it has been read.
 	pages  atomic.Int64
-	filter atomic.Pointer[bloom.Filter]
+	filter atomic.Pointer[bloom.Guarded]
 }
 
 func openDigests(info Info) *digestFile { return &digestFile{Info: info, label: info.label()} }

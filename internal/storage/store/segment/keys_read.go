@@ -64,7 +64,7 @@ func (k Keys) Absent(key []byte) (absent, unfiltered bool) {
 func (k Keys) LoadFilters(ctx context.Context, folder *Folder, room int64) {
 	for _, f := range slices.Concat(k.runs...) {
 		if filter := f.filter.Load(); filter != nil {
-			if room -= int64(len(*filter)); room < 0 {
+			if room -= filter.Bytes(); room < 0 {
 				f.filter.Store(nil)
 			}
 			continue
@@ -83,7 +83,7 @@ func (k Keys) LoadFilters(ctx context.Context, folder *Folder, room int64) {
 			}
 			stored, err := f.read(ctx, from, make([]byte, f.filterBytes(pages)), pages)
 			if filter := bloom.Filter(stored); filter.IsWhole() {
-				f.filter.Store(&filter)
+				f.filter.Store(bloom.Guard(filter))
 			}
 			return err
 		})
@@ -174,6 +174,10 @@ func (k KeysReader) scan(rows Info, from, to []byte, visit func(key, value []byt
 			stored, err := k.reader.indexPage(ctx, source, rows, fences[i])
 			if err != nil {
 				return err
+			}
+			if _, err := checked(stored.whole); err != nil { // It may have been in memory for long.
+				k.reader.forget(rows)
+				return ErrUnavailable
 			}
 			for p := stored.open(); p.next(); {
 				promised = promised && !bytes.Equal(p.subject, stem)

@@ -125,3 +125,14 @@ func TestNoDamageHidesASealedRow(t *testing.T) {
 		require.NoError(t, s.reader.Folder.Keep(sound))
 	}
 }
+
+func TestAPageOfKeysThatChangedInMemoryIsReadAgain(t *testing.T) {
+	s := newKeyShelf(t, 1, 2)
+	keys := Keys{}.In(s.list)
+	s.requireRow(keys, "kbusy")
+	for _, kept := range s.reader.pages.kept {
+		rows := kept.open().rest
+		rows[len(rows)-1] ^= 2
+	}
+	s.requireRow(keys, "kbusy")
+}

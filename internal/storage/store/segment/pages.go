@@ -19,6 +19,7 @@ type checkedPage struct {
 	// restarts are places to start decoding from. Each has the subject of the record before it.
 	restarts []restart
 	size     int
+	whole    []byte
 }
 
 type restart struct {
@@ -32,7 +33,7 @@ func checkPage(stored []byte, first string) (_ *checkedPage, err error) {
 	if p.fields, err = checked(stored); err != nil {
 		return nil, err
 	}
-	c := &checkedPage{size: len(stored)}
+	c := &checkedPage{size: len(stored), whole: stored}
 	for i := 0; len(p.rest) > 0; i++ {
 		if i%restartEvery == 0 {
 			c.restarts, c.size = append(c.restarts, restart{string(p.subject), p.rest}), c.size+restartBytes+len(p.subject)
