@@ -3,7 +3,6 @@ package placement
 import (
 	"slices"
 
-	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -45,10 +44,4 @@ func (p planner) noteAbandoned(forced *pb.Placement) {
 	for _, id := range slices.Concat(forced.Want, forced.Leaving) {
 		p.Server(id).Abandoned = p.Logs() >= abandonedSince && !p.sighting(id).Heard
 	}
-}
-
-// givenUp says that an operator has both abandoned a former holder and removed it. No segment is awaited from it.
-func (p planner) givenUp(former *pb.Former) bool {
-	server := p.Server(former.Server)
-	return server.Abandoned && server.State == tesselv1.ServerState_LEAVING && p.sighting(former.Server).gone()
 }

@@ -76,7 +76,7 @@ func (p planner) expected(former *pb.Former) bool {
 
 func (p planner) finishHistory() {
 	for i, group := range p.Groups {
-		if group.Formers = slices.DeleteFunc(group.Formers, p.givenUp); p.settled(i) {
+		if p.settled(i) {
 			group.Formers = slices.DeleteFunc(group.Formers, func(f *pb.Former) bool { return !p.expected(f) })
 		}
 	}

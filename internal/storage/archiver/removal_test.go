@@ -27,7 +27,8 @@ func TestARemovalWaitsUntilTheArchivesCopiesAreReadBack(t *testing.T) {
 		s.awaitLevelling()
 		m.Store(fault.NewArchive(2))
 		s.limit = 1
-		s.replace("s1", "s4")
+		s.add("s4")
+		s.remove("s1")
 		time.Sleep(time.Minute)
 		s.Await("the archive to be missed", func(status *tesselv1.SiteStatus) bool {
 			require.False(t, isRemoved(status, "s1"))
@@ -50,16 +51,46 @@ func TestASegmentThatIsLostEverywhereHoldsUpNoRemoval(t *testing.T) {
 		s.wipeArchive(first[:1])
 		s.restart()
 		s.awaitProblem("cannot be fetched")
-		s.replace("s3", "s4")
+		s.add("s4")
+		s.remove("s3")
 		s.Await("the removal", func(status *tesselv1.SiteStatus) bool { return isRemoved(status, "s3") })
 	})
 }
 
-func (s *site) replace(old, fresh string) {
-	s.Start(fresh)
-	s.Await("the new server to join", func(status *tesselv1.SiteStatus) bool {
-		return nodetest.Host(status, fresh).GetState() == tesselv1.ServerState_ACTIVE
+func TestAbandonedServersAreRemovedThoughASegmentWentWithThem(t *testing.T) {
+	onKeyedSite(t, false, func(t *testing.T, s *keyedSite) {
+		adjust := s.Adjust
+		s.Adjust = func(cfg *node.Config) {
+			adjust(cfg)
+			cfg.LogBudget = 16 << 10
+		}
+		s.client = s.Found().Client()
+		s.write(50)
+		s.Kill("s1", "s2", "s3")
+		held, _ := s.local("s1")
+		require.NoError(t, s.Disks["s1"].Remove("/data/segments/"+held[0].Name()))
+		s.Start("s1")
+		time.Sleep(10 * time.Second)
+		_, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s2", "s3"}, Yes: true})
+		require.NoError(t, err)
+		s.add("s4", "s5")
+		s.remove("s2")
+		s.remove("s3")
+		time.Sleep(30 * time.Second)
+		s.Await("the removals", func(status *tesselv1.SiteStatus) bool { return isRemoved(status, "s2") && isRemoved(status, "s3") })
 	})
+}
+
+func (s *site) add(servers ...string) {
+	for _, fresh := range servers {
+		s.Start(fresh)
+		s.Await("the new server to join", func(status *tesselv1.SiteStatus) bool {
+			return nodetest.Host(status, fresh).GetState() == tesselv1.ServerState_ACTIVE
+		})
+	}
+}
+
+func (s *site) remove(old string) {
 	_, err := s.Client().Admin().RemoveServer(s.T.Context(), &tesselv1.ServerRequest{Server: old})
 	require.NoError(s.T, err)
 }

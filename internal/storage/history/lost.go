@@ -5,10 +5,12 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
-// NoServerHas reports whether every holder of a segment's shard answers that it has no copy. One that is away may have it.
+// NoServerHas reports whether every holder of a segment's shard answers that it has no copy. One that is away may have it,
+// and counts unless an operator has both abandoned and removed it.
 func (k *Keeper) NoServerHas(ctx context.Context, info segment.Info) bool {
 	m := k.Map()
 	if info.Shard >= shards(m) {
@@ -17,7 +19,10 @@ func (k *Keeper) NoServerHas(ctx context.Context, info segment.Info) bool {
 	ctx, cancel := context.WithTimeout(ctx, dialTime)
 	defer cancel()
 	return !slices.ContainsFunc(m.Names(m.Groups[info.Shard].HistoryHolders()), func(name string) bool {
-		return name != k.Roster.Name() && !errors.Is(k.probe(ctx, name, info), errNoCopy)
+		server := m.Server(m.ID(name))
+		_, heard := k.Roster.View().Heard[name]
+		givenUp := !heard && server.GetAbandoned() && server.GetState() == tesselv1.ServerState_LEAVING
+		return name != k.Roster.Name() && !givenUp && !errors.Is(k.probe(ctx, name, info), errNoCopy)
 	}) && !k.folder.Has(info)
 }
 
