@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -115,4 +116,14 @@ func TestAnotherHistorysFilesFreeNoKey(t *testing.T) {
 			require.Equal(t, "held", string(value))
 		}
 	}
+}
+
+func TestAnArchivedObjectThatWasSwappedForItsLikeIsNotRead(t *testing.T) {
+	knownbug.Expect(t, "another segment's entry")
+	own, _ := photo(1)
+	other, _ := photo(2)
+	r := readerOf(t)
+	r.SetSources(func(Info) []Source { return []Source{archived{other.Data}} })
+	_, err := readAll(r, own, "gate", 0, 1)
+	require.ErrorIs(t, err, ErrUnavailable, "it gave another segment's entry")
 }
