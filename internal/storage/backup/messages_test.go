@@ -246,31 +246,36 @@ func TestMessagesInABackupArriveThoughTheirStepsWereAbandoned(t *testing.T) {
 	})
 }
 
+// keepUnsavedStep leaves only a leader whose log ends with an unsaved step. The others sent another message from its position.
+func (y *yard) keepUnsavedStep(quay *yard) (others []string) {
+	y.ship("saved")
+	quay.awaitNote("saved")
+	time.Sleep(5 * time.Second)
+	leader := y.AwaitHealth().Shards[subject.Shard(named("voice"), nodetest.Shards)].Leader
+	others = slices.DeleteFunc(y.Servers(), func(name string) bool { return name == leader })
+	for _, name := range others {
+		y.Net.CutBoth(leader, name)
+	}
+	request, err := y.obey.Request(named("voice"), order{To: dock, Then: &order{Note: "kept"}})
+	require.NoError(y.T, err)
+	ctx, cancel := context.WithTimeout(y.T.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err = y.Direct(leader).Send(ctx, request)
+	require.Error(y.T, err)
+	y.Kill(leader)
+	y.ship("lost")
+	quay.awaitNote("lost")
+
+	y.Kill(others...)
+	y.Net.HealAll()
+	y.Start(leader)
+	return others
+}
+
 func TestTheMessageOfAStepThatACutOffLeaderKeptAwaitsARuling(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		quay := y.foundWithQuay()
-		y.ship("saved")
-		quay.awaitNote("saved")
-		time.Sleep(5 * time.Second)
-		leader := y.AwaitHealth().Shards[subject.Shard(named("voice"), nodetest.Shards)].Leader
-		others := slices.DeleteFunc(y.Servers(), func(name string) bool { return name == leader })
-		for _, name := range others {
-			y.Net.CutBoth(leader, name)
-		}
-		request, err := y.obey.Request(named("voice"), order{To: dock, Then: &order{Note: "kept"}})
-		require.NoError(t, err)
-		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-		defer cancel()
-		_, err = y.Direct(leader).Send(ctx, request)
-		require.Error(t, err)
-		y.Kill(leader)
-		y.ship("lost")
-		quay.awaitNote("lost")
-
-		y.Kill(others...)
-		y.Net.HealAll()
-		y.Start(leader)
-		y.abandonDisks(others...)
+		y.abandonDisks(y.keepUnsavedStep(quay)...)
 		require.Contains(t, string(quay.awaitHeld(dock).Item.GetMessage().Data), "kept")
 		require.Equal(t, []string{"saved", "lost"}, quay.notes(dock))
 	})

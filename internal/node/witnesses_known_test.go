@@ -1,0 +1,38 @@
+package node_test
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+)
+
+func TestAStepThatWasSavedDuringABriefStallOutlastsTwoOldDisks(t *testing.T) {
+	knownbug.Expect(t, `expected: "saved"`)
+	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
+		c, old := clientOf(t, s, "caller", replicas[0]), map[string]*vfs.MemFS{}
+		save(t, c, "earlier", precious)
+		time.Sleep(time.Second)
+		for _, name := range replicas[:2] {
+			old[name] = s.Copy(name)
+		}
+		s.Net.CutBoth(replicas[2], fault.Anyone)
+		s.Net.CutBoth(witnesses[1], fault.Anyone)
+		began := time.Now()
+		saved, err := c.Send(within(t, 300*time.Millisecond), nodetest.Append(precious, "saved"))
+		if err != nil {
+			return // It is as right to wait for the fourth copy.
+		}
+		t.Log("saved on three servers after", time.Since(began))
+		s.Kill(replicas[0], replicas[1], witnesses[0])
+		s.Net.HealAll()
+		maps.Copy(s.Disks, old)
+		s.Start(replicas[:2]...)
+		requireStoppedOrWhole(t, s, saved)
+	})
+}
