@@ -15,4 +15,6 @@ By reading, the replay of a comparison from before the dispute could end it too,
 **How far this is proved.** With 70 ms of sleep between the start of the groups and their joining the set, the test failed 6 times of 6, and passed 6 of 6 with the fix.
 A sleep of 1 ns, which lets every other goroutine run first, did not reach the window in 300 runs. So nothing shows how CI's run, on fake time, could have been 70 ms late there, and it may have had another cause.
 
+With the fix, the unchanged test passed 500 times of 500 under `-race -cpu 1`, on a loaded machine.
+
 **Tests.** `consistency.TestADisputeOutlastsAReplicaThatStartsOrStops` and `consistency.TestAReplayOfAnEarlierComparisonEndsNoDispute` failed without the fix.
