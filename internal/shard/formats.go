@@ -151,6 +151,8 @@ const (
 	abandonmentsEcho rule = 5
 	// The messages of steps that an abandonment keeps, and that may never have been saved, are sent as if they came after it.
 	unprovenStepsAreCut rule = 5
+	// A forced shard records that its keys have been claimed again.
+	reclaimingIsRecorded rule = 6
 )
 
 // Snapshots and comparisons.

@@ -17,7 +17,7 @@ const (
 	trailTable    table = 'J' // → the sum of all writes since format 4
 	upgradedTable table = 'B' // →, if the shard had subjects before format 4
 	segmentTable  table = 'S' // → the number of the last sealed entry; and ordinal → Segment
-	restoreTable  table = 'F' // → the latest Restoration; 'a' → AbandonedRow
+	restoreTable  table = 'F' // → the latest Restoration; 'a' → AbandonedRow; 'k' → the forcings after which keys were claimed again
 
 	liveRunTable    table = 'L' // run → RunRow
 	endedRunTable   table = 'E' // run → RunRow

@@ -318,6 +318,8 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 		return m.keys.grantFree(c.Claims)
 	case *pb.Command_KeyStep:
 		return refuse(m.stepKeys(c.KeyStep))
+	case *pb.Command_KeysReclaimed:
+		return refuse(m.recovery.noteReclaimed(c.KeysReclaimed))
 	case *pb.Command_Unpark:
 		return m.unpark(c.Unpark)
 	case *pb.Command_Trial:

@@ -84,3 +84,8 @@ func (s Step) FreesKey(c *tesselv1.Commitment, change *Change) bool {
 	refused := basis == tesselv1.Basis_REPORT && cancels(c.Settlement) && c.Repeats == 0 && c.EchoMs == 0 && c.Acceptance == nil
 	return basis == tesselv1.Basis_UNSTARTED || refused && !s.FirstRules
 }
+
+// HasFreedKey tells that of a commitment that was settled earlier. Evidence against the settlement keeps the key.
+func HasFreedKey(c *tesselv1.Commitment) bool {
+	return c.Contradiction == nil && Step{}.FreesKey(c, &Change{Change: &tesselv1.CommitmentChange_Settle{Settle: c.Settlement}})
+}

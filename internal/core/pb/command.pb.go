@@ -469,6 +469,7 @@ type Command struct {
 	//	*Command_Archived
 	//	*Command_Sending
 	//	*Command_KeyStep
+	//	*Command_KeysReclaimed
 	//	*Command_ArchiveMarked
 	//	*Command_FinishUpgrade
 	//	*Command_RoomRule
@@ -686,6 +687,15 @@ func (x *Command) GetKeyStep() *KeyStep {
 	return nil
 }
 
+func (x *Command) GetKeysReclaimed() uint64 {
+	if x != nil {
+		if x, ok := x.Command.(*Command_KeysReclaimed); ok {
+			return x.KeysReclaimed
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetArchiveMarked() uint64 {
 	if x != nil {
 		if x, ok := x.Command.(*Command_ArchiveMarked); ok {
@@ -808,6 +818,11 @@ type Command_KeyStep struct {
 	KeyStep *KeyStep `protobuf:"bytes,161,opt,name=key_step,json=keyStep,proto3,oneof"`
 }
 
+type Command_KeysReclaimed struct {
+	// The keys of surviving commitments have all been claimed again, after this many forcings.
+	KeysReclaimed uint64 `protobuf:"varint,162,opt,name=keys_reclaimed,json=keysReclaimed,proto3,oneof"`
+}
+
 type Command_ArchiveMarked struct {
 	// For the first shard: the site with this id has put its mark in its archive.
 	ArchiveMarked uint64 `protobuf:"fixed64,240,opt,name=archive_marked,json=archiveMarked,proto3,oneof"`
@@ -865,6 +880,8 @@ func (*Command_Archived) isCommand_Command() {}
 func (*Command_Sending) isCommand_Command() {}
 
 func (*Command_KeyStep) isCommand_Command() {}
+
+func (*Command_KeysReclaimed) isCommand_Command() {}
 
 func (*Command_ArchiveMarked) isCommand_Command() {}
 
@@ -3357,7 +3374,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xd6\t\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\x86\n" +
+	"\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -3378,7 +3396,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimer\x12\x1d\n" +
 	"\barchived\x18\xaa\x01 \x01(\x04H\x00R\barchived\x124\n" +
 	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asending\x12;\n" +
-	"\bkey_step\x18\xa1\x01 \x01(\v2\x17.tessel.cluster.KeyStepB\x04\xf8\xf3(\x05H\x00R\akeyStep\x12(\n" +
+	"\bkey_step\x18\xa1\x01 \x01(\v2\x17.tessel.cluster.KeyStepB\x04\xf8\xf3(\x05H\x00R\akeyStep\x12.\n" +
+	"\x0ekeys_reclaimed\x18\xa2\x01 \x01(\x04B\x04\xf8\xf3(\x06H\x00R\rkeysReclaimed\x12(\n" +
 	"\x0earchive_marked\x18\xf0\x01 \x01(\x06H\x00R\rarchiveMarked\x12.\n" +
 	"\x0efinish_upgrade\x18\xfa\x01 \x01(\bB\x04\xf8\xf3(\x05H\x00R\rfinishUpgrade\x12C\n" +
 	"\troom_rule\x18\xf9\x01 \x01(\v2\x1d.tessel.v1.SetRoomRuleRequestB\x04\xf8\xf3(\x05H\x00R\broomRule\x12!\n" +
@@ -3775,6 +3794,7 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Archived)(nil),
 		(*Command_Sending)(nil),
 		(*Command_KeyStep)(nil),
+		(*Command_KeysReclaimed)(nil),
 		(*Command_ArchiveMarked)(nil),
 		(*Command_FinishUpgrade)(nil),
 		(*Command_RoomRule)(nil),

@@ -331,6 +331,15 @@ func (m *Command_KeyStep) CloneVT() isCommand_Command {
 	return r
 }
 
+func (m *Command_KeysReclaimed) CloneVT() isCommand_Command {
+	if m == nil {
+		return (*Command_KeysReclaimed)(nil)
+	}
+	r := new(Command_KeysReclaimed)
+	r.KeysReclaimed = m.KeysReclaimed
+	return r
+}
+
 func (m *Command_ArchiveMarked) CloneVT() isCommand_Command {
 	if m == nil {
 		return (*Command_ArchiveMarked)(nil)
@@ -2003,6 +2012,20 @@ func (m *Command_KeyStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x8a
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_KeysReclaimed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_KeysReclaimed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeysReclaimed))
+	i--
+	dAtA[i] = 0xa
+	i--
+	dAtA[i] = 0x90
 	return len(dAtA) - i, nil
 }
 func (m *Command_Archived) MarshalToVT(dAtA []byte) (int, error) {
@@ -5000,6 +5023,15 @@ func (m *Command_KeyStep) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_KeysReclaimed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.KeysReclaimed))
+	return n
+}
 func (m *Command_Archived) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7632,6 +7664,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Command = &Command_KeyStep{KeyStep: v}
 			}
 			iNdEx = postIndex
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysReclaimed", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &Command_KeysReclaimed{KeysReclaimed: v}
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archived", wireType)
@@ -15314,6 +15366,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Command = &Command_KeyStep{KeyStep: v}
 			}
 			iNdEx = postIndex
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysReclaimed", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &Command_KeysReclaimed{KeysReclaimed: v}
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archived", wireType)

@@ -63,7 +63,7 @@ func (r *Replica) enqueue(commands [][]byte, done func([]*pb.Result)) bool {
 	if t == nil {
 		return false
 	}
-	s := screen(commands, done, t.format.Load())
+	s := screen(commands, done, t.format.Load(), t.putOff)
 	if len(s.commands) == 0 {
 		r.tasks.Go(func(context.Context) { s.done([]*pb.Result{}) })
 		return true
@@ -90,8 +90,8 @@ func (r *Replica) queueUp(t *tenure, s submission) bool {
 	return true
 }
 
-// screen keeps out of the log the commands that a format does not know, and puts their refusals among the results.
-func screen(commands [][]byte, done func([]*pb.Result), format uint32) submission {
+// screen keeps out of the log the commands that a format does not know or that must wait, and puts their refusals among the results.
+func screen(commands [][]byte, done func([]*pb.Result), format uint32, putOff func([]byte) *pb.Result) submission {
 	s := submission{commands: commands, done: done}
 	var refusals []*pb.Result
 	for i, command := range commands {
@@ -101,6 +101,9 @@ func screen(commands [][]byte, done func([]*pb.Result), format uint32) submissio
 				commands = slices.Clone(commands) // The sender keeps its own.
 				command, commands[i], s.commands, refused = fitted, fitted, commands, nil
 			}
+		}
+		if refused == nil {
+			refused = putOff(command)
 		}
 		if refused == nil {
 			s.bytes += len(command)

@@ -16,7 +16,7 @@ func TestAnUnknownCommandCostsItsBatchNothing(t *testing.T) {
 	}
 	unknown := protowire.AppendBytes(protowire.AppendTag(nil, 9999, protowire.BytesType), nil)
 	var got []*pb.Result
-	s := screen([][]byte{known(1), unknown, unknown, known(2), unknown, known(3)}, func(results []*pb.Result) { got = results }, shard.BatchFormat)
+	s := screen([][]byte{known(1), unknown, unknown, known(2), unknown, known(3)}, func(results []*pb.Result) { got = results }, shard.BatchFormat, new(tenure).putOff)
 	require.Equal(t, [][]byte{known(1), known(2), known(3)}, s.commands)
 
 	s.done([]*pb.Result{{Epoch: 1}, {Epoch: 2}, {Epoch: 3}})

@@ -87,6 +87,9 @@ type tenure struct {
 
 	settlements settlements
 
+	// vetting is nil unless the shard may have forgotten some of its keys.
+	vetting atomic.Pointer[vetting]
+
 	courier *courier
 	stalled atomic.Pointer[tesselv1.Stalled]
 }
@@ -131,7 +134,7 @@ func (r *Replica) lead(ctx context.Context, t *tenure) {
 	duties := syncx.NewGroup()
 	defer duties.Stop()
 	r.takeOver(t)
-	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireAlarms, r.wakePending, r.carryParcels, r.countStalled, r.compareSlices, r.vouchForReturners, r.raiseRules} {
+	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireAlarms, r.wakePending, r.carryParcels, r.countStalled, r.compareSlices, r.vouchForReturners, r.raiseRules, r.reclaimKeys} {
 		duties.Go(func(ctx context.Context) { duty(ctx, t) })
 	}
 	r.Roster.Lead(r.shard, t.term)
@@ -163,6 +166,7 @@ func (r *Replica) beginTenure(term uint64) *tenure {
 	}
 	r.reviewRules(t)
 	t.courier = newCourier(r, t)
+	t.vetting.Store(r.newVetting())
 	r.tenure.Store(t)
 	r.takeOver(t)
 	r.ready.Ring()

@@ -90,6 +90,8 @@ type Config struct {
 	Submit func(shard uint32, command *pb.Command, done func(*pb.Result))
 	// Ask puts a query to the shard of its subject, which is of this site.
 	Ask func(context.Context, *pb.Query) (*pb.Answer, error)
+	// AskShard puts one to any shard of this site.
+	AskShard func(context.Context, uint32, *pb.Query) (*pb.Answer, error)
 }
 
 // Set is a server's replicas. A worker's is empty.

@@ -57,6 +57,8 @@ func (q *outgoing) reason(now time.Duration) string {
 type resending struct {
 	site   string
 	search bool
+	// keys says that the search is for claims.
+	keys bool
 }
 
 // noteResend takes why that work has failed, or nil once it has ended.

@@ -16,5 +16,8 @@ func (s *Shard) Unsearched(site, after string) (shard.SearchPage, error) {
 	return read(s, func(r shard.Reader) (shard.SearchPage, error) { return shard.Unsearched(r, site, after) })
 }
 
+// Reclaimed is shard.Reclaimed.
+func (s *Shard) Reclaimed() (uint64, error) { return read(s, shard.Reclaimed) }
+
 // Upgraded is shard.Upgraded.
 func (s *Shard) Upgraded() (bool, error) { return read(s, shard.Upgraded) }

@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+// A key's shard is seldom its subject's, so one that is forced to go on may forget the claims and unclaims of commitments that survive.
+// Its leader reads every commitment of the site, and repeats those. Until it has, no key is decided unvetted; see vetting.go.
+
+// reclaimsAtOnce bounds the commands that a sweep has under way.
+const reclaimsAtOnce = 64
+
+func (r *Replica) reclaimKeys(ctx context.Context, t *tenure) {
+	if t.vetting.Load() == nil {
+		return
+	}
+	for id := range uint32(len(r.claims)) {
+		if !t.courier.sweep(ctx, id) {
+			return
+		}
+	}
+	t.vetting.Store(nil)
+	r.Log.Info("the keys of the commitments that survived an abandonment are claimed again", "shard", r.shard)
+	for {
+		if shard.RecordsReclaiming(t.format.Load()) {
+			if _, err := t.courier.applyOwn(ctx, &pb.Command{Command: &pb.Command_KeysReclaimed{KeysReclaimed: r.forcings()}}); err == nil {
+				return
+			}
+		}
+		if !syncx.Sleep(ctx, gapRetry) {
+			return
+		}
+	}
+}
+
+// sweep goes through one shard's commitments. It tries each page until the context ends, and then returns false.
+func (c *courier) sweep(ctx context.Context, id uint32) bool {
+	for token := ""; ; {
+		next, err := c.sweepPage(ctx, id, token)
+		if err != nil {
+			err = fmt.Errorf("the claims of keys in shard %d: %w", id, err)
+		}
+		c.noteResend(resending{site: c.Site, search: true, keys: true}, err)
+		switch {
+		case err == nil && next == "":
+			return true
+		case err == nil:
+			token = next
+		case !syncx.Sleep(ctx, gapRetry):
+			return false
+		}
+	}
+}
+
+func (c *courier) sweepPage(ctx context.Context, id uint32, token string) (next string, _ error) {
+	answer, err := c.askShard(ctx, id, &pb.Query{Reader: true, Query: &pb.Query_Commitments{Commitments: &tesselv1.ListCommitmentsRequest{PageToken: token}}})
+	if err != nil {
+		return "", err
+	}
+	var work errgroup.Group
+	work.SetLimit(reclaimsAtOnce)
+	for _, listed := range answer.GetCommitments().GetCommitments() {
+		if key := listed.Promise.GetKey(); key != "" && subject.Shard(key, len(c.claims)) == c.shard {
+			work.Go(func() error {
+				contested, err := c.reclaim(ctx, listed)
+				if contested { // The sweep may have yet to come to the unclaim of an earlier holder.
+					return c.reclaimKey(ctx, key)
+				}
+				return err
+			})
+		}
+	}
+	return answer.GetCommitments().GetNextPageToken(), work.Wait()
+}
+
+// reclaimKey does for one key what the sweep does for all.
+func (c *courier) reclaimKey(ctx context.Context, key string) error {
+	users, err := c.usersOf(ctx, key)
+	if err != nil {
+		return err
+	}
+	for _, freed := range []bool{true, false} {
+		for _, user := range users {
+			if commitment.HasFreedKey(user) != freed {
+				continue
+			}
+			if _, err := c.reclaim(ctx, user); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// usersOf lists the site's commitments under a chosen key.
+func (c *courier) usersOf(ctx context.Context, key string) (users []*tesselv1.Commitment, _ error) {
+	var mu sync.Mutex
+	var reads errgroup.Group
+	for id := range uint32(len(c.claims)) {
+		reads.Go(func() error {
+			for token := ""; ; {
+				list := &tesselv1.ListCommitmentsRequest{Key: subject.IdempotencyKey(c.Site, "", key), PageToken: token}
+				answer, err := c.askShard(ctx, id, &pb.Query{Query: &pb.Query_Commitments{Commitments: list}})
+				mu.Lock()
+				users = append(users, answer.GetCommitments().GetCommitments()...)
+				mu.Unlock()
+				if token = answer.GetCommitments().GetNextPageToken(); token == "" {
+					return err
+				}
+			}
+		})
+	}
+	err := reads.Wait()
+	return users, err
+}
+
+// reclaim repeats a commitment's unclaim, or its claim if that was granted. It takes no key from another holder.
+func (c *courier) reclaim(ctx context.Context, user *tesselv1.Commitment) (contested bool, _ error) {
+	parcel, err := c.lastWordOf(ctx, user)
+	if parcel == nil {
+		return false, err
+	}
+	for c.held() && ctx.Err() == nil { // What was read may be newer than a backup's copy of the commitment's shard.
+		syncx.Sleep(ctx, holdPoll)
+	}
+	front := &pb.Parcels{From: user.Subject, Destination: &pb.Parcels_Key{Key: user.Promise.Key}, Parcels: []*pb.Parcel{parcel}}
+	result, err := c.applyOwn(ctx, &pb.Command{Command: &pb.Command_Deliver{Deliver: front}})
+	return result.GetContested() != nil, err
+}
+
+// lastWordOf returns nil for a commitment whose claim is still on its way, was denied, or was never made.
+func (c *courier) lastWordOf(ctx context.Context, user *tesselv1.Commitment) (*pb.Parcel, error) {
+	if commitment.OfRejectedStep(user) {
+		return nil, nil
+	}
+	awaits := func() bool { return user.AwaitingKey && !user.State.Settled() }
+	var granted, reported bool
+	if long := max(user.ReportWithinMs, user.Promise.ReportWithinMs) > 0; awaits() || long && commitment.HasFreedKey(user) {
+		err := c.visitInbox(ctx, user.Subject, func(item *tesselv1.InboxItem) {
+			granted = granted || item.GetVerdict().GetGranted() && item.GetVerdict().Commitment == user.Id
+			reported = reported || long && item.GetReport().GetCommitment() == user.Id
+		})
+		if err != nil {
+			return nil, err
+		}
+		// A step may have taken such an item between the two reads.
+		answer, err := c.askAbout(ctx, &pb.Query{Query: &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: user.Subject, Id: user.Id}}})
+		if user = answer.GetCommitment(); err != nil || awaits() && !granted {
+			return nil, err
+		}
+	}
+	if commitment.HasFreedKey(user) && !reported {
+		return &pb.Parcel{Position: user.OpenedAt, Content: &pb.Parcel_Unclaim{Unclaim: user.Id}}, nil
+	}
+	return &pb.Parcel{Position: user.OpenedAt, Content: &pb.Parcel_Claim{Claim: user.Id}}, nil
+}
+
+func (c *courier) visitInbox(ctx context.Context, id string, visit func(*tesselv1.InboxItem)) error {
+	for after := uint64(0); ; {
+		answer, err := c.askAbout(ctx, &pb.Query{Query: &pb.Query_Inbox{Inbox: &pb.ReadInbox{Subject: id, After: after}}})
+		if len(answer.GetInbox().GetItems()) == 0 {
+			return err
+		}
+		for _, item := range answer.GetInbox().Items {
+			visit(item)
+			after = item.Sequence
+		}
+	}
+}
+
+func (c *courier) askAbout(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	return c.askShard(ctx, subject.Shard(q.Subject(), len(c.claims)), q)
+}
+
+func (c *courier) askShard(ctx context.Context, id uint32, q *pb.Query) (*pb.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, gapTime)
+	defer cancel()
+	return c.AskShard(ctx, id, q)
+}
+
+// applyOwn logs a command of the leader's own, in this tenure and unvetted. That a key is contested is no error.
+func (c *courier) applyOwn(ctx context.Context, command *pb.Command) (*pb.Result, error) {
+	return await(ctx, func(done func(*pb.Result)) {
+		commands, all := pb.Alone(pb.Encode(command), func(result *pb.Result) {
+			if result.GetContested() != nil {
+				result = &pb.Result{Contested: result.Contested}
+			}
+			done(result)
+		})
+		if !c.queueUp(c.tenure, submission{commands: commands, bytes: len(commands[0]), done: all}) {
+			done(nil)
+		}
+	})
+}

@@ -1,0 +1,54 @@
+package backup_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+)
+
+// besideVoice returns the first numbered name that is in the voice's shard, or the first that is not.
+func besideVoice(prefix string, same bool) string {
+	for i := 0; ; i++ {
+		if name := fmt.Sprint(prefix, i); (subject.Shard(name, nodetest.Shards) == subject.Shard(named("voice"), nodetest.Shards)) == same {
+			return name
+		}
+	}
+}
+
+func TestAnAbandonmentLeavesKeysAsTheirSurvivingCommitmentsDid(t *testing.T) {
+	for name, pause := range map[string]time.Duration{"at once": 0, "after a restart": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			inYardOfFour(t, func(y, _ *yard) {
+				holder, used, freed := besideVoice(named("holder"), false), besideVoice("used", true), besideVoice("freed", true)
+				y.crane.setAway(true)
+				y.send(holder, order{Job: "called off", Key: freed})
+				y.abandonVoice(func() {
+					_, err := y.client.API().CancelCommitment(y.T.Context(), &tesselv1.CancelCommitmentRequest{
+						Subject: holder, Id: y.commitments()["called off"][0].Id, Reason: "replanned",
+					})
+					require.NoError(y.T, err)
+					y.awaitState("called off", cancelled)
+					y.crane.setAway(false)
+					y.send(holder, order{Job: "done", Key: used})
+					y.awaitState("done", fulfilled)
+					time.Sleep(5 * time.Second)
+				})
+				if pause > 0 {
+					time.Sleep(pause)
+					y.restart()
+				}
+				y.awaitState("done", fulfilled)
+				y.send(holder, order{Job: "repeat", Key: used})
+				y.send(holder, order{Job: "replacement", Key: freed})
+				y.awaitState("repeat", cancelled)
+				y.awaitState("replacement", fulfilled)
+			})
+		})
+	}
+}
