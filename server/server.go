@@ -39,6 +39,7 @@ func LoadConfig(path string) (Config, error) { return config.LoadServer(path, ni
 
 // Found says that the server's site is new. A server with a credential or insecure_network founds its site only after this call,
 // which must be for the first founder by name, and may come before or after its start. The founding uses the call up.
+// A server on loopback needs it only if its data folder has held a site before.
 // Make it on an operator's order and never at each start, or founders that have lost their disks begin a second, empty site.
 func Found(cfg Config) error {
 	cfg, err := cfg.Complete()
@@ -58,7 +59,7 @@ func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 	own := node.Config{
 		DataDir: cfg.DataDir, Rack: cfg.Rack, Room: cfg.Room, Far: cfg.FarRoom, Others: map[string]node.OtherSite{}, HistoryWait: cfg.HistoryWait, SegmentBytes: int64(cfg.SegmentKiB) << 10,
 		PeerListen: cfg.PeerListen, PeerAdvertise: cfg.PeerAdvertise, APIListen: cfg.APIListen, APIAdvertise: cfg.APIAdvertise, APIHosts: cfg.APIHosts,
-		FoundsOnWord: cfg.SpansMachines(),
+		FoundsOnWord: cfg.SpansMachines(), FoundsOnce: !cfg.SpansMachines(),
 	}
 	if cfg.Archive != "" {
 		if own.Archive, err = s3.Open(ctx, cfg.Archive); err != nil {

@@ -41,6 +41,8 @@ type Config struct {
 	Contacts []Member
 	// FoundsOnWord keeps a server from founding its site until AllowFounding is called.
 	FoundsOnWord bool
+	// FoundsOnce does so only if its data folder has belonged to a site before.
+	FoundsOnce bool
 	// FoundsAt is for tests: a site that this server founds starts at that format, as if an earlier release had founded it.
 	FoundsAt uint32
 	// Others are the cluster's other sites, by name.

@@ -385,3 +385,17 @@ func TestASealDoesNotMakeOldDisksTheChosenHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestASiteOnLoopbackIsFoundedUnaskedOnlyOnce(t *testing.T) {
+	inNewSite(t, func(cfg *node.Config) { cfg.FoundsOnce = true }, func(t *testing.T, s *nodetest.Site) {
+		save(t, s.Found().Client(), "saved", precious)
+		s.Kill(founders...)
+		for _, name := range founders {
+			require.NoError(t, s.Disks[name].RemoveAll("/data"))
+		}
+		s.Start(founders...)
+		requireNoSite(t, s, "tessel server found")
+		require.NoError(t, node.AllowFounding(node.Config{Name: "s1", Servers: s.Founders, DataDir: "/data", Env: env.Env{FS: s.Disks["s1"]}}))
+		s.AwaitHealth()
+	})
+}

@@ -32,4 +32,16 @@ func (k *Keeper) lacksWord() string {
 	return fmt.Sprintf("if the site is new, run `tessel server found` on %s; if it is not, start a server that has its data, or restore a backup", k.cfg.Founders[0])
 }
 
-func (k *Keeper) awaitsWord() bool { return k.cfg.NeedsWord && !k.cfg.Folder.Has(datadir.WordFile) }
+func (k *Keeper) awaitsWord() bool {
+	return (k.cfg.NeedsWord || k.cfg.LeavesTrace && k.cfg.Folder.Trace() != "") && !k.cfg.Folder.Has(datadir.WordFile)
+}
+
+// leaveTrace stops no server that may write only in its own folder.
+func (k *Keeper) leaveTrace() {
+	if !k.cfg.LeavesTrace || !k.isFounder() {
+		return
+	}
+	if err := k.cfg.Folder.LeaveTrace(); err != nil {
+		k.cfg.Log.Warn("if the founders lose their data folders, they will found a new site unasked", "error", err)
+	}
+}
