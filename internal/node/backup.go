@@ -94,7 +94,7 @@ func (c *Config) fill(ctx context.Context, data *datadir.Folder, from *backup.Re
 		return err
 	}
 	site.Era, site.BackupUnixMs = from.Summary.EpochFloor, from.Summary.Taken.AsTime().UnixMilli()
-	site.Drill = from.Summary.Drill
+	site.Drill, site.Founding = from.Summary.Drill, from.Founding
 	if err := data.Raise(site.Logs()); err != nil {
 		return err
 	}

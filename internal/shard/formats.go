@@ -91,6 +91,8 @@ const (
 	oldDeliveriesAreSought rule = 4
 	// A receiver keeps a mark for each era of a sender in another site.
 	marksGoByEra rule = 4
+	// A restore of another site shuts out no later founding of it.
+	foundingsStandApart rule = 6
 )
 
 // Runs, moves and trials.

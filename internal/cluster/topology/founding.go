@@ -21,6 +21,8 @@ const (
 	unusedFile = "unused"
 	// foundAfter is how long the founders listen for a site that exists. Its servers dial them ten times in that span.
 	foundAfter = time.Second
+	// namesFounding is the first format in which every server knows of SiteMap.founding.
+	namesFounding = 6
 )
 
 // markUnused gives the disk an id. A site's first map repeats those of its
@@ -108,7 +110,9 @@ func (k *Keeper) found(ctx context.Context) {
 	k.cfg.Log.Info("founding the site", "servers", k.cfg.Founders)
 	m := placement.Found(rand.Uint64()|1, founders, k.cfg.Shards+1)
 	m.Begin(k.cfg.Clock.Now().UnixMilli())
-	m.StartAt(format)
+	if m.StartAt(format); format >= namesFounding {
+		m.Founding = rand.Uint32() | 1
+	}
 	k.Offer(m)
 }
 

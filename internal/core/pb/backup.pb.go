@@ -103,7 +103,9 @@ type Manifest struct {
 	Copies []*CopyMark `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
 	Shards uint32      `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
 	// A hash of the machine and address of the server that began the backup.
-	Place         []byte `protobuf:"bytes,6,opt,name=place,proto3" json:"place,omitempty"`
+	Place []byte `protobuf:"bytes,6,opt,name=place,proto3" json:"place,omitempty"`
+	// As in SiteMap.
+	Founding      uint32 `protobuf:"fixed32,41,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +180,13 @@ func (x *Manifest) GetPlace() []byte {
 		return x.Place
 	}
 	return nil
+}
+
+func (x *Manifest) GetFounding() uint32 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
 }
 
 // BackupRecord is a section of a backup after its manifest.
@@ -1405,14 +1414,15 @@ var File_tessel_cluster_backup_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xd0\x01\n" +
+	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xf2\x01\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
 	"\x05taken\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x120\n" +
 	"\x06copies\x18\x04 \x03(\v2\x18.tessel.cluster.CopyMarkR\x06copies\x12\x16\n" +
 	"\x06shards\x18\x05 \x01(\rR\x06shards\x12\x1a\n" +
-	"\x05place\x18\x06 \x01(\fB\x04\xf8\xf3(\x06R\x05place\"\x84\x02\n" +
+	"\x05place\x18\x06 \x01(\fB\x04\xf8\xf3(\x06R\x05place\x12 \n" +
+	"\bfounding\x18) \x01(\aB\x04\xf8\xf3(\x06R\bfounding\"\x84\x02\n" +
 	"\fBackupRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\x05state\x18\x02 \x01(\v2\x19.tessel.cluster.StatePartH\x00R\x05state\x12+\n" +

@@ -32,6 +32,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.Site = m.Site
 	r.Taken = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.Taken).CloneVT())
 	r.Shards = m.Shards
+	r.Founding = m.Founding
 	if rhs := m.Copies; rhs != nil {
 		tmpContainer := make([]*CopyMark, len(rhs))
 		for k, v := range rhs {
@@ -506,6 +507,14 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Founding != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Founding))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xcd
 	}
 	if len(m.Place) > 0 {
 		i -= len(m.Place)
@@ -1727,6 +1736,9 @@ func (m *Manifest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Founding != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2423,6 +2435,16 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				m.Place = []byte{}
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founding", wireType)
+			}
+			m.Founding = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Founding = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5506,6 +5528,16 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Place = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 41:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founding", wireType)
+			}
+			m.Founding = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Founding = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

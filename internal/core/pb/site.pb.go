@@ -47,7 +47,9 @@ type SiteMap struct {
 	RoomsRelaxed bool   `protobuf:"varint,8,opt,name=rooms_relaxed,json=roomsRelaxed,proto3" json:"rooms_relaxed,omitempty"`
 	RoomsDecided uint64 `protobuf:"varint,9,opt,name=rooms_decided,json=roomsDecided,proto3" json:"rooms_decided,omitempty"`
 	// The site was restored, and nobody has said that it replaces the earlier one. So it touches nothing outside.
-	Drill         bool `protobuf:"varint,171,opt,name=drill,proto3" json:"drill,omitempty"`
+	Drill bool `protobuf:"varint,171,opt,name=drill,proto3" json:"drill,omitempty"`
+	// Random, and unlike site_id kept through restores. 0 if the site was founded in an earlier format.
+	Founding      uint32 `protobuf:"fixed32,41,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +173,13 @@ func (x *SiteMap) GetDrill() bool {
 		return x.Drill
 	}
 	return false
+}
+
+func (x *SiteMap) GetFounding() uint32 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
 }
 
 // Lineage tells a map from one of another history of the same site. Its times are those of the servers
@@ -869,7 +878,7 @@ var File_tessel_cluster_site_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\x1a\x15tessel/v1/since.proto\"\xe9\x03\n" +
+	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\x1a\x15tessel/v1/since.proto\"\x8b\x04\n" +
 	"\aSiteMap\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\x06R\x06siteId\x12\x18\n" +
@@ -884,7 +893,8 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\ractive_format\x18\a \x01(\rB\x04\xf8\xf3(\x05R\factiveFormat\x12)\n" +
 	"\rrooms_relaxed\x18\b \x01(\bB\x04\xf8\xf3(\x05R\froomsRelaxed\x12)\n" +
 	"\rrooms_decided\x18\t \x01(\x04B\x04\xf8\xf3(\x05R\froomsDecided\x12\x1b\n" +
-	"\x05drill\x18\xab\x01 \x01(\bB\x04\xf8\xf3(\x06R\x05drill\"\xe2\x01\n" +
+	"\x05drill\x18\xab\x01 \x01(\bB\x04\xf8\xf3(\x06R\x05drill\x12 \n" +
+	"\bfounding\x18) \x01(\aB\x04\xf8\xf3(\x06R\bfounding\"\xe2\x01\n" +
 	"\aLineage\x12&\n" +
 	"\x0ffounded_unix_ms\x18\x01 \x01(\x03R\rfoundedUnixMs\x12&\n" +
 	"\x0fplanned_unix_ms\x18\x02 \x01(\x03R\rplannedUnixMs\x12$\n" +

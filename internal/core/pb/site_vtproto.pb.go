@@ -38,6 +38,7 @@ func (m *SiteMap) CloneVT() *SiteMap {
 	r.RoomsRelaxed = m.RoomsRelaxed
 	r.RoomsDecided = m.RoomsDecided
 	r.Drill = m.Drill
+	r.Founding = m.Founding
 	if rhs := m.Servers; rhs != nil {
 		tmpContainer := make([]*Server, len(rhs))
 		for k, v := range rhs {
@@ -343,6 +344,14 @@ func (m *SiteMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.Founding != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Founding))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xcd
 	}
 	if m.Era != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
@@ -1144,6 +1153,9 @@ func (m *SiteMap) SizeVT() (n int) {
 	if m.Era != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
 	}
+	if m.Founding != 0 {
+		n += 6
+	}
 	if m.BackupUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupUnixMs))
 	}
@@ -1660,6 +1672,16 @@ func (m *SiteMap) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founding", wireType)
+			}
+			m.Founding = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Founding = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackupUnixMs", wireType)
@@ -3875,6 +3897,16 @@ func (m *SiteMap) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Founding", wireType)
+			}
+			m.Founding = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Founding = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackupUnixMs", wireType)

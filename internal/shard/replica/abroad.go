@@ -89,3 +89,18 @@ func (c *courier) watchForcings() {
 		})
 	}
 }
+
+// deliverNamed is Deliver, but tells another site which founding of this one sends.
+func (c *courier) deliverNamed(parcels *pb.Parcels, done func(*pb.Result)) {
+	if to := parcels.GetTo(); to == "" || shard.SiteOf(to) == shard.SiteOf(parcels.From) || c.Map().GetFounding() == 0 {
+		c.Deliver(parcels, done)
+		return
+	}
+	founding := c.Map().Founding
+	c.Deliver(shard.NameFounding(parcels, founding), func(result *pb.Result) {
+		if result.GetMarks() != nil {
+			result = &pb.Result{Marks: shard.MarksOfFounding(result.Marks, founding)}
+		}
+		done(result)
+	})
+}

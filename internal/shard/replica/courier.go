@@ -243,7 +243,7 @@ func (c *courier) send(q *outgoing, parcels *pb.Parcels) {
 }
 
 func (c *courier) deliver(q *outgoing, parcels *pb.Parcels, bytes int) {
-	c.Deliver(parcels, func(delivery *pb.Result) {
+	c.deliverNamed(parcels, func(delivery *pb.Result) {
 		switch {
 		case delivery == nil:
 			c.end(q, trip{bytes: bytes, why: errNoAnswer})

@@ -196,7 +196,7 @@ func (c *courier) deliverAll(ctx context.Context, envelope *pb.Parcels, parcels 
 }
 
 func (c *courier) deliverNow(ctx context.Context, parcels *pb.Parcels) (*pb.Result, error) {
-	return await(ctx, func(done func(*pb.Result)) { c.Deliver(parcels, done) })
+	return await(ctx, func(done func(*pb.Result)) { c.deliverNamed(parcels, done) })
 }
 
 // await returns the result of a command, if it is accepted in time.

@@ -20,9 +20,10 @@ var errOutOfOrder = fmt.Errorf("%w: a record is out of order", ErrDamaged)
 type Reader struct {
 	// Summary has the manifest's part at once, and the rest when the backup has been read.
 	Summary *pb.BackupSummary
-	// Place is the manifest's.
-	Place  []byte
-	frames *frameReader
+	// Founding and Place are the manifest's.
+	Founding uint32
+	Place    []byte
+	frames   *frameReader
 	// copies is empty from format 3 on.
 	copies []*pb.CopyMark
 	// These are nil for a file.
@@ -42,7 +43,7 @@ func Open(ctx context.Context, from io.Reader) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, Place: m.Place, frames: frames, copies: m.Copies}, nil
+	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, Founding: m.Founding, Place: m.Place, frames: frames, copies: m.Copies}, nil
 }
 
 // Close ends the reads from an archive.

@@ -63,7 +63,7 @@ func (s *Service) newStream(progress *pb.BackupProgress, mibPerSecond uint32) (*
 		for range s.Shards {
 			st.progress.Marks = append(st.progress.Marks, new(pb.CopyMark))
 		}
-		manifest := &pb.Manifest{Cluster: s.Cluster, Site: s.Site, Taken: timestamppb.New(now), Shards: uint32(s.Shards)}
+		manifest := &pb.Manifest{Cluster: s.Cluster, Site: s.Site, Taken: timestamppb.New(now), Shards: uint32(s.Shards), Founding: s.Map().GetFounding()}
 		if s.Place != nil {
 			manifest.Place = s.Place()
 		}
