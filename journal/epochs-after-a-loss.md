@@ -28,7 +28,7 @@ And only one place judged by size: the search for a restore from before format 4
 Adding the length of the loss would: a survivor that has applied nothing since a restore measures that from the backup.
 
 **Cost.** An entry's epoch takes six bytes after an abandonment, and not two to four. Epochs can still fall if the clock is behind an earlier loss's, and either a subject
-has begun 2,000 epochs since or the record of that loss is lost too.
+has begun 2,000 epochs since or [no server has a record](bugs/a-clock-that-went-back-lowered-epochs.md) of that loss.
 
 **Checks.** Two seeded tests, both named `TestEpochsRiseAndStayBehindTheClockThroughAnyLosses`, assert both halves over random sequences of losses.
 The one in `shard` keeps any prefix of a history. The one in `backup` runs whole sites through restores of any earlier backup, empty shards and lost steps. Both failed under the skips.

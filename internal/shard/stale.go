@@ -23,12 +23,9 @@ func (v *view) unmarked(row *pb.SubjectRow) bool { return row.MarkedAt < v.aband
 // After a restore or an abandonment, epochs go on from its time in Unix milliseconds, since what is left may know nothing of earlier losses.
 // No subject begins an epoch each millisecond, so epochs rise through any losses, provided that nothing puts one ahead of the clock.
 
-// leastEpochLeap counts only while the clock is behind an earlier loss's. An abandonment takes more milliseconds, so it gains nothing on the clock.
-const leastEpochLeap = 2000
-
 // floorOfAbandonment is the epoch floor of one at some time.
 func (v *view) floorOfAbandonment(unixMS int64) uint64 {
-	return max(uint64(unixMS), max(v.restoration().GetEpochFloor(), v.abandonment().GetEpochFloor())+leastEpochLeap)
+	return max(uint64(unixMS), max(v.restoration().GetEpochFloor(), v.abandonment().GetEpochFloor())+pb.LeastEpochLeap)
 }
 
 // epochFloor is the epoch that a new chain's first follows. It differs for each abandonment, so that a base from before the latest begins nothing.

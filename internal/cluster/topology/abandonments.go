@@ -24,6 +24,10 @@ var errOtherAbandonment = errors.New("another abandonment came between; give the
 func (k *Keeper) NextAbandonment(at time.Time) *pb.Abandonments {
 	view := k.cfg.Roster.View()
 	known, now := k.heardAbandonments(view), at.UnixMilli()
+	// A shard that goes on empty has only this time to put its epochs above those of earlier losses.
+	if last := max(known.Last(), int64(k.Map().GetEra())); now <= last {
+		now = last + pb.LeastEpochLeap
+	}
 	next, count := &pb.Abandonments{UnixMs: slices.Clone(known.GetUnixMs())}, uint64(len(known.GetUnixMs()))
 	for i, group := range k.Map().GetGroups() {
 		count = max(count, group.Forcings, view.Forcings[i])

@@ -11,3 +11,6 @@ func ForcedAlike(a, b uint64) bool { return a/leapIndexes == b/leapIndexes }
 
 // Leaps rises with each forced recovery of the group whose Raft term it is given, and with each seal.
 func Leaps(term uint64) uint64 { return term / leapTerms }
+
+// LeastEpochLeap counts only while the clock is behind an earlier loss's. An abandonment takes more milliseconds, so it gains nothing on the clock.
+const LeastEpochLeap = 2000

@@ -1,0 +1,57 @@
+package backup_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
+)
+
+// requireEpochsRise has a loss befall the site twice, and sets every clock back in between.
+func (y *yard) requireEpochsRise(loss func()) {
+	loss()
+	var highest uint64
+	for range 8 {
+		highest = y.send(named("voice"), order{Note: "note"}).Epoch
+		_, err := y.client.Admin().TakeOverSubject(y.T.Context(), &tesselv1.TakeOverSubjectRequest{Subject: named("voice")})
+		require.NoError(y.T, err)
+	}
+	y.shiftClocks(-time.Hour)
+	loss()
+	require.Greater(y.T, y.send(named("voice"), order{Note: "note"}).Epoch, highest, "the epoch fell")
+}
+
+func (y *yard) shiftClocks(by time.Duration) {
+	adjust := y.Adjust
+	y.Adjust = func(cfg *node.Config) {
+		adjust(cfg)
+		clock := fault.NewClock(cfg.Env.Clock)
+		clock.Jump(by)
+		cfg.Env.Clock = clock
+	}
+	y.restart()
+}
+
+func TestEpochsRiseThroughTwoAbandonmentsThoughTheClockWentBack(t *testing.T) {
+	longtest.Only(t)
+	inYardOfFour(t, func(y, _ *yard) { y.requireEpochsRise(y.emptyVoice) })
+}
+
+func TestEpochsRiseThroughTwoRestoresThoughTheClockWentBack(t *testing.T) {
+	longtest.Only(t)
+	knownbug.Expect(t, "the epoch fell")
+	inYard(t, func(_ *testing.T, y *yard) {
+		file := y.found().Backup()
+		y.shiftClocks(time.Hour)
+		y.requireEpochsRise(func() {
+			y.Restore(file)
+			y.client = y.Client()
+		})
+	})
+}
