@@ -33,7 +33,9 @@ type Upgrade struct {
 	// What keeps the finish from being decided, or else from ending, in words.
 	Blockers []string `protobuf:"bytes,4,rep,name=blockers,proto3" json:"blockers,omitempty"`
 	// The fixes and features that wait for the finish.
-	Waiting       []string `protobuf:"bytes,5,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting []string `protobuf:"bytes,5,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	// The servers that cannot go back, since a finish that was cut short has closed their data folders.
+	Closed        []string `protobuf:"bytes,6,rep,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +105,13 @@ func (x *Upgrade) GetWaiting() []string {
 	return nil
 }
 
+func (x *Upgrade) GetClosed() []string {
+	if x != nil {
+		return x.Closed
+	}
+	return nil
+}
+
 type FinishUpgradeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Defaults to the site of the server that is asked.
@@ -152,13 +161,14 @@ var File_tessel_v1_upgrade_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_upgrade_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/upgrade.proto\x12\ttessel.v1\x1a\x15tessel/v1/since.proto\"\x95\x01\n" +
+	"\x17tessel/v1/upgrade.proto\x12\ttessel.v1\x1a\x15tessel/v1/since.proto\"\xb3\x01\n" +
 	"\aUpgrade\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x1c\n" +
 	"\tfinishing\x18\x03 \x01(\bR\tfinishing\x12\x1a\n" +
 	"\bblockers\x18\x04 \x03(\tR\bblockers\x12\x18\n" +
-	"\awaiting\x18\x05 \x03(\tR\awaiting:\x04\xf8\xf3(\x05\"0\n" +
+	"\awaiting\x18\x05 \x03(\tR\awaiting\x12\x1c\n" +
+	"\x06closed\x18\x06 \x03(\tB\x04\xf8\xf3(\x06R\x06closed:\x04\xf8\xf3(\x05\"0\n" +
 	"\x14FinishUpgradeRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site:\x04\xf8\xf3(\x05B/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 

@@ -57,7 +57,7 @@ func leaveSite(data *datadir.Folder) error {
 			return err
 		}
 	}
-	if err := errors.Join(controller.Erase(data), data.SetSite(0)); err != nil {
+	if err := errors.Join(controller.Erase(data), data.LeaveSite()); err != nil {
 		return err
 	}
 	return data.SetAside(topology.File)

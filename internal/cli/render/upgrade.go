@@ -47,6 +47,8 @@ func upgradeState(u *tesselv1.Upgrade) string {
 		return fmt.Sprintf("finished: the site uses format %d", u.Format)
 	case u.Finishing:
 		return fmt.Sprintf("finishing: the site is taking up format %d, and no server can go back", u.Version)
+	case len(u.Closed) > 0:
+		return fmt.Sprintf("not finished: a finish was cut short, and %s cannot go back; it goes on when nothing blocks it", Text(strings.Join(u.Closed, ", ")))
 	case len(u.Blockers) > 0:
 		return fmt.Sprintf("not finished: the site uses format %d, and any server can go back", u.Format)
 	}

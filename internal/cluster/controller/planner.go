@@ -47,6 +47,7 @@ func (r *Replica) run(ctx context.Context) {
 	tick := time.NewTicker(planEvery)
 	defer tick.Stop()
 	var sightings sightings
+	var resumed time.Time
 	tokens := tokenKeeper{r, map[string]issue{}}
 	var held *command // It waits for shards' leaders, and later commands wait behind it.
 	for {
@@ -82,6 +83,9 @@ func (r *Replica) run(ctx context.Context) {
 			survey.HistoryWait = r.HistoryWait
 			if next := followUpgrade(current, r.Roster.View()); next != nil {
 				r.propose(ctx, next)
+			} else if time.Since(resumed) > resumeEvery && mayResumeFinish(current, r.Roster.View()) {
+				r.finishUpgrade(ctx, current)
+				resumed = time.Now()
 			} else if next := placement.Plan(current, survey); next != nil {
 				r.propose(ctx, next)
 			}

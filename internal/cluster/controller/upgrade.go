@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
@@ -29,6 +30,7 @@ func upgradeStatus(m *pb.SiteMap, view *membership.View, missing []string) *tess
 		}
 	default:
 		u.Blockers = blockers(m, view, missing)
+		u.Closed, _ = byFolder(m, view)
 	}
 	u.Waiting = version.Waiting(u.Format)
 	return u
@@ -117,6 +119,9 @@ func (r *Replica) finishUpgrade(ctx context.Context, current *pb.SiteMap) *pb.Re
 	if found := blockers(current, r.Roster.View(), nil); found != nil {
 		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.FinishBlocked(found...)}
 	}
+	if open := r.closeFolders(ctx, current); open != nil {
+		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.FinishBlocked(fmt.Sprintf("the servers %v have not closed their data folders to earlier versions; the finish goes on when they can", open))}
+	}
 	next := current.CloneVT()
 	next.Version, next.LogFormat = current.Version+1, version.Current
 	if !r.propose(ctx, next) {
@@ -124,6 +129,55 @@ func (r *Replica) finishUpgrade(ctx context.Context, current *pb.SiteMap) *pb.Re
 	}
 	r.Log.Info("finishing the upgrade", "version", version.Current)
 	return &pb.Result{MapVersion: next.Version}
+}
+
+// Nothing else is planned during the wait for the servers' folders, so that is short and rare.
+const (
+	closingTime = 2 * time.Second
+	resumeEvery = 15 * time.Second
+)
+
+// mayResumeFinish holds if one was cut short after it had barred some server's way back.
+func mayResumeFinish(m *pb.SiteMap, view *membership.View) bool {
+	if m.Logs() >= version.Current {
+		return false
+	}
+	closed, _ := byFolder(m, view)
+	return closed != nil && blockers(m, view, nil) == nil
+}
+
+// closeFolders returns the servers that could still go back. None may once the decision is in a log,
+// since an earlier version would commit it.
+func (r *Replica) closeFolders(ctx context.Context, m *pb.SiteMap) (open []string) {
+	ctx, cancel := context.WithTimeout(ctx, closingTime)
+	defer cancel()
+	r.Roster.Announce(func(p *pb.Presence) { p.FinishesAt = version.Current })
+	defer r.Roster.Announce(func(p *pb.Presence) { p.FinishesAt = 0 })
+	for {
+		view, changed := r.Roster.Watch()
+		if _, open = byFolder(m, view); open == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return open
+		case <-changed:
+		}
+	}
+}
+
+// byFolder divides the site's servers by whether they say that their folders are closed to earlier versions.
+func byFolder(m *pb.SiteMap, view *membership.View) (closed, open []string) {
+	for _, server := range m.GetServers() {
+		switch {
+		case server.State == tesselv1.ServerState_REMOVED:
+		case view.Heard[server.Name].GetFolderFormat() >= version.Current:
+			closed = append(closed, server.Name)
+		default:
+			open = append(open, server.Name)
+		}
+	}
+	return closed, open
 }
 
 // followUpgrade returns the next map of a finish, if one is due. A shard that is ahead

@@ -122,6 +122,7 @@ func Start(cfg Config) (*Keeper, error) {
 	if cfg.Folder != nil {
 		cfg.Mesh.Handle(membership.StrangerChannel, k.hearOfStranger)
 		k.tasks.Go(k.followAbandonments)
+		k.tasks.Go(k.closeWhenAsked)
 		k.tasks.Go(k.knockOnRemoved)
 	}
 	return k, nil

@@ -59,6 +59,10 @@ type Presence struct {
 	LogFormat    uint32 `protobuf:"varint,501,opt,name=log_format,json=logFormat,proto3" json:"log_format,omitempty"`
 	// For each shard that it leads, until the site's upgrade is finished.
 	Upgrades map[uint32]*ShardUpgrade `protobuf:"bytes,502,rep,name=upgrades,proto3" json:"upgrades,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// While it decides on a finish: the format to which every server is to raise its data folder.
+	FinishesAt uint32 `protobuf:"varint,503,opt,name=finishes_at,json=finishesAt,proto3" json:"finishes_at,omitempty"`
+	// No earlier version opens its data folder.
+	FolderFormat uint32 `protobuf:"varint,504,opt,name=folder_format,json=folderFormat,proto3" json:"folder_format,omitempty"`
 	// For each group that it leads, or in which it waits.
 	Groups map[uint32]*GroupReport `protobuf:"bytes,12,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// How its drain stands, and its counters.
@@ -285,6 +289,20 @@ func (x *Presence) GetUpgrades() map[uint32]*ShardUpgrade {
 		return x.Upgrades
 	}
 	return nil
+}
+
+func (x *Presence) GetFinishesAt() uint32 {
+	if x != nil {
+		return x.FinishesAt
+	}
+	return 0
+}
+
+func (x *Presence) GetFolderFormat() uint32 {
+	if x != nil {
+		return x.FolderFormat
+	}
+	return 0
 }
 
 func (x *Presence) GetGroups() map[uint32]*GroupReport {
@@ -1487,7 +1505,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\x9d\x12\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xf9\x12\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1512,7 +1530,10 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\ractive_format\x18\xf4\x03 \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\factiveFormat\x12(\n" +
 	"\n" +
 	"log_format\x18\xf5\x03 \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\tlogFormat\x12M\n" +
-	"\bupgrades\x18\xf6\x03 \x03(\v2&.tessel.cluster.Presence.UpgradesEntryB\b\xf8\xf3(\x05\x80\xf4(\x01R\bupgrades\x12<\n" +
+	"\bupgrades\x18\xf6\x03 \x03(\v2&.tessel.cluster.Presence.UpgradesEntryB\b\xf8\xf3(\x05\x80\xf4(\x01R\bupgrades\x12*\n" +
+	"\vfinishes_at\x18\xf7\x03 \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\n" +
+	"finishesAt\x12.\n" +
+	"\rfolder_format\x18\xf8\x03 \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\ffolderFormat\x12<\n" +
 	"\x06groups\x18\f \x03(\v2$.tessel.cluster.Presence.GroupsEntryR\x06groups\x12-\n" +
 	"\x06status\x18\r \x01(\v2\x15.tessel.v1.HostStatusR\x06status\x12\x14\n" +
 	"\x05guest\x18\x0e \x01(\bR\x05guest\x12&\n" +

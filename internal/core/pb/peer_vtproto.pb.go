@@ -39,6 +39,8 @@ func (m *Presence) CloneVT() *Presence {
 	r.MapVersion = m.MapVersion
 	r.ActiveFormat = m.ActiveFormat
 	r.LogFormat = m.LogFormat
+	r.FinishesAt = m.FinishesAt
+	r.FolderFormat = m.FolderFormat
 	r.Guest = m.Guest
 	r.StartedUnixMs = m.StartedUnixMs
 	r.Recovered = m.Recovered
@@ -608,6 +610,20 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.FolderFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FolderFormat))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.FinishesAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinishesAt))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.Upgrades) > 0 {
 		for k := range m.Upgrades {
@@ -2440,6 +2456,12 @@ func (m *Presence) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + l
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.FinishesAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FinishesAt))
+	}
+	if m.FolderFormat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FolderFormat))
 	}
 	l = len(m.Room)
 	if l > 0 {
@@ -4728,6 +4750,44 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Upgrades[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 503:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishesAt", wireType)
+			}
+			m.FinishesAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinishesAt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 504:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FolderFormat", wireType)
+			}
+			m.FolderFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FolderFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 510:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)
@@ -9300,6 +9360,44 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Upgrades[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 503:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishesAt", wireType)
+			}
+			m.FinishesAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinishesAt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 504:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FolderFormat", wireType)
+			}
+			m.FolderFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FolderFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 510:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Room", wireType)

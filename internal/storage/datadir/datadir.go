@@ -159,6 +159,13 @@ func (f *Folder) SetSite(id uint64) error {
 	return f.amend(func(i *identity) { i.SiteID = id })
 }
 
+// LeaveSite is for a folder that was emptied. It forgets the format too, which its next site would take for a finish that had begun.
+func (f *Folder) LeaveSite() error {
+	f.SiteID = 0
+	f.format.Store(openingFormat)
+	return f.amend(func(i *identity) { i.SiteID, i.Format = 0, openingFormat })
+}
+
 // Format is the oldest version that may open the folder.
 func (f *Folder) Format() uint32 { return f.format.Load() }
 
