@@ -36,3 +36,14 @@ func ChangeBatches(file []byte, change func(*pb.Batch)) ([]byte, error) {
 	}
 	return out.Bytes(), err
 }
+
+// CountLost counts a file's records that mark a segment as lost.
+func CountLost(file []byte) (lost int, _ error) {
+	r, err := Open(context.Background(), bytes.NewReader(file))
+	for record := new(pb.BackupRecord); err == nil && !record.GetEnd(); {
+		if record, err = r.next(); record.GetSegment().GetLost() {
+			lost++
+		}
+	}
+	return lost, err
+}

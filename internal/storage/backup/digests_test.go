@@ -1,0 +1,35 @@
+package backup_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
+	"github.com/tessel-freight/tessel/internal/storage/backup"
+)
+
+// Version 4 reports each such record as lost history.
+func TestASoundSitesBackupMarksNothingAsLost(t *testing.T) {
+	longtest.Only(t)
+	knownbug.Expect(t, "files are marked as lost")
+	inYard(t, func(t *testing.T, y *yard) {
+		adjust := y.Adjust
+		y.Adjust = func(cfg *node.Config) {
+			adjust(cfg)
+			cfg.SegmentBytes = 4 << 10
+		}
+		y.found()
+		for i := range 300 {
+			y.send(named("a"), order{Job: fmt.Sprint(i), Key: fmt.Sprint(i)})
+			time.Sleep(200 * time.Millisecond)
+		}
+		lost, err := backup.CountLost(y.Backup())
+		require.NoError(t, err)
+		require.Zero(t, lost, "files are marked as lost")
+	})
+}
