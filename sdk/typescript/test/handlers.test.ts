@@ -5,6 +5,7 @@ import { z } from 'zod';
 import { answerPure } from '../src/handlers.js';
 import { type Command, type Decision, Kind } from '../src/index.js';
 import type { StoredEvent } from '../src/protocol.js';
+import { readState, writeState } from '../src/state.js';
 
 const about = { id: 1, kind: 'k', state: '{}' };
 const decide = (kind: Kind<object>, data?: string, events?: StoredEvent[]) =>
@@ -72,6 +73,7 @@ test('a replay ends as if the state had been stored after each event', () => {
     (s) => Object.assign(s, { b: s.a }),
     (s) => Object.assign(s, { a: constant }),
     (s) => Object.assign(s, { a: Object.freeze({ n: -0 }) }),
+    (s) => Object.assign(s, { a: Object.create(null) }),
     (s) => Object.assign(s, { a: JSON.parse('{"__proto__":{"n":7}}') }),
     (s) => Object.assign(s.a, { n: s.saw.length }),
     (s) => Object.assign(s.a, { n: undefined, m: 1, 2: 2, [Symbol()]: 3 }),
@@ -87,9 +89,10 @@ test('a replay ends as if the state had been stored after each event', () => {
   const all = numbered(steps.length);
   for (const events of all.flatMap((a) => all.flatMap((b) => all.map((c) => [a, b, c])))) {
     const stored = events.reduce((text, { data }) => {
-      const state = JSON.parse(text);
+      const state = readState(text) as Parameters<typeof step>[0];
       step(state, Number(data));
-      return JSON.stringify(state);
+      for (const [key, value] of Object.entries(state.a)) if (value === undefined) delete state.a[key];
+      return writeState(state);
     }, JSON.stringify(initial));
     assert.equal(replay(kind, JSON.stringify(initial), events), stored);
   }
