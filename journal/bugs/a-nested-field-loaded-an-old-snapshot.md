@@ -12,4 +12,6 @@
 
 **Cost.** Any edit of an `apply` costs a replay of the kind's journals, unless the version is raised with an upgrade. A change that is only in a function which `apply` calls still needs a raised version, as in Go.
 
-**Tests.** `child.TestASnapshotOfOtherCodeIsPassedOver`, `TestASnapshotThatNamesNoCodeNeedsEveryNestedField`.
+**Tests.** `child.TestASnapshotOfOtherCodeIsPassedOver`.
+
+This fix left three holes, and [a stricter one](outdated-snapshots-of-an-app-were-used.md) replaced it.

@@ -243,18 +243,7 @@ func TestAStateThatHasDroppedAFieldIsRestored(t *testing.T) {
 	require.Equal(t, s.text, restored.(*state).text)
 
 	_, err = define(`{"a":0,"b":null,"c":0}`).Kind.Restore(1, data)
-	require.ErrorContains(t, err, `lacks the field "c"`)
-}
-
-func TestASnapshotOfAnotherShapeIsPassedOver(t *testing.T) {
-	hosted, err := (&App{description: new(description)}).defineKind(kindDefinition{Name: "k", Initial: `{"a":0,"b":null}`, Version: 2})
-	require.NoError(t, err)
-	_, err = hosted.Kind.Restore(2, []byte(`{"a":1,"b":null}`))
-	require.NoError(t, err)
-	_, err = hosted.Kind.Restore(2, []byte(`{"a":1}`))
-	require.ErrorContains(t, err, `lacks the field "b"`)
-	_, err = hosted.Kind.Restore(1, []byte(`{"a":1,"b":null}`))
-	require.ErrorContains(t, err, "no upgrade")
+	require.ErrorContains(t, err, "other code")
 }
 
 func TestAChildDoesNotGetWithheldVariables(t *testing.T) {

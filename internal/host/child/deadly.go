@@ -9,7 +9,7 @@ import (
 // A rebuild that has failed alone is not run for verdictStands. A host remembers mostDeadly.
 const verdictStands, mostDeadly = time.Minute, 4096
 
-// deadlyRebuilds has the replays and upgrades that have killed a child. Every reader and load of their subjects asks for them again.
+// deadlyRebuilds has the replays that have killed a child. Every reader and load of their subjects asks for them again.
 type deadlyRebuilds struct {
 	mu    sync.Mutex
 	known map[rebuildKey]verdict
@@ -32,7 +32,6 @@ func keyOf(r *request) rebuildKey {
 	var h maphash.Hash
 	h.SetSeed(rebuildSeed)
 	maphash.WriteComparable(&h, [...]string{r.Kind, r.State})
-	maphash.WriteComparable(&h, r.Version)
 	for _, e := range r.Events {
 		maphash.WriteComparable(&h, e)
 	}

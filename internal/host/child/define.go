@@ -39,7 +39,7 @@ func (a *App) define() (kinds []kind.Hosted, _ error) {
 
 func (a *App) defineKind(d kindDefinition) (kind.Hosted, error) {
 	code := &tesselv1.KindCode{Name: d.Name, Commands: slices.Sorted(slices.Values(d.Commands))}
-	k := &childKind{app: a, definition: d, code: code, actions: map[string]*actionDefinition{}, fields: objectOf([]byte(d.Initial)), maker: makerOf(d)}
+	k := &childKind{app: a, definition: d, code: code, actions: map[string]*actionDefinition{}, fields: objectOf([]byte(d.Initial)), maker: makerOf(a.description.Build, d)}
 	forReaders := *k
 	forReaders.turn = readerTurn
 	hosted := kind.Hosted{

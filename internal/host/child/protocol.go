@@ -12,11 +12,9 @@ type description struct {
 }
 
 type kindDefinition struct {
-	Name    string `json:"name"`
-	Initial string `json:"initial"`
-	Version uint32 `json:"version"`
-	// Upgrades lists the other versions of the state that it reads.
-	Upgrades []uint32           `json:"upgrades"`
+	Name     string             `json:"name"`
+	Initial  string             `json:"initial"`
+	Version  uint32             `json:"version"`
 	Commands []string           `json:"commands"`
 	Events   []form             `json:"events"`
 	Actions  []actionDefinition `json:"actions"`
@@ -49,12 +47,11 @@ type actionDefinition struct {
 type operation string
 
 const (
-	opDecide  operation = "decide"
-	opApply   operation = "apply"
-	opUpgrade operation = "upgrade"
-	opDo      operation = "do"
-	opCheck   operation = "check"
-	opPing    operation = "ping"
+	opDecide operation = "decide"
+	opApply  operation = "apply"
+	opDo     operation = "do"
+	opCheck  operation = "check"
+	opPing   operation = "ping"
 	// These two are about an earlier call, and have no answer.
 	opLease operation = "lease"
 	opAbort operation = "abort"
@@ -66,7 +63,6 @@ type request struct {
 	Op         operation `json:"op"`
 	Kind       string    `json:"kind,omitempty"`
 	State      string    `json:"state,omitempty"`
-	Version    uint32    `json:"version,omitempty"`
 	Events     []event   `json:"events,omitempty"`
 	Input      *input    `json:"input,omitempty"`
 	Commitment *owed     `json:"commitment,omitempty"`

@@ -3,40 +3,49 @@ package child
 import (
 	"bytes"
 	"encoding/json"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
-func kindWith(t *testing.T, initial string, events ...form) kind.Kind {
-	hosted, err := (&App{description: new(description)}).defineKind(kindDefinition{Name: "k", Initial: initial, Version: 1, Events: events})
+// release has a kind as change leaves it.
+func release(t *testing.T, build string, change func(*kindDefinition)) kind.Kind {
+	d := kindDefinition{
+		Name: "k", Version: 1, Initial: `{"customs":{"office":"NL","seal":1},"boxes":[],"gone":0}`,
+		Events: []form{{Name: "held", Version: 1, Code: "a"}},
+	}
+	change(&d)
+	hosted, err := (&App{description: &description{Build: build}}).defineKind(d)
 	require.NoError(t, err)
 	return hosted.Kind
 }
 
+func unchanged(*kindDefinition) {}
+
 func TestASnapshotOfOtherCodeIsPassedOver(t *testing.T) {
-	const initial = `{"customs":{"office":"NL","seal":1},"boxes":[],"gone":0}`
-	held := form{Name: "held", Version: 1, Code: "a"}
-	s := kindWith(t, initial, held).New().(*state)
+	s := release(t, "a", unchanged).New().(*state)
 	s.set(`{"customs":{"office":"NL"},"boxes":[{}]}`)
 	_, data, err := s.Snapshot()
 	require.NoError(t, err)
-	for name, c := range map[string]struct {
-		later  kind.Kind
-		usable bool
-	}{
-		"the same":              {kindWith(t, initial, held), true},
-		"a new event":           {kindWith(t, initial, held, form{Name: "freed", Version: 1, Code: "b"}), true},
-		"a renamed event":       {kindWith(t, initial, form{Name: "kept", Aliases: []string{"held"}, Version: 1, Code: "a"}), true},
-		"a nested field":        {kindWith(t, `{"customs":{"office":"NL","seal":1,"held":false},"boxes":[],"gone":0}`, held), false},
-		"another initial value": {kindWith(t, `{"customs":{"office":"BE","seal":1},"boxes":[],"gone":0}`, held), false},
-		"a changed event":       {kindWith(t, initial, form{Name: "held", Version: 1, Code: "b"}), false},
-		"changed and renamed":   {kindWith(t, initial, form{Name: "kept", Aliases: []string{"held"}, Version: 1, Code: "b"}), false},
+	_, err = release(t, "a", unchanged).Restore(1, data)
+	require.NoError(t, err)
+	_, err = release(t, "b", unchanged).Restore(1, data)
+	assert.Error(t, err, "another build")
+
+	for name, change := range map[string]func(*kindDefinition){
+		"a nested field":        func(d *kindDefinition) { d.Initial = strings.Replace(d.Initial, `"seal"`, `"held":false,"seal"`, 1) },
+		"another initial value": func(d *kindDefinition) { d.Initial = strings.Replace(d.Initial, "NL", "BE", 1) },
+		"a changed event":       func(d *kindDefinition) { d.Events[0].Code = "b" },
+		"changed and renamed":   func(d *kindDefinition) { d.Events[0] = form{"kept", []string{"held"}, 1, nil, "b"} },
+		"an event's version":    func(d *kindDefinition) { d.Events[0].Version, d.Events[0].Upgrades = 2, []uint32{1} },
+		"the kind's version":    func(d *kindDefinition) { require.NoError(t, json.Unmarshal([]byte(`{"version":2,"upgrades":[1]}`), d)) },
 	} {
-		_, err := c.later.Restore(1, data)
-		require.Equal(t, c.usable, err == nil, "%s: %v", name, err)
+		assert.NotPanics(t, func() { _, err = release(t, "a", change).Restore(1, data) }, "%s: no child is asked", name)
+		assert.Error(t, err, name)
 	}
 
 	_, tail, _ := bytes.Cut(data, trailerMark)
@@ -45,10 +54,10 @@ func TestASnapshotOfOtherCodeIsPassedOver(t *testing.T) {
 	require.Contains(t, dropped, "gone", "as version 5 reads it")
 }
 
-func TestASnapshotThatNamesNoCodeNeedsEveryNestedField(t *testing.T) {
-	k := kindWith(t, `{"customs":{"papers":{"held":false}},"job":{"id":0}}`)
-	_, err := k.Restore(1, []byte(`{"customs":{"papers":{"held":true}},"job":null}`))
-	require.NoError(t, err)
-	_, err = k.Restore(1, []byte(`{"customs":{"papers":{}},"job":null}`))
-	require.ErrorContains(t, err, `"customs"`)
+func TestASnapshotThatNamesNoCodeIsPassedOver(t *testing.T) {
+	k := release(t, "a", func(d *kindDefinition) { d.Initial = `{"held":false}` })
+	for _, data := range []string{`{"held":false}`, "{}\x00[\"held\"]"} {
+		_, err := k.Restore(1, []byte(data))
+		require.Error(t, err)
+	}
 }

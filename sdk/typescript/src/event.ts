@@ -27,6 +27,7 @@ export class Event<E> {
 
   /** @internal */
   describe() {
-    return { ...this.form.describe(), code: createHash('sha256').update(String(this.apply)).digest('base64url').slice(0, 8) };
+    const source = [this.apply, ...this.form.upgrades].join('\n');
+    return { ...this.form.describe(), code: createHash('sha256').update(source).digest('base64url').slice(0, 8) };
   }
 }

@@ -19,6 +19,11 @@ export class Form<T> {
     this.version = history.version ?? 1;
   }
 
+  /** @internal */
+  get upgrades() {
+    return Object.values(this.history.upgrades ?? {});
+  }
+
   read(version: number, value: unknown): T {
     if (version === this.version) return value as T;
     const upgrade = this.history.upgrades?.[version];

@@ -172,3 +172,11 @@ test('a table with no prototype stays one, wherever the state is stored', () => 
   const rest = '"constructor":{"n":1},"toString":{"n":2}';
   assert.equal(JSON.stringify(JSON.parse(whole)), `{"tables":[{"__proto__":{"n":0},${rest}},{${rest}}],"text":"{\\t}"}`);
 });
+
+test("an event's code changes with its upgrades", () => {
+  const codeWith = (upgrade: (t: number) => number) =>
+    new Kind('k', {}).event<number>('e', () => {}, { version: 2, upgrades: { 1: upgrade } }).describe().code;
+  const [first, same, other] = [codeWith((t) => 100 * t), codeWith((t) => 100 * t), codeWith((t) => 1000 * t)];
+  assert.equal(first, same);
+  assert.notEqual(first, other);
+});
