@@ -46,6 +46,8 @@ type Input struct {
 
 	Command string
 	Data    []byte
+	// Accepted says that the command is a message, a timer or a queued request, which no caller will send again.
+	Accepted bool
 	// From is the subject that sent the command, if one did.
 	From string
 	// Timer is the name of the timer that sent the command, if one did.

@@ -19,7 +19,7 @@ const usualIDs = 2
 
 func (s *state) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 	s.decided, s.next = nil, ""
-	r := &request{Op: opDecide, Input: inputOf(in)}
+	r := &request{Op: opDecide, Input: inputOf(in), callerWaits: !in.Accepted && in.Settled == nil && in.Overdue == nil}
 	if c := cmp.Or(in.Settled, in.Overdue); c != nil {
 		action := s.kind.actions[c.Promise.GetAction()]
 		if action != nil && (in.Settled != nil && !action.Settled || in.Overdue != nil && !action.Overdue) {

@@ -70,6 +70,9 @@ type request struct {
 	TurnMS int64 `json:"turnMs,omitempty"`
 	// Denied is why there is no lease.
 	Denied string `json:"denied,omitempty"`
+
+	// callerWaits says that somebody can be told to try again.
+	callerWaits bool
 }
 
 type event struct {

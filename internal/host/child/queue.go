@@ -20,13 +20,13 @@ const (
 
 var errBusy = refusal.New(refusal.Unavailable, "the process of the kind's handlers is busy with other calls")
 
-// awaitPlace refuses only a request. A rebuild would lose its progress, and any other input would count as having failed.
+// awaitPlace refuses only a request whose caller waits. A rebuild would lose its progress, and any other input would count as having failed.
 func (a *App) awaitPlace(places *semaphore.Weighted, weight int64, r *request) *tesselv1.Refusal {
 	if places.TryAcquire(weight) {
 		return nil
 	}
 	ctx := a.tasks.Context()
-	if r.Op == opDecide && r.Commitment == nil && r.Input.From == "" && r.Input.Timer == "" {
+	if r.callerWaits {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, childWait)
 		defer cancel()

@@ -67,12 +67,13 @@ func TestRequestsThatFindNoPlaceAreRefusedForNow(t *testing.T) {
 				if i%100 == 0 {
 					in.From = "a/k/sender"
 				}
+				in.Accepted = i%50 == 0
 				refused := hosted.Kind.New().Decide(&in, &out)
 				if refused == nil {
 					decided.Add(1)
 				}
-				if in.From != "" {
-					assert.Nil(t, refused, "a message waits on")
+				if in.Accepted {
+					assert.Nil(t, refused, "a message or a queued request waits on")
 				} else {
 					assert.Less(t, time.Since(asked), 2*childWait)
 					assert.True(t, refused == nil || refused.Retryable() && out.Undecided, refused)

@@ -12,6 +12,7 @@ func (d *Draft) accepted(in kind.Input, parking *tesselv1.Parking, discard *tess
 	if discard != nil {
 		return discard
 	}
+	in.Accepted = true
 	d.in = in
 	refused, own := d.handle()
 	if refused == nil || own || parking.Request != nil && shard.EndsRequest(refused) {
