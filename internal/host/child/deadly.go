@@ -67,10 +67,15 @@ func (d *deadlyRebuilds) get(key rebuildKey) (verdict, bool) {
 func (d *deadlyRebuilds) put(key rebuildKey, v verdict) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.known == nil || len(d.known) >= mostDeadly {
-		d.known = map[rebuildKey]verdict{}
+	remember(&d.known, key, v)
+}
+
+// remember starts afresh once a table is full.
+func remember[K comparable, V any](table *map[K]V, key K, value V) {
+	if *table == nil || len(*table) >= mostDeadly {
+		*table = map[K]V{}
 	}
-	d.known[key] = v
+	(*table)[key] = value
 }
 
 func (d *deadlyRebuilds) forget(key rebuildKey) {

@@ -41,7 +41,7 @@ func (p performer) Check(ctx context.Context, c *tesselv1.Commitment) kind.Resul
 
 func (p performer) call(ctx context.Context, op operation, c *tesselv1.Commitment) kind.Result {
 	app, key := p.kind.app, callKey{op, p.kind.Name(), c.Promise.GetAction(), c.Subject + " " + c.Id}
-	count, suspected := app.deadlyCalls.get(key)
+	count, suspected := app.deadlyCalls.begin(key)
 	if time.Now().Before(count.restsUntil) {
 		why := fmt.Sprintf("a child of the app died %d times in a row during this call, so it rests until %s", count.deaths, count.restsUntil.UTC().Format(time.RFC3339))
 		return kind.Result{Ending: kind.NotSent, Unreadable: true, Reason: why}
@@ -66,8 +66,7 @@ func (p performer) callIn(ctx context.Context, child *process, key callKey, c *t
 		select {
 		case got := <-answers:
 			if !got.WantsLease {
-				deadly.returned(key)
-				return got.result()
+				return deadly.returned(key, child, got.result())
 			}
 			lease := &request{ID: r.ID, Op: opLease}
 			if err := cmp.Or(kind.CheckLease(ctx), ctx.Err()); err != nil {
@@ -84,7 +83,7 @@ func (p performer) callIn(ctx context.Context, child *process, key callKey, c *t
 			}
 		case <-child.dead:
 			if got := lastWords(answers); got != nil {
-				return got.result()
+				return deadly.returned(key, child, got.result())
 			}
 			deadly.died(key, child)
 			return kind.Result{Ending: ifDead, Reason: refusal.Clip("the process of the kind's actions " + child.cause.Error())}

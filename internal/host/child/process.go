@@ -40,9 +40,10 @@ type process struct {
 	description description
 	// kill ends it, and keeps the first cause that it is given.
 	kill context.CancelCauseFunc
-	// dead closes once it can do nothing more. cause and suspect are set by then.
-	dead  chan struct{}
-	cause error
+	// dead closes once it can do nothing more. diedAt, cause and suspect are set by then.
+	dead   chan struct{}
+	diedAt time.Time
+	cause  error
 	// suspect is the oldest call that it did not answer.
 	suspect uint64
 	heard   atomic.Bool
@@ -91,6 +92,7 @@ func (p *process) run(ctx context.Context, cmd *exec.Cmd, out *os.File, describe
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	defer close(p.dead)
+	defer func() { p.diedAt = time.Now() }()
 	defer p.in.Close()
 	defer out.Close()
 	p.cause = cmd.Start()

@@ -51,6 +51,33 @@ func TestADeadlyCallLeavesTheActionsChildAndThenRests(t *testing.T) {
 	}
 }
 
+func TestACallThatKillsAfterItsAnswerLeavesTheActionsChildAndThenRests(t *testing.T) {
+	app := startFake(t)
+	childOf := func(k *keeper) *process { return k.await(t.Context(), time.Now().Add(time.Hour)) }
+	call := func(id, how string) kind.Result {
+		return app.Kinds()[0].Performers["a"].Do(t.Context(), &tesselv1.Commitment{Id: id, Promise: &tesselv1.Promise{Action: "a", Data: []byte(how)}})
+	}
+	callAndKill := func(k *keeper) {
+		child := childOf(k)
+		require.Equal(t, kind.Result{Ending: kind.NotSent, Data: []byte{}}, call("deadly", "notSent"))
+		child.kill(errExited)
+		<-child.dead
+	}
+	callAndKill(app.actions)
+	childOf(app.actions)
+	call("deadly", "notSent") // Its child lives on, so the count starts again.
+	for range deathsToSuspect {
+		callAndKill(app.actions)
+	}
+	for range limits.Trials - deathsToSuspect {
+		callAndKill(app.suspects())
+	}
+	require.Contains(t, call("deadly", "notSent").Reason, "rests")
+	childOf(app.actions)
+	childOf(app.suspects())
+	require.Equal(t, kind.Done, call("sound", "done").Ending)
+}
+
 func TestADeadlyRequestKillsTheSharedChildOnce(t *testing.T) {
 	app := startFake(t)
 	s := app.Kinds()[0].Kind.New()
