@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -64,48 +63,3 @@ func dependable(m *pb.SiteMap, view *membership.View, id uint64) bool {
 	return m.Server(id).GetState() == tesselv1.ServerState_ACTIVE && hasRoom(m, view, id) && !member.Stopping && member.GetStatus().GetTrouble() == ""
 }
 
-// mayHoldOnlyHistory reports whether a server may have segments of a group that no voter which stays has.
-func mayHoldOnlyHistory(m *pb.SiteMap, view *membership.View, group uint32, server uint64, staying []uint64) bool {
-	history := func(id uint64) *pb.HistoryReport { return view.Heard[m.Server(id).GetName()].GetHistory() }
-	missing := func(id uint64) uint32 { return history(id).GetShards()[group].GetMissing() }
-	return m.Groups[group].HoldsHistory(server) && !slices.ContainsFunc(staying, func(id uint64) bool {
-		// Segments that are lost everywhere hold up no drain.
-		return missing(id) == 0 || missing(id) <= missing(server) && history(id).Unavailable > 0
-	})
-}
-
-// needing lists the groups that could not save without a server, or not read their history.
-func needing(m *pb.SiteMap, view *membership.View, server uint64) (groups []uint32) {
-	for i := range m.GetGroups() {
-		group, report := membersOf(m, view, uint32(i)), view.Report(uint32(i))
-		stays := func(id uint64) bool {
-			return id != server && dependable(m, view, id) && !slices.Contains(report.GetBehind(), id)
-		}
-		staying := slices.DeleteFunc(slices.Clone(group.voters), func(id uint64) bool { return !stays(id) })
-		// A group with no leader may be waiting for any server, as its witness.
-		if report == nil || slices.Contains(group.all(), server) && !group.saveWith(stays) || mayHoldOnlyHistory(m, view, uint32(i), server, staying) {
-			groups = append(groups, uint32(i))
-		}
-	}
-	return groups
-}
-
-// holdBackNeeded takes back a server's word that it is safe to stop, which is only of its own work, and says why.
-func holdBackNeeded(m *pb.SiteMap, view *membership.View, hosts []*tesselv1.HostStatus) (warnings []string) {
-	for _, host := range hosts {
-		if !host.SafeToStop || host.State == 0 || host.State == tesselv1.ServerState_REMOVED {
-			continue
-		}
-		if groups := needing(m, view, m.ID(host.Name)); len(groups) > 0 {
-			host.SafeToStop = false
-			needy := "the control group"
-			if shards := slices.DeleteFunc(groups, func(group uint32) bool { return int(group) == len(m.Groups)-1 }); len(shards) > 0 {
-				needy = placement.ShardList(shards)
-			}
-			if host.State != tesselv1.ServerState_ACTIVE {
-				warnings = append(warnings, fmt.Sprintf("%s is not safe to stop: too few other servers of %s are active and up to date", host.Name, needy))
-			}
-		}
-	}
-	return warnings
-}
