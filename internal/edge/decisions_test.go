@@ -108,3 +108,18 @@ func TestARequestFromOnBoardDoesNotRunAfterAFreezeOnItsWay(t *testing.T) {
 		}
 	})
 }
+
+func TestNobodyCanVouchThatATractorHasStoppedWhileItIsHeard(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.released("job")
+		stopped := &tesselv1.TakeOverSubjectRequest{Subject: tr.subject, Stopped: true}
+		_, err := y.client.Admin().TakeOverSubject(y.ctx, stopped)
+		require.ErrorContains(t, err, "t1 is still heard")
+		require.True(t, tr.describe().Holder.IsTractor())
+
+		tr.kill()
+		_, err = y.client.Admin().TakeOverSubject(y.ctx, stopped)
+		require.NoError(t, err, "it was switched off only just now")
+	})
+}

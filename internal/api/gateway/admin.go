@@ -143,6 +143,11 @@ func (a admin) TakeOverSubject(ctx context.Context, req *tesselv1.TakeOverSubjec
 	if err != nil {
 		return nil, err
 	}
+	if req.Stopped {
+		if now, err = a.awaitSilence(ctx, at, now); err != nil {
+			return nil, err
+		}
+	}
 	takeover := &pb.Takeover{
 		Subject: req.Subject, Epoch: cmp.Or(req.Epoch, now.Epoch), Current: req.Epoch == 0, To: req.To, Stopped: req.Stopped, Token: token,
 		Reason: refusal.Clip("taken over by " + cmp.Or(req.By, "an operator") + ": " + cmp.Or(req.Reason, "no reason given")),
