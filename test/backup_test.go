@@ -64,7 +64,7 @@ func TestBackupVerbs(t *testing.T) {
 	require.Contains(t, run(t, 1, s.restoreCommand(path, elsewhere...)...), "of another site")
 	require.Contains(t, run(t, 0, s.restoreCommand(path, append(elsewhere, "--from-cluster", "local", "--json")...)...), `"site":"`+devcluster.Site)
 
-	run(t, 0, s.restoreCommand(path)...)
+	require.Contains(t, run(t, 0, s.restoreCommand(path)...), "the setting servers lists: s1, s2, s3")
 	s.startServers()
 	require.Equal(t, uint64(2), s.append(subject, `{"events":[{"type":"new"}]}`).Position)
 	require.Contains(t, run(t, 0, "subject", "journal", subject, servers), "restored from its backup")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -204,6 +205,9 @@ func restoreCommand() *cobra.Command {
 		err = node.Restore(ctx, node.Config{
 			Cluster: s.Cluster, Site: s.Site, Name: s.Name, Servers: launch.Members(s.Servers), Shards: s.Shards, DataDir: s.DataDir, Archive: own, Env: env.Real(),
 		}, from, *fromCluster, *replace)
+		if err == nil {
+			cmd.PrintErrln(foundersAwaited(s.Servers))
+		}
 		if err == nil && from.Summary.Drill {
 			cmd.PrintErrln("This site is a DRILL: it will call no outside system, reach no other site and keep no continuous backup.\n" +
 				"If it replaces the earlier site, start it and run: tessel backup promote --yes")
@@ -214,6 +218,16 @@ func restoreCommand() *cobra.Command {
 		}
 		return err
 	})
+}
+
+// foundersAwaited is for a site that has removed some of its founders, whose settings list them still.
+func foundersAwaited(founders []config.Member) string {
+	var names []string
+	for _, founder := range founders {
+		names = append(names, founder.Name)
+	}
+	return "The site will wait for the founders that the setting servers lists: " + strings.Join(names, ", ") + ". It can do without one.\n" +
+		"If more will not start, as when they were removed, list the servers that will in every server's settings, empty this folder and restore again."
 }
 
 func promoteCommand() *cobra.Command {

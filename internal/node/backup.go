@@ -70,7 +70,7 @@ func (c *Config) leftByWaiting(data *datadir.Folder) []string {
 	if data.SiteID != 0 || !data.Has("unused") || len(segments) > 0 || err != nil {
 		return nil
 	}
-	return []string{storeFolder, segmentFolder, datadir.WordFile, "unused", "ballast", "probe", "following", "suspects",
+	return []string{storeFolder, segmentFolder, datadir.WordFile, "unused", "ballast", "probe", "following", "suspects", "standbys",
 		"lifetimes", "lifetimes.new", "lifetimes.old", "lifetimes.spare"}
 }
 

@@ -170,6 +170,8 @@ func TestARestoreTakesTheFolderOfAServerThatWaitedForASite(t *testing.T) {
 		y.Start("yard2", "yard3", "yard1")
 		time.Sleep(time.Minute)
 		y.Kill("yard1")
+		// A real program makes this too. A test's code has no identity to keep standbys by.
+		require.NoError(t, y.Disks["yard1"].MkdirAll(dir+"/standbys", 0o700))
 		for _, name := range []string{"yard.backup", "segments/history"} {
 			disk := y.Disks["yard1"]
 			other, err := disk.Create(disk.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
