@@ -81,7 +81,7 @@ func resolveCommand() *cobra.Command {
 	key := cmd.Flags().String("key", "", "the idempotency key that you looked into; the ruling is refused if the commitment has another by now (default: its first)")
 	releasedAt := cmd.Flags().Uint64("released-at", 0, "the position of the release that you looked into; the ruling is refused if there is a later one (default: that of its first doubt)")
 	echoMS := cmd.Flags().Uint64("echo-ms", 0, "the commitment's echo_ms, to cancel one that a restore or an abandonment put in doubt; the ruling is refused after a later one")
-	abandonments := cmd.Flags().Uint64("abandonments", 0, "the commitment's abandonments when you looked into it; cancelling is refused after a later one (default: not checked)")
+	abandonments := cmd.Flags().Uint64("abandonments", 0, "the commitment's abandonments when you looked into it; cancelling is refused after a later one (default: those before it was opened)")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
 		request := &tesselv1.ResolveCommitmentRequest{Subject: args[0], Id: args[1], State: parseState(args[2]), By: *by, Reason: *reason, IdempotencyKey: *key}
 		request.ReleasedAt, request.EchoMs = *releasedAt, *echoMS

@@ -42,6 +42,14 @@ type rulingRow struct {
 	reason             string
 }
 
+// word is empty for a row that has yet to be filled in.
+func (r rulingRow) word() string {
+	if r.state == 0 {
+		return ""
+	}
+	return render.State(r.state)
+}
+
 // readRulings reads a CSV file. defaults has the state and reason for rows that give none.
 func readRulings(in io.Reader, defaults rulingRow) ([]rulingRow, error) {
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(in, unicode.BOMOverride(transform.Nop)), maxRulingFileBytes+1))
@@ -140,7 +148,7 @@ func writeRulings(out io.Writer, plan []*ruling) error {
 			if r.releasedAt == 0 && commitment.MayFollowADoubt(c) {
 				releasedAt = "" // The row is on the first doubt, and only the server can tell whether this is that one.
 			}
-			row := []string{c.Subject, c.Id, c.IdempotencyKey, releasedAt, strconv.FormatUint(c.Abandonments, 10), render.State(r.state), r.reason}
+			row := []string{c.Subject, c.Id, c.IdempotencyKey, releasedAt, strconv.FormatUint(c.Abandonments, 10), r.word(), r.reason}
 			if restored {
 				row = append(row, strconv.FormatUint(r.echoMS, 10))
 			}

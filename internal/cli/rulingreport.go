@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -35,6 +36,9 @@ func (r *remote) tellRulings(cmd *cobra.Command, plan []*ruling) error {
 	if counts[planned] > 0 {
 		cmd.PrintErrln("Nothing was changed. To rule, for good, give --file and --yes. A dry run writes that file with --save.")
 	}
+	if slices.ContainsFunc(plan, func(one *ruling) bool { return one.progress == planned && one.state == 0 }) {
+		cmd.PrintErrln("The rows with ? have no ruling. Find out what became of each, and fill it in or delete it.")
+	}
 	if worst != nil {
 		return refusal.New(refusal.Code(worst.Code), "%d of %d could not be ruled; running the command again is safe", counts[failed], len(plan))
 	}
@@ -43,7 +47,7 @@ func (r *remote) tellRulings(cmd *cobra.Command, plan []*ruling) error {
 
 func (r *remote) tellRuling(one *ruling) error {
 	c := one.commitment
-	line := fmt.Sprintf("%-9s  %-9s", one.progress, render.State(one.state))
+	line := fmt.Sprintf("%-9s  %-9s", one.progress, cmp.Or(one.word(), "?"))
 	if one.line > 0 {
 		line += fmt.Sprintf("  line %d", one.line)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cli/render"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/atomicfile"
 )
 
@@ -28,7 +29,7 @@ func resolveManyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "resolve-many [fulfilled|cancelled] --dry-run|--yes", Args: cobra.MaximumNArgs(1),
 		Short: "Rule, for good, on the commitments in doubt that a CSV file lists, or make that file by filters",
-		Example: "  tessel commitment resolve-many cancelled --action crane --older-than 2h --reason \"crane 14 was off\" --dry-run --save rulings.csv\n" +
+		Example: "  tessel commitment resolve-many --action crane --older-than 2h --dry-run --save rulings.csv   # then fill in each row\n" +
 			"  tessel commitment resolve-many --file rulings.csv --yes   # columns: subject,id,ruling,reason or key,ruling,reason",
 	}
 	var filter tesselv1.ListCommitmentsRequest
@@ -57,8 +58,8 @@ func resolveManyCommand() *cobra.Command {
 			return errors.New("give either --dry-run, to see what would be ruled, or --yes")
 		case filtered == (*all || *file != "") || *all && *file != "":
 			return errors.New("choose the commitments in one way: by filters, with --file, or with --all")
-		case *file == "" && (len(args) == 0 || strings.TrimSpace(defaults.reason) == ""):
-			return errors.New("give the ruling, fulfilled or cancelled, and --reason")
+		case *file == "" && len(args) > 0 && strings.TrimSpace(defaults.reason) == "":
+			return errors.New("give --reason with the ruling")
 		case *yes && (*file == "" || *save != ""):
 			// Filters would also take what has come into doubt since anyone looked.
 			return errors.New("--yes rules only on what a file lists: give --dry-run --save FILE, and then --file FILE --yes")
@@ -109,7 +110,7 @@ func (r *ruling) fail(err error) { r.progress, r.why = failed, refusal.From(err)
 // plan says what a ruling would do to its commitment.
 func (r *ruling) plan(c *tesselv1.Commitment) {
 	r.commitment = c
-	if r.wholeKey == c.IdempotencyKey {
+	if site, _, _ := strings.Cut(c.Subject, "/"); r.wholeKey != "" && subject.FullKey(site, r.wholeKey) == c.IdempotencyKey {
 		r.key = r.wholeKey
 	}
 	outdated := cmp.Or(commitment.CheckRuledKey(c, r.key), commitment.CheckRuledRelease(c, r.state, r.releasedAt), commitment.CheckRuledEcho(c, r.state, r.echoMS),
@@ -117,7 +118,7 @@ func (r *ruling) plan(c *tesselv1.Commitment) {
 	switch first := cmp.Or(c.Settlement, c.PendingRuling); {
 	case outdated != nil:
 		r.fail(outdated)
-	case first.GetState() == r.state:
+	case first != nil && first.State == r.state:
 		r.progress = already
 	case first != nil:
 		r.fail(refusal.New(refusal.WrongState, "%s is %s already, by %s: %s", c.Id, render.State(first.State), first.By, first.Reason))
@@ -137,10 +138,18 @@ func (r *remote) planByFilter(ctx context.Context, filter *tesselv1.ListCommitme
 		}
 		next := &ruling{rulingRow: row}
 		next.key, next.releasedAt, next.echoMS = c.IdempotencyKey, commitment.RuledRelease(c), c.EchoMs
+		if followsALoss(c) {
+			next.state = 0
+		}
 		next.plan(c)
 		plan = append(plan, next)
 	}
 	return plan, nil
+}
+
+// followsALoss reports whether lost steps may have done a commitment's work. No filter can tell whether they did, so its row is left for a person to fill in.
+func followsALoss(c *tesselv1.Commitment) bool {
+	return c.EchoMs > 0 || c.Reopened || c.Abandonments > 0
 }
 
 func (r *remote) planFromFile(ctx context.Context, path, site string, defaults rulingRow) ([]*ruling, error) {
@@ -189,6 +198,13 @@ func (r *remote) find(ctx context.Context, site string, row rulingRow) (*tesselv
 	}
 	if row.subject != "" && row.id != "" {
 		return paging.Call(ctx, r.Timeout, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: row.subject, Id: row.id})
+	}
+	if row.wholeKey != "" && row.wholeKey != row.key {
+		whole := row
+		whole.key = row.wholeKey
+		if c, err := r.find(ctx, site, whole); !refusal.Is(err, refusal.NotFound) {
+			return c, err
+		}
 	}
 	var holder *tesselv1.Commitment
 	var doubted []*tesselv1.Commitment

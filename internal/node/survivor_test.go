@@ -12,7 +12,9 @@ import (
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
@@ -101,3 +103,51 @@ func TestAFindingFromBeforeAnAbandonmentCancelsNothing(t *testing.T) {
 		require.NoError(t, cancel(page.Commitments[0]))
 	})
 }
+
+func TestARulingThatNamesNoAbandonmentCancelsOnlyWhatWasOpenedSince(t *testing.T) {
+	t.Parallel()
+	ruleAcrossAnAbandonment(t, false)
+	ruleAcrossAnAbandonment(t, true)
+}
+
+// An unfinished site neither dates its abandonments nor makes echoes, which a ruling would have to name.
+func ruleAcrossAnAbandonment(t *testing.T, unfinished bool) {
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = func(cfg *node.Config) {
+			hosted := builtin.Log(map[string]builtin.Target{"crane": {}}).Hosted()
+			hosted.Performers = map[string]kind.Performer{"crane": muteCrane{}}
+			cfg.Kinds = []kind.Hosted{hosted}
+		}
+		if unfinished {
+			s.Unfinished()
+		}
+		c := s.Found().Client()
+		doubt := func() *tesselv1.ResolveCommitmentRequest {
+			receipt, err := c.Send(t.Context(), &tesselv1.SendRequest{Subject: "s/log/a", Command: "append", Data: []byte(`{"commitments":[{"target":"crane"}]}`)})
+			require.NoError(t, err)
+			time.Sleep(20 * time.Second)
+			return &tesselv1.ResolveCommitmentRequest{Subject: "s/log/a", Id: receipt.Commitments[0], State: tesselv1.CommitmentState_CANCELLED, By: "kim", Reason: "not lifted"}
+		}
+		before := doubt()
+		s.Kill("s1", "s2")
+		awaitProblem(s, "no leader")
+		_, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true, MayRepeat: unfinished})
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+		_, err = c.API().ResolveCommitment(t.Context(), before)
+		require.True(t, refusal.Is(err, refusal.WrongState), "%v", err)
+		since := doubt()
+		if unfinished {
+			since.Abandonments = new(uint64(1))
+		}
+		_, err = c.API().ResolveCommitment(t.Context(), since)
+		require.NoError(t, err)
+	})
+}
+
+// muteCrane leaves every call in doubt.
+type muteCrane struct{}
+
+func (muteCrane) Do(context.Context, *tesselv1.Commitment) kind.Result    { return kind.Result{} }
+func (muteCrane) Check(context.Context, *tesselv1.Commitment) kind.Result { return kind.Result{} }

@@ -56,6 +56,9 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 	return s.decide(ctx, decision{
 		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
 		check: func(seen *pb.Answer) error {
+			if err := s.checkUnnamedHistory(ctx, seen.GetCommitment(), req); err != nil {
+				return err
+			}
 			if req.ReleasedAt != 0 || !seen.HandBacksUnnoted {
 				return nil
 			}

@@ -34,7 +34,9 @@ func (a admin) awaitSilence(ctx context.Context, at *Site, now *tesselv1.Descrip
 // stillActing names a host that is heard and may start the subject's actions. One that waits for an earlier run starts none,
 // and the word is then about that run. If a server holds a tractor's subject, the word is about the tractor.
 func stillActing(ctx context.Context, at *Site, now *tesselv1.Description) string {
-	released := func(c *tesselv1.Commitment) bool { return c.State == tesselv1.CommitmentState_OPEN && c.Release.GetRun() == now.Run }
+	released := func(c *tesselv1.Commitment) bool {
+		return c.State == tesselv1.CommitmentState_OPEN && c.Release.GetRun() == now.Run
+	}
 	heard := func(h *tesselv1.HostStatus) bool { return h.Heard && h.Name == now.Holder.GetName() }
 	switch t := now.Tractor; {
 	case t.GetServer() != "" && (t.Holds || now.Holder.IsTractor()) && t.ActionsWaitUntil == nil:

@@ -62,4 +62,3 @@ func dependable(m *pb.SiteMap, view *membership.View, id uint64) bool {
 	member := view.Heard[m.Server(id).GetName()]
 	return m.Server(id).GetState() == tesselv1.ServerState_ACTIVE && hasRoom(m, view, id) && !member.Stopping && member.GetStatus().GetTrouble() == ""
 }
-

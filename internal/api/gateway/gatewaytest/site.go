@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -137,6 +138,9 @@ func (s *Site) list(shard uint32, req *tesselv1.ListCommitmentsRequest) *tesselv
 	from, _ := strconv.Atoi(req.PageToken)
 	for i, c := range s.commitments[from:] {
 		if subject.Shard(c.Subject, Shards) != shard || cmp.Or(req.Subject, c.Subject) != c.Subject {
+			continue
+		}
+		if site, _, _ := strings.Cut(c.Subject, "/"); req.Key != "" && subject.FullKey(site, req.Key) != c.IdempotencyKey {
 			continue
 		}
 		if len(page.Commitments) == int(req.Limit) {
