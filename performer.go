@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -112,9 +113,16 @@ func (b boundPerformer[A]) Do(ctx context.Context, c *Commitment) kind.Result {
 	if err != nil {
 		return kind.Result{Ending: kind.NotSent, Reason: refusal.Clip(err.Error()), Unreadable: true}
 	}
+	var guard resendGuard
+	if c.Promise.GetRepeat() == tesselv1.Repeat_NEVER {
+		ctx = guard.watch(ctx)
+	}
 	result := classify(b.performer.Do(ctx, call))
-	if result.Ending == kind.Accepted && call.Token == "" {
-		return kind.Result{Reason: "its performer returned Accepted, but the action is not declared ReportsWithin"}
+	switch {
+	case result.Ending == kind.Accepted && call.Token == "":
+		result.Reason = "its performer returned Accepted, but the action is not declared ReportsWithin"
+	case (result.Ending == kind.NotSent || result.Ending == kind.Unknown) && guard.intervened():
+		return kind.Result{Reason: refusal.Clip("the connection broke under its request, which was not sent again: " + result.Reason)}
 	}
 	return result
 }
