@@ -341,9 +341,11 @@ type Commitment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	// Unique in the cluster.
-	Id      string          `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	State   CommitmentState `protobuf:"varint,3,opt,name=state,proto3,enum=tessel.v1.CommitmentState" json:"state,omitempty"`
-	Promise *Promise        `protobuf:"bytes,4,opt,name=promise,proto3" json:"promise,omitempty"`
+	Id    string          `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	State CommitmentState `protobuf:"varint,3,opt,name=state,proto3,enum=tessel.v1.CommitmentState" json:"state,omitempty"`
+	// How its performer wrote the key in the first call that may have run: for a target, 1 is bare and 2 is quoted. 0 if that is not known.
+	KeySpelling uint32   `protobuf:"varint,75,opt,name=key_spelling,json=keySpelling,proto3" json:"key_spelling,omitempty"`
+	Promise     *Promise `protobuf:"bytes,4,opt,name=promise,proto3" json:"promise,omitempty"`
 	// What the outside system is given: site/k/KEY for a key that the
 	// application chose, or else site/c/ID. A fresh key is site/c/ID.N.
 	IdempotencyKey string `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
@@ -452,6 +454,13 @@ func (x *Commitment) GetState() CommitmentState {
 		return x.State
 	}
 	return CommitmentState_COMMITMENT_STATE_UNSPECIFIED
+}
+
+func (x *Commitment) GetKeySpelling() uint32 {
+	if x != nil {
+		return x.KeySpelling
+	}
+	return 0
 }
 
 func (x *Commitment) GetPromise() *Promise {
@@ -1272,6 +1281,8 @@ type CommitmentChange struct {
 	Token *Token `protobuf:"bytes,18,opt,name=token,proto3" json:"token,omitempty"`
 	// With release: as in Commitment.
 	ReportWithinMs uint32 `protobuf:"varint,19,opt,name=report_within_ms,json=reportWithinMs,proto3" json:"report_within_ms,omitempty"`
+	// With release: as in Commitment.
+	KeySpelling uint32 `protobuf:"varint,75,opt,name=key_spelling,json=keySpelling,proto3" json:"key_spelling,omitempty"`
 	// With cancel_requested: as in Commitment.
 	Unmet Term `protobuf:"varint,17,opt,name=unmet,proto3,enum=tessel.v1.Term" json:"unmet,omitempty"`
 	// Set if the subject's handler for this settlement or missed deadline failed,
@@ -1478,6 +1489,13 @@ func (x *CommitmentChange) GetToken() *Token {
 func (x *CommitmentChange) GetReportWithinMs() uint32 {
 	if x != nil {
 		return x.ReportWithinMs
+	}
+	return 0
+}
+
+func (x *CommitmentChange) GetKeySpelling() uint32 {
+	if x != nil {
+		return x.KeySpelling
 	}
 	return 0
 }
@@ -1700,13 +1718,13 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xdd\n" +
-	"\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\x8a\v\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x120\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x1a.tessel.v1.CommitmentStateR\x05state\x12,\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x1a.tessel.v1.CommitmentStateR\x05state\x12+\n" +
+	"\fkey_spelling\x18K \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vkeySpelling\x12,\n" +
 	"\apromise\x18\x04 \x01(\v2\x12.tessel.v1.PromiseR\apromise\x12'\n" +
 	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
 	"\topened_at\x18\x06 \x01(\x04R\bopenedAt\x12!\n" +
@@ -1807,7 +1825,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05basis\x18\x02 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xfc\a\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xa9\b\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -1831,6 +1849,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\fstray_report\x18\x18 \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05H\x00R\vstrayReport\x12,\n" +
 	"\x05token\x18\x12 \x01(\v2\x10.tessel.v1.TokenB\x04\xf8\xf3(\x05R\x05token\x12.\n" +
 	"\x10report_within_ms\x18\x13 \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x12+\n" +
+	"\fkey_spelling\x18K \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vkeySpelling\x12+\n" +
 	"\x05unmet\x18\x11 \x01(\x0e2\x0f.tessel.v1.TermB\x04\xf8\xf3(\x05R\x05unmet\x12'\n" +
 	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12&\n" +
 	"\x0foverdue_put_off\x18\x0f \x01(\bR\roverduePutOff\x12\x0e\n" +

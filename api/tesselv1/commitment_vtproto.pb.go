@@ -31,6 +31,7 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.Subject = m.Subject
 	r.Id = m.Id
 	r.State = m.State
+	r.KeySpelling = m.KeySpelling
 	r.Promise = m.Promise.CloneVT()
 	r.IdempotencyKey = m.IdempotencyKey
 	r.OpenedAt = m.OpenedAt
@@ -242,6 +243,7 @@ func (m *CommitmentChange) CloneVT() *CommitmentChange {
 	r.Id = m.Id
 	r.Token = m.Token.CloneVT()
 	r.ReportWithinMs = m.ReportWithinMs
+	r.KeySpelling = m.KeySpelling
 	r.Unmet = m.Unmet
 	r.HandlerFailure = m.HandlerFailure
 	r.OverduePutOff = m.OverduePutOff
@@ -455,6 +457,13 @@ func (m *Commitment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.KeySpelling != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySpelling))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.SuspectKeys != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectKeys))
@@ -1288,6 +1297,13 @@ func (m *CommitmentChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.KeySpelling != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySpelling))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.ReportWithinMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportWithinMs))
 		i--
@@ -1847,6 +1863,9 @@ func (m *Commitment) SizeVT() (n int) {
 	if m.SuspectKeys != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectKeys))
 	}
+	if m.KeySpelling != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeySpelling))
+	}
 	if m.EchoUntilUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoUntilUnixMs))
 	}
@@ -2101,6 +2120,9 @@ func (m *CommitmentChange) SizeVT() (n int) {
 	}
 	if m.ReportWithinMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportWithinMs))
+	}
+	if m.KeySpelling != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeySpelling))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3168,6 +3190,25 @@ func (m *Commitment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SuspectKeys |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeySpelling", wireType)
+			}
+			m.KeySpelling = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeySpelling |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5336,6 +5377,25 @@ func (m *CommitmentChange) UnmarshalVT(dAtA []byte) error {
 				m.Change = &CommitmentChange_StrayReport{StrayReport: v}
 			}
 			iNdEx = postIndex
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeySpelling", wireType)
+			}
+			m.KeySpelling = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeySpelling |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6419,6 +6479,25 @@ func (m *Commitment) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SuspectKeys |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeySpelling", wireType)
+			}
+			m.KeySpelling = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeySpelling |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8650,6 +8729,25 @@ func (m *CommitmentChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Change = &CommitmentChange_StrayReport{StrayReport: v}
 			}
 			iNdEx = postIndex
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeySpelling", wireType)
+			}
+			m.KeySpelling = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeySpelling |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

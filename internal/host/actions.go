@@ -95,6 +95,11 @@ func (h *Host) HeldBack(kind, action, destination string) bool {
 	return hosted != nil && hosted.actions[action] != nil && hosted.actions[action].calls.HeldBack(destination)
 }
 
+// KeySpelling implements decide.Host.
+func (a *incarnation) KeySpelling(c *tesselv1.Commitment) uint32 {
+	return kind.KeySpelling(a.kind.actions[c.Promise.Action].Performer)
+}
+
 // Offer implements executor.Waiter.
 func (a *incarnation) Offer(offer executor.Offer) {
 	a.tell(func() {

@@ -169,6 +169,8 @@ func (h *Host) report(c *tesselv1.Commitment, result kind.Result) *report {
 		report.Outcome = &tesselv1.Report_Unstarted{Unstarted: true}
 	case accepts(c, result):
 		report.Outcome = &tesselv1.Report_Accepted{Accepted: &tesselv1.Acceptance{By: h.self.Name, Reason: refusal.Clip(result.Reason)}}
+	case result.Ending == kind.Accepted:
+		report.Outcome = &tesselv1.Report_Unknown{Unknown: refusal.Clip(takenOn + result.Reason)}
 	default:
 		report.Outcome = &tesselv1.Report_Unknown{Unknown: refusal.Clip(cmp.Or(result.Reason, "the action's outcome is unknown"))}
 	}

@@ -83,7 +83,7 @@ func (a *incarnation) repeats(c *tesselv1.Commitment, action *action) bool {
 	checkDue := r.unasked && (action.checksAfter(c, c.Repeats) || r.refused && action.canCheck && c.EchoMs == 0)
 	// A server checks what only a tractor may repeat. A harmless one waits instead, since the tractor would take a closed key for a refusal.
 	awaitsRepeat := a.mayStart(c) || c.Promise.Repeat == tesselv1.Repeat_HARMLESS
-	return commitment.MayRepeat(c) && action.repeat == c.Promise.Repeat && awaitsRepeat && !checkDue
+	return commitment.MayRepeat(c) && !wasTakenOn(c) && action.repeat == c.Promise.Repeat && awaitsRepeat && !checkDue
 }
 
 // checksAfter reports whether a check follows a commitment's nth repeat. One that was restored could not go on under a fresh key.

@@ -37,6 +37,8 @@ const (
 	reportsAreNotOvertaken rule = 6
 	// A change may be a setback, or say why a call failed.
 	failuresAreNoted rule = commitment.NotesFailures
+	// A release says how its key is written.
+	spellingsAreNoted rule = commitment.NotesSpellings
 	// A promise's destination is a name.
 	destinationsAreNames rule = commitment.HasDestinations
 	// A commitment that is fulfilled without trouble leaves no row, and is read from the journal. Others are shed later.

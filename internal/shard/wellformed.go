@@ -151,6 +151,9 @@ func (a *applying) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refu
 	if change.Failure != "" && !a.follows(failuresAreNoted) {
 		change.Failure = "" // As a replica of that format's release does not see it.
 	}
+	if !a.follows(spellingsAreNoted) {
+		change.KeySpelling = 0
+	}
 	if change.Unmet != 0 && !a.follows(startsHaveTerms) {
 		change.Unmet = 0
 	}

@@ -251,6 +251,9 @@ func settle(c *tesselv1.Commitment, s *tesselv1.Settlement) {
 }
 
 func noteRelease(c *tesselv1.Commitment, change *Change) {
+	if c.KeySpelling == 0 || !MayHaveRun(c) {
+		c.KeySpelling = change.KeySpelling
+	}
 	if c.ReportWithinMs = change.ReportWithinMs; MayHaveRun(c) {
 		c.Repeats++
 	}

@@ -8,6 +8,14 @@ func CanCheck(p Performer) bool {
 	return !ok || told.CanCheck()
 }
 
+// KeySpelling is what a release records of a performer that has several ways to write a key. It is 0 for any other.
+func KeySpelling(p Performer) uint32 {
+	if told, ok := p.(interface{ KeySpelling() uint32 }); ok {
+		return told.KeySpelling()
+	}
+	return 0
+}
+
 type leaseKey struct{}
 
 // WithLease returns the context for a Do, in which CheckLease calls check.

@@ -25,8 +25,10 @@ type Target struct {
 	CheckURL string
 	// Timeout bounds a call or a check, connecting included. 0 means 30 seconds.
 	Timeout time.Duration
-	// ReportWithin is as in kind.Hosted. With it, a 202 accepts the work and does not fulfil it.
+	// ReportWithin is as in kind.Hosted. With it, a 202 awaits a report.
 	ReportWithin time.Duration
+	// AcceptedIsDone has a 202 fulfil a commitment that awaits no report. Otherwise that is in doubt.
+	AcceptedIsDone bool
 	// MinCalls and MaxCalls are as in kind.Limits.
 	MinCalls, MaxCalls int
 	// QuoteKey sends Idempotency-Key as the IETF's draft has it, for a target that insists. It is off because
@@ -44,6 +46,16 @@ type Target struct {
 	Repeat tesselv1.Repeat
 	// StartsOffline is as for a Go action, and overrides Repeat.
 	StartsOffline bool
+}
+
+// The ways to write a key. A commitment keeps to its release's, since a target may take the other for another key.
+const bareKey, quotedKey = 1, 2
+
+func (t Target) spelling() uint32 {
+	if t.QuoteKey {
+		return quotedKey
+	}
+	return bareKey
 }
 
 // caller performs the commitments to one target.
@@ -68,6 +80,8 @@ func (c *caller) Do(ctx context.Context, commitment *tesselv1.Commitment) kind.R
 	switch {
 	case answer.status == http.StatusAccepted && commitment.ReportWithinMs > 0:
 		result.Ending = kind.Accepted
+	case answer.status == http.StatusAccepted && !c.target.AcceptedIsDone:
+		result.Ending, result.Reason = kind.Accepted, "HTTP 202; give the target report_within, or accepted_is_done if that is as good as done"
 	case slices.Contains(c.target.TryLater, answer.status):
 		result.Ending = kind.NotSent
 	case slices.Contains(c.target.CancelOn, answer.status):
@@ -101,26 +115,43 @@ func ending(status int) kind.Ending {
 	return kind.Unknown
 }
 
+func (c *caller) KeySpelling() uint32 { return c.target.spelling() }
+
 func (c *caller) CanCheck() bool { return c.target.CheckURL != "" }
 
 func (c *caller) Check(ctx context.Context, commitment *tesselv1.Commitment) kind.Result {
 	if c.target.CheckURL == "" {
 		return kind.Result{Reason: "the target has no check URL"}
 	}
+	result, _ := c.ask(ctx, commitment)
+	if result.Ending != kind.Failed || !c.target.QuoteKey || commitment.KeySpelling != 0 {
+		return result
+	}
+	// A release that recorded no spelling may be from before the setting. A target that refuses the bare key has not run it.
+	bare := commitment.CloneVT()
+	bare.KeySpelling = bareKey
+	if other, status := c.ask(ctx, bare); status != http.StatusBadRequest && status != http.StatusNotFound && ending(status) != kind.Failed {
+		return other
+	}
+	return result
+}
+
+// ask makes one check. The status is 0 if no reply came.
+func (c *caller) ask(ctx context.Context, commitment *tesselv1.Commitment) (_ kind.Result, status int) {
 	answer, _, err := c.checks.post(ctx, commitment, nil)
 	if err != nil {
-		return kind.Result{Reason: refusal.Clip(err.Error())}
+		return kind.Result{Reason: refusal.Clip(err.Error())}, answer.status
 	}
 	var verdict struct{ Outcome string }
 	if answer.status == http.StatusOK && json.Unmarshal(answer.body, &verdict) == nil {
 		switch verdict.Outcome {
 		case "done":
-			return kind.Result{Ending: kind.Done, Reason: "the target says that it was done", Data: answer.body}
+			return kind.Result{Ending: kind.Done, Reason: "the target says that it was done", Data: answer.body}, answer.status
 		case "working":
-			return kind.Result{Ending: kind.Accepted, Reason: "the target says that it is at work"}
+			return kind.Result{Ending: kind.Accepted, Reason: "the target says that it is at work"}, answer.status
 		case "closed":
-			return kind.Result{Ending: kind.Failed, Reason: "the target says that it never ran, and has closed the key", Data: answer.body}
+			return kind.Result{Ending: kind.Failed, Reason: "the target says that it never ran, and has closed the key", Data: answer.body}, answer.status
 		}
 	}
-	return kind.Result{Reason: fmt.Sprintf(`the check got %s, with no outcome of "done" or "closed"`, answer)}
+	return kind.Result{Reason: fmt.Sprintf(`the check got %s, with no outcome of "done" or "closed"`, answer)}, answer.status
 }

@@ -111,10 +111,11 @@ func TestAnyTextSurvivesAHeader(t *testing.T) {
 
 func TestStatusDecidesTheEndingAndNoRedirectIsFollowed(t *testing.T) {
 	for want, statuses := range map[kind.Ending][]int{
-		kind.Done:    {200, 201, 202, 204},
-		kind.Failed:  {410, 412, 422},
-		kind.NotSent: {400, 401, 403, 404, 405, 407, 421, 426, 429},
-		kind.Unknown: {301, 302, 303, 307, 308, 408, 409, 423, 499, 500, 502, 503, 504},
+		kind.Done:     {200, 201, 204},
+		kind.Accepted: {202},
+		kind.Failed:   {410, 412, 422},
+		kind.NotSent:  {400, 401, 403, 404, 405, 407, 421, 426, 429},
+		kind.Unknown:  {301, 302, 303, 307, 308, 408, 409, 423, 499, 500, 502, 503, 504},
 	} {
 		for _, status := range statuses {
 			server, calls := serve(t, func(w http.ResponseWriter, _ *http.Request) {
@@ -320,4 +321,25 @@ func TestLongTrailersPutNoCallInDoubt(t *testing.T) {
 	result := newCaller(Target{URL: server.URL}).Do(t.Context(), owedWith("x"))
 	require.Equal(t, kind.Done, result.Ending, result.Reason)
 	require.Equal(t, "ok", string(result.Data))
+}
+
+func TestAKeyKeepsItsSpellingThoughTheSettingChanges(t *testing.T) {
+	for _, c := range []struct {
+		ranQuoted bool
+		recorded  uint32
+	}{{false, bareKey}, {true, quotedKey}, {false, 0}} {
+		server, _ := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			outcome := "closed"
+			if strings.HasPrefix(r.Header.Get("Idempotency-Key"), `"`) == c.ranQuoted {
+				outcome = "done"
+			}
+			_, _ = io.WriteString(w, `{"outcome":"`+outcome+`"}`)
+		})
+		changed, owed := newCaller(Target{URL: server.URL, CheckURL: server.URL, QuoteKey: !c.ranQuoted}), owedWith("")
+		owed.KeySpelling = c.recorded
+		require.Equal(t, kind.Done, changed.Check(t.Context(), owed).Ending, c)
+		if c.recorded != 0 {
+			require.Contains(t, string(changed.Do(t.Context(), owed).Data), "done", "a repeat")
+		}
+	}
 }

@@ -44,7 +44,7 @@ func TestATargetThatAcceptsACallEarlyStillGetsItsWholeBody(t *testing.T) {
 		read, _ := io.CopyN(io.Discard, body, size)
 		got <- read
 	}))
-	require.Equal(t, kind.Done, newCaller(Target{URL: server.URL}).Do(t.Context(), owedWith(overBuffers)).Ending)
+	require.Equal(t, kind.Done, newCaller(Target{URL: server.URL, AcceptedIsDone: true}).Do(t.Context(), owedWith(overBuffers)).Ending)
 	require.EqualValues(t, len(overBuffers), <-got)
 }
 

@@ -33,7 +33,7 @@ type endpoint struct {
 	conns
 	// head is the request line and the headers that never change. It is nil if the URL is not valid.
 	head     []byte
-	quoteKey bool
+	spelling uint32
 	timeout  time.Duration
 }
 
@@ -44,7 +44,7 @@ var (
 )
 
 func newEndpoint(address string, target Target, reuse bool) *endpoint {
-	e := &endpoint{quoteKey: target.QuoteKey, timeout: cmp.Or(target.Timeout, defaultTimeout)}
+	e := &endpoint{spelling: target.spelling(), timeout: cmp.Or(target.Timeout, defaultTimeout)}
 	to, err := url.Parse(address)
 	if err != nil || defaultPorts[to.Scheme] == "" || to.Hostname() == "" {
 		return e
@@ -146,7 +146,7 @@ func (e *endpoint) ready(ctx context.Context, deadline time.Time) (*conn, error)
 
 func (e *endpoint) appendHead(to []byte, c *tesselv1.Commitment, body []byte) []byte {
 	quote := ""
-	if e.quoteKey {
+	if cmp.Or(c.KeySpelling, e.spelling) == quotedKey {
 		quote = `"`
 	}
 	to = append(append(append(to, e.head...), "Idempotency-Key: "...), quote...)

@@ -128,6 +128,9 @@ func (d *Draft) release(c *tesselv1.Commitment) {
 	})
 	if change != nil {
 		change.ReportWithinMs = cmp.Or(uint32(d.host.ReportWithin(c).Milliseconds()), c.Promise.ReportWithinMs)
+		if d.host.Format() >= commitment.NotesSpellings {
+			change.KeySpelling = d.host.KeySpelling(c)
+		}
 		d.take(change)
 	}
 }

@@ -185,6 +185,9 @@ func (t Target) check(name string) error {
 	if err := kind.CheckReportWithin(t.ReportWithin); err != nil && t.ReportWithin != 0 {
 		mistakes = append(mistakes, fmt.Errorf("the report_within of target %q: %w", name, err))
 	}
+	if t.AcceptedIsDone && t.ReportWithin != 0 {
+		mistakes = append(mistakes, fmt.Errorf("target %q has both report_within and accepted_is_done, which say opposite things of a 202", name))
+	}
 	if t.StartsOffline && t.Repeat != "" && t.Repeat != "harmless" {
 		mistakes = append(mistakes, fmt.Errorf("target %q starts offline, so its repeat can only be harmless", name))
 	}

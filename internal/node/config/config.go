@@ -128,6 +128,8 @@ type Target struct {
 	StartsOffline bool `yaml:"starts_offline,omitempty"`
 	// ReportWithin lets it accept a call by a 202, and report later.
 	ReportWithin time.Duration `yaml:"report_within,omitempty"`
+	// AcceptedIsDone says that its 202 is as good as done.
+	AcceptedIsDone bool `yaml:"accepted_is_done,omitempty"`
 }
 
 // CounterURL in place of a target's URL names an action in the process, which only numbers its calls.
