@@ -56,9 +56,14 @@ func TestATractorMakesNoCheckWhileAServerIsAtWork(t *testing.T) {
 }
 
 func TestATractorStartsNothingWhoseCancelWasSavedWhileItWasOffline(t *testing.T) {
+	t.Run("by default", func(t *testing.T) { cancelWhileOffline(t, kind.Limits{}) })
+	t.Run("all at once", func(t *testing.T) { cancelWhileOffline(t, kind.Limits{MinCalls: 256}) })
+}
+
+func cancelWhileOffline(t *testing.T, bounds kind.Limits) {
 	inYard(t, 74, func(t *testing.T, y *yard) {
 		hosted := y.kinds()[0]
-		hosted.Limits["crane"] = kind.Limits{MinCalls: 256}
+		hosted.Limits["crane"] = bounds
 		tr := y.park("t1").startWith(hosted).awaitHolding()
 		// A subject has so many actions under way at most, so the last waits unreleased.
 		y.crane.set(func() { y.crane.slow["slow"], y.crane.slow["first"] = true, true })

@@ -143,8 +143,12 @@ func (c *timedCrane) Do(ctx context.Context, owed *tesselv1.Commitment) kind.Res
 func (*timedCrane) Check(context.Context, *tesselv1.Commitment) kind.Result { return kind.Result{} }
 
 func TestAStopLetsActionsEndAndHoldsNoneUp(t *testing.T) {
-	for name, test := range map[string]struct{ slow, each time.Duration }{
-		"quick ones": {0, 3 * time.Millisecond}, "beside slow ones": {3 * time.Second, 3 * time.Millisecond}, "all slow": {0, 700 * time.Millisecond},
+	for name, test := range map[string]struct {
+		slow, each time.Duration
+		minCalls   int
+	}{
+		"quick ones": {0, 3 * time.Millisecond, 1024}, "beside slow ones": {3 * time.Second, 3 * time.Millisecond, 1024}, "all slow": {0, 700 * time.Millisecond, 1024},
+		"quick ones by default": {0, 3 * time.Millisecond, 0}, "beside slow ones by default": {3 * time.Second, 3 * time.Millisecond, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -152,7 +156,7 @@ func TestAStopLetsActionsEndAndHoldsNoneUp(t *testing.T) {
 				crane := &timedCrane{starts: map[string][]time.Time{}}
 				s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
 				s.Adjust = func(cfg *node.Config) {
-					hosted := builtin.Log(map[string]builtin.Target{"crane": {MinCalls: 1024}}).Hosted()
+					hosted := builtin.Log(map[string]builtin.Target{"crane": {MinCalls: test.minCalls}}).Hosted()
 					hosted.Performers = map[string]kind.Performer{"crane": crane}
 					cfg.Kinds = []kind.Hosted{hosted}
 				}
@@ -181,7 +185,11 @@ func TestAStopLetsActionsEndAndHoldsNoneUp(t *testing.T) {
 				time.Sleep(500 * time.Millisecond)
 				require.Less(t, stop(t, s, "s1"), max(test.slow, test.each)+500*time.Millisecond)
 				callers.Wait()
-				time.Sleep(2 * time.Second)
+				var queued time.Duration
+				if test.minCalls == 0 {
+					queued = 20 / 4 * test.slow // A host begins with four calls at once.
+				}
+				time.Sleep(queued + 2*time.Second)
 
 				for _, subject := range subjects {
 					require.Empty(t, describe(t, c, subject).Owes, subject)
@@ -197,7 +205,7 @@ func TestAStopLetsActionsEndAndHoldsNoneUp(t *testing.T) {
 				for id, at := range asked.Range {
 					starts := crane.starts[id.(string)]
 					require.Len(t, starts, 1, id)
-					require.Less(t, starts[0].Sub(at.(time.Time)), 150*time.Millisecond, id)
+					require.Less(t, starts[0].Sub(at.(time.Time)), queued+150*time.Millisecond, id)
 				}
 			})
 		})
