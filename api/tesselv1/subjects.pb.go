@@ -1447,7 +1447,10 @@ type ResolveCommitmentRequest struct {
 	// The commitment's echo_ms when it was looked into. A restore changes that, and CANCELLED is then refused, since the earlier site may have run it.
 	EchoMs uint64 `protobuf:"varint,8,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	// The commitment's abandonments when it was looked into, even if 0. CANCELLED is refused after another, which takes positions back.
-	Abandonments  *uint64 `protobuf:"varint,9,opt,name=abandonments,proto3,oneof" json:"abandonments,omitempty"`
+	Abandonments *uint64 `protobuf:"varint,9,opt,name=abandonments,proto3,oneof" json:"abandonments,omitempty"`
+	// The commitment's acceptance.report_by when it was looked into, if it had one. CANCELLED is refused once the work has been reported under way since.
+	// If it is not set, it stands for the release's first doubt.
+	ReportBy      *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=report_by,json=reportBy,proto3" json:"report_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1543,6 +1546,13 @@ func (x *ResolveCommitmentRequest) GetAbandonments() uint64 {
 		return *x.Abandonments
 	}
 	return 0
+}
+
+func (x *ResolveCommitmentRequest) GetReportBy() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ReportBy
+	}
+	return nil
 }
 
 type Decided struct {
@@ -2011,7 +2021,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xbb\x02\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xfa\x02\n" +
 	"\x18ResolveCommitmentRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x120\n" +
@@ -2022,7 +2032,9 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\vreleased_at\x18\a \x01(\x04R\n" +
 	"releasedAt\x12\x17\n" +
 	"\aecho_ms\x18\b \x01(\x04R\x06echoMs\x12'\n" +
-	"\fabandonments\x18\t \x01(\x04H\x00R\fabandonments\x88\x01\x01B\x0f\n" +
+	"\fabandonments\x18\t \x01(\x04H\x00R\fabandonments\x88\x01\x01\x12=\n" +
+	"\treport_by\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x06R\breportByB\x0f\n" +
 	"\r_abandonments\"Z\n" +
 	"\aDecided\x125\n" +
 	"\n" +
@@ -2168,52 +2180,53 @@ var file_tessel_v1_subjects_proto_depIdxs = []int32{
 	32, // 19: tessel.v1.ListCommitmentsRequest.opened_before:type_name -> google.protobuf.Timestamp
 	26, // 20: tessel.v1.CommitmentPage.commitments:type_name -> tessel.v1.Commitment
 	35, // 21: tessel.v1.ResolveCommitmentRequest.state:type_name -> tessel.v1.CommitmentState
-	26, // 22: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
-	0,  // 23: tessel.v1.ReportCommitmentRequest.outcome:type_name -> tessel.v1.ReportCommitmentRequest.Outcome
-	35, // 24: tessel.v1.ReportCommitmentResponse.state:type_name -> tessel.v1.CommitmentState
-	22, // 25: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
-	1,  // 26: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
-	4,  // 27: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
-	5,  // 28: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
-	36, // 29: tessel.v1.Subjects.GetState:input_type -> tessel.v1.GetStateRequest
-	8,  // 30: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
-	8,  // 31: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
-	37, // 32: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
-	10, // 33: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
-	38, // 34: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
-	12, // 35: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
-	14, // 36: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
-	15, // 37: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
-	16, // 38: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
-	18, // 39: tessel.v1.Subjects.ReportCommitment:input_type -> tessel.v1.ReportCommitmentRequest
-	20, // 40: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
-	39, // 41: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
-	40, // 42: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
-	41, // 43: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
-	23, // 44: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
-	2,  // 45: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
-	23, // 46: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
-	6,  // 47: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
-	42, // 48: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
-	9,  // 49: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
-	9,  // 50: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
-	43, // 51: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
-	11, // 52: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
-	44, // 53: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
-	13, // 54: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
-	26, // 55: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
-	17, // 56: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
-	17, // 57: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
-	19, // 58: tessel.v1.Subjects.ReportCommitment:output_type -> tessel.v1.ReportCommitmentResponse
-	21, // 59: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
-	45, // 60: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
-	46, // 61: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
-	47, // 62: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
-	44, // [44:63] is the sub-list for method output_type
-	25, // [25:44] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	32, // 22: tessel.v1.ResolveCommitmentRequest.report_by:type_name -> google.protobuf.Timestamp
+	26, // 23: tessel.v1.Decided.commitment:type_name -> tessel.v1.Commitment
+	0,  // 24: tessel.v1.ReportCommitmentRequest.outcome:type_name -> tessel.v1.ReportCommitmentRequest.Outcome
+	35, // 25: tessel.v1.ReportCommitmentResponse.state:type_name -> tessel.v1.CommitmentState
+	22, // 26: tessel.v1.Subjects.Send:input_type -> tessel.v1.SendRequest
+	1,  // 27: tessel.v1.Subjects.SendStream:input_type -> tessel.v1.SendBatch
+	4,  // 28: tessel.v1.Subjects.GetOutcome:input_type -> tessel.v1.GetOutcomeRequest
+	5,  // 29: tessel.v1.Subjects.Describe:input_type -> tessel.v1.DescribeRequest
+	36, // 30: tessel.v1.Subjects.GetState:input_type -> tessel.v1.GetStateRequest
+	8,  // 31: tessel.v1.Subjects.ReadJournal:input_type -> tessel.v1.ReadJournalRequest
+	8,  // 32: tessel.v1.Subjects.FollowJournal:input_type -> tessel.v1.ReadJournalRequest
+	37, // 33: tessel.v1.Subjects.FollowFeed:input_type -> tessel.v1.FollowFeedRequest
+	10, // 34: tessel.v1.Subjects.ListRejected:input_type -> tessel.v1.ListRejectedRequest
+	38, // 35: tessel.v1.Subjects.ListSubjects:input_type -> tessel.v1.ListSubjectsRequest
+	12, // 36: tessel.v1.Subjects.ListCommitments:input_type -> tessel.v1.ListCommitmentsRequest
+	14, // 37: tessel.v1.Subjects.GetCommitment:input_type -> tessel.v1.GetCommitmentRequest
+	15, // 38: tessel.v1.Subjects.CancelCommitment:input_type -> tessel.v1.CancelCommitmentRequest
+	16, // 39: tessel.v1.Subjects.ResolveCommitment:input_type -> tessel.v1.ResolveCommitmentRequest
+	18, // 40: tessel.v1.Subjects.ReportCommitment:input_type -> tessel.v1.ReportCommitmentRequest
+	20, // 41: tessel.v1.Subjects.EndEcho:input_type -> tessel.v1.EndEchoRequest
+	39, // 42: tessel.v1.Subjects.ListParked:input_type -> tessel.v1.ListParkedRequest
+	40, // 43: tessel.v1.Subjects.RetryParked:input_type -> tessel.v1.RetryParkedRequest
+	41, // 44: tessel.v1.Subjects.DiscardParked:input_type -> tessel.v1.DiscardParkedRequest
+	23, // 45: tessel.v1.Subjects.Send:output_type -> tessel.v1.Receipt
+	2,  // 46: tessel.v1.Subjects.SendStream:output_type -> tessel.v1.ReceiptBatch
+	23, // 47: tessel.v1.Subjects.GetOutcome:output_type -> tessel.v1.Receipt
+	6,  // 48: tessel.v1.Subjects.Describe:output_type -> tessel.v1.Description
+	42, // 49: tessel.v1.Subjects.GetState:output_type -> tessel.v1.SubjectState
+	9,  // 50: tessel.v1.Subjects.ReadJournal:output_type -> tessel.v1.JournalPage
+	9,  // 51: tessel.v1.Subjects.FollowJournal:output_type -> tessel.v1.JournalPage
+	43, // 52: tessel.v1.Subjects.FollowFeed:output_type -> tessel.v1.FeedPage
+	11, // 53: tessel.v1.Subjects.ListRejected:output_type -> tessel.v1.RejectedPage
+	44, // 54: tessel.v1.Subjects.ListSubjects:output_type -> tessel.v1.SubjectPage
+	13, // 55: tessel.v1.Subjects.ListCommitments:output_type -> tessel.v1.CommitmentPage
+	26, // 56: tessel.v1.Subjects.GetCommitment:output_type -> tessel.v1.Commitment
+	17, // 57: tessel.v1.Subjects.CancelCommitment:output_type -> tessel.v1.Decided
+	17, // 58: tessel.v1.Subjects.ResolveCommitment:output_type -> tessel.v1.Decided
+	19, // 59: tessel.v1.Subjects.ReportCommitment:output_type -> tessel.v1.ReportCommitmentResponse
+	21, // 60: tessel.v1.Subjects.EndEcho:output_type -> tessel.v1.EndEchoResponse
+	45, // 61: tessel.v1.Subjects.ListParked:output_type -> tessel.v1.ParkedPage
+	46, // 62: tessel.v1.Subjects.RetryParked:output_type -> tessel.v1.RetryParkedResponse
+	47, // 63: tessel.v1.Subjects.DiscardParked:output_type -> tessel.v1.DiscardParkedResponse
+	45, // [45:64] is the sub-list for method output_type
+	26, // [26:45] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_subjects_proto_init() }

@@ -492,6 +492,7 @@ func (m *ResolveCommitmentRequest) CloneVT() *ResolveCommitmentRequest {
 	r.IdempotencyKey = m.IdempotencyKey
 	r.ReleasedAt = m.ReleasedAt
 	r.EchoMs = m.EchoMs
+	r.ReportBy = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.ReportBy).CloneVT())
 	if rhs := m.Abandonments; rhs != nil {
 		tmpVal := *rhs
 		r.Abandonments = &tmpVal
@@ -1953,6 +1954,16 @@ func (m *ResolveCommitmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportBy != nil {
+		size, err := (*timestamppb1.Timestamp)(m.ReportBy).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.Abandonments != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Abandonments))
 		i--
@@ -2879,6 +2890,10 @@ func (m *ResolveCommitmentRequest) SizeVT() (n int) {
 	}
 	if m.Abandonments != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Abandonments))
+	}
+	if m.ReportBy != nil {
+		l = (*timestamppb1.Timestamp)(m.ReportBy).SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6841,6 +6856,42 @@ func (m *ResolveCommitmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Abandonments = &v
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportBy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReportBy == nil {
+				m.ReportBy = &timestamppb.Timestamp{}
+			}
+			if err := (*timestamppb1.Timestamp)(m.ReportBy).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11545,6 +11596,42 @@ func (m *ResolveCommitmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Abandonments = &v
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportBy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReportBy == nil {
+				m.ReportBy = &timestamppb.Timestamp{}
+			}
+			if err := (*timestamppb1.Timestamp)(m.ReportBy).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cli/render"
@@ -35,9 +37,10 @@ type rulingRow struct {
 	subject, id, key string
 	// wholeKey has any white space around the key, which may be part of it. So has wholeSubject, if that is a valid id.
 	wholeKey, wholeSubject string
-	// releasedAt, echoMS and abandonments are as in ResolveCommitmentRequest.
+	// releasedAt, echoMS, abandonments and reportBy are as in ResolveCommitmentRequest.
 	releasedAt, echoMS uint64
 	abandonments       *uint64
+	reportBy           *timestamppb.Timestamp
 	state              tesselv1.CommitmentState
 	reason             string
 }
@@ -105,7 +108,7 @@ func findHeader(text string) (*csv.Reader, []string, error) {
 			if err := checkTitles(titles, header); err != nil {
 				return nil, nil, err
 			}
-			for _, name := range []string{"subject", "id", "key", "released_at", "echo_ms", "abandonments", "ruling", "reason"} {
+			for _, name := range []string{"subject", "id", "key", "released_at", "echo_ms", "abandonments", "report_by", "ruling", "reason"} {
 				if i := slices.Index(header, name); i >= 0 && slices.Contains(header[i+1:], name) {
 					line, _ := table.FieldPos(0)
 					return nil, nil, fmt.Errorf("line %d: two columns are named %s", line, name)
@@ -142,6 +145,10 @@ func writeRulings(out io.Writer, plan []*ruling) error {
 	if restored {
 		rows[0] = append(rows[0], "echo_ms")
 	}
+	accepted := slices.ContainsFunc(plan, func(r *ruling) bool { return r.reportBy != nil })
+	if accepted {
+		rows[0] = append(rows[0], "report_by")
+	}
 	for _, r := range plan {
 		if c := r.commitment; r.progress == planned {
 			releasedAt := strconv.FormatUint(commitment.RuledRelease(c), 10)
@@ -151,6 +158,11 @@ func writeRulings(out io.Writer, plan []*ruling) error {
 			row := []string{c.Subject, c.Id, c.IdempotencyKey, releasedAt, strconv.FormatUint(c.Abandonments, 10), r.word(), r.reason}
 			if restored {
 				row = append(row, strconv.FormatUint(r.echoMS, 10))
+			}
+			if r.reportBy != nil {
+				row = append(row, r.reportBy.AsTime().Format(time.RFC3339Nano))
+			} else if accepted {
+				row = append(row, "")
 			}
 			rows = append(rows, row)
 		}
@@ -185,7 +197,8 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 	if word := cell("ruling"); word != "" {
 		row.state = parseState(word)
 	}
-	var badRelease, badEcho, badCount error
+	var badRelease, badEcho, badCount, badTime error
+	row.reportBy, badTime = parseReportBy(cell("report_by"))
 	if text := cell("released_at"); text != "" {
 		row.releasedAt, badRelease = strconv.ParseUint(text, 10, 64)
 	}
@@ -212,6 +225,8 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 		return row, fmt.Errorf("released_at must be a position, not %.50q", cell("released_at"))
 	case badEcho != nil:
 		return row, fmt.Errorf("echo_ms must be a whole number, not %.50q", cell("echo_ms"))
+	case badTime != nil:
+		return row, badTime
 	case badCount != nil:
 		return row, fmt.Errorf("abandonments must be a whole number, not %.50q", cell("abandonments"))
 	case cell("ruling") != "" && !row.state.Settled():
@@ -234,4 +249,14 @@ func parseRuling(header, cells []string, defaults rulingRow) (rulingRow, error) 
 		return row, err
 	}
 	return row, nil
+}
+
+// parseReportBy gives nil for no text.
+func parseReportBy(text string) (at *timestamppb.Timestamp, _ error) {
+	if parsed, err := time.Parse(time.RFC3339Nano, text); err == nil {
+		at = timestamppb.New(parsed)
+	} else if text != "" {
+		return nil, fmt.Errorf("report_by must be a time such as 2027-01-09T10:42:00.125Z, not %.50q", text)
+	}
+	return at, nil
 }

@@ -115,6 +115,9 @@ func (r *ruling) plan(c *tesselv1.Commitment) {
 	}
 	outdated := cmp.Or(commitment.CheckRuledKey(c, r.key), commitment.CheckRuledRelease(c, r.state, r.releasedAt), commitment.CheckRuledEcho(c, r.state, r.echoMS),
 		commitment.CheckRuledHistory(c, r.state, r.abandonments))
+	if r.reportBy != nil {
+		outdated = cmp.Or(outdated, commitment.CheckRuledReport(c, r.state, r.reportBy))
+	}
 	switch first := cmp.Or(c.Settlement, c.PendingRuling); {
 	case outdated != nil:
 		r.fail(outdated)
@@ -138,6 +141,7 @@ func (r *remote) planByFilter(ctx context.Context, filter *tesselv1.ListCommitme
 		}
 		next := &ruling{rulingRow: row}
 		next.key, next.releasedAt, next.echoMS = c.IdempotencyKey, commitment.RuledRelease(c), c.EchoMs
+		next.reportBy = c.Acceptance.GetReportBy()
 		if followsALoss(c) {
 			next.state = 0
 		}
@@ -268,7 +272,7 @@ func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
 			}
 			request := &tesselv1.ResolveCommitmentRequest{Subject: next.commitment.Subject, Id: next.commitment.Id, State: next.state, By: by, Reason: next.reason}
 			request.IdempotencyKey, request.ReleasedAt, request.EchoMs = next.key, next.releasedAt, next.echoMS
-			request.Abandonments = next.abandonments
+			request.Abandonments, request.ReportBy = next.abandonments, next.reportBy
 			switch decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request); {
 			case err != nil:
 				next.fail(err)

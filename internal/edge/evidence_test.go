@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
@@ -179,5 +180,45 @@ func TestACheckAfterARestoreCreditsNoWorkUnderAKeyThatARivalMayHave(t *testing.T
 		c := ashore.commitment(id)
 		require.Equal(t, inDoubt, c.State)
 		require.Equal(t, refusal.WrongState, y.refusalOf(y.client.ReportDone(y.ctx, commitment.TokenOf(c), nil)), "a check's token")
+	})
+}
+
+func TestARulingCancelsNoWorkThatWasReportedSinceItsDoubt(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		job := y.park("job")
+		id, token := job.drive("no reply", "")
+		cancel := func(reportBy *timestamppb.Timestamp) error {
+			_, err := y.client.API().ResolveCommitment(y.ctx, &tesselv1.ResolveCommitmentRequest{Subject: job.subject, Id: id, State: cancelled, By: "kim", Reason: "no order", ReportBy: reportBy})
+			return err
+		}
+		doubtAgain := func() *timestamppb.Timestamp {
+			y.told(y.client.ReportWorking(y.ctx, token, ""))
+			time.Sleep(reportWithin)
+			return job.awaitState(id, inDoubt).Acceptance.ReportBy
+		}
+		job.awaitState(id, inDoubt)
+		second := doubtAgain()
+		require.ErrorContains(t, cancel(nil), "was reported under way")
+		third := doubtAgain()
+		require.ErrorContains(t, cancel(second), "was reported under way")
+		require.NoError(t, cancel(third))
+		job.awaitState(id, cancelled)
+
+		id, _ = job.accepted("silent", "")
+		time.Sleep(reportWithin)
+		job.awaitState(id, inDoubt)
+		require.NoError(t, cancel(nil), "a first doubt need not be named")
+	})
+}
+
+func TestARulingCancelsNoWorkWhoseReportWaitsForItsHolder(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		id, token := tr.drive("no reply", "")
+		tr.awaitState(id, inDoubt)
+		tr.awaitHolding().goOffline()
+		require.True(t, y.told(y.client.ReportWorking(y.ctx, token, "")).Pending)
+		_, err := y.client.API().ResolveCommitment(y.ctx, &tesselv1.ResolveCommitmentRequest{Subject: tr.subject, Id: id, State: cancelled, By: "kim", Reason: "no order"})
+		require.ErrorContains(t, err, "a report on it waits")
 	})
 }

@@ -55,6 +55,9 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	case *tesselv1.InboxItem_Ruling:
 		item.Ruling.Settlement.Basis = tesselv1.Basis_RULING
 		news, refused = commitment.JudgeRuling(m.withRuling(h, commitment.Shown(row)), item.Ruling, !m.follows(commitmentsAreStrict))
+		if news && item.Ruling.Settlement.State == tesselv1.CommitmentState_CANCELLED && m.follows(reportsAreNotOvertaken) && m.commitments.heldForReport(h, row.Commitment) {
+			news, refused = false, wrongState("commitment %s cannot be cancelled, since a report on it waits for its holder", id)
+		}
 	default:
 		news, refused = commitment.JudgeWish(row.Commitment)
 	}

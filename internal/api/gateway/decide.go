@@ -59,6 +59,9 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 			if err := s.checkUnnamedHistory(ctx, seen.GetCommitment(), req); err != nil {
 				return err
 			}
+			if err := s.checkUnnamedReport(ctx, seen.GetCommitment(), req); err != nil {
+				return err
+			}
 			if req.ReleasedAt != 0 || !seen.HandBacksUnnoted {
 				return nil
 			}
@@ -72,6 +75,9 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 		applied: func(c *tesselv1.Commitment) (bool, error) {
 			outdated := cmp.Or(commitment.CheckRuledKey(c, req.IdempotencyKey), commitment.CheckRuledRelease(c, req.State, req.ReleasedAt), commitment.CheckRuledEcho(c, req.State, req.EchoMs),
 				commitment.CheckRuledHistory(c, req.State, req.Abandonments))
+			if req.ReportBy != nil {
+				outdated = cmp.Or(outdated, commitment.CheckRuledReport(c, req.State, req.ReportBy))
+			}
 			if refused := cmp.Or(commitment.CheckFirstRuling(c, settlement), outdated); refused != nil {
 				return false, refused
 			}

@@ -21,32 +21,41 @@ func (s *service) checkFirstDoubt(ctx context.Context, c *tesselv1.Commitment, s
 	if later == nil || !commitment.MayFollowADoubt(c) {
 		return nil
 	}
-	at, err := s.shardOf(c.Subject)
-	if err != nil {
-		return err
-	}
 	var traced *tesselv1.Commitment
-	read := &tesselv1.ReadJournalRequest{Subject: c.Subject, After: c.OpenedAt - 1}
-	for range tracedPages {
-		answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: read.CloneVT()}})
-		if err != nil {
-			return err
+	ended, err := s.trace(ctx, c, c.OpenedAt-1, func(entry *tesselv1.Entry) bool {
+		for _, change := range entry.Commitments {
+			if change.Id == c.Id {
+				traced = commitment.Fold(traced, c.Subject, change, entry)
+			}
 		}
-		for _, listed := range answer.GetJournal().GetEntries() {
-			for _, change := range listed.Entry.Commitments {
-				if change.Id == c.Id {
-					traced = commitment.Fold(traced, c.Subject, change, listed.Entry)
-				}
-			}
-			if read.After = listed.Entry.Position; read.After < c.Release.Position {
-				continue
-			}
-			if traced.GetHandedBack() {
-				return later
-			}
-			return nil
-		}
+		return entry.Position >= c.Release.Position
+	})
+	switch {
+	case ended && traced.GetHandedBack():
+		return later
+	case ended || err != nil:
+		return err
 	}
 	return refusal.New(refusal.WrongState, "commitment %s may have had an earlier release than that at position %d; find out what became of that call, and name that position in the ruling",
 		c.Id, c.Release.Position)
+}
+
+// trace gives the entries of c's journal after a position to enough, and reports whether that ended it.
+func (s *service) trace(ctx context.Context, c *tesselv1.Commitment, after uint64, enough func(*tesselv1.Entry) bool) (bool, error) {
+	at, err := s.shardOf(c.Subject)
+	if err != nil {
+		return false, err
+	}
+	for range tracedPages {
+		answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: c.Subject, After: after}}})
+		if err != nil {
+			return false, err
+		}
+		for _, listed := range answer.GetJournal().GetEntries() {
+			if after = listed.Entry.Position; enough(listed.Entry) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }

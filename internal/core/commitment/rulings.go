@@ -2,6 +2,9 @@ package commitment
 
 import (
 	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/subject"
@@ -94,4 +97,13 @@ func CheckRuledHistory(c *tesselv1.Commitment, state tesselv1.CommitmentState, a
 		return nil
 	}
 	return wrongState("servers were abandoned after commitment %s was looked into; find out whether it was carried out since, and name its abandonments, %d, in the ruling", c.Id, c.Abandonments)
+}
+
+// CheckRuledReport refuses to cancel on a finding from before the last word that c's work goes on. A commitment that has a ruling passes, as in CheckRuledKey.
+func CheckRuledReport(c *tesselv1.Commitment, state tesselv1.CommitmentState, reportBy *timestamppb.Timestamp) *tesselv1.Refusal {
+	if state == tesselv1.CommitmentState_FULFILLED || !InDoubt.Has(c) || c.PendingRuling != nil || c.Acceptance == nil || reportBy.AsTime().UnixMilli() == ReportBy(c) {
+		return nil
+	}
+	return wrongState("the work of commitment %s was reported under way by %s; find out what became of it, and name its report_by, %s, in the ruling",
+		c.Id, c.Acceptance.By, c.Acceptance.ReportBy.AsTime().Format(time.RFC3339Nano))
 }

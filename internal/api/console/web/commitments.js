@@ -35,7 +35,7 @@ function standing(c) {
     el('div', c.settlement ? settlement(c.settlement) : soft(said(c.state === 'IN_DOUBT' ? c.doubt : waits))),
     c.promise?.destination && el('div', soft('to ', said(c.promise.destination))),
     ...terms(c.promise),
-    c.state === 'OPEN' && c.acceptance && el('div', acceptance(c.acceptance)),
+    !c.settlement && c.acceptance && el('div', acceptance(c.acceptance)),
     c.last_failure && el('div', badge('last try', 'warn'), said(c.last_failure)),
     c.pending_ruling && el('div', badge('ruling pending', 'warn'), word(c.pending_ruling.state), ', ', settlement(c.pending_ruling)),
     c.contradiction && el('div', badge('contradicted', 'bad'), word(c.contradiction.state), ', ', settlement(c.contradiction)),

@@ -20,7 +20,7 @@ export const askForRuling = c => askForDecision(() => ({
   question: 'How do you know?',
   confirmation: ({ state }) => ({ heading: `Record it as ${word(state)}?`, label: `Record as ${word(state)}` }),
   async send(finding) {
-    const seen = { idempotency_key: c.idempotency_key, released_at: c.release?.position ?? c.opened_at, echo_ms: c.echo_ms, abandonments: c.abandonments ?? 0 };
+    const seen = { idempotency_key: c.idempotency_key, released_at: c.release?.position ?? c.opened_at, echo_ms: c.echo_ms, abandonments: c.abandonments ?? 0, report_by: c.acceptance?.report_by };
     const { pending, commitment } = await post('v1/commitments/resolve', { subject: c.subject, id: c.id, ...seen, ...finding });
     if (pending) return 'The ruling is saved, and waits for the subject’s host to apply it.';
     const { state, basis } = commitment.settlement;
