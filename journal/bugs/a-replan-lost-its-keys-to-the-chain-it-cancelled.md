@@ -7,3 +7,4 @@
 - **Not built.** Marking the whole chain at once is wrong if its first action is under way, since that may yet be fulfilled.
 - **Cost.** The claim waits for as long as that first commitment stays unsettled.
 - **Test.** `host.TestAReplanKeepsTheKeysOfTheChainThatItCancels`.
+- **What failed.** CI then failed 5 of the 3,000 seeds of `shard.TestKeepsPromisesUnderHonestStaleAndFaultyHosts`. At its end, its simulated host carried out only cancels that were marked already. It now takes one from the inbox too, and every claim must still be decided.

@@ -78,7 +78,8 @@ func (w *World) Drain() {
 func (w *World) advanceCancel(front *pb.Parcels) bool {
 	subject, image := front.From, w.image(front.From)
 	i := slices.IndexFunc(image.Commitments, func(c *tesselv1.Commitment) bool {
-		return c.CancelRequested && c.Promise.Key != "" && c.Promise.Key == front.GetKey() && w.model.subjects[subject].find(c.Id).state == open
+		wished := slices.ContainsFunc(image.Inbox.Items, func(item *tesselv1.InboxItem) bool { return item.GetCancel().GetCommitment() == c.Id })
+		return (c.CancelRequested || wished) && c.Promise.Key != "" && c.Promise.Key == front.GetKey() && w.model.subjects[subject].find(c.Id).state == open
 	})
 	if i < 0 {
 		return false
