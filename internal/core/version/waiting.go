@@ -11,7 +11,25 @@ func Waiting(format uint32) (list []string) {
 
 var gains = map[uint32][]string{5: gainsOf5, 6: gainsOf6}
 
-var gainsOf6 = []string{}
+var gainsOf6 = []string{
+	// Commitments and their handlers.
+	"Nothing overtakes a report that waits at the site. Until then a tractor, a repeat or a ruling can, which may free its key or order the work again.",
+	"Two handlers that both retire a subject no longer wait for each other. Until then a parked request that retires is refused, too.",
+	"A hung outcome handler has its last try after two minutes, and not after a second.",
+
+	// Tractors.
+	"A takeover loses no `DONE` on an action that started offline, and a key that rejected steps closed cancels no halt.",
+	"An old `WORKING` from a tractor ends no doubt. Until then a docked tractor with no link refuses one.",
+	"A failed handler stays listed while its tractor is offline.",
+
+	// States.
+	"A subject keeps its snapshots when it retires, and the deaths that reading it causes are counted.",
+
+	// Recovery.
+	"A shard records that it has claimed its keys again after an abandonment. Until then each new leader does so.",
+	"A lost segment that only abandoned servers had holds up no removal or backup.",
+	"Messages are taken from a site that was restored and later founded anew. Until then they wait.",
+}
 
 var gainsOf5 = []string{
 	// Commitments and their actions.
