@@ -210,3 +210,47 @@ func TestALeaseCheckPastTheLatestStartFailsAtOnce(t *testing.T) {
 		require.Equal(t, fulfilled, tr.commitment(ids[1]).State)
 	})
 }
+
+// crashDuringHalt leaves a halt in doubt in a lane until its latest start has passed.
+func (y *yard) crashDuringHalt(brake kind.Performer) (tr *tractor, id string) {
+	tr, kinds := y.park("t1"), y.kinds()
+	kinds[0].Performers["brake"] = brake
+	tr.startWith(kinds...).awaitHolding().goOffline()
+	y.crane.set(func() { y.crane.slow["halt"] = true })
+	id = tr.record(provisional, "stop", halt(within("halt", 0, 8*time.Second))).Commitments[0]
+	y.await("it halts", func() bool { return y.crane.started("halt") == 1 })
+	tr.kill()
+	tr.startWith(kinds...)
+	time.Sleep(10 * time.Second)
+	return tr, id
+}
+
+func TestAHaltInDoubtIsGivenUpAtItsLatestStart(t *testing.T) {
+	for check, want := range map[string]tesselv1.Basis{"none": tesselv1.Basis_GIVEN_UP, "fails": tesselv1.Basis_GIVEN_UP, "answers": tesselv1.Basis_LOOKUP} {
+		t.Run(check, func(t *testing.T) {
+			inYard(t, 6, func(t *testing.T, y *yard) {
+				var brake kind.Performer = y.crane
+				if check == "none" {
+					brake = &flaky{Performer: brake}
+				}
+				tr, id := y.crashDuringHalt(brake)
+				y.crane.set(func() { y.crane.answers = check == "answers" })
+				tr.heal()
+				y.await("it is settled", func() bool { return tr.commitment(id).GetSettlement() != nil })
+				require.Equal(t, want, tr.commitment(id).Settlement.Basis)
+				require.Equal(t, 1, y.crane.started("halt"))
+			})
+		})
+	}
+}
+
+func TestAHaltInDoubtIsGivenUpOnlyOnceTheUpgradeIsFinished(t *testing.T) {
+	inYard(t, 7, func(t *testing.T, y *yard) {
+		tr, id := y.crashDuringHalt(&flaky{Performer: y.crane})
+		tr.heal()
+		time.Sleep(15 * time.Second)
+		require.Equal(t, inDoubt, tr.awaitHolding().commitment(id).State)
+		y.Finish()
+		require.Equal(t, tesselv1.Basis_GIVEN_UP, tr.awaitState(id, cancelled).Settlement.Basis)
+	}, func(y *yard) { y.UnfinishedAt(5) })
+}

@@ -71,7 +71,7 @@ func (a *incarnation) doChores() {
 	f := a.draftStep(choreCause{})
 	a.handBackOrphans()
 	a.draftSetbacks()
-	if !a.disownEarlierReleases() { // A doubt withdraws any release of the same step.
+	if !a.disownEarlierReleases() && !a.giveUpForlorn() { // A doubt withdraws any release of the same step.
 		a.draft.Tidy()
 	}
 	if !a.draft.Empty() {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
@@ -133,4 +134,24 @@ func (a *incarnation) disownEarlierReleases() (some bool) {
 		}
 	}
 	return some
+}
+
+// giveUpForlorn settles one commitment that no repeat will. Its check, and any word of it that has come, go first.
+func (a *incarnation) giveUpForlorn() (done bool) {
+	for _, c := range a.view.Owed(commitment.Forlorn) {
+		action := a.kind.actions[c.Promise.Action]
+		unchecked := action == nil || action.canCheck && a.retries[c.Id].fruitless == 0
+		called := a.attempts.has(c.Id) || a.ended.find(func(at *attempt) bool { return at.commitment.Id == c.Id }) != nil
+		switch {
+		case a.Format() < commitment.GivesUpDoubts:
+			a.lookAgainIn(longestAlarm)
+		case unchecked || a.awaitsWord(c):
+		case called || slices.ContainsFunc(a.findings, func(f *finding) bool { return f.commitment == c.Id }), !a.mayEnd(c):
+			a.lookAgainIn(recheck)
+		default:
+			a.draft.GiveUp(c)
+			return true
+		}
+	}
+	return false
 }

@@ -9,7 +9,7 @@ import (
 
 // facts is what the rules of commitments need to know of the step.
 func (d *draft) facts() commitment.Step {
-	return commitment.Step{Entry: d.entry, Taken: d.taken, Granted: d.granted, Live: d.live, Rebooted: d.rebooted, ByTractor: d.byTractor, FirstRules: d.firstRules, KnowsTerms: d.knowsTerms}
+	return commitment.Step{Entry: d.entry, Taken: d.taken, Granted: d.granted, Live: d.live, Rebooted: d.rebooted, ByTractor: d.byTractor, FirstRules: d.firstRules, KnowsTerms: d.knowsTerms, GivesUpDoubts: d.givesUpDoubts}
 }
 
 func (s *commitmentStore) edit(d *draft, id string) *edit[commitment.Record] {

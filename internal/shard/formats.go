@@ -139,6 +139,8 @@ const (
 	uploadsAreToldMore rule = 4
 	// A rejected hand-back counts only for the release that was saved, and keeps its wait.
 	rejectedHandBacksAreExact rule = 4
+	// An action that starts offline may be given up while it is in doubt.
+	doubtedHaltsAreGivenUp rule = commitment.GivesUpDoubts
 	// An offline call that is reported done fulfils, the keys of offline calls are suspect, and no stale acceptance is taken.
 	rejectedStepsLeaveEvidence rule = commitment.KeepsEvidence
 )

@@ -23,8 +23,8 @@ type draft struct {
 	stale bool
 	// firstRules says that commitmentsAreStrict does not apply.
 	firstRules bool
-	// knowsTerms says that startsHaveTerms does.
-	knowsTerms bool
+	// knowsTerms says that startsHaveTerms does, and givesUpDoubts that doubtedHaltsAreGivenUp does.
+	knowsTerms, givesUpDoubts bool
 	// mayWait says that its writer keeps the step if there is no room for it yet.
 	mayWait bool
 	// live has the runs that had not ended before this step.
@@ -81,6 +81,7 @@ func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
 	d := m.spare.newDraft()
 	d.head, d.entry, d.mayWait, d.live, d.firstRules = h, entry, mayWait, m.live, !m.follows(commitmentsAreStrict)
 	d.granted, d.firstSentUnixMS, d.knowsTerms = step.Granted, step.FirstSentUnixMs, m.follows(startsHaveTerms)
+	d.givesUpDoubts = m.follows(doubtedHaltsAreGivenUp)
 	d.byTractor = m.live[entry.Run].GetHost().IsTractor()
 	if entry.Begin != nil {
 		d.byTractor = entry.Begin.Host.IsTractor()

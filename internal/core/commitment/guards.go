@@ -22,6 +22,8 @@ type Step struct {
 	FirstRules bool
 	// KnowsTerms says that its format is that one, or later.
 	KnowsTerms bool
+	// GivesUpDoubts says the same of that one.
+	GivesUpDoubts bool
 }
 
 // Reasons that more than one rule gives.

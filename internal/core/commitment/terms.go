@@ -12,6 +12,9 @@ import (
 // KnowsTerms is the first format in which a promise may have terms, and a timer or a deadline fire on board.
 const KnowsTerms = 5
 
+// GivesUpDoubts is the first format in which a commitment that is Forlorn may be given up.
+const GivesUpDoubts = 6
+
 // HasTerms reports whether a promise needs that format.
 func HasTerms(p *tesselv1.Promise) bool { return p.After != "" || Timed(p) || p.StartsOffline }
 
@@ -90,6 +93,16 @@ func withdrawal(c *tesselv1.Commitment, by, reason string) *tesselv1.Settlement 
 	return s
 }
 
+// Forlorn reports whether an action that starts offline is in doubt, and will not be repeated. Giving it up denies no start.
+func Forlorn(c *tesselv1.Commitment) bool {
+	return InDoubt.Has(c) && c.CancelRequested && c.Promise.GetStartsOffline() && c.Acceptance == nil
+}
+
+// GiveUp settles one that is.
+func GiveUp(c *tesselv1.Commitment, by string) *Change {
+	return settling(c.Id, withdrawal(c, by, WhyUnwanted(c)))
+}
+
 func isWithdrawal(s *tesselv1.Settlement) bool {
 	return s.GetBasis() == tesselv1.Basis_UNSTARTED || s.GetBasis() == tesselv1.Basis_GIVEN_UP
 }
@@ -105,7 +118,8 @@ func (s Step) guardPrior(r *Record, _ *Change) string {
 
 func (s Step) guardGivingUp(r *Record, change *Change) string {
 	if c := r.Commitment; s.KnowsTerms {
-		return unless(c.Promise.GetStartsOffline() && withdrawable(c) && cancels(change.GetSettle()), "only an action that starts offline, and is not released, is given up")
+		allowed := c.Promise.GetStartsOffline() && withdrawable(c) || s.GivesUpDoubts && Forlorn(c)
+		return unless(allowed && cancels(change.GetSettle()), "only an action that starts offline, and is not released, is given up")
 	}
 	return s.guardReport(r, change)
 }

@@ -79,3 +79,6 @@ func (d *Draft) Expire(c *tesselv1.Commitment) {
 func (d *Draft) Disown(c *tesselv1.Commitment) {
 	d.take(commitment.Doubt(c.Id, "its tractor has started again"))
 }
+
+// GiveUp settles a commitment that is commitment.Forlorn.
+func (d *Draft) GiveUp(c *tesselv1.Commitment) { d.take(commitment.GiveUp(c, d.host.Self().Name)) }
