@@ -151,3 +151,25 @@ func TestAPasswordWithAURLsOwnCharactersIsNeverShown(t *testing.T) {
 	require.ErrorContains(t, err, "write # as %23")
 	require.NotContains(t, err.Error(), "secret")
 }
+
+func TestASettingIsTakenAsTypedOrRefusedByName(t *testing.T) {
+	for text, want := range map[string]string{
+		"targets: {crane: {max_calls: 010}}":     "max_calls must be a whole",
+		"targets: {crane: {try_later: [503.1]}}": "try_later must be a whole",
+		"targets: {crane: {report_within: }}":    "report_within has no value",
+		"rack: r1\u00a0":                         "rack: it has the invisible",
+		"data_dir: “/srv”":                       "data_dir: it is in curly",
+		"data_dir: ~/data":                       "data_dir: ~ is not",
+	} {
+		_, err := LoadServer(write(t, text), nil)
+		require.ErrorContains(t, err, want)
+	}
+	_, err := LoadServer("", Flags{"rack": "r1\r"})
+	require.ErrorContains(t, err, "--rack: it has the invisible")
+}
+
+func TestNoTokenInAURLIsShown(t *testing.T) {
+	for _, url := range []string{"http://h/move?token=secret", "http://secret@h/move", "http://secret:@h/", "http://h:1/?as=a@b&token=secret"} {
+		require.NotContains(t, redact(url), "secret")
+	}
+}

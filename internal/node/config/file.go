@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -68,26 +67,8 @@ func read(path string, into settable) error {
 		return fmt.Errorf("%s: holds more than one YAML document", path)
 	}
 	var document yaml.Node
-	if err := cmp.Or(yaml.Unmarshal(file, &document), checkWholeNumbers(&document, into.settings())); err != nil {
+	if err := cmp.Or(yaml.Unmarshal(file, &document), checkTyped(&document, "", into.settings())); err != nil {
 		return explain(path, err)
-	}
-	return nil
-}
-
-var misread = regexp.MustCompile(`\.|^[-+]?0\d`)
-
-// checkWholeNumbers refuses those that the decoder would change: it takes 12.7 for 12, and 010 for 8.
-func checkWholeNumbers(node *yaml.Node, settings []Setting) error {
-	for i, value := range node.Content {
-		if node.Kind == yaml.MappingNode && i%2 == 1 && misread.MatchString(value.Value) {
-			key := node.Content[i-1].Value
-			if slices.ContainsFunc(settings, func(s Setting) bool { return s.whole && s.Key == key }) {
-				return fmt.Errorf("line %d: %s must be a whole number with no point or leading zero, not %s", value.Line, key, value.Value)
-			}
-		}
-		if err := checkWholeNumbers(value, settings); err != nil {
-			return err
-		}
 	}
 	return nil
 }
@@ -116,7 +97,7 @@ func Format(settings any) ([]byte, error) {
 	return out.Bytes(), err
 }
 
-// Redacted returns the settings with the passwords in their URLs hidden.
+// Redacted returns the settings with the secrets in their URLs hidden.
 func (s Server) Redacted() Server {
 	s.Targets = maps.Clone(s.Targets)
 	for name, t := range s.Targets {
@@ -128,10 +109,23 @@ func (s Server) Redacted() Server {
 
 // redact does not parse, since a password with a / or a ? in it passes for a port and a path.
 func redact(text string) string {
-	scheme, rest, _ := strings.Cut(text, "://")
-	colon, at := strings.Index(rest, ":"), strings.LastIndex(rest, "@")
-	if colon < 0 || at < colon {
+	scheme, rest, isURL := strings.Cut(text, "://")
+	if !isURL {
 		return text
 	}
-	return scheme + "://" + rest[:colon] + ":xxxxx" + rest[at:]
+	user := ""
+	if at := strings.LastIndex(rest, "@"); at >= 0 {
+		name, password, hasPassword := strings.Cut(rest[:at], ":")
+		if path, _, _ := strings.Cut(rest[:at], "?"); path != rest[:at] && strings.Contains(rest[len(path):at], "=") {
+			return scheme + "://xxxxx" // The @ may be in the query, so either side may be a secret.
+		}
+		user, rest = "xxxxx@", rest[at+1:] // A user with no password is a token.
+		if hasPassword && password != "" {
+			user = name + ":" + user
+		}
+	}
+	if path, _, hasQuery := strings.Cut(rest, "?"); hasQuery {
+		rest = path + "?xxxxx"
+	}
+	return scheme + "://" + user + rest
 }

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -140,7 +141,7 @@ func override(settings []Setting, flags Flags) error {
 		if !given && value == "" {
 			continue
 		}
-		if err := s.set(value); err != nil {
+		if err := cmp.Or(checkText(value), s.set(value)); err != nil {
 			return fmt.Errorf("%s: %w", source, err)
 		}
 	}

@@ -1,0 +1,61 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"go.yaml.in/yaml/v3"
+)
+
+var (
+	// The decoder takes 12.7 for 12, and 010 for 8.
+	misread       = regexp.MustCompile(`\.|^[-+]?0[\d_]`)
+	curlyQuoted   = regexp.MustCompile(`^[“”‘’„]`)
+	targetNumbers = []string{"min_calls", "max_calls", "try_later", "cancel_on"}
+	collections   = []string{"", "contacts", "sites", "targets", "api_hosts", "try_later", "cancel_on"}
+)
+
+// checkTyped refuses the values under a key that would be taken for something else than they seem.
+func checkTyped(node *yaml.Node, key string, settings []Setting) error {
+	if node.Kind == yaml.ScalarNode {
+		whole := slices.Contains(targetNumbers, key) || slices.ContainsFunc(settings, func(s Setting) bool { return s.whole && s.Key == key })
+		switch err := checkText(node.Value); {
+		case err != nil:
+			return fmt.Errorf("line %d: %s: %w", node.Line, key, err)
+		case node.Tag == "!!null" && !slices.Contains(collections, key):
+			return fmt.Errorf("line %d: %s has no value; give it one, or delete the line", node.Line, key)
+		case whole && misread.MatchString(node.Value):
+			return fmt.Errorf("line %d: %s must be a whole number with no point or leading zero, not %s", node.Line, key, node.Value)
+		}
+	}
+	for i, inner := range node.Content {
+		if node.Kind == yaml.MappingNode && i%2 == 0 {
+			key = inner.Value
+		} else if err := checkTyped(inner, key, settings); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkText leaves the value out of its error, since that may hold a secret.
+func checkText(value string) error {
+	for _, r := range value {
+		if !unicode.IsPrint(r) {
+			return fmt.Errorf("it has the invisible character %U", r)
+		}
+	}
+	switch {
+	case strings.TrimSpace(value) != value:
+		return errors.New("it begins or ends with a space")
+	case curlyQuoted.MatchString(value):
+		return errors.New("it is in curly quotes; use straight ones")
+	case strings.HasPrefix(value, "~/"):
+		return errors.New("~ is not expanded; write the whole path")
+	}
+	return nil
+}
