@@ -138,7 +138,9 @@ func labelWarnings(m *pb.SiteMap, view *membership.View) (warnings []string) {
 		switch member, heard := view.Heard[server.Name]; {
 		case server.State >= tesselv1.ServerState_LEAVING:
 		case member.GetRoom() != "":
-			labelled = true
+			if labelled = true; server.Room != "" && !strings.EqualFold(member.Room, server.Room) {
+				warnings = append(warnings, fmt.Sprintf("%s names the room %s, and counts as in %s until no server there names that; if it has moved, remove it and add it anew", server.Name, member.Room, server.Room))
+			}
 		case !m.HasRooms():
 			awaited = append(awaited, server.Name)
 		case heard && server.Room == "":

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -23,14 +24,38 @@ func (p planner) noteRooms() {
 	if p.survey.Unfinished || !p.HasRooms() && !all(true) {
 		return
 	}
+	renaming := map[string]bool{}
+	for _, server := range p.Servers {
+		renaming[server.Name] = p.mayBeRenaming(server)
+	}
 	for _, server := range p.Servers {
 		if seen := p.survey.Servers[server.Name]; none {
 			server.Room, server.Far = "", false
-		} else if seen.Room != "" {
+		} else if seen.Room != "" && !renaming[server.Name] {
 			server.Room, server.Far = seen.Room, seen.Far
 		}
+		// A room is spelt as its first server has it.
+		server.Room = p.Servers[slices.IndexFunc(p.Servers, func(s *pb.Server) bool { return strings.EqualFold(s.Room, server.Room) })].Room
 	}
 	p.RoomsRelaxed = p.RoomsRelaxed && !none
+}
+
+// mayBeRenaming reports whether a server's new room may be its old one, which others there still call by the old name.
+// It is not if a server of another room names it too. A site with too few rooms has nothing to lose by believing it.
+func (p planner) mayBeRenaming(server *pb.Server) (awaited bool) {
+	named, rooms := p.survey.Servers[server.Name].Room, map[string]bool{}
+	if server.Room == "" || named == "" || strings.EqualFold(named, server.Room) {
+		return false
+	}
+	for _, id := range stayingServers(p.SiteMap) {
+		room, names := p.Server(id).Room, p.sighting(id).Room
+		if room != server.Room && (strings.EqualFold(room, named) || strings.EqualFold(names, named)) {
+			return false
+		}
+		rooms[room], awaited = true, awaited || room == server.Room && (names == "" || strings.EqualFold(names, room))
+	}
+	delete(rooms, "")
+	return awaited && len(rooms) >= Copies
 }
 
 // housed is false of a server that names no room on a site that has them. It may stand in any.

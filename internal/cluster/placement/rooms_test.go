@@ -127,6 +127,7 @@ func TestWitnessesInRooms(t *testing.T) {
 		"none rather than three in one room":  {layout: "abcaa", current: ids{4, 5}},
 		"none rather than a far one":          {layout: "abzaz"},
 		"a drained one serves on":             {layout: "abzabb", current: ids{4, 5}, drained: ids{4}, want: ids{4, 5}},
+		"a drained one joins a lone one":      {layout: "abcba", drained: ids{4}, want: ids{4, 5}},
 		"unless its room has another":         {layout: "abzaba", current: ids{4, 5}, drained: ids{4}, want: ids{5, 6}},
 		"a dead one is replaced anywhere":     {layout: "abzabb", current: ids{4, 5}, dead: ids{1, 4}, want: ids{5, 6}},
 		"but never far":                       {layout: "abzabz", current: ids{4, 5}, dead: ids{1, 4}, want: ids{4, 5}},
@@ -144,4 +145,14 @@ func TestWitnessesInRooms(t *testing.T) {
 			require.Equal(t, c.want, Witnesses(m, voters, voters, c.want, well, met), "the choice must come to rest")
 		})
 	}
+}
+
+func TestARoomStaysOneWhileItIsRenamedOrSpeltOtherwise(t *testing.T) {
+	s := labelled(t, "aAbbc", 12)
+	for _, server := range s.m.Servers[:2] {
+		require.Equal(t, []string{"a", "a"}, []string{s.m.Servers[0].Room, s.m.Servers[1].Room})
+		s.label(server.Name, 'd')
+		s.settle(t)
+	}
+	require.Equal(t, []string{"d", "d"}, []string{s.m.Servers[0].Room, s.m.Servers[1].Room})
 }

@@ -78,6 +78,16 @@ func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uin
 	if len(current) == WitnessCount && !slices.ContainsFunc(current, gone) && slices.ContainsFunc(chosen, silent) {
 		return current
 	}
+	// With a lone witness a save needs three of four servers, two of which may share a room. So a drained one that runs joins it.
+	if m.HasRooms() && len(chosen) == 1 && well(chosen[0]) && !slices.ContainsFunc(voters, func(id uint64) bool { return !well(id) }) {
+		taken := slices.Concat(voters, chosen)
+		for _, id := range staying {
+			unmet := func(other uint64) bool { return !met(id, other) || !met(other, id) }
+			if !slices.Contains(taken, id) && !slices.Contains(wanted, id) && !slices.ContainsFunc(taken, unmet) && mates(m, id, taken, sameRoom) < roomHolds {
+				return []uint64{min(id, chosen[0]), max(id, chosen[0])}
+			}
+		}
+	}
 	lasts := func(id uint64) bool { return !slices.Contains(wanted, id) }
 	if len(current) == 0 || len(chosen) == WitnessCount || slices.ContainsFunc(chosen, lasts) {
 		return chosen
