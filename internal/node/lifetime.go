@@ -155,6 +155,9 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.data = data
 	for _, hosted := range cfg.Kinds {
 		presence.Kinds = append(presence.Kinds, hosted.Kind.Name())
+		if len(hosted.Addresses) > 0 {
+			presence.Targets = hosted.Addresses
+		}
 	}
 	presence.Actions = actionNames(cfg.Kinds)
 	presence.Code = kind.Describe(cfg.Kinds)

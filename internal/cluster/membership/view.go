@@ -98,7 +98,7 @@ func (v *View) Suspect(host string) bool { return v.suspicions[host] >= 2 }
 
 // Takes reports whether a host would take a subject of a kind now.
 func (v *View) Takes(host, kind string) bool {
-	return v.Heard[host].Runs(kind) && !v.Heard[host].Draining
+	return v.Heard[host].Runs(kind) && !v.Heard[host].Draining && !v.callsElsewhere(v.Heard[host], kind)
 }
 
 // Choose picks a host for a subject, other than except, or returns "". It ranks

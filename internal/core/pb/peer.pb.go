@@ -103,6 +103,8 @@ type Presence struct {
 	// A restarted replica needs a map that names this lifetime (Server.boot).
 	AwaitsMap    bool          `protobuf:"varint,201,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
 	Abandonments *Abandonments `protobuf:"bytes,202,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
+	// For each target of the built-in kind, a hash of its address.
+	Targets map[string]uint64 `protobuf:"bytes,275,rep,name=targets,proto3" json:"targets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// From a founder that has no map and no replica: a random id, which is stored on its disk.
 	UnusedDisk uint64 `protobuf:"fixed64,75,opt,name=unused_disk,json=unusedDisk,proto3" json:"unused_disk,omitempty"`
 	// How far its wall clock is ahead of the site's time. 0 unless that is a second or more.
@@ -448,6 +450,13 @@ func (x *Presence) GetAwaitsMap() bool {
 func (x *Presence) GetAbandonments() *Abandonments {
 	if x != nil {
 		return x.Abandonments
+	}
+	return nil
+}
+
+func (x *Presence) GetTargets() map[string]uint64 {
+	if x != nil {
+		return x.Targets
 	}
 	return nil
 }
@@ -1505,7 +1514,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xf9\x12\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\x81\x14\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1558,7 +1567,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\x12\x1e\n" +
 	"\n" +
 	"awaits_map\x18\xc9\x01 \x01(\bR\tawaitsMap\x12A\n" +
-	"\fabandonments\x18\xca\x01 \x01(\v2\x1c.tessel.cluster.AbandonmentsR\fabandonments\x12\x1f\n" +
+	"\fabandonments\x18\xca\x01 \x01(\v2\x1c.tessel.cluster.AbandonmentsR\fabandonments\x12J\n" +
+	"\atargets\x18\x93\x02 \x03(\v2%.tessel.cluster.Presence.TargetsEntryB\b\xf8\xf3(\x06\x80\xf4(\x01R\atargets\x12\x1f\n" +
 	"\vunused_disk\x18K \x01(\x06R\n" +
 	"unusedDisk\x12\"\n" +
 	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x12\x1a\n" +
@@ -1586,6 +1596,9 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a8\n" +
 	"\n" +
 	"BootsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a:\n" +
+	"\fTargetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"^\n" +
 	"\x0eWorkerCommands\x12\x16\n" +
@@ -1681,7 +1694,7 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),               // 0: tessel.cluster.Presence
 	(*WorkerCommands)(nil),         // 1: tessel.cluster.WorkerCommands
@@ -1703,60 +1716,62 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	nil,                            // 17: tessel.cluster.Presence.GroupsEntry
 	nil,                            // 18: tessel.cluster.Presence.FindingsEntry
 	nil,                            // 19: tessel.cluster.Presence.BootsEntry
-	nil,                            // 20: tessel.cluster.Lifetimes.LatestEntry
-	nil,                            // 21: tessel.cluster.Lifetimes.RivalsEntry
-	(tesselv1.HostClass)(0),        // 22: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),    // 23: tessel.v1.HostStatus
-	(*Lineage)(nil),                // 24: tessel.cluster.Lineage
-	(*tesselv1.Code)(nil),          // 25: tessel.v1.Code
-	(*HistoryReport)(nil),          // 26: tessel.cluster.HistoryReport
-	(*tesselv1.Unreadable)(nil),    // 27: tessel.v1.Unreadable
-	(*tesselv1.ArchiveStatus)(nil), // 28: tessel.v1.ArchiveStatus
-	(*Query)(nil),                  // 29: tessel.cluster.Query
-	(*Result)(nil),                 // 30: tessel.cluster.Result
-	(*Answer)(nil),                 // 31: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil),   // 32: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),       // 33: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),     // 34: tessel.v1.ShardLoss
-	(*GroupReport)(nil),            // 35: tessel.cluster.GroupReport
+	nil,                            // 20: tessel.cluster.Presence.TargetsEntry
+	nil,                            // 21: tessel.cluster.Lifetimes.LatestEntry
+	nil,                            // 22: tessel.cluster.Lifetimes.RivalsEntry
+	(tesselv1.HostClass)(0),        // 23: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),    // 24: tessel.v1.HostStatus
+	(*Lineage)(nil),                // 25: tessel.cluster.Lineage
+	(*tesselv1.Code)(nil),          // 26: tessel.v1.Code
+	(*HistoryReport)(nil),          // 27: tessel.cluster.HistoryReport
+	(*tesselv1.Unreadable)(nil),    // 28: tessel.v1.Unreadable
+	(*tesselv1.ArchiveStatus)(nil), // 29: tessel.v1.ArchiveStatus
+	(*Query)(nil),                  // 30: tessel.cluster.Query
+	(*Result)(nil),                 // 31: tessel.cluster.Result
+	(*Answer)(nil),                 // 32: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil),   // 33: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),       // 34: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),     // 35: tessel.v1.ShardLoss
+	(*GroupReport)(nil),            // 36: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	22, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	23, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
 	15, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
 	16, // 2: tessel.cluster.Presence.upgrades:type_name -> tessel.cluster.Presence.UpgradesEntry
 	17, // 3: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
-	23, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	24, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
 	18, // 5: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
 	19, // 6: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
-	24, // 7: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
+	25, // 7: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
 	11, // 8: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
-	25, // 9: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
-	26, // 10: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
-	27, // 11: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
-	28, // 12: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
-	1,  // 13: tessel.cluster.Presence.worker_commands:type_name -> tessel.cluster.WorkerCommands
-	2,  // 14: tessel.cluster.Presence.expiry:type_name -> tessel.cluster.Expiry
-	5,  // 15: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	29, // 16: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	5,  // 17: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	30, // 18: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
-	31, // 19: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	5,  // 20: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	32, // 21: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	5,  // 22: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	33, // 23: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	11, // 24: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
-	0,  // 25: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
-	34, // 26: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	20, // 27: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
-	21, // 28: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
-	3,  // 29: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
-	35, // 30: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	20, // 9: tessel.cluster.Presence.targets:type_name -> tessel.cluster.Presence.TargetsEntry
+	26, // 10: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
+	27, // 11: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
+	28, // 12: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
+	29, // 13: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
+	1,  // 14: tessel.cluster.Presence.worker_commands:type_name -> tessel.cluster.WorkerCommands
+	2,  // 15: tessel.cluster.Presence.expiry:type_name -> tessel.cluster.Expiry
+	5,  // 16: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	30, // 17: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	5,  // 18: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	31, // 19: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
+	32, // 20: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	5,  // 21: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	33, // 22: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	5,  // 23: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	34, // 24: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	11, // 25: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
+	0,  // 26: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
+	35, // 27: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	21, // 28: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
+	22, // 29: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
+	3,  // 30: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
+	36, // 31: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -1774,7 +1789,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,10 +9,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"net/url"
 	"time"
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
@@ -50,7 +52,7 @@ type logKind struct {
 }
 
 func (l *logKind) Hosted() kind.Hosted {
-	return kind.Hosted{Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, TargetsIn: targetsIn, Show: show}
+	return kind.Hosted{Addresses: l.addresses(), Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, TargetsIn: targetsIn, Show: show}
 }
 
 func (*logKind) Name() string { return subject.LogKind }
@@ -85,4 +87,17 @@ func (s *logState) Snapshot() (uint32, []byte, error) {
 
 func show(snapshot []byte) []byte {
 	return fmt.Appendf(nil, `{"events":%d,"last_event_at":%d}`, binary.BigEndian.Uint64(snapshot), binary.BigEndian.Uint64(snapshot[8:]))
+}
+
+// addresses leaves out users and queries, which may hold each site's own secret.
+func (l *logKind) addresses() map[string]uint64 {
+	hashes := map[string]uint64{}
+	for name, performer := range l.targets {
+		if c, calls := performer.(*caller); calls {
+			if to, err := url.Parse(c.target.URL); err == nil {
+				hashes[name] = chain.Digest(to.Host, to.Path, nil)
+			}
+		}
+	}
+	return hashes
 }
