@@ -235,7 +235,9 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	c.SuspectKeys = 1 // No change sets it.
 	unhandled := st.Settle("c", fulfilled, byRuling)
 	unhandled.HandlerFailure, unhandled.OverduePutOff, unhandled.NotBefore = "it panicked", true, timestamppb.Now()
-	for _, change := range (changes{freshKey(1), st.Doubt("c"), st.HandBack("c"), longRelease(), acceptedUntil(1), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
+	release := longRelease()
+	release.KeySpelling = 1
+	for _, change := range (changes{freshKey(1), st.Doubt("c"), st.HandBack("c"), release, acceptedUntil(1), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
 		commitment.OnOutsideReport(c, new(tesselv1.OutsideReport)),
 		commitment.OnPrior(c, fulfilled), commitment.CallOff(c, tesselv1.Term_LATEST_START),
 		unhandled, commitment.Setback("c", "HTTP 404", nil), st.Contradict("c", cancelled, byLookup), st.Overdue("c")}) {
