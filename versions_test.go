@@ -2,6 +2,7 @@ package tessel_test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -57,6 +58,23 @@ func TestOnlyALenientCommandTakesAnUnknownField(t *testing.T) {
 	require.Nil(t, decide("lenient", ""))
 	require.NotNil(t, decide("lenient", `{} {}`))
 	require.Equal(t, []pounds{{3}, {}}, got)
+}
+
+func TestAFieldThatIsAddedAsTheManualSaysIsNotYetWritten(t *testing.T) {
+	type prepared struct {
+		Pounds   int
+		Priority int `json:",omitzero"`
+	}
+	page, err := os.ReadFile("docs/deploying.md")
+	require.NoError(t, err)
+	require.Regexp(t, `add a field to a command.*json:",omitzero"`, string(page))
+
+	weigh := tessel.Command(tessel.Define[pounds]("scale"), "weigh", func(*tessel.Decision, pounds, prepared) error { return nil })
+	request, err := weigh.Request("yard/scale/a", prepared{Pounds: 3})
+	require.NoError(t, err)
+	before := tessel.Define[pounds]("scale")
+	tessel.Command(before, "weigh", func(*tessel.Decision, pounds, pounds) error { return nil })
+	require.Nil(t, before.Hosted().Kind.New().Decide(&kind.Input{Command: request.Command, Data: request.Data}, new(kind.Output)))
 }
 
 func TestMistakesWithVersionsPanic(t *testing.T) {
