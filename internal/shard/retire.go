@@ -97,9 +97,9 @@ func (m *Machine) leavesParked(d *draft) bool {
 	var passed Sender
 	return m.findParked(d.head, func() rowKey { return parkedTable.of(d.head.subject) }, func(row *tesselv1.Parked) bool {
 		if goesBeforeMessages && row.Failure != nil && IsCannotRetire(d.head.subject, row.Failure.Error()) {
-			passed = SenderOf(row.Item) // So is what waits behind it.
+			passed = cmp.Or(SenderOf(row.Item), passed) // So is what waits behind it.
 		}
-		return SenderOf(row.Item) != passed && row.Item.GetTimer() == nil && (taken == 0 || row.Id < taken) // The step leaves no timer set.
+		return (passed == "" || SenderOf(row.Item) != passed) && row.Item.GetTimer() == nil && (taken == 0 || row.Id < taken) // The step leaves no timer set.
 	}) != nil
 }
 

@@ -83,3 +83,18 @@ func TestARequestToRetireThatAnEarlierReleaseParkedIsRefusedAtItsNextTry(t *test
 	require.Equal(t, cannotRetire.Reason, r.inbox(job)[0].Discard.GetReason())
 	require.Empty(t, r.parked())
 }
+
+func TestAnItemWhoseDiscardIsPendingBarsARetirementInEachFormat(t *testing.T) {
+	for _, format := range []uint32{shard.Retires, shard.BatchFormat} {
+		r := newRig(t)
+		r.ok(r.begin(job, runA))
+		r.mail(other, "scan")
+		scan := r.inbox(job)[0].Sequence
+		r.ok(r.park())
+		r.awaitTries(time.Minute)
+		r.ok(discard(scan))
+		batch := st.Batch(r.clock, r.wall, r.step(job, &entry{Retires: new(tesselv1.Retirement)}))
+		batch.Format = format
+		require.Contains(t, r.apply(batch)[0].GetRefusal().GetReason(), "parked work", "format %d", format)
+	}
+}

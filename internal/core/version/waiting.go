@@ -22,6 +22,7 @@ var gainsOf6 = []string{
 	"A takeover loses no `DONE` on an action that started offline, and a key that rejected steps closed cancels no halt.",
 	"An old `WORKING` from a tractor ends no doubt. Until then a docked tractor with no link refuses one.",
 	"A failed handler stays listed while its tractor is offline.",
+	"An action that starts offline, and is in doubt at its latest start, is given up.",
 
 	// States.
 	"A subject keeps its snapshots when it retires, and the deaths that reading it causes are counted.",
