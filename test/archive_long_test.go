@@ -38,6 +38,7 @@ func startSealingSite(t *testing.T, flags ...string) *site {
 	s := startSite(t)
 	s.loseDisks()
 	for _, server := range s.Servers {
+		require.NoError(t, os.RemoveAll(filepath.Join(s.Dir, server.Name+".founded")))
 		server.Args = slices.Concat(server.Args, []string{"--segment-kib", "256"}, flags)
 	}
 	s.startServers()
