@@ -86,7 +86,6 @@ func TestACheckThatDisprovesARulingShowsAfterAMove(t *testing.T) {
 }
 
 func TestACallsAnswerThatContradictsAReportShows(t *testing.T) {
-	knownbug.Expect(t, "waited in vain until the contradiction shows")
 	withPuppet(t, func(_ *testing.T, job *tractor, id string, p *puppet) {
 		call := <-p.calls
 		job.told(job.client.ReportFailed(job.ctx, call.token, "stuck"))
@@ -113,7 +112,6 @@ func TestAContradictedRulingShowsInTheStatus(t *testing.T) {
 }
 
 func TestAWaitThatIsHeardAfterATakeoverIsKept(t *testing.T) {
-	knownbug.Expect(t, "it was called within the wait")
 	withPuppet(t, func(t *testing.T, job *tractor, id string, p *puppet) {
 		call := <-p.calls
 		job.takeOver()

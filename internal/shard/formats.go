@@ -47,6 +47,8 @@ const (
 	startsHaveTerms rule = commitment.KnowsTerms
 	// The outside system may accept an action's work, and report on it.
 	actionsMayBeLong rule = commitment.KnowsLongActions
+	// A call's late answer keeps its wait, and may contradict any settlement.
+	lateAnswersAreKept rule = commitment.KeepsLateAnswers
 )
 
 // Requests, inboxes and parked work.

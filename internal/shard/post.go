@@ -51,7 +51,9 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 		if m.endCall(h, item.Report); m.follows(commitmentsAreStrict) {
 			item.Report = commitment.Weigh(row.Commitment, item.Report)
 		}
-		news, refused = commitment.JudgeReport(row.Commitment, item.Report)
+		if news = commitment.OnLateAnswer(row.Commitment, item.Report, m.format) != nil; !news {
+			news, refused = commitment.JudgeReport(row.Commitment, item.Report)
+		}
 	case *tesselv1.InboxItem_Ruling:
 		item.Ruling.Settlement.Basis = tesselv1.Basis_RULING
 		news, refused = commitment.JudgeRuling(m.withRuling(h, commitment.Shown(row)), item.Ruling, !m.follows(commitmentsAreStrict))

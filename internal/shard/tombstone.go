@@ -109,7 +109,7 @@ func (pk *parkingStore) discardStranded(h *head, u *pb.Unpark) *tesselv1.Refusal
 func (s *commitmentStore) takeLateNote(row *commitment.Record, item *tesselv1.InboxItem) {
 	var change *commitment.Change
 	if report := item.GetReport(); report != nil {
-		change = commitment.OnReport(row.Commitment, report, shardAsHolder{})
+		change = commitment.OnReport(row.Commitment, report, shardAsHolder{s.format})
 	}
 	if change != nil {
 		commitment.Apply(row, nil, row.Commitment.Subject, change, new(tesselv1.Entry))
@@ -119,7 +119,8 @@ func (s *commitmentStore) takeLateNote(row *commitment.Record, item *tesselv1.In
 
 var shardAsHost = &tesselv1.Host{Name: "shard"}
 
-type shardAsHolder struct{}
+type shardAsHolder struct{ format uint32 }
 
+func (s shardAsHolder) Format() uint32                           { return s.format }
 func (shardAsHolder) Self() *tesselv1.Host                       { return shardAsHost }
 func (shardAsHolder) MayHaveClosedKey(*tesselv1.Commitment) bool { return false }

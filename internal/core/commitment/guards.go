@@ -24,6 +24,8 @@ type Step struct {
 	KnowsTerms bool
 	// GivesUpDoubts says the same of that one.
 	GivesUpDoubts bool
+	// KeepsLateAnswers says the same of that one.
+	KeepsLateAnswers bool
 }
 
 // Reasons that more than one rule gives.
@@ -159,7 +161,7 @@ func (s Step) guardContradiction(r *Record, change *Change) string {
 	if change.Token != nil && evidence.State != c.State {
 		return s.guardToken(r, change)
 	}
-	if !ruled(c) || evidence.State == c.State {
+	if contestable := ruled(c) || s.KeepsLateAnswers && answerDisproves(c, evidence); !contestable || evidence.State == c.State {
 		return noRulingAgainst
 	}
 	return unless(evidence.Basis == tesselv1.Basis_LOOKUP || s.vouches(c, evidence), "only evidence can contradict a ruling")

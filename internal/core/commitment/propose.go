@@ -16,6 +16,8 @@ type Holder interface {
 	Self() *tesselv1.Host
 	// MayHaveClosedKey reports whether any host may have checked a commitment in doubt.
 	MayHaveClosedKey(c *tesselv1.Commitment) bool
+	// Format is the newest that the site is known to accept.
+	Format() uint32
 }
 
 // changeOf allocates a change together with its sort.
@@ -166,6 +168,13 @@ func OnReport(c *tesselv1.Commitment, report *tesselv1.Report, h Holder) *Change
 	if outside := report.GetOutside(); outside != nil {
 		return OnOutsideReport(c, outside)
 	}
+	if change := onAnswer(c, report, h); change != nil {
+		return change
+	}
+	return OnLateAnswer(c, report, h.Format())
+}
+
+func onAnswer(c *tesselv1.Commitment, report *tesselv1.Report, h Holder) *Change {
 	if !Concerns(report, c) {
 		return nil
 	}

@@ -13,6 +13,8 @@ import (
 type holder bool
 
 func (holder) Self() *tesselv1.Host                         { return &tesselv1.Host{Name: "s1"} }
+func (holder) Format() uint32 { return commitment.KeepsLateAnswers }
+
 func (h holder) MayHaveClosedKey(*tesselv1.Commitment) bool { return bool(h) }
 
 // nameOf names a change's field, or a settlement's state and basis.

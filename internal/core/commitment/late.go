@@ -1,0 +1,28 @@
+package commitment
+
+import "github.com/tessel-freight/tessel/api/tesselv1"
+
+// KeepsLateAnswers is the first format in which OnLateAnswer makes changes.
+const KeepsLateAnswers = 6
+
+// OnLateAnswer keeps what a call's answer says when it can no longer move its commitment: a wait, or a contradiction. c may be nil.
+func OnLateAnswer(c *tesselv1.Commitment, report *tesselv1.Report, format uint32) *Change {
+	switch answer := report.GetSettled(); {
+	case format < KeepsLateAnswers:
+		return nil
+	case Unsettled.Has(c) && report.NotBefore != nil && report.NotBefore.AsTime().After(c.NotBefore.AsTime()):
+		return Setback(c.Id, "", report.NotBefore)
+	case answerDisproves(c, answer) && c.Contradiction == nil && Concerns(report, c):
+		return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_Contradict{Contradict: answer}}
+	default:
+		return nil
+	}
+}
+
+// answerDisproves is false for the refusal of one call of several, which says nothing against another's success. Either may be nil.
+func answerDisproves(c *tesselv1.Commitment, answer *tesselv1.Settlement) bool {
+	if !Settled.Has(c) || answer.GetBasis() != tesselv1.Basis_REPORT || answer.State == c.State {
+		return false
+	}
+	return !cancels(answer) || c.Repeats == 0 && c.EchoMs == 0 && !c.Promise.GetStartsOffline() && c.Settlement.GetBasis() != tesselv1.Basis_REPORT
+}
