@@ -87,6 +87,10 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {runbook: "docs/runbook.md#a-commitment-is-in-doubt", summary: "Commitments in {{ $labels.site }} need a ruling"}
+      - alert: TesselContradicted
+        expr: max by (site) (tessel_commitments_contradicted) > 0
+        labels: {severity: ticket}
+        annotations: {runbook: "docs/runbook.md#a-settlement-is-contradicted", summary: "An outside system contradicts a settlement in {{ $labels.site }}"}
       - alert: TesselTargetFailing
         expr: max by (site, kind, action) (tessel_breaker_open) > 0
         for: 5m

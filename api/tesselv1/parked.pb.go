@@ -630,6 +630,9 @@ type Stalled struct {
 	EchoTimers uint64 `protobuf:"varint,24,opt,name=echo_timers,json=echoTimers,proto3" json:"echo_timers,omitempty"`
 	// Commitments in doubt. Each shard counts up to a page of them.
 	InDoubt uint64 `protobuf:"varint,26,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// Commitments whose settlements were contradicted in the last day. Each shard counts up to a page of them.
+	Contradicted        uint64 `protobuf:"varint,70,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
+	ContradictedExample string `protobuf:"bytes,71,opt,name=contradicted_example,json=contradictedExample,proto3" json:"contradicted_example,omitempty"`
 	// Subjects that in the last 30 s owed an on-board action, and were not on a tractor. Each host counts up to 1,000.
 	Ashore uint64 `protobuf:"varint,28,opt,name=ashore,proto3" json:"ashore,omitempty"`
 	// Kinds that in the last minute went without standbys, for lack of memory or time. Each server counts its own.
@@ -744,6 +747,20 @@ func (x *Stalled) GetInDoubt() uint64 {
 		return x.InDoubt
 	}
 	return 0
+}
+
+func (x *Stalled) GetContradicted() uint64 {
+	if x != nil {
+		return x.Contradicted
+	}
+	return 0
+}
+
+func (x *Stalled) GetContradictedExample() string {
+	if x != nil {
+		return x.ContradictedExample
+	}
+	return ""
 }
 
 func (x *Stalled) GetAshore() uint64 {
@@ -898,7 +915,7 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x19\n" +
 	"\bstuck_ms\x18\a \x01(\x04R\astuckMsB\r\n" +
-	"\vdestination\"\x83\b\n" +
+	"\vdestination\"\xee\b\n" +
 	"\aStalled\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\x04R\x06parked\x12'\n" +
 	"\x0ffailed_handlers\x18\x02 \x01(\x04R\x0efailedHandlers\x12\x1b\n" +
@@ -910,7 +927,9 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\fno_performer\x18\x16 \x01(\x04R\vnoPerformer\x12\x1f\n" +
 	"\vecho_timers\x18\x18 \x01(\x04R\n" +
 	"echoTimers\x12#\n" +
-	"\bin_doubt\x18\x1a \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\ainDoubt\x12 \n" +
+	"\bin_doubt\x18\x1a \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\ainDoubt\x12,\n" +
+	"\fcontradicted\x18F \x01(\x04B\b\xf8\xf3(\x06\x80\xf4(\x01R\fcontradicted\x12;\n" +
+	"\x14contradicted_example\x18G \x01(\tB\b\xf8\xf3(\x06\x80\xf4(\x01R\x13contradictedExample\x12 \n" +
 	"\x06ashore\x18\x1c \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\x06ashore\x12'\n" +
 	"\n" +
 	"cold_kinds\x18( \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\tcoldKinds\x12,\n" +

@@ -222,6 +222,8 @@ func (m *Stalled) CloneVT() *Stalled {
 	r.NoPerformer = m.NoPerformer
 	r.EchoTimers = m.EchoTimers
 	r.InDoubt = m.InDoubt
+	r.Contradicted = m.Contradicted
+	r.ContradictedExample = m.ContradictedExample
 	r.Ashore = m.Ashore
 	r.ColdKinds = m.ColdKinds
 	r.FailingApps = m.FailingApps
@@ -796,6 +798,22 @@ func (m *Stalled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.ContradictedExample) > 0 {
+		i -= len(m.ContradictedExample)
+		copy(dAtA[i:], m.ContradictedExample)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ContradictedExample)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.Contradicted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Contradicted))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.ColdKindExample) > 0 {
 		i -= len(m.ColdKindExample)
 		copy(dAtA[i:], m.ColdKindExample)
@@ -1243,6 +1261,13 @@ func (m *Stalled) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ColdKinds))
 	}
 	l = len(m.ColdKindExample)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Contradicted != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Contradicted))
+	}
+	l = len(m.ContradictedExample)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3093,6 +3118,57 @@ func (m *Stalled) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ColdKindExample = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Contradicted", wireType)
+			}
+			m.Contradicted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Contradicted |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContradictedExample", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContradictedExample = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 360:
 			if wireType != 0 {
@@ -5103,6 +5179,61 @@ func (m *Stalled) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.ColdKindExample = stringValue
+			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Contradicted", wireType)
+			}
+			m.Contradicted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Contradicted |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContradictedExample", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ContradictedExample = stringValue
 			iNdEx = postIndex
 		case 360:
 			if wireType != 0 {

@@ -18,6 +18,8 @@ func (s *Stalled) Plus(more *Stalled) *Stalled {
 		EchoTimerExample:     cmp.Or(s.GetEchoTimerExample(), more.GetEchoTimerExample()),
 		InDoubt:              s.GetInDoubt() + more.GetInDoubt(),
 		InDoubtExample:       cmp.Or(s.GetInDoubtExample(), more.GetInDoubtExample()),
+		Contradicted:         s.GetContradicted() + more.GetContradicted(),
+		ContradictedExample:  cmp.Or(s.GetContradictedExample(), more.GetContradictedExample()),
 		Ashore:               s.GetAshore() + more.GetAshore(),
 		AshoreExample:        cmp.Or(s.GetAshoreExample(), more.GetAshoreExample()),
 		ColdKinds:            s.GetColdKinds() + more.GetColdKinds(),

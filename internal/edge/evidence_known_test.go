@@ -96,7 +96,6 @@ func TestACallsAnswerThatContradictsAReportShows(t *testing.T) {
 }
 
 func TestAContradictedRulingShowsInTheStatus(t *testing.T) {
-	knownbug.Expect(t, "waited in vain until the status names it")
 	withPuppet(t, func(_ *testing.T, job *tractor, id string, p *puppet) {
 		call := <-p.calls
 		call.answer <- kind.Result{}

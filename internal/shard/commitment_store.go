@@ -66,6 +66,7 @@ func (s *commitmentStore) commit(d *draft) {
 		}
 		s.store(h, e.before, e.after)
 		s.moveRetry(d, e)
+		s.listContradiction(e.before.GetCommitment().GetContradiction(), e.after.Commitment)
 		floorLeft = floorLeft || e.after.Ordinal == h.UnsettledFloor+1 && !isUnsettled(e.after)
 	}
 	growth := d.commitments.growth(weighCommitment)

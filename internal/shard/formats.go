@@ -49,6 +49,8 @@ const (
 	actionsMayBeLong rule = commitment.KnowsLongActions
 	// A call's late answer keeps its wait, and may contradict any settlement.
 	lateAnswersAreKept rule = commitment.KeepsLateAnswers
+	// Each contradiction is listed by its time.
+	contradictionsAreListed rule = 6
 )
 
 // Requests, inboxes and parked work.

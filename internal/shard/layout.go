@@ -45,6 +45,8 @@ const (
 	deadlineTable table = 'e' // deadline, subject, ordinal → id
 	keyedTable    table = 'K' // idempotency key, subject, ordinal → id; and no key, a subject's tag, that subject →
 
+	contradictedTable table = '!' // when a settlement was contradicted, subject, commitment id →
+
 	inboxTable   table = 'i' // subject, sequence → InboxItem
 	waitingTable table = 'w' // subject, what an item is about → sequence
 	senderTable  table = 'f' // subject, sender → the last parcel taken, and its era and leaps unless those are 0

@@ -137,7 +137,7 @@ func (v *view) pageOfParked(subject string, from rowKey, room page) *tesselv1.Pa
 }
 
 // Stalled counts what a shard has parked or set aside. It counts failed handlers, doubts and echoes only up to a page of each.
-func Stalled(tables Reader) (*tesselv1.Stalled, error) {
+func Stalled(tables Reader, now time.Time) (*tesselv1.Stalled, error) {
 	s := new(tesselv1.Stalled)
 	err := guard(func() {
 		v := newView(tables)
@@ -163,6 +163,7 @@ func Stalled(tables Reader) (*tesselv1.Stalled, error) {
 			}
 			return s.EchoTimers < limits.PageItems
 		})
+		v.countContradictions(s, now)
 		v.scanUnder(doubtTable.key(), func(rest, _ []byte) bool {
 			if s.InDoubt++; s.InDoubt == 1 {
 				s.InDoubtExample, _ = cutText(rest)

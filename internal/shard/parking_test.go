@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -88,7 +89,7 @@ func TestEveryMessageIsUsedUpOnceAndInOrderWhateverIsParked(t *testing.T) {
 				r.clock += random.Uint64N(3000)
 				r.tick()
 			}
-			stalled, err := shard.Stalled(r.tables)
+			stalled, err := shard.Stalled(r.tables, time.UnixMilli(0))
 			require.NoError(t, err)
 			require.Len(t, r.parked(), int(stalled.Parked), "seed %d", seed)
 		}

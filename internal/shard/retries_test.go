@@ -142,7 +142,7 @@ func TestAFailedHandlerIsListedWhileItsTryWaitsInTheInbox(t *testing.T) {
 	require.Len(t, r.inbox(job), 1)
 	require.Len(t, r.parked(), 1)
 	require.Zero(t, r.parked()[0].RetryInMs)
-	stalled, err := shard.Stalled(r.tables)
+	stalled, err := shard.Stalled(r.tables, time.UnixMilli(0))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, stalled.FailedHandlers)
 

@@ -112,8 +112,10 @@ func (s *commitmentStore) takeLateNote(row *commitment.Record, item *tesselv1.In
 		change = commitment.OnReport(row.Commitment, report, shardAsHolder{s.format})
 	}
 	if change != nil {
+		earlier := row.Commitment.Contradiction
 		commitment.Apply(row, nil, row.Commitment.Subject, change, new(tesselv1.Entry))
 		s.amend(row)
+		s.listContradiction(earlier, row.Commitment)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -84,10 +85,10 @@ func (d *deferrer) chores() string {
 	require.NoError(d, d.machine.WriteBack(d.tables, scope))
 	pending, err := shard.Sweep(scope.Confine(d.tables), "", 100)
 	require.NoError(d, err)
-	stalled, err := shard.Stalled(shard.Scope{}.Confine(d.tables))
+	stalled, err := shard.Stalled(shard.Scope{}.Confine(d.tables), time.UnixMilli(0))
 	if errors.Is(err, shard.ErrUnwritten) {
 		d.checkpoint(d)
-		stalled, err = shard.Stalled(d.tables)
+		stalled, err = shard.Stalled(d.tables, time.UnixMilli(0))
 	}
 	require.NoError(d, err)
 	return fmt.Sprint(pending, stalled)

@@ -111,6 +111,7 @@ func history(out sink, status *tesselv1.SiteStatus) {
 // stalled gives the whole site's counts, since workers and tractors have no metrics of their own.
 func stalled(out sink, s *tesselv1.Stalled) {
 	out.gauge("parked", "Messages, timers and queued requests of the site that are parked, or wait behind one that is.", int64(s.GetParked()))
+	out.gauge("commitments_contradicted", "Commitments of the site whose settlements were contradicted in the last day.", int64(s.GetContradicted()))
 	out.gauge("handlers_failing", "Commitments of the site whose handlers have failed, and will run again.", int64(s.GetFailedHandlers()))
 	out.gauge("handlers_hung", "Handlers on the site's servers, workers and linked tractors that have run for over 10 seconds.", int64(s.GetHungHandlers()))
 	out.gauge("subjects_set_aside", "Subjects of the site that are set aside for killing their process.", int64(s.GetSetAside()))

@@ -32,7 +32,7 @@ func (s *Set) Stalled() (sum *tesselv1.Stalled) {
 
 func (r *Replica) countStalled(ctx context.Context, t *tenure) {
 	for {
-		stored, err := r.state.Stalled()
+		stored, err := r.state.Stalled(r.Clock.Now())
 		if err != nil {
 			r.Log.Error("counting what is parked", "shard", r.shard, "error", err)
 		}

@@ -348,7 +348,9 @@ func (s *Shard) CountDue(fromUnixMS, toUnixMS int64, most int) (int, error) {
 }
 
 // Stalled counts what is parked or set aside.
-func (s *Shard) Stalled() (*tesselv1.Stalled, error) { return read(s, shard.Stalled) }
+func (s *Shard) Stalled(now time.Time) (*tesselv1.Stalled, error) {
+	return read(s, func(tables shard.Reader) (*tesselv1.Stalled, error) { return shard.Stalled(tables, now) })
+}
 
 // ArchiveMarked is shard.ArchiveMarked.
 func (s *Shard) ArchiveMarked(siteID uint64) (bool, error) {
