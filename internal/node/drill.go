@@ -51,8 +51,12 @@ func (g gatedNetwork) Dial(ctx context.Context, address string) (net.Conn, error
 	return g.Network.Dial(ctx, address)
 }
 
+// place is nil for a drill, since to replace that is not to replace the live site.
 func (n *lifetime) place() []byte {
 	m := n.maps.Map()
+	if m.GetDrill() {
+		return nil
+	}
 	return n.cfg.placeOf(m.Server(m.ID(n.cfg.Name)).GetAddress())
 }
 

@@ -16,6 +16,7 @@ var gainsOf6 = []string{
 	"Nothing overtakes a report that waits at the site. Until then a tractor, a repeat or a ruling can, which may free its key or order the work again.",
 	"Two handlers that both retire a subject no longer wait for each other. Until then a parked request that retires is refused, too.",
 	"A release records how its key was spelt. Until then a change of `quote_key` during a doubt may repeat the action.",
+	"A call's late answer keeps its `Retry-After` or its contradiction, and contradictions show in the status.",
 	"A hung outcome handler has its last try after two minutes, and not after a second.",
 
 	// Tractors.

@@ -76,3 +76,19 @@ func TestARestoreInTheEarlierSitesVeryPlaceIsNoDrill(t *testing.T) {
 		y.awaitStart("new")
 	})
 }
+
+func TestADrillThatIsRestoredFromItsOwnBackupStaysOne(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		adjust, machine := y.Adjust, "the live one"
+		y.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Env.Machine = machine }
+		y.found().RestoresUnasked = true
+		machine = "the drill's"
+		for range 2 {
+			y.Restore(y.Backup())
+		}
+		y.client = y.Client()
+		y.send(named("a"), order{Job: "new"})
+		time.Sleep(10 * time.Second)
+		require.Empty(t, y.crane.started())
+	})
+}
