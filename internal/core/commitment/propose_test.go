@@ -12,8 +12,8 @@ import (
 // holder says whether it may have closed a key.
 type holder bool
 
-func (holder) Self() *tesselv1.Host                         { return &tesselv1.Host{Name: "s1"} }
-func (holder) Format() uint32 { return commitment.KeepsLateAnswers }
+func (holder) Self() *tesselv1.Host { return &tesselv1.Host{Name: "s1"} }
+func (holder) Format() uint32       { return commitment.KeepsLateAnswers }
 
 func (h holder) MayHaveClosedKey(*tesselv1.Commitment) bool { return bool(h) }
 
