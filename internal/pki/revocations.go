@@ -68,7 +68,7 @@ func (k *Keys) Keep(ctx context.Context, folder Folder, log *slog.Logger) {
 	for k != nil && syncx.Sleep(ctx, reloadEvery/4) {
 		if list := k.NewsAfter(kept); list == nil {
 			continue
-		} else if err := folder.Write(RevocationsFile, list); err == nil {
+		} else if err := folder.Write(RevocationsFile, slices.Clone(list)); err == nil { // A file may change what it is given.
 			kept = list
 		} else if !bytes.Equal(list, failed) {
 			failed = list

@@ -13,3 +13,5 @@ Making the setting compulsory for tractors was the other way. The file would sti
 **Cost.** Each new link carries the list once, unless it is empty. A worker has no disk, so after a restart it knows only its file until it reaches a sound server. The TypeScript client still reads only what it is given.
 
 **Tests.** `node.TestARevocationReachesEveryServerAndOutlastsItsFile`, `edge.TestATractorLearnsOfARevokedServerAndRemembersIt`.
+
+**What failed.** Under the race detector, CI found the list in use being changed. The in-memory disk overwrites what it is given, as its interface allows, so it now gets a copy.

@@ -161,9 +161,22 @@ func (c *courier) lastWordOf(ctx context.Context, user *tesselv1.Commitment) (*p
 		}
 	}
 	if commitment.HasFreedKey(user) && !reported {
+		if stale, err := c.mayBeStale(ctx, user); stale || err != nil {
+			return nil, err
+		}
 		return &pb.Parcel{Position: user.OpenedAt, Content: &pb.Parcel_Unclaim{Unclaim: user.Id}}, nil
 	}
 	return &pb.Parcel{Position: user.OpenedAt, Content: &pb.Parcel_Claim{Claim: user.Id}}, nil
+}
+
+// mayBeStale reports whether a tractor may have settled a commitment in a step that an abandonment kept. Such a step frees no key.
+func (c *courier) mayBeStale(ctx context.Context, user *tesselv1.Commitment) (bool, error) {
+	if user.Reopened {
+		return true, nil
+	}
+	answer, err := c.askAbout(ctx, &pb.Query{Query: &pb.Query_Describe{Describe: &tesselv1.DescribeRequest{Subject: user.Subject}}})
+	d := answer.GetDescription()
+	return d.GetTractor() != nil || d.GetHolder().IsTractor(), err
 }
 
 func (c *courier) visitInbox(ctx context.Context, id string, visit func(*tesselv1.InboxItem)) error {

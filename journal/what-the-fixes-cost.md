@@ -1,0 +1,13 @@
+# What version 6's fixes cost
+
+Three runs each of 44e844a and a92b826e, in turn, on 32 AMD EPYC cores that ran nothing else. The fixes were timed only together.
+Each run is `tessel bench --local --server-cores 4 --warmup 3s --seed 913`, with these flags.
+
+| | Flags | Version 5 | With the fixes |
+| --- | --- | --- | --- |
+| Commitments, thousands a second | `--concurrency 16384 --duration 20s --action process` | 135, 154, 121 | 142, 136, 140 |
+| With keys | and `--keys` | 73, 72, 73 | 70, 71, 69 |
+| Their p99, ms | | 524, 610, 631 | 1,020, 836, 745 |
+| The p99 through a freeze, ms | `--rate 50000 --duration 8s --freeze-at 3s` | 9.6, 6.7, 7.1 | 7.6, 7.0, 8.5 |
+
+Keyed commitments are about 4% slower, and their tail is longer. That was not traced. The time away after the freeze was cut from the saved output by mistake, so it has no figure here.
