@@ -105,7 +105,8 @@ func (v *view) journalAfter(subject string) *pb.Stretch {
 // Digest sums up the trail and a slice, and checks its entries against their chains. A slice with no
 // beginning asks for the trail alone. Replicas that have applied the same log give the same digest.
 func Digest(tables Reader, slice *pb.Slice) (*pb.Digest, error) {
-	d := digester{sum: xxhash.New(), format: DigestFormat}
+	d := digester{sum: xxhash.New()}
+	var narrower *pb.Digest
 	err := guard(func() {
 		d.view = newView(tables)
 		if d.lookUp(trailTable.key()); slice.GetFrom() == nil {
@@ -120,15 +121,30 @@ func Digest(tables Reader, slice *pb.Slice) (*pb.Digest, error) {
 		for _, stretch := range slice.Stretches {
 			d.reread(stretch, sealed)
 		}
+		narrower = d.digest(DigestFormat, nil)
+		for _, start := range d.generations {
+			d.scanUnder(start, func(rest, value []byte) bool {
+				d.add(rest, value)
+				return true
+			})
+		}
 	})
-	return &pb.Digest{Format: d.format, Sum: d.sum.Sum64(), Broken: d.broken}, err
+	if d.generations != nil {
+		return d.digest(DigestFormat|wholeKeys, narrower), err
+	}
+	return d.digest(DigestFormat, nil), err
 }
 
 type digester struct {
 	*view
 	sum    *xxhash.Digest
-	format uint32
 	broken string
+	// generations starts those that are to be digested whole.
+	generations []rowKey
+}
+
+func (d *digester) digest(format uint32, narrower *pb.Digest) *pb.Digest {
+	return &pb.Digest{Format: format, Sum: d.sum.Sum64(), Broken: d.broken, Narrower: narrower}
 }
 
 func (d *digester) add(fields ...[]byte) {
@@ -168,11 +184,7 @@ func (d *digester) lookUp(key rowKey) {
 			return // Likewise.
 		}
 		if len(key) == MaxGroupBytes {
-			d.format |= wholeKeys
-			d.scanUnder(key, func(rest, value []byte) bool {
-				d.add(rest, value)
-				return true
-			})
+			d.generations = append(d.generations, key)
 			return
 		}
 	case subjectTable:

@@ -12,6 +12,6 @@ Such a digest has a format of its own, since version 5 passes over the request. 
 
 **What failed.** That was not enough. On a small shard the copy became a voice within a second, after a lap that never named the missing key. So the slice that ends a copy's lap covers all keys too.
 
-**Cost.** While one replica is away and another is a recent copy, keys stay in the live state. A copy in a shard with keys may stay unconfirmed while one replica runs version 5.
+**Cost.** While one replica is away and another is a recent copy, keys stay in the live state. The fix had [a bug of its own](a-copy-stayed-unconfirmed-among-mixed-versions.md).
 
 **Tests.** `archiver.TestAReplicaThatLacksAKeyAndItsCopySealNothing`, `archiver.TestALeaderWhoseKeysMatchNoOthersIsOutvoted`. Both failed without the fix.

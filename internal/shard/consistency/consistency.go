@@ -210,6 +210,9 @@ func (j *Jury) judge(d *docket) {
 		return
 	}
 	h := hearing{slice: d.slice, own: d.own, theirs: d.alongside(d.own), voters: voters}
+	if n := d.own.Narrower; n != nil {
+		h.older = d.alongside(&pb.Digest{Index: d.own.Index, Format: n.Format})
+	}
 	if d.dispute != nil {
 		d.agreedSince = 0 // Its slice is out of turn.
 	}

@@ -63,7 +63,7 @@ func (s *Shard) fileKeys(last *state) (filed bool, _ error) {
 }
 
 // secureKeys fetches the files of the generations that this replica has rows of, before a copy takes their place.
-// One that cannot be had must not keep the replica out for good.
+// One that cannot be had must not keep the replica out for good, and one that only the archive has is safe without it.
 func (in *intake) secureKeys() error {
 	own := in.KeyGenerations()
 	if own.AwaitsSeal() && len(in.keyFiles) > 0 && !in.store.Segments().Has(in.keyFiles[0]) {
@@ -74,10 +74,11 @@ func (in *intake) secureKeys() error {
 	}
 	// The log may go a little further than what was applied, so one more generation is taken.
 	for left, files := own.Open-own.Sealed+1, in.keyFiles; left > 0 && len(files) > 0; files = files[1:] {
-		file, unfetched := in.store.Fetch(in.store.ended, files[0])
+		file, unfetched := in.store.Fetch(segment.OnSite(in.store.ended), files[0])
 		if unfetched != nil {
-			in.store.config.Log.Warn("a file of keys cannot be fetched before a copy replaces its rows", "error", unfetched)
-			break
+			in.store.config.Log.Info("a file of keys cannot be fetched from a server before a copy replaces its rows", "error", unfetched)
+			left--
+			continue
 		}
 		if err := in.store.Segments().Keep(file); err != nil {
 			return err

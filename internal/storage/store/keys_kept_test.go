@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 
@@ -49,6 +50,25 @@ func TestACopyReplacesKeysOnlyOnceTheirFileIsHere(t *testing.T) {
 		require.NoError(t, follower.Import(mark, bytes.NewReader(stream)))
 		require.True(t, follower.store.Segments().Has(leader.History().After(shard.KeysLevel, 0, 1)[0]))
 	}
+}
+
+// countedArchive has nothing.
+type countedArchive struct{ asked int }
+
+func (*countedArchive) Suspect(segment.Info, error) {}
+
+func (a *countedArchive) ReadAt(context.Context, segment.Info, []byte, int64) error {
+	a.asked++
+	return segment.ErrUnavailable
+}
+
+func TestACopyWaitsForNoKeysInTheArchive(t *testing.T) {
+	leader, follower := keyedPair(t, false)
+	archive := new(countedArchive)
+	follower.store.SetSources(func(segment.Info) []segment.Source { return []segment.Source{archive} })
+	mark, stream := leader.export()
+	require.NoError(t, follower.Import(mark, bytes.NewReader(stream)))
+	require.Zero(t, archive.asked)
 }
 
 func TestALeaderThatMisreadsItsSealedKeysGrantsNoUsedOne(t *testing.T) {

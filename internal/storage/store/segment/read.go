@@ -53,6 +53,11 @@ func AskingLeave(ctx context.Context, granted func() bool) context.Context {
 	return context.WithValue(ctx, leaveKey{}, granted)
 }
 
+type onSiteKey struct{}
+
+// OnSite keeps a read from the archive, which may hang.
+func OnSite(ctx context.Context) context.Context { return context.WithValue(ctx, onSiteKey{}, true) }
+
 func mayGoFar(ctx context.Context) bool {
 	granted, asks := ctx.Value(leaveKey{}).(func() bool)
 	return ctx.Err() == nil && (!asks || granted())
@@ -64,6 +69,9 @@ func (r *Reader) try(ctx context.Context, segment Info, patience time.Duration, 
 	if others := r.others.Load(); err != nil && others != nil && mayGoFar(ctx) {
 		for _, source := range (*others)(segment) {
 			archive, isArchive := source.(archiveSource)
+			if isArchive && ctx.Value(onSiteKey{}) != nil {
+				continue
+			}
 			if isArchive && segment.IsDigests() && patience != wholeTime {
 				continue // Only their hash tells them from another history's, which would free used keys. A repair fetches them whole.
 			}
