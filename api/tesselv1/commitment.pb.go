@@ -366,7 +366,7 @@ type Commitment struct {
 	// With cancel_requested: nobody asked, but this term of its promise can no longer be met.
 	Unmet      Term        `protobuf:"varint,51,opt,name=unmet,proto3,enum=tessel.v1.Term" json:"unmet,omitempty"`
 	Settlement *Settlement `protobuf:"bytes,12,opt,name=settlement,proto3" json:"settlement,omitempty"`
-	// Evidence that arrived after an operator's ruling and disagrees with it, or a long action's report that disagrees with any settlement.
+	// The first call's answer, check or report that came after the settlement, and disagrees with it.
 	Contradiction *Settlement `protobuf:"bytes,13,opt,name=contradiction,proto3" json:"contradiction,omitempty"`
 	// Why the subject's handler for its settlement or missed deadline last failed. It runs again until it succeeds, which clears both fields.
 	HandlerFailure string `protobuf:"bytes,14,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
@@ -680,7 +680,9 @@ type Acceptance struct {
 	By     string `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// With no further word by then, the commitment is in doubt.
-	ReportBy      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=report_by,json=reportBy,proto3" json:"report_by,omitempty"`
+	ReportBy *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=report_by,json=reportBy,proto3" json:"report_by,omitempty"`
+	// For a harmless action: the latest call that is known to be at work, unless that is the present release.
+	Call          *Release `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,6 +734,13 @@ func (x *Acceptance) GetReason() string {
 func (x *Acceptance) GetReportBy() *timestamppb.Timestamp {
 	if x != nil {
 		return x.ReportBy
+	}
+	return nil
+}
+
+func (x *Acceptance) GetCall() *Release {
+	if x != nil {
+		return x.Call
 	}
 	return nil
 }
@@ -1762,12 +1771,13 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
 	"acceptance\x18= \x01(\v2\x15.tessel.v1.AcceptanceB\x04\xf8\xf3(\x05R\n" +
 	"acceptance\x12A\n" +
-	"\fstray_report\x18> \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05R\vstrayReport\"s\n" +
+	"\fstray_report\x18> \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05R\vstrayReport\"\xa5\x01\n" +
 	"\n" +
 	"Acceptance\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x127\n" +
-	"\treport_by\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\breportBy:\x04\xf8\xf3(\x05\"\x89\x01\n" +
+	"\treport_by\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\breportBy\x120\n" +
+	"\x04call\x18\x04 \x01(\v2\x12.tessel.v1.ReleaseB\b\xf8\xf3(\x06\x80\xf4(\x01R\x04call:\x04\xf8\xf3(\x05\"\x89\x01\n" +
 	"\x05Token\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.tessel.v1.ReleaseR\arelease\x12\x1d\n" +
 	"\n" +
@@ -1936,31 +1946,32 @@ var file_tessel_v1_commitment_proto_depIdxs = []int32{
 	6,  // 9: tessel.v1.Commitment.acceptance:type_name -> tessel.v1.Acceptance
 	8,  // 10: tessel.v1.Commitment.stray_report:type_name -> tessel.v1.OutsideReport
 	15, // 11: tessel.v1.Acceptance.report_by:type_name -> google.protobuf.Timestamp
-	11, // 12: tessel.v1.Token.release:type_name -> tessel.v1.Release
-	7,  // 13: tessel.v1.OutsideReport.token:type_name -> tessel.v1.Token
-	1,  // 14: tessel.v1.OutsideReport.state:type_name -> tessel.v1.CommitmentState
-	15, // 15: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
-	2,  // 16: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
-	15, // 17: tessel.v1.Promise.earliest_start:type_name -> google.protobuf.Timestamp
-	15, // 18: tessel.v1.Promise.latest_start:type_name -> google.protobuf.Timestamp
-	4,  // 19: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
-	1,  // 20: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
-	3,  // 21: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
-	9,  // 22: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
-	12, // 23: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
-	12, // 24: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
-	14, // 25: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
-	6,  // 26: tessel.v1.CommitmentChange.accept:type_name -> tessel.v1.Acceptance
-	8,  // 27: tessel.v1.CommitmentChange.stray_report:type_name -> tessel.v1.OutsideReport
-	7,  // 28: tessel.v1.CommitmentChange.token:type_name -> tessel.v1.Token
-	0,  // 29: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
-	15, // 30: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
-	3,  // 31: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	11, // 12: tessel.v1.Acceptance.call:type_name -> tessel.v1.Release
+	11, // 13: tessel.v1.Token.release:type_name -> tessel.v1.Release
+	7,  // 14: tessel.v1.OutsideReport.token:type_name -> tessel.v1.Token
+	1,  // 15: tessel.v1.OutsideReport.state:type_name -> tessel.v1.CommitmentState
+	15, // 16: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
+	2,  // 17: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
+	15, // 18: tessel.v1.Promise.earliest_start:type_name -> google.protobuf.Timestamp
+	15, // 19: tessel.v1.Promise.latest_start:type_name -> google.protobuf.Timestamp
+	4,  // 20: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
+	1,  // 21: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
+	3,  // 22: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
+	9,  // 23: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
+	12, // 24: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
+	12, // 25: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
+	14, // 26: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
+	6,  // 27: tessel.v1.CommitmentChange.accept:type_name -> tessel.v1.Acceptance
+	8,  // 28: tessel.v1.CommitmentChange.stray_report:type_name -> tessel.v1.OutsideReport
+	7,  // 29: tessel.v1.CommitmentChange.token:type_name -> tessel.v1.Token
+	0,  // 30: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
+	15, // 31: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
+	3,  // 32: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_commitment_proto_init() }

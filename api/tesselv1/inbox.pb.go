@@ -707,6 +707,7 @@ type Report struct {
 	//	*Report_Unstarted
 	//	*Report_Accepted
 	//	*Report_Outside
+	//	*Report_Checked
 	Outcome isReport_Outcome `protobuf_oneof:"outcome"`
 	// The outside system asked for no further call before this time.
 	NotBefore *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
@@ -812,6 +813,15 @@ func (x *Report) GetOutside() *OutsideReport {
 	return nil
 }
 
+func (x *Report) GetChecked() *Checked {
+	if x != nil {
+		if x, ok := x.Outcome.(*Report_Checked); ok {
+			return x.Checked
+		}
+	}
+	return nil
+}
+
 func (x *Report) GetNotBefore() *timestamppb.Timestamp {
 	if x != nil {
 		return x.NotBefore
@@ -854,6 +864,11 @@ type Report_Outside struct {
 	Outside *OutsideReport `protobuf:"bytes,9,opt,name=outside,proto3,oneof"`
 }
 
+type Report_Checked struct {
+	// A check's finding that no step of its own host has saved. It names no release.
+	Checked *Checked `protobuf:"bytes,10,opt,name=checked,proto3,oneof"`
+}
+
 func (*Report_Settled) isReport_Outcome() {}
 
 func (*Report_Unknown) isReport_Outcome() {}
@@ -863,6 +878,62 @@ func (*Report_Unstarted) isReport_Outcome() {}
 func (*Report_Accepted) isReport_Outcome() {}
 
 func (*Report_Outside) isReport_Outcome() {}
+
+func (*Report_Checked) isReport_Outcome() {}
+
+// Checked says that an action was done under a key, or that the key is closed.
+type Checked struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IdempotencyKey string                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// Its basis is LOOKUP.
+	Ending        *Settlement `protobuf:"bytes,2,opt,name=ending,proto3" json:"ending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checked) Reset() {
+	*x = Checked{}
+	mi := &file_tessel_v1_inbox_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checked) ProtoMessage() {}
+
+func (x *Checked) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_inbox_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checked.ProtoReflect.Descriptor instead.
+func (*Checked) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Checked) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *Checked) GetEnding() *Settlement {
+	if x != nil {
+		return x.Ending
+	}
+	return nil
+}
 
 // Silence says that a long action's report is late. It counts only while the commitment's report_by is this time.
 type Silence struct {
@@ -875,7 +946,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[7]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +958,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[7]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +971,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{7}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Silence) GetCommitment() string {
@@ -932,7 +1003,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[8]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1015,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[8]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1028,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ruling) GetCommitment() string {
@@ -1000,7 +1071,7 @@ type CancelWish struct {
 
 func (x *CancelWish) Reset() {
 	*x = CancelWish{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1083,7 @@ func (x *CancelWish) String() string {
 func (*CancelWish) ProtoMessage() {}
 
 func (x *CancelWish) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[9]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1096,7 @@ func (x *CancelWish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelWish.ProtoReflect.Descriptor instead.
 func (*CancelWish) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CancelWish) GetCommitment() string {
@@ -1063,7 +1134,7 @@ type KeyVerdict struct {
 
 func (x *KeyVerdict) Reset() {
 	*x = KeyVerdict{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1146,7 @@ func (x *KeyVerdict) String() string {
 func (*KeyVerdict) ProtoMessage() {}
 
 func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[10]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1159,7 @@ func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVerdict.ProtoReflect.Descriptor instead.
 func (*KeyVerdict) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyVerdict) GetCommitment() string {
@@ -1131,7 +1202,7 @@ type MoveWish struct {
 
 func (x *MoveWish) Reset() {
 	*x = MoveWish{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[11]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1214,7 @@ func (x *MoveWish) String() string {
 func (*MoveWish) ProtoMessage() {}
 
 func (x *MoveWish) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[11]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1227,7 @@ func (x *MoveWish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveWish.ProtoReflect.Descriptor instead.
 func (*MoveWish) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{11}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MoveWish) GetHandOver() *HandOver {
@@ -1184,7 +1255,7 @@ type RunEnded struct {
 
 func (x *RunEnded) Reset() {
 	*x = RunEnded{}
-	mi := &file_tessel_v1_inbox_proto_msgTypes[12]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1267,7 @@ func (x *RunEnded) String() string {
 func (*RunEnded) ProtoMessage() {}
 
 func (x *RunEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_inbox_proto_msgTypes[12]
+	mi := &file_tessel_v1_inbox_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1280,7 @@ func (x *RunEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunEnded.ProtoReflect.Descriptor instead.
 func (*RunEnded) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{12}
+	return file_tessel_v1_inbox_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RunEnded) GetRun() uint64 {
@@ -1282,7 +1353,7 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
 	"FiredTimer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
-	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\"\xa6\x03\n" +
+	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\"\xdc\x03\n" +
 	"\x06Report\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
@@ -1292,11 +1363,16 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\aunknown\x18\x04 \x01(\tH\x00R\aunknown\x12\x1e\n" +
 	"\tunstarted\x18\x05 \x01(\bH\x00R\tunstarted\x129\n" +
 	"\baccepted\x18\b \x01(\v2\x15.tessel.v1.AcceptanceB\x04\xf8\xf3(\x05H\x00R\baccepted\x12:\n" +
-	"\aoutside\x18\t \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05H\x00R\aoutside\x129\n" +
+	"\aoutside\x18\t \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05H\x00R\aoutside\x124\n" +
+	"\achecked\x18\n" +
+	" \x01(\v2\x12.tessel.v1.CheckedB\x04\xf8\xf3(\x06H\x00R\achecked\x129\n" +
 	"\n" +
 	"not_before\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tnotBefore\x12\"\n" +
 	"\afailure\x18\a \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\afailureB\t\n" +
-	"\aoutcome\"Z\n" +
+	"\aoutcome\"g\n" +
+	"\aChecked\x12'\n" +
+	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12-\n" +
+	"\x06ending\x18\x02 \x01(\v2\x15.tessel.v1.SettlementR\x06ending:\x04\xf8\xf3(\x06\"Z\n" +
 	"\aSilence\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
@@ -1346,7 +1422,7 @@ func file_tessel_v1_inbox_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_inbox_proto_rawDescData
 }
 
-var file_tessel_v1_inbox_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tessel_v1_inbox_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*InboxItem)(nil),             // 0: tessel.v1.InboxItem
 	(*HandlerRetry)(nil),          // 1: tessel.v1.HandlerRetry
@@ -1355,52 +1431,55 @@ var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*SetTimer)(nil),              // 4: tessel.v1.SetTimer
 	(*FiredTimer)(nil),            // 5: tessel.v1.FiredTimer
 	(*Report)(nil),                // 6: tessel.v1.Report
-	(*Silence)(nil),               // 7: tessel.v1.Silence
-	(*Ruling)(nil),                // 8: tessel.v1.Ruling
-	(*CancelWish)(nil),            // 9: tessel.v1.CancelWish
-	(*KeyVerdict)(nil),            // 10: tessel.v1.KeyVerdict
-	(*MoveWish)(nil),              // 11: tessel.v1.MoveWish
-	(*RunEnded)(nil),              // 12: tessel.v1.RunEnded
-	(*EchoEnding)(nil),            // 13: tessel.v1.EchoEnding
-	(*Refusal)(nil),               // 14: tessel.v1.Refusal
-	(*RequestID)(nil),             // 15: tessel.v1.RequestID
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*Timer)(nil),                 // 17: tessel.v1.Timer
-	(*Release)(nil),               // 18: tessel.v1.Release
-	(*Settlement)(nil),            // 19: tessel.v1.Settlement
-	(*Acceptance)(nil),            // 20: tessel.v1.Acceptance
-	(*OutsideReport)(nil),         // 21: tessel.v1.OutsideReport
-	(*HandOver)(nil),              // 22: tessel.v1.HandOver
+	(*Checked)(nil),               // 7: tessel.v1.Checked
+	(*Silence)(nil),               // 8: tessel.v1.Silence
+	(*Ruling)(nil),                // 9: tessel.v1.Ruling
+	(*CancelWish)(nil),            // 10: tessel.v1.CancelWish
+	(*KeyVerdict)(nil),            // 11: tessel.v1.KeyVerdict
+	(*MoveWish)(nil),              // 12: tessel.v1.MoveWish
+	(*RunEnded)(nil),              // 13: tessel.v1.RunEnded
+	(*EchoEnding)(nil),            // 14: tessel.v1.EchoEnding
+	(*Refusal)(nil),               // 15: tessel.v1.Refusal
+	(*RequestID)(nil),             // 16: tessel.v1.RequestID
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*Timer)(nil),                 // 18: tessel.v1.Timer
+	(*Release)(nil),               // 19: tessel.v1.Release
+	(*Settlement)(nil),            // 20: tessel.v1.Settlement
+	(*Acceptance)(nil),            // 21: tessel.v1.Acceptance
+	(*OutsideReport)(nil),         // 22: tessel.v1.OutsideReport
+	(*HandOver)(nil),              // 23: tessel.v1.HandOver
 }
 var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	2,  // 0: tessel.v1.InboxItem.request:type_name -> tessel.v1.QueuedRequest
 	3,  // 1: tessel.v1.InboxItem.message:type_name -> tessel.v1.Delivery
 	5,  // 2: tessel.v1.InboxItem.timer:type_name -> tessel.v1.FiredTimer
 	6,  // 3: tessel.v1.InboxItem.report:type_name -> tessel.v1.Report
-	8,  // 4: tessel.v1.InboxItem.ruling:type_name -> tessel.v1.Ruling
-	9,  // 5: tessel.v1.InboxItem.cancel:type_name -> tessel.v1.CancelWish
-	10, // 6: tessel.v1.InboxItem.verdict:type_name -> tessel.v1.KeyVerdict
-	12, // 7: tessel.v1.InboxItem.run_ended:type_name -> tessel.v1.RunEnded
-	11, // 8: tessel.v1.InboxItem.move:type_name -> tessel.v1.MoveWish
+	9,  // 4: tessel.v1.InboxItem.ruling:type_name -> tessel.v1.Ruling
+	10, // 5: tessel.v1.InboxItem.cancel:type_name -> tessel.v1.CancelWish
+	11, // 6: tessel.v1.InboxItem.verdict:type_name -> tessel.v1.KeyVerdict
+	13, // 7: tessel.v1.InboxItem.run_ended:type_name -> tessel.v1.RunEnded
+	12, // 8: tessel.v1.InboxItem.move:type_name -> tessel.v1.MoveWish
 	1,  // 9: tessel.v1.InboxItem.handler_retry:type_name -> tessel.v1.HandlerRetry
-	13, // 10: tessel.v1.InboxItem.end_echo:type_name -> tessel.v1.EchoEnding
-	7,  // 11: tessel.v1.InboxItem.silence:type_name -> tessel.v1.Silence
-	14, // 12: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
-	15, // 13: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
-	16, // 14: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
-	17, // 15: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
-	18, // 16: tessel.v1.Report.release:type_name -> tessel.v1.Release
-	19, // 17: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
-	20, // 18: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
-	21, // 19: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
-	16, // 20: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
-	19, // 21: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
-	22, // 22: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 10: tessel.v1.InboxItem.end_echo:type_name -> tessel.v1.EchoEnding
+	8,  // 11: tessel.v1.InboxItem.silence:type_name -> tessel.v1.Silence
+	15, // 12: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
+	16, // 13: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
+	17, // 14: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
+	18, // 15: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
+	19, // 16: tessel.v1.Report.release:type_name -> tessel.v1.Release
+	20, // 17: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
+	21, // 18: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
+	22, // 19: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
+	7,  // 20: tessel.v1.Report.checked:type_name -> tessel.v1.Checked
+	17, // 21: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
+	20, // 22: tessel.v1.Checked.ending:type_name -> tessel.v1.Settlement
+	20, // 23: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
+	23, // 24: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_inbox_proto_init() }
@@ -1433,6 +1512,7 @@ func file_tessel_v1_inbox_proto_init() {
 		(*Report_Unstarted)(nil),
 		(*Report_Accepted)(nil),
 		(*Report_Outside)(nil),
+		(*Report_Checked)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1440,7 +1520,7 @@ func file_tessel_v1_inbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_inbox_proto_rawDesc), len(file_tessel_v1_inbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -72,7 +72,6 @@ func (tr *tractor) ruleCancelled(id string) {
 }
 
 func TestACheckThatDisprovesARulingShowsAfterAMove(t *testing.T) {
-	knownbug.Expect(t, "waited in vain until the contradiction shows")
 	withPuppet(t, func(_ *testing.T, job *tractor, id string, p *puppet) {
 		(<-p.calls).answer <- kind.Result{}
 		check := <-p.checks

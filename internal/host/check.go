@@ -179,8 +179,10 @@ func (h *Host) AtWork(subject, commitment string, done func(bool)) {
 func (a *incarnation) checked(call *executor.Call, c *tesselv1.Commitment, result *kind.Result) {
 	a.free(call)
 	delete(a.checking, c.Id)
+	found := a.table.host.evidenceIn(c, result)
 	if a.epoch == 0 {
-		return // The next holder asks again.
+		a.passOn(found)
+		return
 	}
 	r, known := a.retries[c.Id]
 	if known && result != nil {
@@ -192,15 +194,27 @@ func (a *incarnation) checked(call *executor.Call, c *tesselv1.Commitment, resul
 	} else {
 		a.choresDue = true // It has left doubt, and its release may have waited for this.
 	}
-	if result == nil {
-		return
-	}
-	key := checkedKey(c.IdempotencyKey)
-	if ending := a.table.host.settlement(*result, tesselv1.Basis_LOOKUP); ending != nil {
-		a.addFinding(c.Id, foundEnded{key, ending})
-	} else if accepts(c, *result) {
-		a.addFinding(c.Id, foundAtWork{key, a.table.host.report(c, *result).GetAccepted()})
-	} else if worthSaving(r.fruitless, checksUnsaved) {
+	if found != nil {
+		a.addFinding(c.Id, found)
+	} else if result != nil && worthSaving(r.fruitless, checksUnsaved) {
 		a.noteSetback(c.Id, setback{failure: a.table.host.failureOf(kind.Result{Reason: "its check: " + executor.Reason(*result)})})
 	}
+}
+
+// evidenceIn returns nil for a check that decided nothing.
+func (h *Host) evidenceIn(c *tesselv1.Commitment, result *kind.Result) evidence {
+	if result == nil {
+		return nil
+	}
+	asked := checkedCall{id: c.Id, key: c.IdempotencyKey}
+	if c.EchoMs == 0 {
+		asked.release = c.Release
+	}
+	if ending := h.settlement(*result, tesselv1.Basis_LOOKUP); ending != nil {
+		return foundEnded{asked, ending}
+	}
+	if accepts(c, *result) {
+		return foundAtWork{asked, h.report(c, *result).GetAccepted()}
+	}
+	return nil
 }

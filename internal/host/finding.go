@@ -23,24 +23,41 @@ type evidence interface {
 	record(d *decide.Draft, c *tesselv1.Commitment)
 }
 
-// checkedKey is the key that a check asked about.
-type checkedKey string
+// checkedCall is what a check asked about.
+type checkedCall struct {
+	id, key string
+	// release is nil for an echo, whose key another call may have used.
+	release *tesselv1.Release
+}
 
-func (k checkedKey) bearsOn(c *tesselv1.Commitment) bool {
-	return (commitment.InDoubt | commitment.Settled).Has(c) && c.IdempotencyKey == string(k)
+func (k checkedCall) bearsOn(c *tesselv1.Commitment) bool {
+	return (commitment.InDoubt | commitment.Settled).Has(c) && c.IdempotencyKey == k.key
 }
 
 // foundEnded is a check's word that the action was done, or that its key is closed.
 type foundEnded struct {
-	checkedKey
+	checkedCall
 	ending *tesselv1.Settlement
 }
 
 func (f foundEnded) record(d *decide.Draft, c *tesselv1.Commitment) { d.Evidence(c, f.ending) }
 
+// report returns nil if a format cannot keep it. An earlier one takes work that was found done only as its call's answer.
+func (f foundEnded) report(format uint32) *tesselv1.Report {
+	switch {
+	case format >= commitment.KeepsFindings:
+		return commitment.FromCheck(f.id, f.key, f.ending)
+	case f.ending.State != tesselv1.CommitmentState_FULFILLED || f.release == nil:
+		return nil
+	}
+	answer := f.ending.CloneVT()
+	answer.Basis, answer.Reason = tesselv1.Basis_REPORT, "a check found it done"
+	return &tesselv1.Report{Commitment: f.id, Release: f.release, Outcome: &tesselv1.Report_Settled{Settled: answer}}
+}
+
 // foundAtWork is a check's word that the work is under way.
 type foundAtWork struct {
-	checkedKey
+	checkedCall
 	acceptance *tesselv1.Acceptance
 }
 
@@ -55,6 +72,17 @@ func (h heardOnBoard) bearsOn(c *tesselv1.Commitment) bool {
 }
 
 func (h heardOnBoard) record(d *decide.Draft, c *tesselv1.Commitment) { d.Report(c, h.report) }
+
+// passOn sends an ending that no step of this host will have to the inbox. e may be nil.
+// Work under way is told again, and so is a report that has had no answer.
+func (a *incarnation) passOn(e evidence) {
+	if found, ended := e.(foundEnded); ended {
+		if report := found.report(a.Format()); report != nil {
+			a.table.ending.releases.Add(1)
+			a.table.postReport(a.id, report)
+		}
+	}
+}
 
 func (a *incarnation) addFinding(id string, e evidence) {
 	a.findings = append(a.findings, &finding{commitment: id, wakes: a.wakes, evidence: e})

@@ -195,11 +195,14 @@ func (a *incarnation) stepFinding() bool {
 	delete(a.asked, found.commitment)
 	a.resumeChores()
 	if !found.bearsOn(c) {
+		a.passOn(found.evidence)
 		return true
 	}
 	f := a.draftStep(found)
 	f.finding = found
-	if found.record(a.draft, c); !a.draft.Empty() {
+	if found.record(a.draft, c); a.draft.Empty() {
+		a.passOn(found.evidence)
+	} else {
 		a.takeOff(f)
 	}
 	return true

@@ -186,6 +186,9 @@ func (a *incarnation) lose() {
 		a.saved = 0 // What was accepted may since have been rejected.
 	}
 	a.loader, a.woken, a.wakesRead = loader{}, a.invitedIfPinned != 0, a.wakes
+	for _, found := range a.findings {
+		a.passOn(found.evidence)
+	}
 	a.refusals, a.putOff, a.findings = nil, nil, nil
 	a.forgetAllTries()
 	a.stopAlarm()

@@ -277,12 +277,14 @@ func (a *incarnation) stepOutcome() bool {
 }
 
 // post sends its report to the subject's inbox.
-func (at *attempt) post() {
-	t, subject := at.table, at.of.id
-	post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: &at.report.Report}}}
+func (at *attempt) post() { at.table.postReport(at.of.id, &at.report.Report) }
+
+// postReport takes one that counts among the releases which a stop waits for.
+func (t *table) postReport(subject string, report *tesselv1.Report) {
+	post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}}
 	t.submit(&pb.Command{Command: &pb.Command_Post{Post: post}}, func(result *pb.Result) {
 		if result.Verdict != pb.Verdict_ACCEPTED {
-			t.host.log.Warn("the shard refused a report", "subject", subject, "commitment", at.commitment.Id, "reason", result.Refusal)
+			t.host.log.Warn("the shard refused a report", "subject", subject, "commitment", report.Commitment, "reason", result.Refusal)
 		}
 		t.ending.releases.Add(-1)
 	})

@@ -49,6 +49,8 @@ const (
 	actionsMayBeLong rule = commitment.KnowsLongActions
 	// A call's late answer keeps its wait, and may contradict any settlement.
 	lateAnswersAreKept rule = commitment.KeepsLateAnswers
+	// A check's finding may come as a report, or out of a rejected step.
+	findingsAreKept rule = commitment.KeepsFindings
 	// Each contradiction is listed by its time.
 	contradictionsAreListed rule = 6
 )

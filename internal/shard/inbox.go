@@ -26,6 +26,10 @@ func aboutReport(outcome byte, commitment string, release *tesselv1.Release) top
 	return topic{outcome}.number(release.Position).last(commitment)
 }
 
+func aboutFinding(commitment string, checked *tesselv1.Checked) topic {
+	return topic{'k'}.text(commitment).tag(byte(checked.Ending.State)).last(checked.IdempotencyKey)
+}
+
 func aboutUnstarted(c *tesselv1.Commitment) topic { return aboutReport('u', c.Id, c.Release) }
 
 // about returns nil for the items that something else keeps from repeating.
@@ -48,6 +52,8 @@ func about(item *tesselv1.InboxItem) topic {
 		switch report := item.Report; {
 		case report.GetOutside() != nil:
 			return aboutOutside(report.Commitment, report.GetOutside())
+		case report.GetChecked() != nil:
+			return aboutFinding(report.Commitment, report.GetChecked())
 		case report.GetUnstarted():
 			outcome = 'u'
 		case report.GetSettled() != nil:

@@ -44,16 +44,7 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	var news bool
 	switch item := p.Item.Item.(type) {
 	case *tesselv1.InboxItem_Report:
-		if outside := item.Report.GetOutside(); outside != nil {
-			news = m.judgeOutside(row, outside)
-			break
-		}
-		if m.endCall(h, item.Report); m.follows(commitmentsAreStrict) {
-			item.Report = commitment.Weigh(row.Commitment, item.Report)
-		}
-		if news = commitment.OnLateAnswer(row.Commitment, item.Report, m.format) != nil; !news {
-			news, refused = commitment.JudgeReport(row.Commitment, item.Report)
-		}
+		news, refused = m.judgeReport(h, row, item)
 	case *tesselv1.InboxItem_Ruling:
 		item.Ruling.Settlement.Basis = tesselv1.Basis_RULING
 		news, refused = commitment.JudgeRuling(m.withRuling(h, commitment.Shown(row)), item.Ruling, !m.follows(commitmentsAreStrict))
@@ -75,6 +66,24 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 		m.save(h)
 	}
 	return refuse(refused)
+}
+
+// judgeReport says whether evidence is news, by whichever route it came, and leaves it as the inbox should have it.
+func (m *Machine) judgeReport(h *head, row *commitment.Record, item *tesselv1.InboxItem_Report) (bool, *tesselv1.Refusal) {
+	c := row.Commitment
+	if outside := item.Report.GetOutside(); outside != nil {
+		return m.judgeOutside(row, outside), nil
+	}
+	if item.Report.GetChecked() != nil {
+		return commitment.OnReport(c, item.Report, shardAsHolder{m.format}) != nil, nil
+	}
+	if m.endCall(h, item.Report); m.follows(commitmentsAreStrict) {
+		item.Report = commitment.Weigh(c, item.Report)
+	}
+	if commitment.OnLateAnswer(c, item.Report, m.format) != nil {
+		return true, nil
+	}
+	return commitment.JudgeReport(c, item.Report)
 }
 
 // postMove leaves a wish for the holder, or for the next one if there is none.
@@ -143,6 +152,10 @@ func (a *applying) checkReport(report *tesselv1.Report) *tesselv1.Refusal {
 	case *tesselv1.Report_Accepted:
 		if a.follows(actionsMayBeLong) {
 			return cmp.Or(checkName("who accepted it", outcome.Accepted.By), checkReason(outcome.Accepted.Reason), checkTime(outcome.Accepted.ReportBy))
+		}
+	case *tesselv1.Report_Checked:
+		if checked := outcome.Checked; a.follows(findingsAreKept) && checked.GetEnding().GetBasis() == tesselv1.Basis_LOOKUP {
+			return cmp.Or(checkReason(checked.IdempotencyKey), checkSettlement(checked.Ending))
 		}
 	case *tesselv1.Report_Outside:
 		if a.follows(actionsMayBeLong) {

@@ -142,8 +142,13 @@ func (s Step) guardReport(r *Record, change *Change) string {
 	return unless(s.vouches(c, settled), notVouched)
 }
 
-func (Step) guardClosing(r *Record, change *Change) string {
-	return unless(r.Commitment.Promise.GetKey() != "" && cancels(change.GetSettle()), notClosable)
+func (s Step) guardLookup(r *Record, change *Change) string {
+	c := r.Commitment
+	return unless(InDoubt.Has(c) || s.takesFinding(c, change.GetSettle().State), "only a commitment in doubt is settled by a lookup")
+}
+
+func (s Step) guardClosing(r *Record, change *Change) string {
+	return unless(s.guardLookup(r, change) == "" && r.Commitment.Promise.GetKey() != "" && cancels(change.GetSettle()), notClosable)
 }
 
 func (s Step) guardRuling(r *Record, change *Change) string {
@@ -160,6 +165,9 @@ func (s Step) guardContradiction(r *Record, change *Change) string {
 	c, evidence := r.Commitment, change.GetContradict()
 	if change.Token != nil && evidence.State != c.State {
 		return s.guardToken(r, change)
+	}
+	if s.takesFinding(c, evidence.State) && findingDisproves(c, evidence) {
+		return ""
 	}
 	if contestable := ruled(c) || s.KeepsLateAnswers && answerDisproves(c, evidence); !contestable || evidence.State == c.State {
 		return noRulingAgainst

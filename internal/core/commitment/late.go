@@ -12,8 +12,8 @@ func OnLateAnswer(c *tesselv1.Commitment, report *tesselv1.Report, format uint32
 		return nil
 	case Unsettled.Has(c) && report.NotBefore != nil && report.NotBefore.AsTime().After(c.NotBefore.AsTime()):
 		return Setback(c.Id, "", report.NotBefore)
-	case answerDisproves(c, answer) && c.Contradiction == nil && Concerns(report, c):
-		return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_Contradict{Contradict: answer}}
+	case answerDisproves(c, answer) && Concerns(report, c):
+		return contradicting(c, answer)
 	default:
 		return nil
 	}

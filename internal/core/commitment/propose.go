@@ -58,6 +58,14 @@ func settling(id string, s *tesselv1.Settlement) *Change {
 	return change
 }
 
+// contradicting keeps only the first evidence against a settlement.
+func contradicting(c *tesselv1.Commitment, evidence *tesselv1.Settlement) *Change {
+	if c.Contradiction != nil {
+		return nil
+	}
+	return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_Contradict{Contradict: evidence}}
+}
+
 func unstarted(by, reason string) *tesselv1.Settlement {
 	return &tesselv1.Settlement{State: tesselv1.CommitmentState_CANCELLED, Basis: tesselv1.Basis_UNSTARTED, By: by, Reason: reason}
 }
@@ -163,10 +171,13 @@ func OnVerdict(c *tesselv1.Commitment, verdict *tesselv1.KeyVerdict, h Holder) *
 	}
 }
 
-// OnReport records what a run did with its release, or what the outside system says of it. c may be settled.
+// OnReport records what a run did with its release, what a check found, or what the outside system says. c may be settled.
 func OnReport(c *tesselv1.Commitment, report *tesselv1.Report, h Holder) *Change {
 	if outside := report.GetOutside(); outside != nil {
 		return OnOutsideReport(c, outside)
+	}
+	if checked := report.GetChecked(); checked != nil {
+		return onChecked(c, checked)
 	}
 	if change := onAnswer(c, report, h); change != nil {
 		return change
@@ -219,12 +230,12 @@ func OnEvidence(c *tesselv1.Commitment, evidence *tesselv1.Settlement) *Change {
 	lookedUp := evidence.Basis == tesselv1.Basis_LOOKUP
 	closed := lookedUp && cancels(evidence)
 	switch chosen := c.Promise.Key != ""; {
-	case closed && (c.Reopened || c.EchoMs > 0 && !chosen):
-		return nil // It may have run under another key.
+	case closed && mayHaveAnotherKey(c):
+		return nil
 	case lookedUp && !closed && mayBeARivals(c):
 		return nil // The key was used, which does not say by whom.
 	case contradicts(c, evidence.State):
-		return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_Contradict{Contradict: evidence}}
+		return contradicting(c, evidence)
 	case Settled.Has(c):
 		return nil
 	case closed && chosen:

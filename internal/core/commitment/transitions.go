@@ -73,8 +73,8 @@ var transitions = [...]transition{
 	giveUp:            {from: Unsettled, to: Settled, guard: Step.guardGivingUp},
 	settleByReport:    {from: Unsettled, to: Settled, guard: Step.guardReport},
 	settleFromOutside: {from: Unsettled, to: Settled, guard: Step.guardOutsideEnding},
-	settleByLookup:    {from: InDoubt, to: Settled, otherwise: "only a commitment in doubt is settled by a lookup"},
-	closeKey:          {from: InDoubt, to: Settled, otherwise: notClosable, guard: Step.guardClosing},
+	settleByLookup:    {from: Unsettled, to: Settled, guard: Step.guardLookup},
+	closeKey:          {from: Unsettled, to: Settled, guard: Step.guardClosing},
 	settleByRuling:    {from: Unsettled, to: Settled, guard: Step.guardRuling},
 
 	requestCancel: {from: Unsettled, effect: markUnwanted},
