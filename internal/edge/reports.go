@@ -22,8 +22,8 @@ var (
 
 // Hear implements gateway.Board. If the step is rejected, the shard takes the report out of it.
 func (b backend) Hear(ctx context.Context, report *tesselv1.Report) (c *tesselv1.Commitment, provisional bool, _ error) {
-	l, outside := b.ledger, report.GetOutside()
-	first, refused := l.toHear(report)
+	l, outside, format := b.ledger, report.GetOutside(), b.ledger.Format()
+	first, refused := l.toHear(report, format)
 	if refused != nil {
 		return nil, false, refused
 	} else if first == nil {
@@ -36,7 +36,7 @@ func (b backend) Hear(ctx context.Context, report *tesselv1.Report) (c *tesselv1
 	if !l.await(ctx, func() bool {
 		if recordedBy == 0 && l.holds() {
 			if c = l.commitment(report.Commitment); c != nil {
-				if heard, refused := commitment.Heard(first, c, outside); heard || refused != nil {
+				if heard, refused := commitment.Heard(first, c, outside, format); heard || refused != nil {
 					recordedBy, run = l.head, l.run
 				}
 			}
@@ -46,27 +46,27 @@ func (b backend) Hear(ctx context.Context, report *tesselv1.Report) (c *tesselv1
 	}) {
 		return nil, false, errUnheard
 	}
-	if !takesOnBoard(c, outside) {
+	if !takesOnBoard(c, outside, format) {
 		return nil, false, nil // Something else came first.
 	}
 	return c, provisional, nil
 }
 
 // takesOnBoard is false for a report that can only be shown, which is left to the site.
-func takesOnBoard(c *tesselv1.Commitment, report *tesselv1.OutsideReport) bool {
-	_, refused := commitment.Heard(c, c, report)
+func takesOnBoard(c *tesselv1.Commitment, report *tesselv1.OutsideReport, format uint32) bool {
+	_, refused := commitment.Heard(c, c, report, format)
 	return refused == nil
 }
 
 // toHear returns the commitment that a report is on, or nil if the report is not for the host.
-func (l *ledger) toHear(report *tesselv1.Report) (*tesselv1.Commitment, *tesselv1.Refusal) {
+func (l *ledger) toHear(report *tesselv1.Report, format uint32) (*tesselv1.Commitment, *tesselv1.Refusal) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.holds() {
 		return nil, nil
 	}
 	switch c, outside := l.commitment(report.Commitment), report.GetOutside(); {
-	case c == nil || !takesOnBoard(c, outside):
+	case c == nil || !takesOnBoard(c, outside, format):
 		return nil, nil
 	case outside.State.Settled(): // There is one at most for each commitment, like a call's outcome.
 		return c, nil

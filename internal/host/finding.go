@@ -64,11 +64,14 @@ type foundAtWork struct {
 func (f foundAtWork) record(d *decide.Draft, c *tesselv1.Commitment) { d.AtWork(c, f.acceptance) }
 
 // heardOnBoard is an outside report that a tractor was given. It needs no doubt or key.
-type heardOnBoard struct{ report *tesselv1.Report }
+type heardOnBoard struct {
+	report *tesselv1.Report
+	format uint32
+}
 
 // A report that could only be shown is left to the site.
 func (h heardOnBoard) bearsOn(c *tesselv1.Commitment) bool {
-	return commitment.Unsettled.Has(c) && commitment.BearingOf(c, h.report.GetOutside()) != commitment.Strays
+	return commitment.Unsettled.Has(c) && commitment.BearingOf(c, h.report.GetOutside(), h.format) != commitment.Strays
 }
 
 func (h heardOnBoard) record(d *decide.Draft, c *tesselv1.Commitment) { d.Report(c, h.report) }

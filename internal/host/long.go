@@ -51,7 +51,7 @@ func (h *Host) Hear(subject string, report *tesselv1.Report) {
 			return onBoard && found.commitment == report.Commitment && heard.report.GetOutside().State == report.GetOutside().State
 		}
 		if a.woken = true; !slices.ContainsFunc(a.findings, repeats) {
-			a.addFinding(report.Commitment, heardOnBoard{report})
+			a.addFinding(report.Commitment, heardOnBoard{report, a.Format()})
 		}
 	})
 }

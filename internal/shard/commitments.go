@@ -20,7 +20,7 @@ func (s *commitmentStore) edit(d *draft, id string) *edit[commitment.Record] {
 func (s *commitmentStore) draft(d *draft) *tesselv1.Refusal {
 	s.open.recycle()
 	step, opened := d.facts(), d.head.Opened
-	step.KeepsLateAnswers = s.follows(lateAnswersAreKept)
+	step.Format = s.format
 	for i, change := range d.entry.Commitments {
 		e := s.edit(d, change.Id)
 		if change.GetOpen() == nil && e.after.GetCommitment().GetPromise() == nil && !s.bringBack(d.head, e) {

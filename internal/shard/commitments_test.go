@@ -238,7 +238,7 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	release := longRelease()
 	release.KeySpelling = 1
 	for _, change := range (changes{freshKey(1), st.Doubt("c"), st.HandBack("c"), release, acceptedUntil(1), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
-		commitment.OnOutsideReport(c, new(tesselv1.OutsideReport)),
+		commitment.OnOutsideReport(c, new(tesselv1.OutsideReport), commitment.KnowsLongActions),
 		commitment.OnPrior(c, fulfilled), commitment.CallOff(c, tesselv1.Term_LATEST_START),
 		unhandled, commitment.Setback("c", "HTTP 404", nil), st.Contradict("c", cancelled, byLookup), st.Overdue("c")}) {
 		input, before := c, c.String()

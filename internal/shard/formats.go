@@ -48,7 +48,9 @@ const (
 	// The outside system may accept an action's work, and report on it.
 	actionsMayBeLong rule = commitment.KnowsLongActions
 	// A call's late answer keeps its wait, and may contradict any settlement.
-	lateAnswersAreKept rule = commitment.KeepsLateAnswers
+	_ rule = commitment.KeepsLateAnswers
+	// Any report may speak for an earlier call of a harmless action.
+	_ rule = commitment.HearsEarlierCalls
 	// A check's finding may come as a report, or out of a rejected step.
 	findingsAreKept rule = commitment.KeepsFindings
 	// Each contradiction is listed by its time.

@@ -28,10 +28,10 @@ func aboutOutside(id string, report *tesselv1.OutsideReport) topic {
 func aboutReportsOn(id string) topic { return topic{'o'}.text(id) }
 
 // endingWaits reports whether the inbox has an outside report that will settle a commitment.
-func (v *view) endingWaits(c *tesselv1.Commitment) (waits bool) {
+func (v *view) endingWaits(c *tesselv1.Commitment, format uint32) (waits bool) {
 	v.scanUnder(waitingKey(c.Subject, aboutReportsOn(c.Id)), func(_, sequence []byte) bool {
 		item := read[tesselv1.InboxItem](v, inboxKey(c.Subject, decodeNumber(sequence)))
-		waits = commitment.BearingOf(c, item.GetReport().GetOutside()) == commitment.Settles
+		waits = commitment.BearingOf(c, item.GetReport().GetOutside(), format) == commitment.Settles
 		return !waits
 	})
 	return waits
@@ -41,13 +41,13 @@ func (v *view) endingWaits(c *tesselv1.Commitment) (waits bool) {
 func (m *Machine) judgeOutside(row *commitment.Record, report *tesselv1.OutsideReport) bool {
 	c := row.Commitment
 	if m.follows(rejectedStepsLeaveEvidence) {
-		commitment.VouchForOfflineCall(c, report)
+		commitment.VouchForOfflineCall(c, report, m.format)
 		if kept := report.KeptUnixMs; kept != 0 && c.Acceptance != nil && kept+int64(c.ReportWithinMs) < m.wallUnixMS {
 			return false
 		}
 		report.KeptUnixMs = 0 // An older tractor may be the holder.
 	}
-	bearing := commitment.BearingOf(c, report)
+	bearing := commitment.BearingOf(c, report, m.format)
 	report.Stray = bearing == commitment.Strays
 	if row.Orphaned != "" && commitment.Accepted.Has(c) && (bearing == commitment.Renews || bearing == commitment.Settles) {
 		m.commitments.reassure(row)
@@ -59,7 +59,7 @@ func (m *Machine) judgeOutside(row *commitment.Record, report *tesselv1.OutsideR
 		m.alarms.move(old, silenceKey(row), 0)
 		m.commitments.amend(row)
 	}
-	return commitment.OnOutsideReport(c, report) != nil
+	return commitment.OnOutsideReport(c, report, m.format) != nil
 }
 
 func silenceKey(row *commitment.Record) rowKey {
@@ -89,7 +89,7 @@ func (sc *timerStore) noteSilence(h *head, id string) {
 	row := sc.commitments.named(h.subject, id)
 	c := row.Commitment
 	notice := &tesselv1.Silence{Commitment: id, ReportByUnixMs: commitment.ReportBy(c)}
-	if !c.Promise.GetOnBoard() && !sc.endingWaits(c) {
+	if !c.Promise.GetOnBoard() && !sc.endingWaits(c, sc.format) {
 		sc.commitments.orphan(row, commitment.WhySilent(c))
 	}
 	sc.inboxes.enqueueOnce(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Silence{Silence: notice}})

@@ -38,7 +38,7 @@ func TestNoServerEndsAcceptedWorkWithoutWordOfIt(t *testing.T) {
 	r.refused(refusal.WrongState, r.begin(job, runA, plain("c"), st.Release("c"), acceptedUntil(withinMS)))
 	r.ok(r.begin(job, runA, st.Open("c", &tesselv1.Promise{Action: "act", Repeat: tesselv1.Repeat_HARMLESS}), longRelease(), acceptedUntil(withinMS)))
 	done := r.outside(fulfilled)
-	settled := commitment.OnOutsideReport(r.commitment("c"), done)
+	settled := commitment.OnOutsideReport(r.commitment("c"), done, commitment.KnowsLongActions)
 	refuseAll := func(list ...*st.Change) {
 		for _, change := range append(list, settled, longRelease(), st.HandBack("c"), st.Settle("c", cancelled, unstarted)) {
 			r.refused(refusal.WrongState, r.change(job, change))

@@ -22,7 +22,7 @@ func TestNoServerEndsAReleaseAheadOfItsReport(t *testing.T) {
 	r.ok(r.change(job, st.Doubt("c")))
 	r.refused(refusal.Unavailable, r.change(job, longRelease()))
 	r.refused(refusal.Unavailable, r.change(job, commitment.OnEvidence(r.commitment("c"), &tesselv1.Settlement{State: cancelled, Basis: tesselv1.Basis_LOOKUP})))
-	r.ok(r.take(job, commitment.OnOutsideReport(r.commitment("c"), failed)))
+	r.ok(r.take(job, commitment.OnOutsideReport(r.commitment("c"), failed, commitment.KnowsLongActions)))
 }
 
 func TestATractorsStepFreesNoKeyAheadOfAReport(t *testing.T) {

@@ -196,7 +196,7 @@ func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answ
 		return Refused(noCommitment(h.subject, q.Id))
 	}
 	c := v.explained(h, commitment.Shown(row))
-	return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: c}, HandBacksUnnoted: c.State == tesselv1.CommitmentState_IN_DOUBT && v.upgraded()}
+	return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: c}, JudgedBy: v.storedRules(), HandBacksUnnoted: c.State == tesselv1.CommitmentState_IN_DOUBT && v.upgraded()}
 }
 
 func (v *view) load(h *head, q *pb.Load) *pb.Answer {

@@ -62,13 +62,16 @@ func Screen(command []byte, format uint32) *pb.Result {
 // Rules is the newest format that the shard has applied. Its leaders never go back from it.
 func (m *Machine) Rules() uint32 { return m.rules }
 
+func (v *view) storedRules() uint32 {
+	if row, found := v.get(rulesTable.key()); found {
+		return uint32(decodeNumber(row))
+	}
+	return FirstFormat
+}
+
 // loadRules halts on a state that a later version made, such as a copy from an upgraded replica.
 func (m *Machine) loadRules() {
-	m.rules = FirstFormat
-	if row, found := m.get(rulesTable.key()); found {
-		m.rules = uint32(decodeNumber(row))
-	}
-	if m.rules > BatchFormat {
+	if m.rules = m.storedRules(); m.rules > BatchFormat {
 		must(fmt.Errorf("the shard follows rules of format %d, and this version knows only up to %d", m.rules, BatchFormat))
 	}
 }

@@ -88,20 +88,21 @@ func (s *service) refuseIfUnsynced(ctx context.Context, subject string, release 
 
 func (s *service) reportAtSite(ctx context.Context, subject string, report *tesselv1.Report) (*tesselv1.ReportCommitmentResponse, error) {
 	about, outside := &tesselv1.GetCommitmentRequest{Subject: subject, Id: report.Commitment}, report.GetOutside()
-	strays := func(c *tesselv1.Commitment, err error) bool {
-		return refusal.Is(err, refusal.NotFound) || err == nil && commitment.BearingOf(c, outside) == commitment.Strays
+	strays := func(seen *pb.Answer, err error) bool {
+		return refusal.Is(err, refusal.NotFound) || err == nil && commitment.BearingOf(seen.GetCommitment(), outside, seen.JudgedBy) == commitment.Strays
 	}
-	first, err := s.GetCommitment(ctx, about)
-	if strays(first, err) && (first == nil || first.Promise.GetStartsOffline()) {
+	seen, err := s.lookAt(ctx, about)
+	if strays(seen, err) && (err != nil || seen.GetCommitment().Promise.GetStartsOffline()) {
 		if err = s.refuseIfUnsynced(ctx, subject, outside.Token.Release); err == nil {
-			first, err = s.GetCommitment(ctx, about) // It may have synced meanwhile.
+			seen, err = s.lookAt(ctx, about) // It may have synced meanwhile.
 		}
 	}
-	if strays(first, err) {
+	first, format := seen.GetCommitment(), seen.GetJudgedBy()
+	if strays(seen, err) {
 		outside.Stray = true
 		s.monitor.noteStray(subject, report)
 	}
-	if err == nil && commitment.OnOutsideReport(first, outside) != nil {
+	if err == nil && commitment.OnOutsideReport(first, outside, format) != nil {
 		post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}}
 		err = s.command(ctx, subject, &pb.Command{Command: &pb.Command_Post{Post: post}})
 	}
@@ -109,7 +110,7 @@ func (s *service) reportAtSite(ctx context.Context, subject string, report *tess
 		return nil, err
 	}
 	decided, err := s.await(ctx, decision{about: about, applied: func(c *tesselv1.Commitment) (bool, error) {
-		heard, refused := commitment.Heard(first, c, outside)
+		heard, refused := commitment.Heard(first, c, outside, format)
 		if refused != nil {
 			return false, refused
 		}

@@ -59,7 +59,7 @@ func Weigh(c *tesselv1.Commitment, report *tesselv1.Report) *tesselv1.Report {
 		unknown = wasAccepted
 	case provesUnstarted(report) && c.Repeats > 0:
 		unknown = "its last repeat was not carried out, but an earlier call may have been"
-	case settled.GetBasis() == tesselv1.Basis_REPORT && settled.State == tesselv1.CommitmentState_CANCELLED && !refusalSettles(c):
+	case settled.GetBasis() == tesselv1.Basis_REPORT && settled.State == tesselv1.CommitmentState_CANCELLED && (!refusalSettles(c) || c.Acceptance.GetCall() != nil):
 		unknown = refusal.Clip("one call was refused, but another may have been carried out: " + settled.Reason)
 	default:
 		return report

@@ -24,8 +24,8 @@ type Step struct {
 	KnowsTerms bool
 	// GivesUpDoubts says the same of that one.
 	GivesUpDoubts bool
-	// KeepsLateAnswers says the same of that one.
-	KeepsLateAnswers bool
+	// Format is that of its batch.
+	Format uint32
 }
 
 // Reasons that more than one rule gives.
@@ -169,7 +169,7 @@ func (s Step) guardContradiction(r *Record, change *Change) string {
 	if s.takesFinding(c, evidence.State) && findingDisproves(c, evidence) {
 		return ""
 	}
-	if contestable := ruled(c) || s.KeepsLateAnswers && answerDisproves(c, evidence); !contestable || evidence.State == c.State {
+	if contestable := ruled(c) || s.Format >= KeepsLateAnswers && answerDisproves(c, evidence); !contestable || evidence.State == c.State {
 		return noRulingAgainst
 	}
 	return unless(evidence.Basis == tesselv1.Basis_LOOKUP || s.vouches(c, evidence), "only evidence can contradict a ruling")

@@ -36,9 +36,9 @@ const (
 )
 
 // BearingOf does not take nil.
-func BearingOf(c *tesselv1.Commitment, report *tesselv1.OutsideReport) Bearing {
+func BearingOf(c *tesselv1.Commitment, report *tesselv1.OutsideReport, format uint32) Bearing {
 	switch ends := report.State.Settled(); {
-	case report.Stray || !speaksFor(c, report.Token, report.State):
+	case report.Stray || !speaksFor(c, report.Token, report.State, format):
 		return Strays
 	case !ends && Settled.Has(c):
 		return Outlasts
@@ -54,7 +54,7 @@ func BearingOf(c *tesselv1.Commitment, report *tesselv1.OutsideReport) Bearing {
 }
 
 // speaksFor reports whether what became of one call holds for the whole commitment.
-func speaksFor(c *tesselv1.Commitment, token *tesselv1.Token, state tesselv1.CommitmentState) bool {
+func speaksFor(c *tesselv1.Commitment, token *tesselv1.Token, state tesselv1.CommitmentState, format uint32) bool {
 	release, repeat := token.GetRelease(), c.Promise.GetRepeat()
 	switch {
 	case token.GetStartedOffline():
@@ -66,10 +66,7 @@ func speaksFor(c *tesselv1.Commitment, token *tesselv1.Token, state tesselv1.Com
 	case SameRelease(release, c.Release):
 		return true
 	default:
-		earlierCall := c.Repeats > 0 && release.GetPosition() >= c.OpenedAt && release.GetPosition() < c.Release.GetPosition()
-		// A system that drops repeats has one piece of work for all of them.
-		// A harmless echo is released anew, so an earlier position may be one of the lost steps.
-		return earlierCall && (repeat == tesselv1.Repeat_DEDUPLICATED || state == tesselv1.CommitmentState_FULFILLED && c.EchoMs == 0)
+		return isEarlierCall(c, release) && earlierCallSpeaks(c, release, state, format)
 	}
 }
 
@@ -79,15 +76,15 @@ func doneByAnyCall(c *tesselv1.Commitment, state tesselv1.CommitmentState) bool 
 }
 
 // VouchForOfflineCall lets a report that a tractor has brought settle c, if only its release is missing.
-func VouchForOfflineCall(c *tesselv1.Commitment, report *tesselv1.OutsideReport) {
-	if !report.Stray && BearingOf(c, report) == Strays && doneByAnyCall(c, report.State) {
+func VouchForOfflineCall(c *tesselv1.Commitment, report *tesselv1.OutsideReport, format uint32) {
+	if !report.Stray && BearingOf(c, report, format) == Strays && doneByAnyCall(c, report.State) {
 		report.Token = &tesselv1.Token{Release: report.Token.Release, FreshKeys: report.Token.FreshKeys, StartedOffline: true}
 	}
 }
 
 // Heard says whether a report has had its effect, or why it will have none. first is the commitment as it stood when the report came.
-func Heard(first, c *tesselv1.Commitment, report *tesselv1.OutsideReport) (bool, *tesselv1.Refusal) {
-	switch BearingOf(c, report) {
+func Heard(first, c *tesselv1.Commitment, report *tesselv1.OutsideReport, format uint32) (bool, *tesselv1.Refusal) {
+	switch BearingOf(c, report, format) {
 	case Strays:
 		return false, wrongState("the report settles nothing, since commitment %s is not known to rest on that token's call alone", c.Id)
 	case Renews:
@@ -102,21 +99,21 @@ func Heard(first, c *tesselv1.Commitment, report *tesselv1.OutsideReport) (bool,
 }
 
 // OnOutsideReport records one. c may be settled.
-func OnOutsideReport(c *tesselv1.Commitment, report *tesselv1.OutsideReport) (change *Change) {
+func OnOutsideReport(c *tesselv1.Commitment, report *tesselv1.OutsideReport, format uint32) (change *Change) {
 	if c == nil {
 		return nil
 	}
 	ending := &tesselv1.Settlement{State: report.State, Basis: tesselv1.Basis_OUTSIDE_REPORT, By: report.By, Reason: report.Reason, Data: report.Data}
-	switch bearing := BearingOf(c, report); {
+	switch bearing := BearingOf(c, report, format); {
 	case bearing == Strays && !showsStray(c, report):
 		stray := &tesselv1.OutsideReport{Token: report.Token, State: report.State, By: report.By, Reason: brief(report.Reason)}
 		return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_StrayReport{StrayReport: stray}}
 	case bearing == Renews:
-		change = accepting(c.Id, report.By, report.Reason)
+		change = acceptingCall(c, report.Token.Release, report.By, report.Reason, format)
 	case bearing == Settles:
 		change = settling(c.Id, ending)
 	case bearing == Disagrees && c.Contradiction == nil:
-		change = &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_Contradict{Contradict: ending}}
+		change = contradicting(c, ending)
 	default:
 		return nil
 	}
@@ -153,11 +150,11 @@ func ReportBy(c *tesselv1.Commitment) int64 {
 }
 
 // OnAtWork takes a commitment out of doubt, since a check has found its work under way.
-func OnAtWork(c *tesselv1.Commitment, found *tesselv1.Acceptance) *Change {
+func OnAtWork(c *tesselv1.Commitment, found *tesselv1.Acceptance, format uint32) *Change {
 	if !InDoubt.Has(c) || c.ReportWithinMs == 0 || checkProvesNoWork(c) {
 		return nil
 	}
-	return accepting(c.Id, found.By, found.Reason)
+	return acceptingCall(c, new(tesselv1.Release), found.By, found.Reason, format)
 }
 
 // checkProvesNoWork reports whether work that a check finds under way may be another's. An acceptance keeps the key for good.
@@ -180,7 +177,7 @@ func WhySilent(c *tesselv1.Commitment) string {
 
 // takesAcceptance reports whether a run's word that its call was accepted is news.
 func takesAcceptance(c *tesselv1.Commitment) bool {
-	return Unsettled.Has(c) && c.ReportWithinMs > 0 && c.Acceptance == nil
+	return Unsettled.Has(c) && c.ReportWithinMs > 0 && (c.Acceptance == nil || c.Acceptance.Call != nil)
 }
 
 // OutsideReportIn returns the one that a change with a token records.
@@ -208,10 +205,10 @@ func endingIn(change *Change) *tesselv1.Settlement {
 // guardToken is for each change that an outside report makes. A tractor may have been given the report on board.
 func (s Step) guardToken(r *Record, change *Change) string {
 	made, taken := OutsideReportIn(change).GetOutside(), s.Taken.GetReport()
-	if !speaksFor(r.Commitment, made.Token, made.State) {
+	if !speaksFor(r.Commitment, made.Token, made.State, s.Format) {
 		return "the report matches no saved release of a long action"
 	}
-	given := taken.GetCommitment() == change.Id && taken.GetOutside().GetState() == made.State && BearingOf(r.Commitment, taken.GetOutside()) != Strays
+	given := taken.GetCommitment() == change.Id && taken.GetOutside().GetState() == made.State && BearingOf(r.Commitment, taken.GetOutside(), s.Format) != Strays
 	return unless(given || !s.ashore(), notTaken)
 }
 

@@ -41,8 +41,34 @@ func TestWhichCallsAReportSpeaksFor(t *testing.T) {
 		"restored, chosen key":   {restored(long(after(keyed, "grant", "release"), 7)), renews, settles, settles},
 	} {
 		for state, want := range map[tesselv1.CommitmentState]commitment.Bearing{tesselv1.CommitmentState_OPEN: row.working, fulfilled: row.done, cancelled: row.failed} {
-			assert.Equal(t, want, commitment.BearingOf(row.c, &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: theRelease}, State: state}), "%s, %v", name, state)
+			assert.Equal(t, want, commitment.BearingOf(row.c, &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: theRelease}, State: state}, commitment.KnowsLongActions), "%s, %v", name, state)
 		}
+	}
+}
+
+func TestAnEarlierHarmlessCallFailsItsCommitmentUnlessALaterOneIsAtWork(t *testing.T) {
+	const format = commitment.HearsEarlierCalls
+	c := long(after(harmless, "release", "doubt", "release", "doubt"), 9)
+	report := func(call *tesselv1.Release, state tesselv1.CommitmentState) *tesselv1.OutsideReport {
+		return &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: call}, State: state}
+	}
+	working := func(call *tesselv1.Release) func() *commitment.Change {
+		return func() *commitment.Change {
+			return commitment.OnOutsideReport(c, report(call, tesselv1.CommitmentState_OPEN), format)
+		}
+	}
+	for i, step := range []struct {
+		change func() *commitment.Change
+		want   commitment.Bearing
+	}{
+		{func() *commitment.Change { return commitment.OnAtWork(c, new(tesselv1.Acceptance), format) }, commitment.Settles},
+		{working(theRelease), commitment.Settles},
+		{working(c.Release), commitment.Strays},
+		{working(theRelease), commitment.Strays},
+	} {
+		c = commitment.Fold(c, job, step.change(), new(tesselv1.Entry))
+		require.True(t, commitment.Accepted.Has(c), i)
+		require.Equal(t, step.want, commitment.BearingOf(c, report(theRelease, cancelled), format), i)
 	}
 }
 

@@ -174,7 +174,7 @@ func OnVerdict(c *tesselv1.Commitment, verdict *tesselv1.KeyVerdict, h Holder) *
 // OnReport records what a run did with its release, what a check found, or what the outside system says. c may be settled.
 func OnReport(c *tesselv1.Commitment, report *tesselv1.Report, h Holder) *Change {
 	if outside := report.GetOutside(); outside != nil {
-		return OnOutsideReport(c, outside)
+		return OnOutsideReport(c, outside, h.Format())
 	}
 	if checked := report.GetChecked(); checked != nil {
 		return onChecked(c, checked)

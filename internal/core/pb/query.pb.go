@@ -520,8 +520,10 @@ type Answer struct {
 	Validity *Validity `protobuf:"bytes,13,opt,name=validity,proto3" json:"validity,omitempty"`
 	// With a commitment in doubt: the shard has subjects from before format 4, so its handed_back may be unset wrongly.
 	HandBacksUnnoted bool `protobuf:"varint,14,opt,name=hand_backs_unnoted,json=handBacksUnnoted,proto3" json:"hand_backs_unnoted,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With a commitment: the format by which its shard would judge a report. Servers before version 6 leave it out.
+	JudgedBy      uint32 `protobuf:"varint,670,opt,name=judged_by,json=judgedBy,proto3" json:"judged_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -780,6 +782,13 @@ func (x *Answer) GetHandBacksUnnoted() bool {
 		return x.HandBacksUnnoted
 	}
 	return false
+}
+
+func (x *Answer) GetJudgedBy() uint32 {
+	if x != nil {
+		return x.JudgedBy
+	}
+	return 0
 }
 
 type isAnswer_Answer interface {
@@ -2864,7 +2873,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\tasks_host\x18\xc9\x01 \x01(\bR\basksHost\x12\x13\n" +
 	"\x04near\x18\xf0\x01 \x01(\bR\x04near\x12\x17\n" +
 	"\x06reader\x18\x85\x02 \x01(\bR\x06readerB\a\n" +
-	"\x05query\"\x95\n" +
+	"\x05query\"\xbd\n" +
 	"\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
@@ -2894,7 +2903,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vsettlements\x18\x84\x02 \x01(\v2\x1b.tessel.cluster.SettlementsH\x00R\vsettlements\x126\n" +
 	"\x05state\x18\xe8\x02 \x01(\v2\x17.tessel.v1.SubjectStateB\x04\xf8\xf3(\x05H\x00R\x05state\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12,\n" +
-	"\x12hand_backs_unnoted\x18\x0e \x01(\bR\x10handBacksUnnotedB\b\n" +
+	"\x12hand_backs_unnoted\x18\x0e \x01(\bR\x10handBacksUnnoted\x12&\n" +
+	"\tjudged_by\x18\x9e\x05 \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\bjudgedByB\b\n" +
 	"\x06answer\"\xc7\x03\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +

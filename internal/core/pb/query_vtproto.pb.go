@@ -324,6 +324,7 @@ func (m *Answer) CloneVT() *Answer {
 	r := new(Answer)
 	r.Validity = m.Validity.CloneVT()
 	r.HandBacksUnnoted = m.HandBacksUnnoted
+	r.JudgedBy = m.JudgedBy
 	if m.Answer != nil {
 		r.Answer = m.Answer.(interface{ CloneVT() isAnswer_Answer }).CloneVT()
 	}
@@ -2090,6 +2091,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.JudgedBy != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JudgedBy))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.HandBacksUnnoted {
 		i--
@@ -5206,6 +5214,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.HandBacksUnnoted {
 		n += 2
+	}
+	if m.JudgedBy != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.JudgedBy))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8722,6 +8733,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				m.Answer = &Answer_State{State: v}
 			}
 			iNdEx = postIndex
+		case 670:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JudgedBy", wireType)
+			}
+			m.JudgedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JudgedBy |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15671,6 +15701,25 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Answer = &Answer_State{State: v}
 			}
 			iNdEx = postIndex
+		case 670:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JudgedBy", wireType)
+			}
+			m.JudgedBy = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JudgedBy |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

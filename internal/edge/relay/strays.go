@@ -28,7 +28,7 @@ func (l *link) showStrays(upload *pb.Upload, from caller, answer func(*pb.Down))
 					l.end(err) // The tractor uploads them again.
 					break
 				}
-				if err != nil || commitment.BearingOf(found.GetCommitment(), report.GetOutside()) == commitment.Strays && !fulfilledBy(found.GetCommitment(), report) {
+				if err != nil || strays(found, report) {
 					l.StrayReport(from.subject, report)
 				}
 			}
@@ -37,11 +37,11 @@ func (l *link) showStrays(upload *pb.Upload, from caller, answer func(*pb.Down))
 	}
 }
 
-// fulfilledBy allows for the shard having vouched for a call that started offline.
-func fulfilledBy(c *tesselv1.Commitment, report *tesselv1.Report) bool {
-	vouched := report.GetOutside().CloneVT()
-	commitment.VouchForOfflineCall(c, vouched)
-	return vouched.Token.GetStartedOffline()
+// strays allows for the shard having vouched for a call that started offline.
+func strays(found *pb.Answer, report *tesselv1.Report) bool {
+	c, vouched := found.GetCommitment(), report.GetOutside().CloneVT()
+	commitment.VouchForOfflineCall(c, vouched, found.JudgedBy)
+	return commitment.BearingOf(c, vouched, found.JudgedBy) == commitment.Strays
 }
 
 // outsideReportsTaken lists the last on each commitment, of those that the shard has taken from an upload and its rejected steps.

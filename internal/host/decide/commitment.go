@@ -85,7 +85,7 @@ func (d *Draft) Evidence(c *tesselv1.Commitment, evidence *tesselv1.Settlement) 
 
 // AtWork is Evidence for a check that has found a long action under way.
 func (d *Draft) AtWork(c *tesselv1.Commitment, found *tesselv1.Acceptance) {
-	d.take(commitment.OnAtWork(c, found))
+	d.take(commitment.OnAtWork(c, found, d.host.Format()))
 }
 
 // take makes a change, or none if it is nil, and runs the handler that it calls for.

@@ -13,7 +13,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // puppet hands each call and check to the test, and waits for its answer.
@@ -123,7 +122,6 @@ func TestAWaitThatIsHeardAfterATakeoverIsKept(t *testing.T) {
 }
 
 func TestAReportOnAHarmlessActionsOnlyCallCountsAfterARepeatWasPutOff(t *testing.T) {
-	knownbug.Expect(t, "the report settles nothing")
 	inYard(t, 1, func(_ *testing.T, y *yard) {
 		tr, p := y.tractor("t1"), &puppet{calls: make(chan question)}
 		tr.rebootWith("coast", p)
