@@ -6,6 +6,8 @@
 
 **Fix.** One walk checks every value of the file, and flags and variables get its check of text. A URL's query is hidden, and so is a user with no password.
 
+**What failed.** The first check looked for a point, so a model reading it found that `125e-1` was still 12. It now asks the parser whether the value is a float.
+
 **Cost.** A file with such a value must be corrected before its process starts.
 
 **Tests.** `config.TestASettingIsTakenAsTypedOrRefusedByName`, `config.TestNoTokenInAURLIsShown`.

@@ -154,6 +154,7 @@ func TestAPasswordWithAURLsOwnCharactersIsNeverShown(t *testing.T) {
 
 func TestASettingIsTakenAsTypedOrRefusedByName(t *testing.T) {
 	for text, want := range map[string]string{
+		"targets: {crane: {max_calls: 125e-1}}":  "max_calls must be a whole",
 		"targets: {crane: {max_calls: 010}}":     "max_calls must be a whole",
 		"targets: {crane: {try_later: [503.1]}}": "try_later must be a whole",
 		"targets: {crane: {report_within: }}":    "report_within has no value",

@@ -12,8 +12,8 @@ import (
 )
 
 var (
-	// The decoder takes 12.7 for 12, and 010 for 8.
-	misread       = regexp.MustCompile(`\.|^[-+]?0[\d_]`)
+	// The decoder takes 010 for 8.
+	octal         = regexp.MustCompile(`^[-+]?0[\d_]`)
 	curlyQuoted   = regexp.MustCompile(`^[“”‘’„]`)
 	targetNumbers = []string{"min_calls", "max_calls", "try_later", "cancel_on"}
 	collections   = []string{"", "contacts", "sites", "targets", "api_hosts", "try_later", "cancel_on"}
@@ -28,8 +28,8 @@ func checkTyped(node *yaml.Node, key string, settings []Setting) error {
 			return fmt.Errorf("line %d: %s: %w", node.Line, key, err)
 		case node.Tag == "!!null" && !slices.Contains(collections, key):
 			return fmt.Errorf("line %d: %s has no value; give it one, or delete the line", node.Line, key)
-		case whole && misread.MatchString(node.Value):
-			return fmt.Errorf("line %d: %s must be a whole number with no point or leading zero, not %s", node.Line, key, node.Value)
+		case whole && (node.Tag == "!!float" || octal.MatchString(node.Value)): // It takes 12.7 for 12.
+			return fmt.Errorf("line %d: %s must be a whole number with no point, exponent or leading zero, not %s", node.Line, key, node.Value)
 		}
 	}
 	for i, inner := range node.Content {
