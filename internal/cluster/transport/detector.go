@@ -67,6 +67,7 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer, bris
 			p.suspicion.settling = settleTime
 		}
 		p.listen(counted)
+		m.watchLine(p, counted)
 		if p.Suspect != p.suspicion.suspect {
 			p.Suspect = p.suspicion.suspect
 			m.noteChange(p)
@@ -74,7 +75,7 @@ func (m *Mesh) advancePeers(elapsed, counted time.Duration) (fallen []peer, bris
 				fallen = append(fallen, *p)
 			}
 		}
-		if !p.Silent && p.Silence >= SilenceLimit {
+		if !p.Silent && p.Silence >= p.slack.stretch(SilenceLimit) {
 			m.markSilent(p)
 			fallen = append(fallen, *p)
 		}
@@ -167,13 +168,15 @@ func (p *peer) listen(span time.Duration) {
 	}
 }
 
+func (l *link) backedUp() bool { return l.trickling >= backedUpAfter || l.peerBackedUp.Load() }
+
 // peerDeaf reports whether the peer has lately said that it does not hear us.
 func (l *link) peerDeaf() bool { return l.deafWord.Load() > 0 }
 
 // keepAlive sends a heartbeat if the link is idle, or has news of our hearing. It repeats that we are deaf even on a busy link.
 func (l *link) keepAlive(elapsed time.Duration) {
 	beat := kindHearing
-	if l.unheard >= troubleAfter {
+	if l.unheard >= l.slack.stretch(troubleAfter) {
 		beat = kindDeaf
 	}
 	l.idle += elapsed
@@ -181,7 +184,9 @@ func (l *link) keepAlive(elapsed time.Duration) {
 	if wrote && beat == kindHearing {
 		l.idle = elapsed
 	}
-	l.pulse.pass(elapsed, l.sentNow.Swap(0))
+	if sent := l.sentNow.Swap(0); l.slack == 0 {
+		l.pulse.pass(elapsed, sent)
+	}
 	brisk, bits := l.pulse.brisk(), Channel(0)
 	if brisk {
 		bits |= briskBeat
@@ -190,7 +195,7 @@ func (l *link) keepAlive(elapsed time.Duration) {
 		bits |= backedUpBeat
 	}
 	// Half a tick of slack keeps a slightly early tick from skipping its turn.
-	if beat != l.lastBeat || bits != l.lastBits || brisk && !wrote || l.idle >= heartbeatGap-tick/2 {
+	if beat != l.lastBeat || bits != l.lastBits || brisk && !wrote || l.idle >= l.slack.beats(heartbeatGap)-tick/2 {
 		l.lastBeat, l.lastBits, l.idle = beat, bits, 0
 		l.out.heartbeat(beat, bits)
 	}

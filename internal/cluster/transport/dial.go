@@ -21,15 +21,16 @@ type route struct {
 	to      string
 	via     string // a relay, or empty
 	address string // of the relay if there is one
+	slack   slack  // to ask for
 }
 
 // dialDue reports whether to seek a better link now. The caller holds the lock.
 func (m *Mesh) dialDue(p *peer) bool {
-	since := m.awake - p.lastDial
+	since, wanted := m.awake-p.lastDial, p.line.wanted()
 	if p.troubled() && !p.Silent {
-		return since >= fastDialGap
+		return since >= wanted.beats(fastDialGap)
 	}
-	return (p.troubled() || p.link.via != "" && !m.shunsDirect(p)) && since >= slowDialGap
+	return (p.troubled() || p.link.via != "" && !m.shunsDirect(p)) && since >= wanted.beats(slowDialGap)
 }
 
 // redial starts to dial a peer and, if it has been unheard for a while, a relay
@@ -46,7 +47,7 @@ func (m *Mesh) redial(p *peer) {
 	if p.Silent {
 		turn /= slowRelayShare
 	}
-	if p.Silence < troubleAfter || p.Silent && p.dials%slowRelayShare != 0 {
+	if p.Silence < p.slack.stretch(troubleAfter) || p.Silent && p.dials%slowRelayShare != 0 {
 		return
 	}
 	if relayed, ok := m.relayRoute(p.Name, turn); ok {
@@ -55,7 +56,7 @@ func (m *Mesh) redial(p *peer) {
 }
 
 func (m *Mesh) startDial(p *peer, r route) {
-	if m.canShakeHands(p, r) && m.mayLookUp(r) {
+	if r.slack = p.line.wanted(); m.canShakeHands(p, r) && m.mayLookUp(r) {
 		m.goroutines.Go(func() { m.dialLink(r) })
 	}
 }
@@ -144,7 +145,7 @@ func (m *Mesh) connect(ctx context.Context, r route, why purpose, finish func(ne
 		return nil, err
 	}
 	return conn, negotiate(ctx, conn, func() error {
-		h, err := m.greet(conn, r.to, hello{Purpose: why, Via: r.via})
+		h, err := m.greet(conn, r.to, hello{Purpose: why, Via: r.via, Slack: r.slack})
 		if err != nil {
 			return err
 		}

@@ -50,6 +50,7 @@ type hello struct {
 	Target   string        `json:"target,omitempty"` // whom a relay is to reach
 	Via      string        `json:"via,omitempty"`    // the relay that this came through
 	Worker   bool          `json:"worker,omitempty"`
+	Slack    slack         `json:"slack,omitempty"`
 	// rank comes from the credential, never from the wire.
 	rank Rank
 	// agreed is the newest version that both ends speak.
@@ -176,7 +177,7 @@ func (m *Mesh) greet(conn net.Conn, want string, request hello) (h hello, err er
 	if err := m.checkHello(conn, &h); err != nil {
 		return h, err
 	}
-	if h.Name != want {
+	if h.Slack = min(h.Slack, request.Slack); h.Name != want {
 		return h, fmt.Errorf("%w: the address of %q is answered by %q", errRefused, want, h.Name)
 	}
 	return h, nil
@@ -198,7 +199,8 @@ func (m *Mesh) welcome(conn net.Conn) (hello, error) {
 	if readErr != nil && !errors.Is(readErr, errProtocol) {
 		return h, readErr
 	}
-	writeErr := writeMessage(conn, m.introduce(hello{Purpose: h.Purpose, Via: h.Via}))
+	h.Slack = min(h.Slack, mostSlack)
+	writeErr := writeMessage(conn, m.introduce(hello{Purpose: h.Purpose, Via: h.Via, Slack: h.Slack}))
 	if readErr != nil {
 		return h, readErr
 	}

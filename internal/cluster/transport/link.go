@@ -22,6 +22,7 @@ type link struct {
 	rank    Rank
 	worker  bool
 	version uint32
+	slack   slack
 	via     string // the server that relays it, if any
 	conn    net.Conn
 	ctx     context.Context // ends with the link
@@ -84,7 +85,7 @@ func lowestTap(conn net.Conn) *atomic.Bool {
 func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 	p := m.peerNamed(h.Name)
 	m.dropLink(p)
-	l := &link{peer: h.Name, boot: h.Boot, via: h.Via, conn: conn, rank: h.rank, worker: h.Worker, version: h.agreed, born: m.awake, lastBeat: kindHearing}
+	l := &link{peer: h.Name, boot: h.Boot, via: h.Via, conn: conn, rank: h.rank, worker: h.Worker, version: h.agreed, slack: h.Slack, born: m.awake, lastBeat: kindHearing}
 	l.ctx, l.end = context.WithCancel(m.ctx)
 	l.received = lowestTap(conn)
 	l.out.ready = syncx.NewBell()
@@ -94,7 +95,7 @@ func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 	}
 	earlier, drained := p.drained, make(chan struct{})
 	p.link, p.serial, p.drained, p.met = l, serial, drained, true
-	p.Version = h.agreed
+	p.Version, p.slack = h.agreed, h.Slack
 	p.Rank, p.Silent, p.Refuses, p.OtherVersion, p.Silence = h.rank, false, false, false, 0
 	m.raiseGeneration(p)
 	m.news.Ring()
@@ -107,6 +108,7 @@ func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 // dropLink ends a peer's link, if it has one. The caller holds the lock.
 func (m *Mesh) dropLink(p *peer) {
 	if p.link != nil {
+		m.noteEnd(p)
 		p.link.end()
 		p.link = nil
 		m.raiseGeneration(p)
@@ -184,7 +186,7 @@ func (m *Mesh) deliver(l *link, f frame) error {
 		l.deafWord.Store(0)
 		l.noteBeat(f.channel)
 	case kindDeaf:
-		l.deafWord.Store(int64(deafWordLasts))
+		l.deafWord.Store(int64(l.slack.beats(deafWordLasts)))
 		l.noteBeat(f.channel)
 	case kindStatus:
 		m.update(l, func(p *peer) {

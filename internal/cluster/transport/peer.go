@@ -47,13 +47,15 @@ type peer struct {
 	pace     pace
 	lookups  lookups
 	flapping flapping
+	line     line
+	slack    slack // of its latest link
 
 	suspicion suspicion
 	wasBrisk  bool // its latest link was, at the last tick
 }
 
 // troubled reports whether a new link would be better than what there is.
-func (p *peer) troubled() bool { return p.link == nil || p.Silence >= troubleAfter }
+func (p *peer) troubled() bool { return p.link == nil || p.Silence >= p.slack.stretch(troubleAfter) }
 
 // SetPeers names the servers to keep links to, with their addresses. This
 // process's own name is ignored. Any other process is a peer while it is heard.
@@ -136,7 +138,7 @@ func (m *Mesh) BackedUp(name string) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	p := m.peers[name]
-	return p != nil && p.link != nil && (p.link.trickling >= backedUpAfter || p.link.peerBackedUp.Load())
+	return p != nil && p.link != nil && p.link.backedUp()
 }
 
 // SayBackedUp has a peer, if there is one of that name, take its link for backed up for a moment. What it waits for is on a slow link further on.

@@ -19,7 +19,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
@@ -79,7 +78,6 @@ func (c lineConn) Write(data []byte) (written int, _ error) {
 // The line needs 19 s for the burst.
 func TestABurstOfMessagesCrossesASlowLineBetweenSites(t *testing.T) {
 	longtest.Only(t)
-	knownbug.Expect(t, "the messages have not crossed")
 	synctest.Test(t, func(t *testing.T) {
 		const senders = 60
 		var arrived atomic.Int32
