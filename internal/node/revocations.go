@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
@@ -32,6 +34,21 @@ func (n *lifetime) shareRevocations() {
 		}
 		keys.Keep(ctx, n.data, n.cfg.Log)
 	})
+}
+
+// revocationWarnings names the only hosts that can stay behind. Any other has the list within a second of being heard.
+func (n *lifetime) revocationWarnings(view *membership.View) []string {
+	var behind []string
+	for name := range view.Heard {
+		if speaks := n.mesh.Version(name); speaks != 0 && speaks < version.PassesRevocations {
+			behind = append(behind, name)
+		}
+	}
+	if behind == nil || n.cfg.keys.Edition() == "" {
+		return nil
+	}
+	slices.Sort(behind)
+	return []string{"revocations are not passed on to " + strings.Join(behind, ", ") + ", of an earlier release; until the upgrade, copy revocations.pem to each"}
 }
 
 func (n *lifetime) passRevocations(ctx context.Context) {

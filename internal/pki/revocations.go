@@ -21,6 +21,14 @@ func (k *Keys) Revocations() []byte {
 	return k.current.Load().list
 }
 
+// Edition is the number of the list in use, or empty if that revokes nothing.
+func (k *Keys) Edition() string {
+	if k == nil || len(k.current.Load().revoked) == 0 {
+		return ""
+	}
+	return k.current.Load().edition.String()
+}
+
 // Learn takes up a list of revocations that came from elsewhere than the keys' own file, if the
 // authority signed it and it is newer.
 func (k *Keys) Learn(list []byte) {

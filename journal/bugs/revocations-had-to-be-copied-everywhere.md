@@ -10,7 +10,7 @@ Servers and tractors store it in their data folders. The setting's own file was 
 
 Making the setting compulsory for tractors was the other way. The file would still have gone stale.
 
-**Cost.** Each new link carries the list once, unless it is empty. A worker has no disk, so after a restart it knows only its file until it reaches a sound server. The TypeScript client still reads only what it is given.
+**Cost.** Each new link carries the list once, unless it is empty. A worker has no disk, so after a restart it knows only its file until it reaches a sound server. [The TypeScript client](the-typescript-client-learnt-no-revocations.md) came later.
 
 **Tests.** `node.TestARevocationReachesEveryServerAndOutlastsItsFile`, `edge.TestATractorLearnsOfARevokedServerAndRemembersIt`.
 

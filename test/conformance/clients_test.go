@@ -20,6 +20,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/api/gateway"
 	"github.com/tessel-freight/tessel/internal/api/gateway/gatewaytest"
 	"github.com/tessel-freight/tessel/internal/api/lane"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -62,12 +63,12 @@ type scriptedSite struct {
 	restoredAt int64
 }
 
-func startSite(t *testing.T) *scriptedSite {
+func startSite(t *testing.T, adjust ...func(*gateway.Config)) *scriptedSite {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &scriptedSite{Listener: listener}
 	routes := &tesselv1.Routes{Cluster: "test", Site: "yard", Servers: []string{s.Addr().String()}, Leaders: make([]int32, gatewaytest.Shards)}
-	backend, _ := gatewaytest.Serve(t, gatewaytest.NewSite(), routes, s)
+	backend, _ := gatewaytest.Serve(t, gatewaytest.NewSite(), routes, s, adjust...)
 	backend.OnSend(func(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) { done(s.answer(req)) })
 	return s
 }
@@ -143,7 +144,7 @@ func goSender(t *testing.T, address string) sender {
 	}
 }
 
-// startSender gives the Go client, or else the caller, which takes the address as its argument, and answers each line with one.
+// startSender gives the Go client, or else the caller, which takes the addresses as its argument, and answers each line with one.
 func startSender(t *testing.T, address string) sender {
 	if *caller == "" {
 		return goSender(t, address)

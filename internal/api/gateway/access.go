@@ -58,6 +58,7 @@ var access = map[string]pki.Role{
 	oldreflection.ServerReflection_ServerReflectionInfo_FullMethodName: pki.Read,
 	// Clients open the stream for its routes and heartbeats. Each request on it needs what Send does.
 	tesselv1.Subjects_SendStream_FullMethodName: anyCaller,
+	"GET /v1/revocations":                       anyCaller,
 
 	tesselv1.Subjects_ReportCommitment_FullMethodName: pki.Report,
 

@@ -32,6 +32,7 @@ func newHTTPServer(ctx context.Context, routes http.Handler, pages origins, call
 				return refused
 			}
 		}
+		announceRevocations(w, pages.keys)
 		body := &heldBody{from: from}
 		defer body.release()
 		if err := body.read(w, r); err != nil {

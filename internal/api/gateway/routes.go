@@ -49,6 +49,7 @@ func newRoutes(subjects *service) (*runtime.ServeMux, error) {
 		// These two replace the generated routes, which wrap each page and have errors of their own form.
 		mux.HandlePath(http.MethodGet, "/v1/follow/{subject=**}", subjects.serveFollow),
 		mux.HandlePath(http.MethodGet, "/v1/feed", subjects.serveFeed),
+		mux.HandlePath(http.MethodGet, "/v1/revocations", subjects.serveRevocations),
 		mux.HandlePath(http.MethodGet, "/", subjects.serveConsole),
 		mux.HandlePath(http.MethodGet, "/console/{file}", subjects.serveConsole),
 		health{monitor: subjects.monitor}.route(mux),

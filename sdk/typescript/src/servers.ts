@@ -3,13 +3,14 @@ import http from 'node:http';
 import https from 'node:https';
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { Basis } from './action.js';
+import { GuardedAgent } from './revocations.js';
 
 export interface ClientOptions {
   /** API addresses, as HOST:PORT. The default is TESSEL_SERVER, or else the servers of `tessel dev`. */
   servers?: string[];
   /** The text of a credential's file, which turns TLS on. */
   credential?: string;
-  /** The text of the cluster's list of revoked credentials. */
+  /** The text of the cluster's list of revoked credentials. Servers pass on later ones. */
   revocations?: string;
   /** How long a call keeps trying. The default is 30 s. */
   timeoutMs?: number;
@@ -56,8 +57,6 @@ const patienceMs = 3000;
 /** A large request has longer, to cross two slow links. */
 const slowestBytesPerMs = 25;
 const devServers = '127.0.0.1:7411,127.0.0.1:7412,127.0.0.1:7413';
-/** Every server's certificate has this name, whatever its address. */
-const servername = 'server.tessel.internal';
 
 export class Servers {
   readonly #urls: URL[];
@@ -73,9 +72,7 @@ export class Servers {
     this.#secure = !!credential;
     this.#urls = addresses.map((address) => new URL(`${credential ? 'https' : 'http'}://${address.trim()}`));
     this.#timeoutMs = timeoutMs;
-    this.#agent = credential
-      ? new https.Agent({ keepAlive: true, key: credential, cert: credential, ca: credential, crl: revocations, servername })
-      : new http.Agent({ keepAlive: true });
+    this.#agent = credential ? new GuardedAgent(credential, revocations) : new http.Agent({ keepAlive: true });
   }
 
   /** Tries until it has a final answer or no more time, and gives the last one. */
@@ -130,6 +127,7 @@ export class Servers {
         });
         sent.on('error', reject).end(text);
       });
+      if (this.#agent instanceof GuardedAgent) this.#agent.notice(url, response.headers['tessel-revocations']);
       let source = '';
       for await (const part of response.setEncoding('utf8')) {
         source += part;
