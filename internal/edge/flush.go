@@ -99,8 +99,10 @@ func (l *ledger) keepFlushing(ctx context.Context) error {
 			return nil
 		case <-l.flushDue:
 		}
-		// A wait for room that the tractor's closing ends is no failure.
-		if err := l.flush(ctx); err != nil && (ctx.Err() == nil || !env.NoRoom(err)) {
+		// A failed flush has dropped its frames, so none may follow them.
+		if err := l.flush(ctx); ctx.Err() != nil && env.NoRoom(err) {
+			return nil // The tractor's closing has ended a wait for room.
+		} else if err != nil {
 			return err
 		}
 	}

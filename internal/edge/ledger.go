@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -154,7 +155,9 @@ func (l *ledger) replay(record *pb.SpoolRecord) error {
 			return fmt.Errorf("%w: entry %d: %w", spool.ErrDamaged, r.Step.Position, denied.Refusal)
 		}
 	case *pb.SpoolRecord_Snapshot:
-		l.snapshot, l.tail = r.Snapshot, nil
+		if l.isOfHead(r.Snapshot) { // Version 5 could write one whose step it had dropped.
+			l.snapshot, l.tail = r.Snapshot, nil
+		}
 	case *pb.SpoolRecord_Stock:
 		l.applyStock(r.Stock)
 	case *pb.SpoolRecord_Base:
@@ -176,6 +179,14 @@ func (l *ledger) replay(record *pb.SpoolRecord) error {
 		return fmt.Errorf("the spool in %s has a kind of record that this version does not know", l.DataDir)
 	}
 	return nil
+}
+
+func (l *ledger) isOfHead(snapshot *tesselv1.Snapshot) bool {
+	if l.mirror == nil {
+		return false
+	}
+	_, hash := l.mirror.Head()
+	return bytes.Equal(snapshot.GetHash(), hash[:])
 }
 
 func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied *pb.Result) {

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -71,7 +70,7 @@ func (l *ledger) admit(c *pb.Command) (_ *pb.SpoolRecord, denied *pb.Result) {
 		return l.admitStep(c.GetStep())
 	}
 	snapshot := c.GetSnapshot().GetSnapshot()
-	if _, hash := l.mirror.Head(); !bytes.Equal(snapshot.GetHash(), hash[:]) {
+	if !l.isOfHead(snapshot) {
 		return nil, deny(pb.Verdict_REFUSED, refusal.WrongState, "only a snapshot of the newest entry is kept")
 	}
 	l.snapshot, l.resumed, l.tail = snapshot, nil, nil
