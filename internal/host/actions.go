@@ -17,11 +17,12 @@ type hostedKind struct {
 	kind.Kind
 	// apart means that its code runs in another process, which is watched for deaths and hangs.
 	apart bool
-	// forReaders, copiesState, show and trouble are as in kind.Hosted.
+	// forReaders, copiesState, show, trouble and away are as in kind.Hosted.
 	forReaders     kind.Kind
 	copiesState    bool
 	show           func([]byte) []byte
 	trouble        func() string
+	away           func() bool
 	code           *tesselv1.KindCode
 	actions        map[string]*action
 	hasLongActions bool
@@ -64,7 +65,7 @@ func (action *action) barred() error {
 }
 
 func newHostedKind(hosted kind.Hosted, e *executor.Executor, mayCall func() error) *hostedKind {
-	k := &hostedKind{Kind: hosted.Kind, code: hosted.Code, copiesState: hosted.CopiesState, show: hosted.Show, trouble: hosted.Trouble, actions: map[string]*action{}}
+	k := &hostedKind{Kind: hosted.Kind, code: hosted.Code, copiesState: hosted.CopiesState, show: hosted.Show, trouble: hosted.Trouble, away: hosted.Away, actions: map[string]*action{}}
 	k.apart, k.forReaders = hosted.Trouble != nil, hosted.ForReaders
 	if k.forReaders == nil {
 		k.forReaders = hosted.Kind

@@ -50,6 +50,8 @@ func newMember() *member {
 	return &member{goroutine: header}
 }
 
+func (k *hostedKind) isAway() bool { return k != nil && k.away != nil && k.away() }
+
 func (h *Host) watchHandlers() {
 	for syncx.Sleep(h.ctx, watchEvery) {
 		h.settling.age(h.lastCommitment.Load(), h.cores.read.Full())
@@ -85,7 +87,7 @@ func (t *table) watchMembers(stalled *tesselv1.Stalled) (named []*member) {
 	for _, m := range t.crew.members {
 		if a := m.serving; a != nil {
 			m.seenFor += watchEvery
-			if call := m.calls.Running(); m.turns != m.seenTurn || call != m.seenCall {
+			if call := m.calls.Running(); m.turns != m.seenTurn || call != m.seenCall || a.kind.isAway() {
 				m.seenTurn, m.seenCall, m.seenFor, m.hung = m.turns, call, 0, ""
 			}
 			patience := a.kind.patience(a)

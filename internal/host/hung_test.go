@@ -138,3 +138,14 @@ func TestATryThatAMoveCutShortDoesNotCountAsAHang(t *testing.T) {
 		})
 	}
 }
+
+func TestAWaitForCodeThatIsAwayDoesNotCountAsAHang(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		back := time.Now().Add(time.Minute)
+		a := s.start("a", func(c *host.Config) { c.Kinds[0].Away = func() bool { return time.Now().Before(back) } })
+		a.save(box, script{Timers: []*tesselv1.Timer{timer("waits", 0, script{Sleep: 70 * time.Second})}})
+		pass(80 * time.Second)
+		require.Empty(t, s.describe(box).Parked)
+		require.Empty(t, s.describe(box).Timers)
+	})
+}

@@ -153,4 +153,6 @@ type Hosted struct {
 	// Build and Trouble are set for code that runs in another process. Trouble says how that has lately failed, if it has.
 	Build   string
 	Trouble func() string
+	// Away, if set, says that such a process is being started again. A handler that waits for it does not hang.
+	Away func() bool
 }

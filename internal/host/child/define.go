@@ -45,7 +45,7 @@ func (a *App) defineKind(d kindDefinition) (kind.Hosted, error) {
 	hosted := kind.Hosted{
 		Kind: k, ForReaders: &forReaders, Code: code, Build: a.description.Build, Trouble: a.recentTrouble, Show: show, CopiesState: true,
 		Performers: map[string]kind.Performer{}, Aliases: map[string]string{}, Limits: map[string]kind.Limits{}, Repeats: map[string]tesselv1.Repeat{},
-		ReportWithin: map[string]time.Duration{},
+		ReportWithin: map[string]time.Duration{}, Away: a.awaitsChild,
 	}
 	mistakes := []error{subject.CheckLabel("the name", d.Name)}
 	if d.Version == 0 || !json.Valid([]byte(d.Initial)) {

@@ -58,7 +58,7 @@ func (a *App) askInTurns(r *request, key rebuildKey) (*answer, *tesselv1.Refusal
 // askOnce relies on a child's answering in order: at its death only the oldest call can be at fault.
 // That one goes to a child of its own, and the others to the next.
 func (a *App) askOnce(r *request, key rebuildKey) (*answer, *tesselv1.Refusal) {
-	for until := time.Now().Add(childWait); time.Now().Before(until); {
+	for until := time.Now().Add(childWait); time.Now().Before(until) || a.waitsOn(r); {
 		got, atFault, refused := a.askShared(r, key)
 		if got != nil || refused != nil {
 			return got, refused
@@ -76,6 +76,16 @@ func (a *App) askOnce(r *request, key rebuildKey) (*answer, *tesselv1.Refusal) {
 		}
 	}
 	return nil, errNoChild
+}
+
+// waitsOn is for a decision that nobody will ask for again. A tractor with no link would not try it a second time.
+func (a *App) waitsOn(r *request) bool {
+	return r.Op == opDecide && !r.callerWaits && !a.handlers.ended.Load()
+}
+
+func (a *App) awaitsChild() bool {
+	p := a.handlers.current.Load()
+	return p == nil || p.isDead()
 }
 
 func (a *App) askAlone(r *request) (*answer, *tesselv1.Refusal) {

@@ -24,6 +24,8 @@ type keeper struct {
 	current  atomic.Pointer[process]
 	replaced syncx.Signal
 	first    *process
+	// ended says that no more children will come.
+	ended atomic.Bool
 }
 
 func (a *App) keep(role string, patience time.Duration) (*keeper, error) {
@@ -48,6 +50,7 @@ func (a *App) keepOnDemand(role string, patience time.Duration) func() *keeper {
 func (k *keeper) hasLostChild() bool { return k.first.isDead() }
 
 func (k *keeper) run(ctx context.Context) {
+	defer k.ended.Store(true)
 	for {
 		if p := k.current.Load(); p != nil {
 			if <-p.dead; ctx.Err() != nil {

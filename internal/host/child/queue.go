@@ -37,7 +37,7 @@ func (a *App) awaitPlace(places *semaphore.Weighted, weight int64, r *request) *
 	return nil
 }
 
-// askShared gives a call to the child of the moment, once it has a place. With neither an answer nor a refusal, that child has died.
+// askShared gives a call to the child of the moment, once it has a place. With neither an answer nor a refusal, that child has died, or none came.
 func (a *App) askShared(r *request, key rebuildKey) (_ *answer, atFault bool, _ *tesselv1.Refusal) {
 	if r.TurnMS != 0 {
 		if refused := a.awaitPlace(a.reading, 1, r); refused != nil {
@@ -55,7 +55,7 @@ func (a *App) askShared(r *request, key rebuildKey) (_ *answer, atFault bool, _ 
 	defer a.asked.Release(weight)
 	p := a.handlers.await(a.tasks.Context(), time.Now().Add(childWait))
 	if p == nil {
-		return nil, false, errNoChild
+		return nil, false, nil
 	} else if a.deadly.suspects(r, key) {
 		return nil, true, nil
 	}

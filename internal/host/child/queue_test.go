@@ -56,6 +56,23 @@ func withSlowChild(t *testing.T, test func(*testing.T, kind.Hosted)) {
 	})
 }
 
+func TestAnInputThatNobodyWillSendAgainWaitsForTheNextChild(t *testing.T) {
+	withSlowChild(t, func(t *testing.T, hosted kind.Hosted) {
+		keeper := hosted.Kind.(*childKind).app.handlers
+		next := keeper.current.Swap(nil)
+		time.AfterFunc(5*childWait, func() {
+			keeper.current.Store(next)
+			keeper.replaced.Fire()
+		})
+		decide := func(in kind.Input) *tesselv1.Refusal {
+			in.NewID = func() string { return "id" }
+			return hosted.Kind.New().Decide(&in, new(kind.Output))
+		}
+		require.True(t, decide(kind.Input{}).Retryable())
+		require.Nil(t, decide(kind.Input{Accepted: true, Timer: "watchdog"}))
+	})
+}
+
 func TestRequestsThatFindNoPlaceAreRefusedForNow(t *testing.T) {
 	withSlowChild(t, func(t *testing.T, hosted kind.Hosted) {
 		var all sync.WaitGroup
