@@ -38,7 +38,7 @@ func (f tightFile) WriteAt(data []byte, at int64) (int, error) {
 }
 
 func TestATractorThatStopsOnAFullDiskWritesNothingPastTheStepThatItDrops(t *testing.T) {
-	for try := range 8 { // The stop and the next flush were a toss-up.
+	for try := range 16 { // The stop and the next flush were a toss-up.
 		t.Run(fmt.Sprint(try), func(t *testing.T) {
 			inYard(t, 1, func(t *testing.T, y *yard) {
 				tr := y.park("t1")
