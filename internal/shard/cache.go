@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"unsafe"
+
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 )
 
@@ -16,19 +18,34 @@ type stamped[V any] struct {
 	set uint32
 	// change is the row's place in deferring.changes, counted from 1, or 0 if the tables have it.
 	change uint32
+	// sum is of row's own memory, and not of what that points to.
+	sum uint32
 }
 
-// get returns nil if the row is not there. The pointer is good until the cache changes.
+func (s *stamped[V]) memory() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(&s.row)), unsafe.Sizeof(s.row))
+}
+
+func (s *stamped[V]) store(row V, now uint32) {
+	s.row, s.set = row, now
+	s.sum = cachedSum(s.memory())
+}
+
+func (s *stamped[V]) load() *V {
+	checkCached(s.memory(), s.sum)
+	return &s.row
+}
+
+// get returns nil if the row is not there. The pointer is good until the cache changes, and is only for reading.
 func (c *cache[V]) get(key hashmap.Print) *V {
 	if kept := c.rows.Get(key); kept != nil {
-		return &kept.row
+		return kept.load()
 	}
 	return nil
 }
 
 func (c *cache[V]) set(key hashmap.Print, row V) {
-	kept := c.rows.Add(key)
-	kept.row, kept.set = row, c.now
+	c.rows.Add(key).store(row, c.now)
 }
 
 // evictionSample is how many rows are compared to pick one to drop. Sampling

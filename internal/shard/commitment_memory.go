@@ -42,6 +42,20 @@ type heldRecord struct {
 	bytes        int
 	encoded      []byte
 	unwritten    *unwrittenRecord
+	sum          uint32
+}
+
+// summed is all of a written record, and the text of an unwritten one.
+func (r *heldRecord) summed() []byte {
+	if r.unwritten != nil {
+		return r.unwritten.text
+	}
+	return r.encoded
+}
+
+func (r *heldRecord) checked() *heldRecord {
+	checkCached(r.summed(), r.sum)
+	return r
 }
 
 type heldName struct{ subject, id hashmap.Print }
@@ -54,7 +68,7 @@ func (h *head) nameOf(id string) heldName { return heldName{h.print, hashmap.OfS
 
 // clone returns a record that is its caller's own.
 func (r *heldRecord) clone() *commitment.Record {
-	if r.unwritten != nil {
+	if r.checked().unwritten != nil {
 		return new(recordParts).decode(pb.Encode(&r.unwritten.record))
 	}
 	return new(recordParts).decode(bytes.Clone(r.encoded))
@@ -109,10 +123,10 @@ func (t *openCommitments) withID(id hashmap.Print) *heldRecord {
 		return nil
 	}
 	if r := t.unwritten.get(id); r != nil {
-		return &(*r).heldRecord
+		return (*r).checked()
 	}
 	if r := t.written.get(id); r != nil {
-		return *r
+		return (*r).checked()
 	}
 	return nil
 }
@@ -133,7 +147,7 @@ func (t *openCommitments) allUnwritten() iter.Seq[*unwrittenRecord] {
 			return
 		}
 		for _, r := range t.unwritten.rows.From(hashmap.Print{}) {
-			if !yield(r.row) {
+			if !yield(r.row.checked().unwritten) {
 				return
 			}
 		}
@@ -143,7 +157,7 @@ func (t *openCommitments) allUnwritten() iter.Seq[*unwrittenRecord] {
 func (t *openCommitments) unwrittenOf(subject string) (records []*unwrittenRecord) {
 	for r := t.of(hashmap.OfString(subject)).oldest; r != nil; r = r.newer {
 		if r.unwritten != nil {
-			records = append(records, r.unwritten)
+			records = append(records, r.checked().unwritten)
 		}
 	}
 	return records
@@ -199,7 +213,7 @@ func (t *openCommitments) takes(name heldName, size int) bool {
 }
 
 func (t *openCommitments) list(name heldName, r *heldRecord) {
-	r.heldName = name
+	r.heldName, r.sum = name, cachedSum(r.summed())
 	t.bySubject.Add(name.subject).insert(r)
 	t.bytes += r.bytes
 }

@@ -39,7 +39,7 @@ func askCommitment(subject, id string) *pb.Query {
 func unsettledIn(tables *memory) (queries []*pb.Query) {
 	for _, key := range tables.between([]byte("u"), []byte("v")) {
 		subject, _, _ := strings.Cut(key[1:], "\x00")
-		queries = append(queries, askCommitment(subject, string(tables.rows[key])))
+		queries = append(queries, askCommitment(subject, string(shard.StoredValue(key, tables.rows[key]))))
 	}
 	return queries
 }

@@ -46,7 +46,7 @@ func (d *deferring[V, C]) lendText(s textSpan) string {
 // change sets a row without writing it. first says that the tables were up to date, and that rest is zero.
 func (d *deferring[V, C]) change(key hashmap.Print, name string, row V) (rest *C, first bool) {
 	kept := d.rows.Add(key)
-	kept.row, kept.set = row, d.now
+	kept.store(row, d.now)
 	if first = kept.change == 0; first {
 		d.changes = append(d.changes, change[C]{key: key, name: d.keepText(name)})
 		kept.change = uint32(len(d.changes))
@@ -57,7 +57,7 @@ func (d *deferring[V, C]) change(key hashmap.Print, name string, row V) (rest *C
 // changed returns nils unless a row is newer than the tables'.
 func (d *deferring[V, C]) changed(key hashmap.Print) (*V, *C) {
 	if kept := d.rows.Get(key); kept != nil && kept.change != 0 {
-		return &kept.row, &d.changes[kept.change-1].rest
+		return kept.load(), &d.changes[kept.change-1].rest
 	}
 	return nil, nil
 }
@@ -67,7 +67,7 @@ func (d *deferring[V, C]) unwritten() bool { return len(d.changes) > d.gaps }
 func (d *deferring[V, C]) writeOne(key hashmap.Print) {
 	if kept := d.rows.Get(key); kept != nil && kept.change != 0 {
 		c := &d.changes[kept.change-1]
-		d.write(d.lendText(c.name), &kept.row, &c.rest)
+		d.write(d.lendText(c.name), kept.load(), &c.rest)
 		kept.change, c.key = 0, hashmap.Print{}
 		if d.gaps++; !d.unwritten() {
 			d.changes, d.gaps, d.text = d.changes[:0], 0, d.text[:0]

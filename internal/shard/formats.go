@@ -179,4 +179,6 @@ const (
 	comparisonsFireNothing rule = 4
 	// The trail counts the changes to deferred rows, and not their writes.
 	rowsAreWrittenBack rule = 5
+	// A row is stored with a checksum.
+	rowsHaveSums rule = 6
 )

@@ -176,21 +176,25 @@ func (m *Machine) Apply(tables Tables, batches []*pb.Batch, cacheBytes int) (App
 
 // ApplyDeferring is Apply, but the tables may lack some changes until WriteBack.
 func (m *Machine) ApplyDeferring(tables Tables, batches []*pb.Batch, cacheBytes int) (Applied, error) {
-	m.tables, m.timerCache.Tables, m.out, m.spare = tables, tables, &m.trail, sparePool.Get().(*spares)
+	m.tables, m.timerCache.Tables, m.out, m.spare = tables, m.summed(tables), &m.trail, sparePool.Get().(*spares)
 	defer func() {
 		sparePool.Put(m.spare)
-		m.tables, m.timerCache.Tables, m.out, m.applied, m.spare = nil, nil, nil, Applied{}, nil
+		m.tables, m.sums.Tables, m.out, m.applied, m.spare = nil, nil, nil, Applied{}, nil
 		// They point into the last batch, and queries from memory would read them.
 		m.history.excerpts, m.history.findings = nil, nil
 	}()
 	err := guard(func() {
 		clock, reached, sum, keys := m.clock, m.reachedUnixMS, m.trail.sum, m.history.keys
+		hadSums := rowsHaveSums.isIn(m.rules)
 		m.applied = roomFor(batches)
 		for i, batch := range batches {
 			m.applyBatch(batch, m.applied.Results[i], m.applied.Hashes[i], cacheBytes)
 		}
 		// Replicas differ in how many batches they apply at once, so these writes leave no trail.
 		m.trail.follow(0)
+		if rowsHaveSums.isIn(m.rules) && !hadSums {
+			clock, reached, keys = 0, 0, KeyGenerations{} // They get their sums, whichever batch changed them last.
+		}
 		if m.clock != clock || m.reachedUnixMS != reached {
 			m.saveClocks()
 		}

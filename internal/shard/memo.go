@@ -91,8 +91,8 @@ func (m *Machine) CachedQuery(q *pb.Query) (answer *pb.Answer) {
 
 // Warm brings into memory what CachedQuery needs to load a subject. It takes what ApplyDeferring does, and may evict other rows.
 func (m *Machine) Warm(tables Tables, subject string, cacheBytes int) error {
-	m.tables, m.out = tables, tables
-	defer func() { m.tables, m.out = nil, nil }()
+	m.tables, m.out = tables, m.summed(tables)
+	defer func() { m.tables, m.out, m.sums.Tables = nil, nil, nil }()
 	return guard(func() {
 		defer m.heads.endCommand()
 		m.cacheTimers(m.head(subject))

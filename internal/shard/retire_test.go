@@ -80,7 +80,7 @@ func TestARetiredSubjectLeavesATombstoneAndTakesNoMoreSteps(t *testing.T) {
 
 			own := slices.DeleteFunc(slices.Clone(r.tables.keys), func(key string) bool { return !strings.Contains(key, job) || key[0] == 'r' }) // Request ids last their day.
 			require.Equal(t, []string{"n" + job, "s" + job}, own)
-			require.LessOrEqual(t, len(r.tables.rows["s"+job]), 5)
+			require.LessOrEqual(t, len(shard.StoredValue("s"+job, r.tables.rows["s"+job])), 5)
 			after, _, err := shard.Tail(r.tables, job)
 			require.NoError(t, err)
 			require.EqualValues(t, 4, after, "no entry need stay on the site")

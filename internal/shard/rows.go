@@ -14,13 +14,13 @@ func (r *rowReader) lend(key rowKey) []byte {
 }
 
 func (r *rowReader) get(key rowKey) ([]byte, bool) {
-	value, found, err := r.tables.Get(r.lend(key))
+	row, found, err := r.tables.Get(r.lend(key))
 	must(err)
-	return value, found
+	return checkedValue(r.key, row), found
 }
 
 func (r *rowReader) scan(from, to rowKey, visit func(key, value []byte) bool) {
-	must(r.tables.Scan(from, to, visit))
+	must(r.tables.Scan(from, to, func(key, row []byte) bool { return visit(key, checkedValue(key, row)) }))
 }
 
 // scanUnder visits the rows that start with prefix, giving the rest of each key.
@@ -43,6 +43,7 @@ type rowWriter struct {
 	lentKey, value, encoding []byte
 	// trail is what out is while a batch is applied.
 	trail trail
+	sums  summing
 }
 
 // rowStore is how each part of a machine reaches its own rows.

@@ -277,12 +277,12 @@ func (m *Machine) repeats(h *head, link Link, step *pb.Step) bool {
 }
 
 // SegmentIn returns the segment that a row lists, or nil if it is another row.
-func SegmentIn(key, value []byte) *pb.Segment {
+func SegmentIn(key, row []byte) *pb.Segment {
 	if len(key) != 1+numberBytes || table(key[0]) != segmentTable {
 		return nil
 	}
 	segment := new(pb.Segment)
-	if segment.UnmarshalVT(value) != nil || len(segment.Hash) != sha256.Size {
+	if value, sound := valueOf(key, row); !sound || segment.UnmarshalVT(value) != nil || len(segment.Hash) != sha256.Size {
 		return nil
 	}
 	return segment

@@ -26,6 +26,7 @@ type timerCache struct {
 type timerRow struct {
 	name  string
 	value []byte
+	sum   uint32
 }
 
 func (c *timerCache) Put(key, value []byte) {
@@ -52,7 +53,7 @@ func (c *timerCache) follow(key, value []byte) {
 		rows = slices.Delete(rows, i, i+1)
 	}
 	if value != nil && len(value) <= mostCachedTimerBytes && len(rows) < mostCachedTimers {
-		row.value = bytes.Clone(value)
+		row.value, row.sum = bytes.Clone(value), cachedSum(value)
 		rows = slices.Insert(rows, i, row)
 	}
 	if len(rows) > 0 {
@@ -93,7 +94,7 @@ func (v *view) timerRows(h *head, visit func(value []byte) bool) {
 		return
 	}
 	for _, row := range rows {
-		if !visit(row.value) {
+		if checkCached(row.value, row.sum); !visit(row.value) {
 			return
 		}
 	}

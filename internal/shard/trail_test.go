@@ -9,7 +9,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -57,7 +56,6 @@ func TestAnEntryThatChangedAfterItWasSavedIsNeitherReadNorReplayed(t *testing.T)
 }
 
 func TestARowThatChangedAfterItWasWrittenGivesNoWrongAnswer(t *testing.T) {
-	knownbug.Expect(t, "nobody sent it")
 	r := handled(t, "right")
 	for _, key := range r.tables.between([]byte("r"), []byte("s")) {
 		r.tables.Put(bytes.Replace([]byte(key), []byte("right"), []byte("wrong"), 1), r.tables.rows[key])

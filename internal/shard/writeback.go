@@ -155,8 +155,8 @@ func (m *Machine) Unwritten() bool { return slices.ContainsFunc(m.deferrers, def
 
 // WriteBack brings some rows up to date, between two calls of ApplyDeferring. It reads nothing, and changes no trail.
 func (m *Machine) WriteBack(tables Tables, scope Scope) error {
-	m.out = tables
-	defer func() { m.out = nil }()
+	m.out = m.summed(tables)
+	defer func() { m.out, m.sums.Tables = nil, nil }()
 	return guard(func() { m.writeBack(scope) })
 }
 

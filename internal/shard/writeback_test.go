@@ -256,7 +256,7 @@ func TestTheTrailShowsAWrongHeadBeforeItIsWritten(t *testing.T) {
 	sound.checkpoint(sound)
 	wrong := sound.copy()
 	key := []byte("s" + job)
-	wrong.tables.Put(key, slices.Concat(wrong.tables.rows[string(key)], pb.Encode(&pb.SubjectRow{RejectedSteps: 1})))
+	wrong.tables.Put(key, shard.Summed(key, slices.Concat(shard.StoredValue(string(key), wrong.tables.rows[string(key)]), pb.Encode(&pb.SubjectRow{RejectedSteps: 1}))))
 	r.ok(r.change(job, plain("c")))
 	sound.follow(r)
 	wrong.follow(r)

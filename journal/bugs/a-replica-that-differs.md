@@ -24,11 +24,10 @@ Every range over a map in the package was checked, and those that could save a h
 
 **What is left, and why.** An answer comes from one server's memory, and a fault can come after any check that this server makes.
 - A leader that writes something else answers from that until the next slice. Followers apply only after the commit, so waiting for their trails adds a round to every step.
-- A row that changes after it was written is in no trail. A checksum for each row only moves the gap to before it is made.
+- A row that changes after it was written is in no trail. A checksum for each row was turned down at first, and [came later](a-changed-row-was-trusted.md).
 - With one replica away, two that differ cannot tell which is right. The shard goes on and reports it. Stopping it would leave no wrong answer, but one faulty follower could then halt a sound shard.
 - A feed has entries without their predecessors, and so has a page without `after_hash` for its first. Reading those could need the archive. They are [now checked](a-feed-served-a-broken-entry.md) where it does not.
 
 Only a second replica that works out the same answer at the same index closes the first two.
 
 **Tests.** `node.TestAReplicaThatDiffersGivesNoWrongAnswerBeforeItIsCompared`, `shard.TestAnySliceShowsThatAReplicaWroteSomethingElse`, `shard.TestAnEntryThatChangedAfterItWasSavedIsNeitherReadNorReplayed`.
-`shard.TestARowThatChangedAfterItWasWrittenGivesNoWrongAnswer` is expected to fail.

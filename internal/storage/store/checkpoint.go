@@ -78,6 +78,9 @@ func (s *Shard) freeze() (last *state, size int64, _ error) {
 
 // save puts the active table's entries on the tape and its amendments on a slip, and then all else in the database, at once.
 func (s *Shard) save(last *state) (saved checkpoint, slips indexdelta.Stack, err error) {
+	if err := last.active.Table.Check(); err != nil {
+		return checkpoint{}, nil, err
+	}
 	saved, discarded := s.saved, last.active.Table.Discarded()
 	if filed, err := s.fileKeys(last); err != nil {
 		return checkpoint{}, nil, err

@@ -25,19 +25,19 @@ type bounds struct {
 	smallTable         int
 }
 
-// headsPerSlipByte is how many bytes of cached heads earn a shard one for slips.
-const headsPerSlipByte = 2
+// So many bytes of cached heads earn a shard so many for slips.
+const headParts, slipParts = 15, 7
 
 func (s *Store) shareOf(bytes int64) int64 { return bytes / max(1, s.count.Load()) }
 
 // headRoom is how much each shard's machine may cache.
 func (s *Store) headRoom() int64 {
-	return s.shareOf(s.bounds.cache) * headsPerSlipByte / (headsPerSlipByte + 1)
+	return s.shareOf(s.bounds.cache) * headParts / (headParts + slipParts)
 }
 
 // slipRoom grows with a shard's subjects, as the cost of filing does, so each step's share of that cost stays the same.
 func (s *Store) slipRoom(headBytes int) int64 {
-	return max(s.shareOf(s.bounds.slips), int64(headBytes)/headsPerSlipByte)
+	return max(s.shareOf(s.bounds.slips), int64(headBytes)*slipParts/headParts)
 }
 
 // checkpointers is how many checkpoints may be written at a time, if one is not enough.

@@ -113,7 +113,7 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	cache := cmp.Or(config.CacheBytes, cacheBytes)
 	return openWithin(config, bounds{
-		recent: recentBytes, cache: cache, slips: min(slipBytes, cache/(headsPerSlipByte+1)), filters: max(leastFilterBytes, cache/2),
+		recent: recentBytes, cache: cache, slips: min(slipBytes, cache*slipParts/(headParts+slipParts)), filters: max(leastFilterBytes, cache/2),
 		blocks: cache / 2, tapeFile: tape.FileBytes, slipFile: tape.LargeFileBytes, smallTable: smallTableBytes,
 	})
 }

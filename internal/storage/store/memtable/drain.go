@@ -2,6 +2,7 @@ package memtable
 
 import (
 	"bytes"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -97,6 +98,18 @@ func (t *Table) Rows(table byte) iter.Seq[Row] {
 			}
 		}
 	}
+}
+
+// Check finds a row that has changed since it was written. Once one is saved under another key, no lookup would come upon it.
+func (t *Table) Check() error {
+	for _, s := range t.rows {
+		for i := 0; s != nil && i < len(s.writes); i++ {
+			if w := &s.writes[i]; w.sum != shard.RowSum(t.blocks.key(w), t.blocks.value(w)) {
+				return fmt.Errorf("%w: row %q has changed in memory", shard.ErrDamaged, t.blocks.key(w))
+			}
+		}
+	}
+	return nil
 }
 
 // Keys is how many keys of one of the shard's tables were written.

@@ -33,6 +33,8 @@ type write struct {
 	inserted bool
 	// These are writes of the same key.
 	first, previous number
+	// sum is of a row's key and value. An entry has its chain.
+	sum uint32
 }
 
 const (

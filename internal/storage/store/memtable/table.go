@@ -135,21 +135,24 @@ func (t *Table) seriesOf(key []byte) *series {
 
 // Put sets a row.
 func (t *Table) Put(key, value []byte) {
-	_, room := add(t, t.seriesOf(key), key, hashmap.Of(key), len(value))
+	t.addRow(key, value)
+}
+
+func (t *Table) addRow(key, value []byte) *write {
+	w, room := add(t, t.seriesOf(key), key, hashmap.Of(key), len(value))
+	w.sum = shard.RowSum(key, value)
 	copy(room, value)
+	return w
 }
 
 // Insert sets a row that is neither here nor below.
 func (t *Table) Insert(key, value []byte) {
-	w, room := add(t, t.seriesOf(key), key, hashmap.Of(key), len(value))
-	w.inserted = true
-	copy(room, value)
+	t.addRow(key, value).inserted = true
 }
 
 // Delete removes a row, here and in whatever lies below.
 func (t *Table) Delete(key []byte) {
-	w, _ := add(t, t.seriesOf(key), key, hashmap.Of(key), 0)
-	w.valueBytes = deleted
+	t.addRow(key, nil).valueBytes = deleted
 }
 
 // Discard notes rows that will never be read or written again.

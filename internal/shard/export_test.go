@@ -1,0 +1,30 @@
+package shard
+
+import "github.com/tessel-freight/tessel/internal/platform/hashmap"
+
+// StoredValue is a stored row without its sum.
+func StoredValue(key string, row []byte) []byte { return checkedValue([]byte(key), row) }
+
+// Summed is a value as a machine would store it.
+func Summed(key, value []byte) []byte { return appendSummed(nil, key, value) }
+
+// SpoilCache changes a bit of each row in one of a machine's caches.
+func (m *Machine) SpoilCache(which string) {
+	switch which {
+	case "heads":
+		spoil(&m.heads.cached.cache, func(t *tip) { t.row.bytes[1] ^= 2 })
+	case "lanes":
+		spoil(&m.lanes.cache, func(l *lane) { l.sequence ^= 1 })
+	case "timers":
+		spoil(&m.timerCache.held, func(rows *[]timerRow) { (*rows)[0].value[4] ^= 1 })
+	case "commitments":
+		spoil(&m.commitments.open.written, func(r **heldRecord) { (*r).encoded[len((*r).encoded)/2] ^= 1 })
+		spoil(&m.commitments.open.unwritten, func(r **unwrittenRecord) { (*r).text[len((*r).text)-1] ^= 1 })
+	}
+}
+
+func spoil[V any](c *cache[V], change func(*V)) {
+	for _, kept := range c.rows.From(hashmap.Print{}) {
+		change(&kept.row)
+	}
+}

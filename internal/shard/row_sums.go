@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A row is stored behind a checksum of its key and value, which goes with it through every cache, merge and copy.
+// Only rowReader sees it, so no trail, digest or sealed file depends on it.
+//
+// Rows of earlier formats have none. They are numbers, whose length is even, or else text or a message, and neither of those
+// can begin with a byte from paddedSum up. So a row with a sum begins with such a byte, and is padded to an odd length.
+const (
+	paddedSum, plainSum = 0xfe, 0xff
+	summedPrefixBytes   = 1 + 4
+)
+
+// RowSum is a row's checksum. No text has its first byte, so none can imitate it.
+func RowSum(key, value []byte) uint32 {
+	return uint32(mix(xxhash.Sum64(key), xxhash.Sum64(value))) | 0xf8<<24
+}
+
+func appendSummed(row, key, value []byte) []byte {
+	row = binary.BigEndian.AppendUint32(append(row, plainSum), RowSum(key, value))
+	if len(value)%2 == 1 {
+		row[len(row)-summedPrefixBytes] = paddedSum
+		row = append(row, 0)
+	}
+	return append(row, value...)
+}
+
+// valueOf takes a row as it is stored.
+func valueOf(key, row []byte) (value []byte, sound bool) {
+	switch {
+	case len(row)%2 == 0:
+		return row, true
+	case row[0] >= paddedSum:
+		return summedFrom(summedPrefixBytes+int(plainSum-row[0]), key, row)
+	case bits.OnesCount8(row[0]|1) == 7: // The first byte itself may have changed.
+		_, summed := summedFrom(summedPrefixBytes+int(^row[0]&1), key, row)
+		return row, !summed
+	}
+	return row, true
+}
+
+func summedFrom(start int, key, row []byte) (value []byte, matches bool) {
+	if len(row) < start || start > summedPrefixBytes && row[summedPrefixBytes] != 0 {
+		return nil, false
+	}
+	return row[start:], binary.BigEndian.Uint32(row[1:]) == RowSum(key, row[start:])
+}
+
+func checkedValue(key, row []byte) []byte {
+	value, sound := valueOf(key, row)
+	if !sound {
+		damaged("row %q has changed since it was written", string(key))
+	}
+	return value
+}
+
+func cachedSum(memory []byte) uint32 { return uint32(xxhash.Sum64(memory)) }
+
+// checkCached is for a machine's own copy of a row.
+func checkCached(memory []byte, sum uint32) {
+	if cachedSum(memory) != sum {
+		damaged("a cached row has changed since it was set")
+	}
+}
+
+// summing passes a machine's writes on, with sums once its shard has them.
+type summing struct {
+	Tables
+	rules *uint32
+	row   []byte
+}
+
+// summed gives the machine's way to some tables.
+func (m *Machine) summed(tables Tables) Tables {
+	m.sums.Tables, m.sums.rules = tables, &m.rules
+	return &m.sums
+}
+
+func (s *summing) Put(key, value []byte)    { s.Tables.Put(key, s.stored(key, value)) }
+func (s *summing) Insert(key, value []byte) { s.Tables.Insert(key, s.stored(key, value)) }
+
+func (s *summing) stored(key, value []byte) []byte {
+	switch {
+	case !rowsHaveSums.isIn(*s.rules), table(key[0]) == snapshotTable: // A snapshot has its own, and a damaged one is passed over.
+		return value
+	case len(value) > scratchBytes:
+		return appendSummed(nil, key, value)
+	}
+	s.row = appendSummed(s.row[:0], key, value)
+	return s.row
+}

@@ -1,0 +1,75 @@
+package shard_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/shard"
+	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
+)
+
+func lookUp(tables *memory, key string) error {
+	nothing := &pb.Bookmark{Row: []byte("z")}
+	_, err := shard.Digest(tables, &pb.Slice{From: nothing, To: nothing, Keys: [][]byte{[]byte(key)}})
+	return err
+}
+
+func TestAChangedBitShowsInAnyRow(t *testing.T) {
+	r := newRig(t)
+	st.NewWorld(t, r, 1).Run(200)
+	tables, tried := (&deferrer{TB: t, tables: r.tables}).copy().tables, 0
+	for key, sound := range tables.rows {
+		if key[0] == 'z' || key[0] == 'r' { // A snapshot has its own checksum, and no digest reads an id that has lapsed.
+			continue
+		}
+		for bit := range 8 * len(sound) {
+			tables.rows[key] = bytes.Clone(sound)
+			tables.rows[key][bit/8] ^= 1 << (bit % 8)
+			require.ErrorIs(t, lookUp(tables, key), shard.ErrDamaged, "bit %d of %q", bit, key)
+			tried++
+		}
+		tables.rows[key] = sound
+		require.NoError(t, lookUp(tables, key))
+	}
+	require.Greater(t, tried, 1000)
+}
+
+func TestARowThatChangedInAMachinesCacheGivesNoWrongAnswer(t *testing.T) {
+	id := &tesselv1.RequestID{Name: "lane", Sequence: 2}
+	outcome := &pb.Query{Query: &pb.Query_Outcome{Outcome: &tesselv1.GetOutcomeRequest{Subject: job, RequestId: id.Name, Sequence: 1}}}
+	for _, cache := range []string{"heads", "lanes", "timers", "commitments"} {
+		for _, written := range []bool{false, true} {
+			r, d := newRig(t), newDeferrer(t, 1<<20)
+			r.ok(r.begin(job, runA, plain("c")))
+			r.ok(r.step(job, &entry{Request: &tesselv1.Handled{Id: id}, Timers: []*tesselv1.Timer{{Name: "timer", Due: &timestamppb.Timestamp{Seconds: 1 << 32}}}}))
+			if d.follow(r); written {
+				d.checkpoint(d)
+			}
+			position, hash, _ := d.tables.Head(job)
+			q := &pb.Query{Query: &pb.Query_Load{Load: &pb.Load{Subject: job, After: position, AfterHash: hash[:]}}}
+			if cache == "lanes" {
+				q = outcome
+			}
+			require.NotNil(t, d.machine.QuickQuery(d.tables.Get, q), cache)
+			d.machine.SpoilCache(cache)
+			require.Nil(t, d.machine.QuickQuery(d.tables.Get, q), cache)
+		}
+	}
+}
+
+func TestARowThatVanishedGivesNoWrongAnswer(t *testing.T) {
+	knownbug.Expect(t, "it was handled")
+	r := handled(t, "right")
+	for _, key := range slices.Clone(r.tables.between([]byte("r"), []byte("s"))) {
+		r.tables.Delete([]byte(key))
+	}
+	answer, err := shard.Query(r.tables, &pb.Query{Query: &pb.Query_Outcome{Outcome: &tesselv1.GetOutcomeRequest{Subject: job, RequestId: "right"}}})
+	require.True(t, err != nil || answer.GetOutcome().GetReceipt() != nil, "it was handled")
+}
