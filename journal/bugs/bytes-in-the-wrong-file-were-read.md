@@ -9,13 +9,17 @@
 **Fix.** Every read of a server's copy, for itself or for another server, is checked against sums of 4 KiB pages, which are made from a file that matched its hash. They lie in `store/sums/`, and are not flushed.
 A page that differs from its sum has the whole file checked, which either condemns the copy or makes the sums again. So no format changes, and old files are covered too.
 
-The archive has no such sums. Digests are read from it only whole. A file of keys that lacks a row which the digests promise counts as damaged. Its entries get [the chain's check](a-feed-served-a-broken-entry.md).
+The archive had no such sums at first. Digests are read from it only whole. A file of keys that lacks a row which the digests promise counts as damaged. Its entries get [the chain's check](a-feed-served-a-broken-entry.md).
 
 **Other designs, not built.** A site and a cut in each label would leave all existing files unguarded. Sums in memory alone would have a restarted server read each old segment whole for one entry.
 
 **Cost.** A thousandth of the segments' room, one more small file to open with each, and one whole read of a segment that has no sums yet, as after an upgrade. None was timed.
 Claims wait for a repair while only the archive has the digests.
 
-**Left.** An archived object that is replaced by another with the same layout can pass until the archive's scrub, if it has the same key, or an entry at the same position whose predecessor is not at hand.
+**The archive, later.** An object that was replaced by another with the same layout still passed. Now a server keeps the sums of the copies that it drops, in up to 32 MiB of memory, and checks each part that it reads from the archive.
+Without them it reads the whole object once. That read outlasts its caller, so a retry gets further on a slow archive.
+This is the design that was turned down above, at its price: after a restart, one old entry costs its whole segment and indexes. A damaged object then gives none of its parts. It was not timed.
+Sums that stayed on the disk would grow without bound. Sums beside each object would leave the existing ones unguarded. Neither was built.
 
 **Tests.** `segment.TestAnotherSegmentsBlockIsNeverRead` and `segment.TestAnotherHistorysFilesFreeNoKey` failed with the checks taken out. `segment.TestWrongSumsAreMadeAgainAndGoWithTheirSegment`.
+`segment.TestAnArchivedObjectThatWasSwappedForItsLikeIsNotRead` failed before. `segment.TestAnArchivedObjectIsReadWholeAtMostOnce`.

@@ -182,7 +182,7 @@ func (s *Store) recover() (err error) {
 			return err
 		}
 	}
-	s.sealed.Users = &s.users
+	s.sealed.Users, s.sealed.Ended = &s.users, s.ended
 	if s.sealed.Folder, err = segment.OpenFolder(s.config.FS, cmp.Or(s.config.SegmentDir, s.config.FS.PathJoin(s.config.Dir, segmentsDir)), s.config.Log); err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ func (s *Shard) DropSegment(ctx context.Context, doomed segment.Info) error {
 			return err
 		}
 	}
-	return s.store.Segments().Remove(doomed)
+	return s.store.Segments().Evict(doomed)
 }
 
 // keepTails does nothing if the shard has changed meanwhile, and the caller looks again.

@@ -44,6 +44,7 @@ type Folder struct {
 
 	drafts, losses atomic.Uint64
 	handles        handles
+	gone           *objectSums
 }
 
 // OpenFolder makes the folder if need be, and deletes what a crash left unfinished.
@@ -55,7 +56,7 @@ func OpenFolder(files vfs.FS, dir string, log *slog.Logger) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{fs: files, dir: dir, log: log, sound: map[uint32]map[Info]struct{}{}, damaged: map[Info]struct{}{}, remnants: map[Remnant]bool{}}
+	f := &Folder{fs: files, dir: dir, log: log, sound: map[uint32]map[Info]struct{}{}, damaged: map[Info]struct{}{}, remnants: map[Remnant]bool{}, gone: newObjectSums()}
 	for _, name := range names {
 		if r, ok := ParseRemnant(name); ok {
 			f.remnants[r] = r.Of != Hash{}
@@ -246,6 +247,12 @@ func (f *Folder) removeDamaged(segment Info) error {
 func (f *Folder) Remove(segment Info) error {
 	f.forget(segment)
 	return errors.Join(f.remove(f.path(segment)), f.removeDamaged(segment), f.removeSums(segment))
+}
+
+// Evict is Remove for a copy that the archive stands in for.
+func (f *Folder) Evict(segment Info) error {
+	f.gone.keep(segment, f.loadSums(segment))
+	return f.Remove(segment)
 }
 
 // ReadAt reads a part of the copy.

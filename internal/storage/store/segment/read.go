@@ -27,8 +27,9 @@ const (
 // Reader reads entries from a server's segments, and from other sources where it has no sound copy. It is safe for concurrent use.
 type Reader struct {
 	Folder *Folder
-	// Users counts each loan, for whoever closes the folder. Only Feed needs it.
+	// Users counts the fetches that outlast their callers, for whoever closes the folder, and Ended stops them. Only Feed cannot do without.
 	Users             *sync.WaitGroup
+	Ended             context.Context
 	others            atomic.Pointer[func(Info) []Source]
 	remnantsElsewhere atomic.Pointer[func() []Remnant]
 
@@ -73,11 +74,14 @@ func (r *Reader) try(ctx context.Context, segment Info, patience time.Duration, 
 				continue
 			}
 			if isArchive && segment.IsDigests() && patience != wholeTime {
-				continue // Only their hash tells them from another history's, which would free used keys. A repair fetches them whole.
+				continue // Every claim needs them, so a repair fetches them whole.
 			}
 			ctx, cancel := ctx, func() {}
 			if !isArchive || patience != wholeTime {
 				ctx, cancel = context.WithTimeout(ctx, patience)
+			}
+			if isArchive && patience != wholeTime {
+				source = vouched{r, source}
 			}
 			failed := read(ctx, farSource{source})
 			if cancel(); failed == nil {

@@ -96,9 +96,20 @@ type checkedFile struct {
 
 var sparePages scratch.Pool[byte]
 
-func (c checkedFile) ReadAt(ctx context.Context, segment Info, p []byte, at int64) error {
+// pageSums are those of some pages, which begin so far into a file's.
+type pageSums struct {
+	sums []byte
+	at   int64
+}
+
+func (p pageSums) match(sums *[]byte) bool {
+	return sums != nil && bytes.HasPrefix((*sums)[p.at:], p.sums)
+}
+
+// readSummed fills p by reading whole pages.
+func readSummed(ctx context.Context, source Source, segment Info, p []byte, at int64) (pageSums, error) {
 	if err := segment.hasBytes(at, len(p)); err != nil {
-		return err
+		return pageSums{}, err
 	}
 	from, to := at/summedBytes*summedBytes, min((at+int64(len(p))+summedBytes-1)/summedBytes*summedBytes, segment.Bytes)
 	pages := p
@@ -106,24 +117,25 @@ func (c checkedFile) ReadAt(ctx context.Context, segment Info, p []byte, at int6
 		pages = sparePages.Get(size)[:size]
 		defer sparePages.Put(pages)
 	}
-	h := c.handle
-	if err := (openFile{h}).ReadAt(ctx, segment, pages, from); err != nil {
-		return err
+	if err := source.ReadAt(ctx, segment, pages, from); err != nil {
+		return pageSums{}, err
 	}
 	copy(p, pages[at-from:])
-	found := appendSums(make([]byte, 0, 16*sumBytes), segment, pages)
-	match := func(sums *[]byte) bool {
-		return sums != nil && bytes.HasPrefix((*sums)[from/summedBytes*sumBytes:], found)
-	}
-	if match(h.sums.Load()) {
-		return nil
+	return pageSums{appendSums(nil, segment, pages), from / summedBytes * sumBytes}, nil
+}
+
+func (c checkedFile) ReadAt(ctx context.Context, segment Info, p []byte, at int64) error {
+	h := c.handle
+	found, err := readSummed(ctx, openFile{h}, segment, p, at)
+	if err != nil || found.match(h.sums.Load()) {
+		return err
 	}
 	h.summing.Lock()
 	defer h.summing.Unlock()
 	if h.sums.Load() == nil {
 		h.sums.Store(new(c.folder.loadSums(segment)))
 	}
-	if match(h.sums.Load()) {
+	if found.match(h.sums.Load()) {
 		return nil
 	}
 	data, err := Read(ctx, openFile{h}, segment)

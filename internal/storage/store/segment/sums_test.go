@@ -1,17 +1,19 @@
 package segment
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -119,11 +121,49 @@ func TestAnotherHistorysFilesFreeNoKey(t *testing.T) {
 }
 
 func TestAnArchivedObjectThatWasSwappedForItsLikeIsNotRead(t *testing.T) {
-	knownbug.Expect(t, "another segment's entry")
 	own, _ := photo(1)
 	other, _ := photo(2)
 	r := readerOf(t)
 	r.SetSources(func(Info) []Source { return []Source{archived{other.Data}} })
 	_, err := readAll(r, own, "gate", 0, 1)
 	require.ErrorIs(t, err, ErrUnavailable, "it gave another segment's entry")
+}
+
+// slowArchive takes a minute for a whole object.
+type slowArchive struct{ archived }
+
+func (a slowArchive) ReadAt(ctx context.Context, segment Info, p []byte, at int64) error {
+	if int64(len(p)) == segment.Bytes {
+		time.Sleep(time.Minute)
+	}
+	return a.archived.ReadAt(ctx, segment, p, at)
+}
+
+func TestAnArchivedObjectIsReadWholeAtMostOnce(t *testing.T) {
+	_, entry := photo(1)
+	w := NewWriter(3, 0, 20, nil)
+	for n := range uint64(20) {
+		_, _ = rand.NewChaCha8([32]byte{byte(n)}).Read(entry)
+		w.Add(fmt.Append(nil, "gate", 10+n), Entry{shard.Link{Position: 1, Entry: entry}, n + 1})
+	}
+	file, _ := w.Finish()
+	for _, evicted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r, object := readerOn(t, vfs.NewMem()), slices.Clone(file.Data)
+			r.SetSources(func(Info) []Source { return []Source{slowArchive{archived{object}}} })
+			if evicted {
+				require.NoError(t, r.Folder.Keep(file))
+				require.NoError(t, r.Folder.Evict(file.Info))
+			} else {
+				_, err := readAll(r, file, "gate10", 0, 1)
+				require.ErrorIs(t, err, ErrUnavailable)
+				time.Sleep(time.Minute)
+			}
+			_, err := readAll(r, file, "gate10", 0, 1)
+			require.NoError(t, err)
+
+			object[100]++
+			require.ErrorIs(t, vouched{r, archived{object}}.ReadAt(t.Context(), file.Info, make([]byte, 1), 100), ErrDamaged)
+		})
+	}
 }
