@@ -20,7 +20,7 @@ which is 124 bytes each. Its rebuild went from 7.7 to 18.5 s, and a commitment f
 | The files are only in the archive | No. Its outage would stop new keys, or leave them to a filter that is sometimes wrong. |
 | The leader reads the files, and the log has what it found | Chosen. Sealed entries already work so, by excerpts. |
 
-The price is that replicas trust the leader's reading. Checksums cover its disk, but not a bug or its memory.
+The price was that replicas trusted the leader's reading. Those that have the files [now check it](bugs/replicas-trusted-the-leaders-reading-of-keys.md).
 
 ## What building it changed
 

@@ -31,6 +31,8 @@ const (
 	claimsAreBatched rule = 5
 	// The rows about keys may be cut into generations, and sealed. Only this rule makes a cut, so what goes by those needs no other test.
 	keysAreSealed rule = 5
+	// A replica that can read the sealed keys goes by its own reading, and not by the leader's.
+	readingsAreChecked rule = 6
 	// A step's result says that it released a commitment whose cancel waits.
 	releasesHearOfCancels rule = 4
 	// While an outside report waits, its commitment frees no key and starts no call, and no server ends its release.

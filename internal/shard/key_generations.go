@@ -29,6 +29,9 @@ func rowsIn(value []byte) uint64 { return 1 + uint64(len(value))/128 }
 // SealsKeys reports whether a shard that follows these rules takes pb.KeyStep.
 func SealsKeys(rules uint32) bool { return keysAreSealed.isIn(rules) }
 
+// ChecksReadings reports whether replicas check what a batch of this format says of the sealed keys.
+func ChecksReadings(format uint32) bool { return readingsAreChecked.isIn(format) }
+
 // KeyGenerations is how far a shard has come in sealing its keys.
 type KeyGenerations struct {
 	// Open takes new rows, and is 0 until the first cut. Those from 1 through Sealed are in files.

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
@@ -72,11 +71,32 @@ func TestACopyWaitsForNoKeysInTheArchive(t *testing.T) {
 }
 
 func TestALeaderThatMisreadsItsSealedKeysGrantsNoUsedOne(t *testing.T) {
-	knownbug.Expect(t, "granted twice")
 	s := keySealer{open(t, vfs.NewMem())}
 	s.supplied(claimAlone(1, "first"))
 	s.sealAll()
 	again := st.Batch(0, 0, st.Claims(claimOf(1, "second")))
 	again.Findings = []*pb.Finding{{CutId: s.KeyGenerations().SealedID}}
 	require.NotContains(t, s.Do(again, false).Granted, true, "granted twice")
+}
+
+func TestTheTrailsShowALeaderThatMisreadItsSealedKeys(t *testing.T) {
+	for _, alone := range []bool{false, true} {
+		leader, follower := keyedPair(t, false)
+		follower.replay(leader.log)
+		require.NoError(t, follower.Flush())
+		again := st.Batch(0, 0, st.Claims(claimOf(1, "second")))
+		again.Findings = []*pb.Finding{{CutId: leader.KeyGenerations().SealedID}}
+		if alone {
+			again = claimAlone(1, "second")
+			again.Excerpts = leader.Do(claimAlone(1, "second"), false).Lacks // Each says that there is no row.
+		}
+		for _, file := range leader.Segments() {
+			require.NoError(t, leader.store.Segments().Remove(file))
+		}
+		leader.Do(again, false)
+		follower.replay(leader.log)
+		_, wrong := leader.Trail()
+		_, sound := follower.Trail()
+		require.NotEqual(t, sound, wrong, "alone: %v", alone)
+	}
 }

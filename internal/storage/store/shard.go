@@ -200,7 +200,7 @@ func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err e
 	err = s.unlessGone(func() error {
 		next := *s.state.Load()
 		d, active := s.store.diskOf(&next), next.active.Table
-		result, err := s.machine.ApplyDeferring(next.writable(d), batches, int(s.store.headRoom()))
+		result, err := s.machine.ApplyDeferring(next.writable(d), s.withOwnReadings(&next, batches), int(s.store.headRoom()))
 		if err = errors.Join(err, d.close()); err != nil {
 			return err
 		}
