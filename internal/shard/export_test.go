@@ -3,7 +3,10 @@ package shard
 import "github.com/tessel-freight/tessel/internal/platform/hashmap"
 
 // StoredValue is a stored row without its sum.
-func StoredValue(key string, row []byte) []byte { return checkedValue([]byte(key), row) }
+func StoredValue(key string, row []byte) []byte {
+	value, _ := valueOf([]byte(key), row)
+	return value
+}
 
 // Summed is a value as a machine would store it.
 func Summed(key, value []byte) []byte { return appendSummed(nil, key, value) }

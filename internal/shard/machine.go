@@ -185,16 +185,12 @@ func (m *Machine) ApplyDeferring(tables Tables, batches []*pb.Batch, cacheBytes 
 	}()
 	err := guard(func() {
 		clock, reached, sum, keys := m.clock, m.reachedUnixMS, m.trail.sum, m.history.keys
-		hadSums := rowsHaveSums.isIn(m.rules)
 		m.applied = roomFor(batches)
 		for i, batch := range batches {
 			m.applyBatch(batch, m.applied.Results[i], m.applied.Hashes[i], cacheBytes)
 		}
 		// Replicas differ in how many batches they apply at once, so these writes leave no trail.
 		m.trail.follow(0)
-		if rowsHaveSums.isIn(m.rules) && !hadSums {
-			clock, reached, keys = 0, 0, KeyGenerations{} // They get their sums, whichever batch changed them last.
-		}
 		if m.clock != clock || m.reachedUnixMS != reached {
 			m.saveClocks()
 		}

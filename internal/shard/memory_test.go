@@ -30,7 +30,7 @@ func newMemory() *memory {
 
 func (m *memory) toggle(key string) {
 	if value, found := m.rows[key]; found && key != clockKey && key != trailKey {
-		m.digest ^= maphash.String(digestSeed, key+"="+string(value))
+		m.digest ^= maphash.String(digestSeed, key+"="+string(shard.StoredValue(key, value)))
 	}
 }
 

@@ -86,9 +86,6 @@ func (m *Machine) adoptRules(format uint32) {
 		if !oldDeliveriesAreSought.isIn(m.rules) && m.follows(oldDeliveriesAreSought) && m.upgraded() {
 			m.put(upgradedTable.key(), nil)
 		}
-		if !rowsHaveSums.isIn(m.rules) && m.follows(rowsHaveSums) {
-			m.writeBack(Everything) // So that the same rows have sums on every replica.
-		}
 		m.rules = format
 		m.put(rulesTable.key(), encodeNumber(uint64(format)))
 	}

@@ -17,7 +17,7 @@ A mismatch fails the store, and the server is rebuilt.
 **Old rows** are not rewritten, so the two sorts must be told apart. A sum at the end was ruled out, since a user's data could imitate one and fail every replica.
 No message or text begins with the byte `fe` or `ff`. Numbers may, but their length is even, so a row with a sum is padded to an odd one.
 
-**What failed.** Replicas write deferred rows and clocks at different times, so at the finish they differed in which had sums. They now write those at the finish.
+**What failed.** Replicas write deferred rows and clocks at different times, so at the finish they differed in which had sums. Writing those at the finish did not end that, since a row may come and go between two write-backs. No reader can tell, so replicas may now differ in it.
 A sum on snapshots made a damaged one fatal, where it had been passed over. They keep only their own.
 
 **Cost.** 5 or 6 bytes for each row, 8 for each cached one, and a hash or two at each read and write. The time was not measured.
@@ -27,4 +27,4 @@ The larger cached heads earned more room for slips, which `store.TestMoreSubject
 Until the next write-back, a changed lane's digest and position have no sum, and nor have the numbers of a new commitment.
 
 **Tests.** `shard.TestARowThatChangedAfterItWasWrittenGivesNoWrongAnswer` failed before. `shard.TestAChangedBitShowsInAnyRow`, `shard.TestARowThatChangedInAMachinesCacheGivesNoWrongAnswer`, `memtable.TestACheckFindsAKeyThatChanged`.
-Three tests read or forge stored rows, and now strip or add the sum: `TestARetiredSubjectLeavesATombstoneAndTakesNoMoreSteps`, `TestTheTrailShowsAWrongHeadBeforeItIsWritten`, and those that use `unsettledIn`.
+Three tests read or forge stored rows, and now strip or add the sum: `TestARetiredSubjectLeavesATombstoneAndTakesNoMoreSteps`, `TestTheTrailShowsAWrongHeadBeforeItIsWritten`, and those that use `unsettledIn`. The test rig's digest of its tables strips it too.
