@@ -121,7 +121,7 @@ func readSummed(ctx context.Context, source Source, segment Info, p []byte, at i
 		return pageSums{}, err
 	}
 	copy(p, pages[at-from:])
-	return pageSums{appendSums(nil, segment, pages), from / summedBytes * sumBytes}, nil
+	return pageSums{appendSums(make([]byte, 0, 2*sumBytes), segment, pages), from / summedBytes * sumBytes}, nil
 }
 
 func (c checkedFile) ReadAt(ctx context.Context, segment Info, p []byte, at int64) error {
