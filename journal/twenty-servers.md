@@ -80,3 +80,5 @@ No answer was wrong, and the runs took the same CPU. Separate machines were not 
 The rest may have been the backlog of nearly every shard, which is a guess.
 
 By reading, a server that leads nothing and shares no busy shard is suspected by nobody. So in a lull the wait can still be 100 to 200 ms.
+
+The shorter wait was [later undone](bugs/two-old-disks-lost-a-step-saved-during-a-stall.md).

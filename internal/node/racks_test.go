@@ -43,7 +43,7 @@ func TestASiteOnThreeRacksSavesWithoutAnyOne(t *testing.T) {
 }
 
 // A rack holds two of most groups' five servers, so even a shard that keeps its leader must stop waiting for a fourth.
-func TestABusyRackThatIsCutOffCostsAboutWhatOneServerDoes(t *testing.T) {
+func TestABusyRackThatIsCutOffCostsOneWaitForAFourthServer(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -56,9 +56,9 @@ func TestABusyRackThatIsCutOffCostsAboutWhatOneServerDoes(t *testing.T) {
 		for _, name := range []string{"s1", "s2", "s3"} {
 			s.Net.CutBoth(name, fault.Anyone)
 		}
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(400 * time.Millisecond)
 		away := load.Verify()
 		t.Log(away)
-		require.Less(t, away, 100*time.Millisecond)
+		require.Less(t, away, 300*time.Millisecond, "100 ms for a failover, and 200 for the fourth server")
 	})
 }

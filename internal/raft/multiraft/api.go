@@ -111,7 +111,7 @@ type Transport interface {
 	Dial(ctx context.Context, to NodeID) (io.ReadWriteCloser, error)
 	// Silent is the process-level failure detector. It must be cheap.
 	Silent(NodeID) bool
-	// Suspect is a quicker one, which starts elections and shortens waits. It holds of a node that is silent too.
+	// Suspect is a quicker one, which only starts elections. It holds of a node that is silent too.
 	Suspect(NodeID) bool
 	// Reassure asks that, for the next second at least, a node should suspect this one quickly if it stops.
 	Reassure(id NodeID)
@@ -152,8 +152,6 @@ type Config struct {
 	Far func(NodeID) bool
 	// Hung, if set, says that another server is heard, but can answer nothing since its disk hangs. It must be cheap.
 	Hung func(NodeID) bool
-	// SuspectedByOthers, if set, passes on the site's word about a server, whose link to this one may be too idle to tell. It must be cheap.
-	SuspectedByOthers func(NodeID) bool
 	// HidesFork, if set, says that a server which is not among Servers could not yet tell that the group went on without it. It must be cheap.
 	HidesFork func(GroupID) bool
 	// Forcings, if set, counts a group's forced recoveries, which all its replicas may have forgotten.

@@ -52,8 +52,6 @@ type cluster struct {
 	cuts   map[link]time.Time
 	// blind turns the failure detector off.
 	blind bool
-	// suspected has those of which every node hears that others suspect them.
-	suspected []NodeID
 	// rough loses, repeats and reorders frames.
 	rough bool
 	// filter sees every message, and drops the frame of one that it refuses.
@@ -179,7 +177,7 @@ func (cl *cluster) open(id NodeID) *node {
 	}
 	var err error
 	n.engine, err = Open(Config{
-		ID: id, FS: n.hookedFS(), Dir: "/data/raft", Transport: n, LogBudget: cl.budget, CopyRate: cl.copyRate, Unused: n.unused, SuspectedByOthers: cl.isSuspected,
+		ID: id, FS: n.hookedFS(), Dir: "/data/raft", Transport: n, LogBudget: cl.budget, CopyRate: cl.copyRate, Unused: n.unused,
 		Servers: func() []NodeID { return cl.site },
 		Log:     slog.New(slog.NewTextHandler(cl.t.Output(), nil)).With("node", id),
 		Fatal:   func(err error) { n.fatal <- err },
@@ -187,11 +185,6 @@ func (cl *cluster) open(id NodeID) *node {
 	require.NoError(cl.t, err)
 	cl.set(func() { cl.nodes[id] = n })
 	return n
-}
-
-func (cl *cluster) isSuspected(id NodeID) (suspected bool) {
-	cl.set(func() { suspected = slices.Contains(cl.suspected, id) })
-	return suspected
 }
 
 func (cl *cluster) add(n *node, id GroupID, founders []NodeID, stored state) error {

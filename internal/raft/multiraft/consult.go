@@ -13,7 +13,8 @@ import (
 //   - if there are none and another voter has restarted too, every other server of the site, since
 //     the group may have moved to one of them without the third voter hearing of it;
 //   - if there are some and another voter is away or has restarted too, any servers that make four with their disks, or else
-//     the whole site, since fewer may have been abandoned, and the rest may have gone on without them (spec/abandon.pml).
+//     the whole site, since fewer may have been abandoned, and the rest may have gone on without them (spec/abandon.pml);
+//   - a server that is away, if it may have saved entries with two that have restarted (thin.go).
 //
 // A group with under three voters was forced, and no answer can show that it has not grown since its disks were written:
 // every server that they know of may have been removed. So it lasts only while one of its voters keeps running. After that it
@@ -68,7 +69,7 @@ func (g *Group) awaited() []NodeID {
 	if restarted && g.view.mayMoveUnwitnessed() || g.tooFewAnswered() {
 		awaited = union(awaited, g.possibleWitnesses(), except(g.otherServers(), g.possibleVoters()...))
 	}
-	return except(awaited, r.consultation.answered...)
+	return union(except(awaited, r.consultation.answered...), g.lastHolders())
 }
 
 // awaitsForce reports whether this replica is one of the few voters that Force left, and they have all restarted.

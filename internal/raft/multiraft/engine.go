@@ -76,6 +76,8 @@ type Engine struct {
 	// boot tells this run of a witness from the last.
 	boot           uint64
 	witnessReplies []witnessReply
+	// refreshed has the groups whose leaders have brought this run of the witness up to date.
+	refreshed map[GroupID]bool
 	// boots has the run of each witness that was heard last.
 	boots      map[NodeID]uint64
 	tailBudget tailBudget
@@ -112,6 +114,7 @@ func Open(config Config) (*Engine, error) {
 		urgentTurns: make(semaphore, maxImports),
 		outbox:      outbox{transport: config.Transport, frames: map[NodeID]*outFrame{}},
 		groups:      map[GroupID]*Group{},
+		refreshed:   map[GroupID]bool{},
 		boots:       map[NodeID]uint64{},
 		flushes:     1,
 		boot:        rand.Uint64(),

@@ -133,6 +133,8 @@ func TestForceIsRefusedUnlessItIsTheLastResort(t *testing.T) {
 		cancel()
 		require.ErrorIs(t, <-done, context.Canceled)
 		cl.start(a, c)
+		cl.requireStuck(b, w)
+		cl.start(w)
 		cl.converge()
 		require.Equal(t, cl.founders, cl.status(b).Voters)
 	})

@@ -114,3 +114,46 @@ func TestAnAnswerIsLoweredOnlyAfterAskingTheWitnessesAgain(t *testing.T) {
 		cl.requireStuck(b, v, w)
 	})
 }
+
+func TestAnEntryThatThreeServersSavedOutlastsTwoOldDisksWhileTheThirdIsAway(t *testing.T) {
+	for _, savers := range [][]NodeID{{a, b, c}, {a, b, v}} {
+		late := except([]NodeID{a, b, c, v, w}, savers...)
+		for _, away := range savers {
+			for _, restarted := range [][]NodeID{nil, late[:1], late[1:]} {
+				t.Run(fmt.Sprintf("%d save, %d is away, %d restarts", savers, away, restarted), func(t *testing.T) {
+					simulate(t, witnessed, func(cl *cluster) {
+						time.Sleep(3 * tickInterval)
+						forgetful := except(savers, away)
+						old := []image{cl.backup(forgetful[0]), cl.backup(forgetful[1])}
+						cl.isolate(late[0])
+						cl.isolate(late[1])
+						cl.write(0, 1, 0)
+						cl.crash(union(savers, restarted)...)
+						cl.heal()
+						cl.images[forgetful[0]], cl.images[forgetful[1]] = old[0], old[1]
+						cl.start(union(forgetful, restarted)...)
+						cl.requireStuck(forgetful[0], away)
+						cl.start(away)
+						if away != v {
+							cl.converge()
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestServersOfAnIdleGroupRestartInTurnWhileAReplicaIsAway(t *testing.T) {
+	simulate(t, witnessed, func(cl *cluster) {
+		restart := func(id NodeID) {
+			cl.crash(id)
+			cl.start(id)
+			time.Sleep(time.Second)
+		}
+		restart(v)
+		cl.crash(c)
+		restart(a)
+		cl.converge()
+	})
+}

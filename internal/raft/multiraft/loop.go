@@ -234,9 +234,4 @@ func (e *Engine) Suspect() {
 
 func (e *Engine) suspect(id NodeID) bool { return id != e.config.ID && e.config.Transport.Suspect(id) }
 
-// doubted includes hearsay, so it may shorten a wait for a node, but never deposes one.
-func (e *Engine) doubted(id NodeID) bool {
-	return e.suspect(id) || id != e.config.ID && e.config.SuspectedByOthers != nil && e.config.SuspectedByOthers(id)
-}
-
 func (e *Engine) silent(id NodeID) bool { return id != e.config.ID && e.config.Transport.Silent(id) }

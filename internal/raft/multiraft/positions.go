@@ -25,8 +25,6 @@ type flushes struct {
 	witnesses map[NodeID]witnessRecord
 	// noted is the last index that the witnesses were told is on a quorum. due was that at the last tick, and overdue at the one before.
 	noted, due, overdue uint64
-	// polled is the last index that was on a quorum at the last poll.
-	polled uint64
 	// The witnesses have been sent the entries after tailFrom, up to tailTo.
 	tailFrom, tailTo uint64
 	// noteWaits says that a note goes with the next round.
@@ -183,24 +181,14 @@ func (g *Group) pollServers(tick bool) {
 		g.tellOfForcing()
 		l.overdue, l.due = l.due, l.noted
 	}
-	// A suspicion may be false, so it counts only against servers that are late too.
-	reached := g.onServers(positionServers)
-	l.thin = g.tooFewWithout(g.engine.silent) || reached < l.overdue || reached < l.polled && g.tooFewWithout(g.engine.doubted)
-	l.polled = g.onQuorum()
+	heard := len(g.members.voters) + len(g.members.witnesses) - g.countSilent(g.members.voters) - g.countSilent(g.members.witnesses)
+	l.thin = heard < positionServers || g.onServers(positionServers) < l.overdue
 	g.releaseAcks()
 }
 
-// tooFewWithout reports whether those that are away leave the group under positionServers.
-func (g *Group) tooFewWithout(away func(NodeID) bool) bool {
-	m := &g.members
-	return len(m.voters)+len(m.witnesses)-countIf(m.voters, away)-countIf(m.witnesses, away) < positionServers
-}
-
-func (g *Group) countSilent(ids []NodeID) int { return countIf(ids, g.engine.silent) }
-
-func countIf(ids []NodeID, holds func(NodeID) bool) (count int) {
+func (g *Group) countSilent(ids []NodeID) (count int) {
 	for _, id := range ids {
-		if holds(id) {
+		if g.engine.silent(id) {
 			count++
 		}
 	}
@@ -227,6 +215,10 @@ func (g *Group) sendNote(newest tail, witnesses ...NodeID) {
 		}
 	}
 	for _, id := range witnesses {
+		// The note names the witness's run once that counts, which shows that this leader was not deposed before the run began.
+		if note.nonce = 0; g.leading.witnesses[id].firstHeard < note.end.index {
+			note.nonce = g.leading.witnesses[id].boot
+		}
 		if id != g.self {
 			g.engine.outbox.addReport(id, g.log.id, kindNote, &note)
 		}
@@ -251,7 +243,7 @@ func (g *Group) onNoted(from NodeID, reply *report) {
 		w.index = max(w.index, reply.end.index)
 	}
 	l.witnesses[from] = w
-	if w.firstHeard == g.log.lastIndex() && w.index > g.onServers(positionServers) {
+	if w.firstHeard == g.log.lastIndex() && (g.settled() && slices.Contains(g.members.witnesses, from) || w.index > g.onServers(positionServers)) {
 		_ = g.raft().Propose(nil) // the later entry that the witness needs; dropped only during a transfer
 		if !g.settled() {
 			// Raft has seen no acknowledgement in this term, so it sends a follower more only after a heartbeat.

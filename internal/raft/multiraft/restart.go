@@ -111,7 +111,7 @@ func (g *Group) pollRestart() {
 func (g *Group) describe() *report {
 	r := &report{
 		term: g.log.term, end: g.log.end(), recovering: g.restart.recovering, emptied: g.log.emptied, source: g.isSource(),
-		view: g.view, proposed: g.proposed(),
+		view: g.view, proposed: g.proposed(), vouched: g.leadership.Leader != 0 || g.election.lost != 0,
 	}
 	if r.end.before(g.log.lost) {
 		r.lost = g.log.lost
@@ -255,7 +255,7 @@ func (g *Group) answered() bool {
 	case len(g.unvouched()) > 0 || g.awaitsForce():
 		return false
 	case len(g.missingVoters()) > 0:
-		return !g.tooFewAnswered() && g.sealedOut()
+		return !g.tooFewAnswered() && len(g.lastHolders()) == 0 && g.sealedOut()
 	default:
 		return len(g.awaited()) == 0 && !g.listening()
 	}

@@ -107,7 +107,7 @@ func TestSurvivorsGetASavedEntryFromTheWitnesses(t *testing.T) {
 					cl.heal()
 					cl.images[b] = forgetful
 					cl.start(restarted...)
-					if name == "empty" {
+					if name == "empty" || len(restarted) == 2 { // a, b and c may have saved more, with both witnesses late
 						cl.giveUpWithNoLoss(a)
 					}
 					cl.converge()

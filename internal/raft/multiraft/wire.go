@@ -54,7 +54,8 @@ type report struct {
 	// flushedTerm is term, or zero if that is not flushed yet.
 	flushedTerm uint64
 	// seal, in an ask, is a term that the other replica must move up to.
-	seal       uint64
+	seal uint64
+	// recovering, in a witness's answer, says that no leader has brought this run of it up to date.
 	recovering bool
 	// emptied and lost are its log's, but lost is zero once the log has come that far again.
 	// In a witness's answer, emptied says that its server holds nothing of any group.
@@ -68,7 +69,8 @@ type report struct {
 	proposed []members
 	// tail, in a note, is the leader's newest entries. In a witness's answer it leads up to end.
 	tail tail
-	// vouched, in the answer to a survey, says that no emptied log holds the replica back. It is sent only if it or relay is set.
+	// vouched, in the answer to a survey, says that no emptied log holds the replica back. In other answers
+	// it says that this run of the replica or witness has had a leader. It is sent only if it or relay is set.
 	vouched bool
 	// relay is the end of a stranded replica's log; see relay.go. It comes last, where version 4 has stopped reading.
 	relay *raftpb.Message

@@ -94,10 +94,14 @@ func (e *Engine) witness(m message) {
 		t.term = max(t.term, asked.term)
 		t = e.store.writeTestimony(m.group, t, more)
 	}
+	if m.kind == kindNote && asked.nonce == e.boot && t.end != (point{}) {
+		e.refreshed[m.group] = true
+	}
 	reply := witnessReply{t.at, m.from, m.group, kindNoted, &report{nonce: e.boot, term: t.term, end: t.tail.reach(t.end)}}
 	if m.kind == kindSeal {
 		reply.kind, reply.report.nonce, reply.report.proposed = kindSealed, asked.nonce, []members{t.members}
 		reply.report.tail, reply.report.emptied = t.tail.past(t.end), e.blank()
+		reply.report.vouched, reply.report.recovering = e.refreshed[m.group], !e.refreshed[m.group]
 		if g != nil {
 			reply.report.view = g.view
 		}

@@ -143,9 +143,9 @@ func TestLearnerSetsTheFloorOfASealOnlyIfItIsPastItsPromotion(t *testing.T) {
 				require.NoError(t, g.call(func() error { return g.raft().Propose(nil) }))
 			}
 			time.Sleep(tickInterval)
-			cl.crash(a, b, c)
+			cl.crash(a, b, c, v, w)
 			cl.only(func(_ NodeID, m message) bool { return m.kind != kindTail })
-			cl.start(b, c)
+			cl.start(b, c, v, w)
 			time.Sleep(5 * time.Second)
 			require.Equal(t, past, slices.Contains(cl.status(b).WaitingFor, a))
 			require.Equal(t, past, cl.leader(0) == nil)

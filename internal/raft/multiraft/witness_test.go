@@ -80,9 +80,9 @@ func TestSurvivorsDoNotWaitForWhatOnlyTheLeaderHad(t *testing.T) {
 		cl.only(func(_ NodeID, m message) bool { return len(m.raft.GetEntries()) == 0 })
 		cl.node(a).propose(0, "uncommitted")
 		time.Sleep(3 * tickInterval)
-		cl.crash(a, b, c)
+		cl.crash(a, b, c, v, w)
 		cl.heal()
-		cl.start(b, c)
+		cl.start(b, c, v, w)
 		cl.converge()
 	})
 }
@@ -277,33 +277,6 @@ func TestOneLateServerCostsNoWaitAndTwoCostOne(t *testing.T) {
 					resumes[i] = cl.node(id).stall("sync")
 				}
 			}
-		})
-	}
-}
-
-func TestAFourthServerIsAwaitedUnlessTwoAreSuspectedAndLate(t *testing.T) {
-	for name, test := range map[string]struct {
-		suspected []NodeID
-		flush     time.Duration
-		awaited   bool
-	}{
-		"both":                {[]NodeID{v, w}, 8 * pollInterval, false},
-		"one is just late":    {[]NodeID{v}, 8 * pollInterval, true},
-		"both answer in time": {[]NodeID{v, w}, pollInterval / 3, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, witnessed, func(cl *cluster) {
-				cl.write(0, 3, 0)
-				cl.set(func() { cl.suspected = test.suspected })
-				cl.node(v).slow("sync", test.flush)
-				cl.node(w).slow("sync", test.flush)
-				time.Sleep(5 * tickInterval)
-				start := time.Now()
-				r := cl.node(a).propose(0, cl.nextValue(0))
-				<-r.done
-				require.True(t, r.saved)
-				require.Equal(t, test.awaited, time.Since(start) >= test.flush, "it took %v of fake time", time.Since(start))
-			})
 		})
 	}
 }

@@ -13,7 +13,15 @@ import (
 )
 
 func TestAStepThatWasSavedDuringABriefStallOutlastsTwoOldDisks(t *testing.T) {
+	forgetAStepOnThreeServers(t, false)
+}
+
+func TestAStepThatThreeServersSavedOutlastsAPowerCutAndTwoOldDisks(t *testing.T) {
 	knownbug.Expect(t, `expected: "saved"`)
+	forgetAStepOnThreeServers(t, true)
+}
+
+func forgetAStepOnThreeServers(t *testing.T, powerCut bool) {
 	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
 		c, old := clientOf(t, s, "caller", replicas[0]), map[string]*vfs.MemFS{}
 		save(t, c, "earlier", precious)
@@ -24,12 +32,16 @@ func TestAStepThatWasSavedDuringABriefStallOutlastsTwoOldDisks(t *testing.T) {
 		s.Net.CutBoth(replicas[2], fault.Anyone)
 		s.Net.CutBoth(witnesses[1], fault.Anyone)
 		began := time.Now()
-		saved, err := c.Send(within(t, 300*time.Millisecond), nodetest.Append(precious, "saved"))
+		saved, err := c.Send(within(t, time.Second), nodetest.Append(precious, "saved"))
 		if err != nil {
 			return // It is as right to wait for the fourth copy.
 		}
 		t.Log("saved on three servers after", time.Since(began))
 		s.Kill(replicas[0], replicas[1], witnesses[0])
+		if powerCut {
+			s.Kill(replicas[2], witnesses[1])
+			s.Start(replicas[2], witnesses[1])
+		}
 		s.Net.HealAll()
 		maps.Copy(s.Disks, old)
 		s.Start(replicas[:2]...)
