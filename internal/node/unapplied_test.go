@@ -11,13 +11,11 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func TestACopyKeepsAnEntryThatOnlyItsLogHas(t *testing.T) {
 	longtest.Only(t)
-	knownbug.Expect(t, "the copy took its place")
 	synctest.Test(t, func(t *testing.T) {
 		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
 		s.Adjust = func(cfg *node.Config) { cfg.Shards, cfg.LogBudget, cfg.SegmentBytes = 1, 16<<10, 64<<10 }

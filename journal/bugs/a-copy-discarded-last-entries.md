@@ -24,6 +24,15 @@ where it used to be refused whole.
 A model's reading found that a seal leaps terms too, which made a sound remnant unreadable. The count now comes from the index, which only a forced recovery makes leap, [each to a stretch of its own](an-abandoned-survivor-came-back.md).
 `store.TestARemnantFromBeforeASealIsRead`, `store.TestARemnantFromBetweenAForcedRecoveryAndASealIsRead`. The second was not run on real processes.
 
-**Left.** Entries that were only in this server's log, and that it did not know to be saved, are not in a remnant.
-Once the others have trimmed their logs and lost the segment, nothing that they keep says whether a later leader replaced those entries, so serving them could show a step that was never saved.
-A record of each term's last entry in the shard's state would tell, and was not built. `node.TestACopyKeepsAnEntryThatOnlyItsLogHas` is expected to fail. It passes if the server first hears that the step is saved.
+## Entries that only the log had
+
+A remnant had only what the replica had applied. A step that it had flushed, without hearing that it was saved, went with its log.
+Nothing that the others kept said whether a later leader had replaced that entry, so to serve it could have shown a step that was never saved.
+
+**Fix.** Each log now remembers where its last 256 trimmed terms ended, and a leader sends that with its offer of a copy. An entry is committed if a later one of its term is.
+The replica applies all such entries before it takes the copy, so they are in the remnant. The list is at the end of a record and of the offer, where version 5 stops reading, so it needs no new format.
+The first idea was to keep it in the shard's state, which would have.
+
+**Cost.** A few bytes for each term in every state record, and the time to apply those entries. A leader of version 5 sends no list, and nor is there one for what version 5 trimmed.
+
+**Tests.** `node.TestACopyKeepsAnEntryThatOnlyItsLogHas`, `multiraft.TestBeforeACopyAReplicaAppliesItsEntriesThatWereCommittedAndNoOthers`.

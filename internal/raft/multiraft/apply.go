@@ -93,9 +93,6 @@ func (a *applier) run() {
 	g := a.group
 	for range a.wakeup {
 		if err := a.turn.with(g.ctx, a.applyQueued); err != nil {
-			if g.ctx.Err() == nil {
-				g.engine.fail(fmt.Errorf("apply to group %d: %w", g.log.id, err))
-			}
 			return
 		}
 	}
@@ -122,18 +119,40 @@ func (a *applier) applyQueued() error {
 	for _, job := range jobs {
 		batch.add(job)
 	}
-	if batch.through.Index > a.mark.Index {
-		if err := g.machine.Apply(batch.entries, batch.through); err != nil {
-			return err
-		}
-		a.mark = batch.through
-		g.published.applied.Store(a.mark.Index)
+	if err := a.apply(&batch); err != nil {
+		return err
 	}
 	a.mu.Lock()
 	a.done, a.changes = append(a.done, jobs...), append(a.changes, batch.changes...)
 	a.mu.Unlock()
 	g.engine.stir(g)
 	return nil
+}
+
+// apply needs the turn. An error stops the engine.
+func (a *applier) apply(batch *applyBatch) error {
+	g := a.group
+	if batch.through.Index <= a.mark.Index {
+		return nil
+	}
+	if err := g.machine.Apply(batch.entries, batch.through); err != nil {
+		if g.ctx.Err() == nil {
+			g.engine.fail(fmt.Errorf("apply to group %d: %w", g.log.id, err))
+		}
+		return err
+	}
+	a.mark = batch.through
+	g.published.applied.Store(a.mark.Index)
+	return nil
+}
+
+// applyEarly applies committed entries that Raft has not handed out.
+func (a *applier) applyEarly(entries []*raftpb.Entry) error {
+	return a.turn.with(a.group.ctx, func() error {
+		batch := applyBatch{through: a.mark}
+		batch.add(applyJob{request: &raftpb.Message{Entries: entries}})
+		return a.apply(&batch)
+	})
 }
 
 type applyBatch struct {

@@ -16,7 +16,7 @@ import (
 
 // A replica that is behind the trimmed log gets a copy of the leader's machine:
 //
-//	leader:  offer (version, group, term, 1 if it is urgent, where its log begins)
+//	leader:  offer (version, group, term, 1 if it is urgent, where its log begins, where its earlier terms ended)
 //	replica: empty chunk, when it is this group's turn
 //	leader:  mark, state, empty chunk
 //	replica: empty chunk, once the state is durable
@@ -47,6 +47,7 @@ var (
 type offer struct {
 	term, logBase uint64
 	urgent        bool
+	termEnds      termEnds
 }
 
 // source is the copy that a replica is taking.
@@ -64,7 +65,7 @@ func (g *Group) startCopy(to NodeID, term uint64) {
 	if p.copying && p.copyTerm == term {
 		return
 	}
-	o := offer{term, g.log.base.index, g.needsToSave(to, term)}
+	o := offer{term, g.log.base.index, g.needsToSave(to, term), g.log.termEnds.with(g.log.base)}
 	p.copying, p.copyTerm, p.copyUrgent = true, term, o.urgent
 	g.workers.Go(func() {
 		status := raft.SnapshotFinish
@@ -104,7 +105,7 @@ func (g *Group) sendCopy(to NodeID, o offer) error {
 		if o.urgent {
 			urgency, s.pace = 1, g.engine.paceUrgent
 		}
-		if err := s.send(appendNumbers(nil, copyVersion, uint64(g.log.id), o.term, urgency, o.logBase)); err != nil {
+		if err := s.send(o.termEnds.appendTo(appendNumbers(nil, copyVersion, uint64(g.log.id), o.term, urgency, o.logBase))); err != nil {
 			return err
 		}
 		answer, err := s.receive()
@@ -155,7 +156,7 @@ func (e *Engine) serveCopy(s *chunkStream) error {
 		d.fail(fmt.Errorf("consensus: unknown copy version %d", found))
 	}
 	id, next := GroupID(d.number()), &source{chunkStream: s}
-	next.term, next.urgent, next.logBase = d.number(), d.number() == 1, d.number()
+	next.term, next.urgent, next.logBase, next.termEnds = d.number(), d.number() == 1, d.number(), d.termEnds()
 	if d.err != nil {
 		return d.err
 	}
@@ -258,6 +259,9 @@ func (g *Group) takeCopy(s *source) error {
 		return fmt.Errorf("the copy is from term %d, after its sender's term %d as leader", mark.Term, s.term)
 	}
 	s.index.Store(mark.Index)
+	if err := g.applyCovered(s.termEnds, mark); err != nil {
+		return err
+	}
 	state := &chunkReader{stream: s.chunkStream, came: func() { s.cameAt.Store(new(time.Now())) }}
 	if err := g.applier.install(mark, state); err != nil {
 		return err
@@ -276,6 +280,7 @@ func (g *Group) takeCopy(s *source) error {
 			g.forgetLeader() // There is none, and Raft takes the sender for one.
 		}
 		g.handleReady()
+		g.engine.store.noteTermEnds(g.log, s.termEnds)
 	})
 	if _, err := io.Copy(io.Discard, state); err != nil {
 		return err

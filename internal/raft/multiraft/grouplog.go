@@ -51,7 +51,9 @@ type groupLog struct {
 	// base is the entry before the first slot.
 	base      point
 	baseTotal uint64
-	slots     []slot
+	// termEnds is of entries before base.
+	termEnds termEnds
+	slots    []slot
 	// changes are the membership entries among the slots.
 	changes []members
 	// cached holds the newest entries. Older ones are read from the disk.

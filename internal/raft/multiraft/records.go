@@ -20,7 +20,7 @@ const (
 	recordReset = 3 // term, index: the log is now empty, and follows that entry
 	recordDrop  = 4
 	recordLoss  = 16 // term, index: where the log ended when its machine was lost
-	recordEnd   = 17 // term, index: where the log ends, in case all its entries get trimmed
+	recordEnd   = 17 // term, index: where the log ends, in case all its entries get trimmed; then its termEnds
 	// recordEmptied follows each state record for as long as the log is emptied.
 	recordEmptied = 18
 	// recordTestimony belongs to the witness, so a replica's recordDrop leaves it.
@@ -136,6 +136,7 @@ func (s *store) replay(ref wal.Ref, record []byte) error {
 		if end := (point{d.number(), d.number()}); l.lastIndex() == 0 {
 			l.reset(end)
 		}
+		l.termEnds = d.termEnds()
 	case recordDrop:
 		delete(s.logs, l.id)
 	default:
@@ -279,7 +280,7 @@ func (s *store) writeReach(l *groupLog) {
 	}
 	end := l.end()
 	if end.index > origin.index {
-		s.write(l, recordEnd, nil, end.term, end.index)
+		s.write(l, recordEnd, l.termEnds.appendTo(nil), end.term, end.index)
 	}
 	if l.lost != (point{}) && !l.lost.before(end) {
 		s.write(l, recordLoss, nil, l.lost.term, l.lost.index)

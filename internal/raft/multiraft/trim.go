@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -40,6 +41,9 @@ func (e *Engine) trim() {
 		for _, data := range t.tail.entries {
 			slack += stateRecordSlack + len(data)
 		}
+	}
+	for _, l := range e.store.logs {
+		slack += 2 * binary.MaxVarintLen64 * len(l.termEnds)
 	}
 	stale := e.back(e.config.LogBudget/4*3 + int64(slack))
 	for id, t := range e.store.testimonies {
@@ -103,7 +107,7 @@ func (g *Group) trim(cut wal.Position) {
 	if durable < through {
 		g.flushMachine(through)
 	}
-	g.log.trim(min(through, durable, g.heldForFollowers(), g.heldForLeader()))
+	g.engine.store.trim(g.log, min(through, durable, g.heldForFollowers(), g.heldForLeader()))
 }
 
 // heldForFollowers returns the last index that no live follower needs.
