@@ -5,5 +5,5 @@
 - **Cause,** inferred. Servers that stay were preferred, so the dead witness was kept beside a new server that had never met it, and which therefore noted nothing.
 - **Fix.** In that case servers that are leaving are candidates too. Five of five runs then passed.
 - **Cost.** The leaving server serves for one more change.
-- **Left.** An exhaustive model of the choice still has states in which a new server that cannot note is chosen, as with four voters and a dead witness. None was shown on real processes.
-- **Test.** `placement.TestALeavingWitnessStaysBesideANewServerThatNeverMetTheOther`.
+- **The rest.** An exhaustive model of the choice still had states in which a new server that cannot note was chosen, as with four voters and a dead witness. None was shown on real processes. Every choice now passes one last check, which leaves such a server out and keeps the witness that it was to replace. So a group can have a lone witness for one more change.
+- **Test.** `placement.TestALeavingWitnessStaysBesideANewServerThatNeverMetTheOther`, `placement.TestFourVotersAndADeadWitnessGetNoWitnessThatCannotNote`, `placement.TestNoNewWitnessIsChosenThatCannotNoteAndTheChoiceSettles`.

@@ -30,6 +30,31 @@ const WitnessCount = 2
 // Rooms come before racks. A room gets a third of the group's servers only in place of one that is silent,
 // since the group would not survive that room with the silent one either. No far server is a witness.
 func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uint64) bool, met func(witness, id uint64) bool) []uint64 {
+	chosen := bestWitnesses(m, voters, wanted, current, well, met)
+	for {
+		i := slices.IndexFunc(chosen, func(id uint64) bool {
+			return well(id) && !slices.Contains(current, id) && cannotNote(id, slices.Concat(voters, chosen), well, met)
+		})
+		if i < 0 {
+			return chosen
+		}
+		// It waits until one of those that it has not met has left the group. Whoever it was to replace stays, and may come back.
+		chosen = slices.Delete(chosen, i, i+1)
+		if j := slices.IndexFunc(current, func(id uint64) bool {
+			return !slices.Contains(chosen, id) && m.Server(id).GetState() != tesselv1.ServerState_REMOVED
+		}); j >= 0 {
+			chosen = append(chosen, current[j])
+			slices.Sort(chosen)
+		}
+	}
+}
+
+// cannotNote reports whether a server has yet to meet two of a group's, which are away.
+func cannotNote(witness uint64, group []uint64, well func(id uint64) bool, met func(witness, id uint64) bool) bool {
+	return len(slices.DeleteFunc(group, func(id uint64) bool { return well(id) || met(witness, id) })) > 1
+}
+
+func bestWitnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uint64) bool, met func(witness, id uint64) bool) []uint64 {
 	staying := slices.DeleteFunc(stayingServers(m), func(id uint64) bool { return !Near(m, id) })
 	// A server that is leaving may be dead, and until it is removed a restart without witnesses waits for it.
 	var servers []uint64
@@ -68,8 +93,7 @@ func Witnesses(m *pb.SiteMap, voters, wanted, current []uint64, well func(id uin
 	}
 	// A server that would note nothing is no successor. One that is leaving serves on, and one that is away may come back.
 	silent := func(witness uint64) bool {
-		unmet := slices.DeleteFunc(slices.Concat(voters, chosen), func(id uint64) bool { return well(id) || met(witness, id) })
-		return !slices.Contains(current, witness) && len(unmet) > 1
+		return !slices.Contains(current, witness) && cannotNote(witness, slices.Concat(voters, chosen), well, met)
 	}
 	if slices.ContainsFunc(chosen, silent) || !slices.ContainsFunc(chosen, well) && slices.ContainsFunc(current, well) {
 		chosen = choose(servers)
