@@ -25,7 +25,7 @@ func (g *Group) lastHolders() (holders []NodeID) {
 		away = slices.DeleteFunc(except(away, g.self), g.engine.removed)
 		unsure := union(away, servers(func(r *report) bool { return r.recovering }))
 		couldSave := len(unsure) >= thinServers && len(except(unsure, m.witnesses...)) >= m.quorum()
-		if couldSave {
+		if couldSave && len(servers(func(r *report) bool { return r.vouched && !r.recovering })) > 0 {
 			holders = union(holders, away)
 		}
 	}
