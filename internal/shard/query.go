@@ -81,6 +81,8 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 		return ask(v, q.Recall, v.recallIDs)
 	case *pb.Query_Commitments:
 		return v.listCommitments(q.Commitments)
+	case *pb.Query_UsedKeys:
+		return v.usedKeys(q.UsedKeys.GetKeys())
 	case *pb.Query_Subjects:
 		return v.listSubjects(q.Subjects)
 	case *pb.Query_Parked:
@@ -92,6 +94,17 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 	default:
 		return Refused(invalid("the query is empty or of an unknown kind"))
 	}
+}
+
+func (v *view) usedKeys(keys []string) *pb.Answer {
+	used := new(pb.IdempotencyKeys)
+	for _, key := range keys {
+		page := v.listCommitments(&tesselv1.ListCommitmentsRequest{Key: key, Limit: 1}).GetCommitments()
+		if page == nil || len(page.Commitments) > 0 || page.NextPageToken != "" {
+			used.Keys = append(used.Keys, key)
+		}
+	}
+	return &pb.Answer{Answer: &pb.Answer_UsedKeys{UsedKeys: used}}
 }
 
 // ask answers a query about one subject.

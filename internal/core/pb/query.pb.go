@@ -43,6 +43,7 @@ type Query struct {
 	//	*Query_Feed
 	//	*Query_Needs
 	//	*Query_Holder
+	//	*Query_UsedKeys
 	//	*Query_Parked
 	//	*Query_Run
 	//	*Query_AtWork
@@ -249,6 +250,15 @@ func (x *Query) GetHolder() *KeyHolder {
 	return nil
 }
 
+func (x *Query) GetUsedKeys() *IdempotencyKeys {
+	if x != nil {
+		if x, ok := x.Query.(*Query_UsedKeys); ok {
+			return x.UsedKeys
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetParked() *tesselv1.ListParkedRequest {
 	if x != nil {
 		if x, ok := x.Query.(*Query_Parked); ok {
@@ -415,6 +425,11 @@ type Query_Holder struct {
 	Holder *KeyHolder `protobuf:"bytes,200,opt,name=holder,proto3,oneof"`
 }
 
+type Query_UsedKeys struct {
+	// Asks under which of these this shard may have a commitment.
+	UsedKeys *IdempotencyKeys `protobuf:"bytes,202,opt,name=used_keys,json=usedKeys,proto3,oneof"`
+}
+
 type Query_Parked struct {
 	// Lists this shard only.
 	Parked *tesselv1.ListParkedRequest `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
@@ -476,6 +491,8 @@ func (*Query_Needs) isQuery_Query() {}
 
 func (*Query_Holder) isQuery_Query() {}
 
+func (*Query_UsedKeys) isQuery_Query() {}
+
 func (*Query_Parked) isQuery_Query() {}
 
 func (*Query_Run) isQuery_Query() {}
@@ -509,6 +526,7 @@ type Answer struct {
 	//	*Answer_Feed
 	//	*Answer_Needs
 	//	*Answer_Holder
+	//	*Answer_UsedKeys
 	//	*Answer_Parked
 	//	*Answer_Run
 	//	*Answer_AtWork
@@ -716,6 +734,15 @@ func (x *Answer) GetHolder() *HolderWord {
 	return nil
 }
 
+func (x *Answer) GetUsedKeys() *IdempotencyKeys {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_UsedKeys); ok {
+			return x.UsedKeys
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetParked() *tesselv1.ParkedPage {
 	if x != nil {
 		if x, ok := x.Answer.(*Answer_Parked); ok {
@@ -863,6 +890,10 @@ type Answer_Holder struct {
 	Holder *HolderWord `protobuf:"bytes,200,opt,name=holder,proto3,oneof"`
 }
 
+type Answer_UsedKeys struct {
+	UsedKeys *IdempotencyKeys `protobuf:"bytes,202,opt,name=used_keys,json=usedKeys,proto3,oneof"`
+}
+
 type Answer_Parked struct {
 	Parked *tesselv1.ParkedPage `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
 }
@@ -920,6 +951,8 @@ func (*Answer_Feed) isAnswer_Answer() {}
 func (*Answer_Needs) isAnswer_Answer() {}
 
 func (*Answer_Holder) isAnswer_Answer() {}
+
+func (*Answer_UsedKeys) isAnswer_Answer() {}
 
 func (*Answer_Parked) isAnswer_Answer() {}
 
@@ -2835,12 +2868,55 @@ func (x *RowCursor) GetLanesPassed() uint64 {
 	return 0
 }
 
+type IdempotencyKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdempotencyKeys) Reset() {
+	*x = IdempotencyKeys{}
+	mi := &file_tessel_cluster_query_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdempotencyKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdempotencyKeys) ProtoMessage() {}
+
+func (x *IdempotencyKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_query_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdempotencyKeys.ProtoReflect.Descriptor instead.
+func (*IdempotencyKeys) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *IdempotencyKeys) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\xd5\n" +
-	"\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\x9c\v\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -2859,7 +2935,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\bsubjects\x18\x1e \x01(\v2\x1e.tessel.v1.ListSubjectsRequestH\x00R\bsubjects\x12.\n" +
 	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x120\n" +
 	"\x05needs\x18M \x01(\v2\x18.tessel.cluster.GetNeedsH\x00R\x05needs\x124\n" +
-	"\x06holder\x18\xc8\x01 \x01(\v2\x19.tessel.cluster.KeyHolderH\x00R\x06holder\x126\n" +
+	"\x06holder\x18\xc8\x01 \x01(\v2\x19.tessel.cluster.KeyHolderH\x00R\x06holder\x12E\n" +
+	"\tused_keys\x18\xca\x01 \x01(\v2\x1f.tessel.cluster.IdempotencyKeysB\x04\xf8\xf3(\x06H\x00R\busedKeys\x126\n" +
 	"\x06parked\x187 \x01(\v2\x1c.tessel.v1.ListParkedRequestH\x00R\x06parked\x12\x12\n" +
 	"\x03run\x182 \x01(\x06H\x00R\x03run\x124\n" +
 	"\aat_work\x186 \x01(\v2\x19.tessel.cluster.AskAtWorkH\x00R\x06atWork\x12!\n" +
@@ -2873,8 +2950,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\tasks_host\x18\xc9\x01 \x01(\bR\basksHost\x12\x13\n" +
 	"\x04near\x18\xf0\x01 \x01(\bR\x04near\x12\x17\n" +
 	"\x06reader\x18\x85\x02 \x01(\bR\x06readerB\a\n" +
-	"\x05query\"\xbd\n" +
-	"\n" +
+	"\x05query\"\x84\v\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -2894,7 +2970,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\bsubjects\x18\x1e \x01(\v2\x16.tessel.v1.SubjectPageH\x00R\bsubjects\x12.\n" +
 	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feed\x12-\n" +
 	"\x05needs\x18M \x01(\v2\x15.tessel.cluster.NeedsH\x00R\x05needs\x125\n" +
-	"\x06holder\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.HolderWordH\x00R\x06holder\x12/\n" +
+	"\x06holder\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.HolderWordH\x00R\x06holder\x12E\n" +
+	"\tused_keys\x18\xca\x01 \x01(\v2\x1f.tessel.cluster.IdempotencyKeysB\x04\xf8\xf3(\x06H\x00R\busedKeys\x12/\n" +
 	"\x06parked\x187 \x01(\v2\x15.tessel.v1.ParkedPageH\x00R\x06parked\x12'\n" +
 	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x12\x19\n" +
 	"\aat_work\x186 \x01(\bH\x00R\x06atWork\x128\n" +
@@ -3082,7 +3159,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x19\n" +
 	"\bin_lanes\x18\x03 \x01(\bR\ainLanes\x12!\n" +
-	"\flanes_passed\x18\x04 \x01(\x04R\vlanesPassedB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\flanes_passed\x18\x04 \x01(\x04R\vlanesPassed\"+\n" +
+	"\x0fIdempotencyKeys\x12\x18\n" +
+	"\x04keys\x18\x01 \x03(\tB\x04\xf8\xf3(\x06R\x04keysB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_query_proto_rawDescOnce sync.Once
@@ -3096,7 +3175,7 @@ func file_tessel_cluster_query_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_query_proto_rawDescData
 }
 
-var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tessel_cluster_query_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tessel_cluster_query_proto_goTypes = []any{
 	(*Query)(nil),                           // 0: tessel.cluster.Query
 	(*Answer)(nil),                          // 1: tessel.cluster.Answer
@@ -3122,123 +3201,126 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*WatchSettlements)(nil),                // 21: tessel.cluster.WatchSettlements
 	(*Settlements)(nil),                     // 22: tessel.cluster.Settlements
 	(*RowCursor)(nil),                       // 23: tessel.cluster.RowCursor
-	nil,                                     // 24: tessel.cluster.Base.ReservedEntry
-	(*tesselv1.DescribeRequest)(nil),        // 25: tessel.v1.DescribeRequest
-	(*tesselv1.ReadJournalRequest)(nil),     // 26: tessel.v1.ReadJournalRequest
-	(*tesselv1.GetOutcomeRequest)(nil),      // 27: tessel.v1.GetOutcomeRequest
-	(*tesselv1.GetCommitmentRequest)(nil),   // 28: tessel.v1.GetCommitmentRequest
-	(*tesselv1.ListCommitmentsRequest)(nil), // 29: tessel.v1.ListCommitmentsRequest
-	(*tesselv1.ListRejectedRequest)(nil),    // 30: tessel.v1.ListRejectedRequest
-	(*tesselv1.ListSubjectsRequest)(nil),    // 31: tessel.v1.ListSubjectsRequest
-	(*ReadFeed)(nil),                        // 32: tessel.cluster.ReadFeed
-	(*KeyHolder)(nil),                       // 33: tessel.cluster.KeyHolder
-	(*tesselv1.ListParkedRequest)(nil),      // 34: tessel.v1.ListParkedRequest
-	(*tesselv1.GetStateRequest)(nil),        // 35: tessel.v1.GetStateRequest
-	(*tesselv1.Refusal)(nil),                // 36: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 37: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 38: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 39: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 40: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 41: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 42: tessel.v1.SubjectPage
-	(*FeedPart)(nil),                        // 43: tessel.cluster.FeedPart
-	(*HolderWord)(nil),                      // 44: tessel.cluster.HolderWord
-	(*tesselv1.ParkedPage)(nil),             // 45: tessel.v1.ParkedPage
-	(*tesselv1.SiteStatus)(nil),             // 46: tessel.v1.SiteStatus
-	(*tesselv1.SubjectState)(nil),           // 47: tessel.v1.SubjectState
-	(*Validity)(nil),                        // 48: tessel.cluster.Validity
-	(*tesselv1.Receipt)(nil),                // 49: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 50: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 51: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 52: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 53: tessel.v1.Host
-	(*Trial)(nil),                           // 54: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 55: tessel.v1.Form
-	(*tesselv1.InboxItem)(nil),              // 56: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 57: tessel.v1.RequestID
+	(*IdempotencyKeys)(nil),                 // 24: tessel.cluster.IdempotencyKeys
+	nil,                                     // 25: tessel.cluster.Base.ReservedEntry
+	(*tesselv1.DescribeRequest)(nil),        // 26: tessel.v1.DescribeRequest
+	(*tesselv1.ReadJournalRequest)(nil),     // 27: tessel.v1.ReadJournalRequest
+	(*tesselv1.GetOutcomeRequest)(nil),      // 28: tessel.v1.GetOutcomeRequest
+	(*tesselv1.GetCommitmentRequest)(nil),   // 29: tessel.v1.GetCommitmentRequest
+	(*tesselv1.ListCommitmentsRequest)(nil), // 30: tessel.v1.ListCommitmentsRequest
+	(*tesselv1.ListRejectedRequest)(nil),    // 31: tessel.v1.ListRejectedRequest
+	(*tesselv1.ListSubjectsRequest)(nil),    // 32: tessel.v1.ListSubjectsRequest
+	(*ReadFeed)(nil),                        // 33: tessel.cluster.ReadFeed
+	(*KeyHolder)(nil),                       // 34: tessel.cluster.KeyHolder
+	(*tesselv1.ListParkedRequest)(nil),      // 35: tessel.v1.ListParkedRequest
+	(*tesselv1.GetStateRequest)(nil),        // 36: tessel.v1.GetStateRequest
+	(*tesselv1.Refusal)(nil),                // 37: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 38: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 39: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 40: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 41: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 42: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 43: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 44: tessel.cluster.FeedPart
+	(*HolderWord)(nil),                      // 45: tessel.cluster.HolderWord
+	(*tesselv1.ParkedPage)(nil),             // 46: tessel.v1.ParkedPage
+	(*tesselv1.SiteStatus)(nil),             // 47: tessel.v1.SiteStatus
+	(*tesselv1.SubjectState)(nil),           // 48: tessel.v1.SubjectState
+	(*Validity)(nil),                        // 49: tessel.cluster.Validity
+	(*tesselv1.Receipt)(nil),                // 50: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 51: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 52: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 53: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 54: tessel.v1.Host
+	(*Trial)(nil),                           // 55: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 56: tessel.v1.Form
+	(*tesselv1.InboxItem)(nil),              // 57: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 58: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
-	25, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
-	26, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
-	27, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
-	28, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
-	29, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
+	26, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
+	27, // 1: tessel.cluster.Query.journal:type_name -> tessel.v1.ReadJournalRequest
+	28, // 2: tessel.cluster.Query.outcome:type_name -> tessel.v1.GetOutcomeRequest
+	29, // 3: tessel.cluster.Query.commitment:type_name -> tessel.v1.GetCommitmentRequest
+	30, // 4: tessel.cluster.Query.commitments:type_name -> tessel.v1.ListCommitmentsRequest
 	3,  // 5: tessel.cluster.Query.load:type_name -> tessel.cluster.Load
 	7,  // 6: tessel.cluster.Query.inbox:type_name -> tessel.cluster.ReadInbox
 	9,  // 7: tessel.cluster.Query.held:type_name -> tessel.cluster.ListHeld
-	30, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
+	31, // 8: tessel.cluster.Query.rejected:type_name -> tessel.v1.ListRejectedRequest
 	11, // 9: tessel.cluster.Query.standing:type_name -> tessel.cluster.GetStanding
 	15, // 10: tessel.cluster.Query.base:type_name -> tessel.cluster.GetBase
 	17, // 11: tessel.cluster.Query.recall:type_name -> tessel.cluster.Recall
-	31, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
-	32, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
+	32, // 12: tessel.cluster.Query.subjects:type_name -> tessel.v1.ListSubjectsRequest
+	33, // 13: tessel.cluster.Query.feed:type_name -> tessel.cluster.ReadFeed
 	13, // 14: tessel.cluster.Query.needs:type_name -> tessel.cluster.GetNeeds
-	33, // 15: tessel.cluster.Query.holder:type_name -> tessel.cluster.KeyHolder
-	34, // 16: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
-	20, // 17: tessel.cluster.Query.at_work:type_name -> tessel.cluster.AskAtWork
-	21, // 18: tessel.cluster.Query.settlements:type_name -> tessel.cluster.WatchSettlements
-	35, // 19: tessel.cluster.Query.state:type_name -> tessel.v1.GetStateRequest
-	36, // 20: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	37, // 21: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	38, // 22: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 23: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	39, // 24: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	40, // 25: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 26: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 27: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 28: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	41, // 29: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 30: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	16, // 31: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	18, // 32: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
-	42, // 33: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	43, // 34: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
-	14, // 35: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
-	44, // 36: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
-	45, // 37: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
-	6,  // 38: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
-	46, // 39: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	22, // 40: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
-	47, // 41: tessel.cluster.Answer.state:type_name -> tessel.v1.SubjectState
-	48, // 42: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
-	49, // 43: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	36, // 44: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
-	6,  // 45: tessel.cluster.Outcome.runs:type_name -> tessel.cluster.Run
-	5,  // 46: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	50, // 47: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	51, // 48: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	39, // 49: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	52, // 50: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 51: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	53, // 52: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
-	54, // 53: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	55, // 54: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	6,  // 55: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	53, // 56: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	56, // 57: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	6,  // 58: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
-	5,  // 59: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 60: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	39, // 61: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 62: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	6,  // 63: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
-	55, // 64: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 65: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 66: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 67: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	24, // 68: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
-	23, // 69: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
-	57, // 70: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 71: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	57, // 72: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	49, // 73: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	28, // 74: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	39, // 75: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	34, // 15: tessel.cluster.Query.holder:type_name -> tessel.cluster.KeyHolder
+	24, // 16: tessel.cluster.Query.used_keys:type_name -> tessel.cluster.IdempotencyKeys
+	35, // 17: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
+	20, // 18: tessel.cluster.Query.at_work:type_name -> tessel.cluster.AskAtWork
+	21, // 19: tessel.cluster.Query.settlements:type_name -> tessel.cluster.WatchSettlements
+	36, // 20: tessel.cluster.Query.state:type_name -> tessel.v1.GetStateRequest
+	37, // 21: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	38, // 22: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	39, // 23: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 24: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	40, // 25: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	41, // 26: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 27: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 28: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 29: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	42, // 30: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 31: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	16, // 32: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	18, // 33: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
+	43, // 34: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	44, // 35: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	14, // 36: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
+	45, // 37: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
+	24, // 38: tessel.cluster.Answer.used_keys:type_name -> tessel.cluster.IdempotencyKeys
+	46, // 39: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
+	6,  // 40: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
+	47, // 41: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	22, // 42: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
+	48, // 43: tessel.cluster.Answer.state:type_name -> tessel.v1.SubjectState
+	49, // 44: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
+	50, // 45: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	37, // 46: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	6,  // 47: tessel.cluster.Outcome.runs:type_name -> tessel.cluster.Run
+	5,  // 48: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	51, // 49: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	52, // 50: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	40, // 51: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	53, // 52: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 53: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	54, // 54: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
+	55, // 55: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	56, // 56: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	6,  // 57: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	54, // 58: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	57, // 59: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	6,  // 60: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
+	5,  // 61: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 62: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	40, // 63: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 64: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	6,  // 65: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
+	56, // 66: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 67: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 68: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 69: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	25, // 70: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
+	23, // 71: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
+	58, // 72: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 73: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	58, // 74: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	50, // 75: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	29, // 76: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	40, // 77: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -3266,6 +3348,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Feed)(nil),
 		(*Query_Needs)(nil),
 		(*Query_Holder)(nil),
+		(*Query_UsedKeys)(nil),
 		(*Query_Parked)(nil),
 		(*Query_Run)(nil),
 		(*Query_AtWork)(nil),
@@ -3291,6 +3374,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Feed)(nil),
 		(*Answer_Needs)(nil),
 		(*Answer_Holder)(nil),
+		(*Answer_UsedKeys)(nil),
 		(*Answer_Parked)(nil),
 		(*Answer_Run)(nil),
 		(*Answer_AtWork)(nil),
@@ -3304,7 +3388,7 @@ func file_tessel_cluster_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_query_proto_rawDesc), len(file_tessel_cluster_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

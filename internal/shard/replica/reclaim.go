@@ -47,7 +47,8 @@ func (r *Replica) reclaimKeys(ctx context.Context, t *tenure) {
 // sweep goes through one shard's commitments. It tries each page until the context ends, and then returns false.
 func (c *courier) sweep(ctx context.Context, id uint32) bool {
 	for token := ""; ; {
-		next, err := c.sweepPage(ctx, id, token)
+		next, err := "", context.Canceled
+		c.sweepTurns.take(ctx, c.Clock, func() { next, err = c.sweepPage(ctx, id, token) })
 		if err != nil {
 			err = fmt.Errorf("the claims of keys in shard %d: %w", id, err)
 		}

@@ -22,6 +22,8 @@ type Replica struct {
 	unreadKeys *unreadKeys
 	readers    *readers
 	claims     claimBatches
+	sweepTurns turns
+	vetTurns   turns
 	otherSites []string
 
 	// elected rings when Raft makes this replica the leader, and ready when it
@@ -134,7 +136,7 @@ func (r *Replica) lead(ctx context.Context, t *tenure) {
 	duties := syncx.NewGroup()
 	defer duties.Stop()
 	r.takeOver(t)
-	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireAlarms, r.wakePending, r.carryParcels, r.countStalled, r.compareSlices, r.vouchForReturners, r.raiseRules, r.reclaimKeys} {
+	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireAlarms, r.wakePending, r.carryParcels, r.countStalled, r.compareSlices, r.vouchForReturners, r.raiseRules, r.reclaimKeys, r.vetKeys} {
 		duties.Go(func(ctx context.Context) { duty(ctx, t) })
 	}
 	r.Roster.Lead(r.shard, t.term)

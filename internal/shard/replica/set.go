@@ -101,6 +101,8 @@ type Set struct {
 	looks      chan struct{}
 	readers    *readers
 	claims     claimBatches
+	sweepTurns turns
+	vetTurns   turns
 	saves      saves
 	unreadKeys unreadKeys
 	otherSites []string
@@ -112,7 +114,7 @@ func NewSet(shards int, otherSites []string) *Set {
 	return &Set{
 		replicas: make([]atomic.Pointer[Replica], shards), readers: newReaders(), claims: make(claimBatches, shards), otherSites: otherSites,
 		feedReads: make(chan struct{}, feedReadsAtOnce), looks: make(chan struct{}, looksAtOnce),
-		hurry: rate.NewLimiter(rate.Every(hurriedEvery), 1),
+		hurry: rate.NewLimiter(rate.Every(hurriedEvery), 1), sweepTurns: make(turns, 1), vetTurns: make(turns, 2),
 	}
 }
 
@@ -127,7 +129,7 @@ func (s *Set) Add(cfg *Config, founders map[uint32][]multiraft.NodeID) error {
 		}
 		r := newReplica(cfg, shard, state)
 		r.saves, r.unreadKeys, r.readers, r.otherSites = &s.saves, &s.unreadKeys, s.readers, s.otherSites
-		r.comparison.hurry, r.claims = s.hurry, s.claims
+		r.comparison.hurry, r.claims, r.sweepTurns, r.vetTurns = s.hurry, s.claims, s.sweepTurns, s.vetTurns
 		replicas = append(replicas, r)
 		additions = append(additions, multiraft.Addition{ID: multiraft.GroupID(shard), Founders: founders[shard], Machine: machine{r}})
 	}

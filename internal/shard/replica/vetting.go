@@ -2,17 +2,25 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // A shard vets keysVettedAtOnce keys at a time, and remembers up to mostVettedKeys.
 const (
 	keysVettedAtOnce = 256
 	mostVettedKeys   = 1 << 16
+	gatherKeysFor    = courierRetry / 2
+	// usedKeysAtOnce bounds those for which every shard is asked for its commitments.
+	usedKeysAtOnce = 2
 )
 
 // vetting lets a forced shard decide claims while its sweep goes on, which takes long, and cannot end if some history is lost.
@@ -22,6 +30,9 @@ type vetting struct {
 	// ended has how the last try for each key ended.
 	ended    map[string]error
 	underWay map[string]bool
+	// waiting has those under way that no shard has been asked about yet.
+	waiting []string
+	due     syncx.Bell
 }
 
 // newVetting returns nil if the shard knows all its keys.
@@ -32,7 +43,11 @@ func (r *Replica) newVetting() *vetting {
 	if reclaimed, err := r.state.Reclaimed(); err == nil && reclaimed == r.forcings() {
 		return nil
 	}
-	return &vetting{ended: map[string]error{}, underWay: map[string]bool{}}
+	return emptyVetting()
+}
+
+func emptyVetting() *vetting {
+	return &vetting{ended: map[string]error{}, underWay: map[string]bool{}, due: syncx.NewBell()}
 }
 
 // putOff refuses a command about keys that are not vetted, and begins to vet them. Its courier tries again.
@@ -48,7 +63,7 @@ func (t *tenure) putOff(command []byte) (refused *pb.Result) {
 		keys = []string{key}
 	}
 	for _, key := range keys {
-		if vetted, failure := v.vet(t.courier, key); !vetted {
+		if vetted, failure := v.vet(key); !vetted {
 			why := refusal.New(refusal.Unavailable, "servers were abandoned, so every shard is first asked whether the key was used")
 			if failure != nil {
 				why.Reason += ": " + refusal.From(failure).Reason
@@ -59,7 +74,7 @@ func (t *tenure) putOff(command []byte) (refused *pb.Result) {
 	return refused
 }
 
-func (v *vetting) vet(c *courier, key string) (vetted bool, lastFailure error) {
+func (v *vetting) vet(key string) (vetted bool, lastFailure error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	lastFailure, tried := v.ended[key]
@@ -67,17 +82,75 @@ func (v *vetting) vet(c *courier, key string) (vetted bool, lastFailure error) {
 		return vetted, lastFailure
 	}
 	key = strings.Clone(key)
-	v.underWay[key] = true
-	c.tasks.Go(func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, gapTime)
-		defer cancel()
-		err := c.reclaimKey(ctx, key)
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		if delete(v.underWay, key); len(v.ended) == mostVettedKeys {
-			clear(v.ended)
-		}
-		v.ended[key] = err
-	})
+	v.underWay[key], v.waiting = true, append(v.waiting, key)
+	v.due.Ring()
 	return false, lastFailure
+}
+
+// vetKeys asks about the keys that wait together, since each question goes to every shard.
+func (r *Replica) vetKeys(ctx context.Context, t *tenure) {
+	for v := t.vetting.Load(); v != nil; v = t.vetting.Load() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-v.due:
+		}
+		syncx.Sleep(ctx, gatherKeysFor)
+		r.vetTurns.take(ctx, r.Clock, func() { v.vetWaiting(ctx, t.courier) })
+	}
+}
+
+func (v *vetting) vetWaiting(ctx context.Context, c *courier) {
+	ctx, cancel := context.WithTimeout(ctx, gapTime)
+	defer cancel()
+	v.mu.Lock()
+	keys := v.waiting
+	v.waiting = nil
+	v.mu.Unlock()
+	used := c.usedAmong(ctx, keys)
+	for _, key := range keys {
+		if !slices.Contains(used, key) {
+			v.end(key, nil)
+		}
+	}
+	var work errgroup.Group
+	work.SetLimit(usedKeysAtOnce)
+	for _, key := range used {
+		work.Go(func() error {
+			v.end(key, c.reclaimKey(ctx, key))
+			return nil
+		})
+	}
+	_ = work.Wait() // Each key has its own error.
+}
+
+func (v *vetting) end(key string, err error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if delete(v.underWay, key); len(v.ended) == mostVettedKeys {
+		clear(v.ended)
+	}
+	v.ended[key] = err
+}
+
+// usedAmong returns the chosen keys under which the site may have a commitment. That is all of them if a shard does not say, as version 5 does not.
+func (c *courier) usedAmong(ctx context.Context, keys []string) (used []string) {
+	asked := new(pb.IdempotencyKeys)
+	for _, key := range keys {
+		asked.Keys = append(asked.Keys, subject.IdempotencyKey(c.Site, "", key))
+	}
+	var found []string
+	for id := range uint32(len(c.claims)) {
+		answer, err := c.askShard(ctx, id, &pb.Query{Query: &pb.Query_UsedKeys{UsedKeys: asked}})
+		if err != nil || answer.GetUsedKeys() == nil {
+			return keys
+		}
+		found = append(found, answer.GetUsedKeys().Keys...)
+	}
+	for i, key := range keys {
+		if slices.Contains(found, asked.Keys[i]) {
+			used = append(used, key)
+		}
+	}
+	return used
 }
