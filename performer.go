@@ -121,7 +121,7 @@ func (b boundPerformer[A]) Do(ctx context.Context, c *Commitment) kind.Result {
 	switch {
 	case result.Ending == kind.Accepted && call.Token == "":
 		result.Reason = "its performer returned Accepted, but the action is not declared ReportsWithin"
-	case (result.Ending == kind.NotSent || result.Ending == kind.Unknown) && guard.intervened():
+	case result.Ending != kind.Done && result.Ending != kind.Accepted && guard.intervened():
 		return kind.Result{Reason: refusal.Clip("the connection broke under its request, which was not sent again: " + result.Reason)}
 	}
 	return result

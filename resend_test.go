@@ -14,6 +14,14 @@ import (
 )
 
 func TestTheOrdinaryHTTPClientDoesNotResendAnAction(t *testing.T) {
+	requireNoResend(t, NotSent) // As a performer does whose second try could not connect.
+}
+
+func TestAFailureAfterABarredResendCancelsNothing(t *testing.T) {
+	requireNoResend(t, Failed)
+}
+
+func requireNoResend(t *testing.T, explain func(error) error) {
 	for _, serve := range []func(http.Handler) *httptest.Server{httptest.NewServer, httptest.NewTLSServer} {
 		var lifts atomic.Int32
 		crane := serve(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
@@ -27,7 +35,7 @@ func TestTheOrdinaryHTTPClientDoesNotResendAnAction(t *testing.T) {
 			request.Header.Set("Idempotency-Key", "k")
 			reply, err := crane.Client().Do(request)
 			if err != nil {
-				return nil, NotSent(err) // As a performer does whose second try could not connect.
+				return nil, explain(err)
 			}
 			return nil, reply.Body.Close()
 		}

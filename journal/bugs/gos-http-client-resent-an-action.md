@@ -4,7 +4,7 @@
 
 **Cause.** `net/http` resends a request that has an `Idempotency-Key`. Only the manual forbade it.
 
-**Fix.** `Do`'s context has a trace of its requests. If a keyed one is unanswered, its reused connection is closed, and the client seeks another, the trace closes those that it gets until it gives up. The commitment is then in doubt, even if the performer says `NotSent`.
+**Fix.** `Do`'s context has a trace of its requests. If a keyed one is unanswered, its reused connection is closed, and the client seeks another, the trace closes those that it gets until it gives up. The commitment is then in doubt, even if the performer says `NotSent` or `Failed`. The first fix missed `Failed`, which a later reading found: it cancelled work that had run.
 
 Exporting the built-in poster was the first plan, but it would have helped only those who changed their code. Cancelling the context races with the write, and would end work that outlives `Do`.
 
@@ -12,4 +12,4 @@ Exporting the built-in poster was the first plan, but it would have helped only 
 
 **Cost.** A few allocations for each call of a Go action that may not be repeated. They were not measured. A keyed request on a connection that the target was just closing is now in doubt.
 
-**Test.** `tessel.TestTheOrdinaryHTTPClientDoesNotResendAnAction`.
+**Test.** `tessel.TestTheOrdinaryHTTPClientDoesNotResendAnAction`, `tessel.TestAFailureAfterABarredResendCancelsNothing`.
