@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -18,23 +19,38 @@ const acceptedTopic = 'a'
 
 // aboutOutside gives each state its own topic, so that a report which contradicts another is kept. Strays share one, since they can name any release.
 func aboutOutside(id string, report *tesselv1.OutsideReport) topic {
-	t := aboutReportsOn(id).tag(byte(report.State))
+	t := topic{'o'}.text(id).tag(byte(report.State))
 	if report.Stray {
 		return t.number(0)
 	}
 	return t.number(report.Token.Release.Position)
 }
 
-func aboutReportsOn(id string) topic { return topic{'o'}.text(id) }
-
-// endingWaits reports whether the inbox has an outside report that will settle a commitment.
-func (v *view) endingWaits(c *tesselv1.Commitment, format uint32) (waits bool) {
-	v.scanUnder(waitingKey(c.Subject, aboutReportsOn(c.Id)), func(_, sequence []byte) bool {
-		item := read[tesselv1.InboxItem](v, inboxKey(c.Subject, decodeNumber(sequence)))
-		waits = commitment.BearingOf(c, item.GetReport().GetOutside(), format) == commitment.Settles
-		return !waits
-	})
-	return waits
+// waitingEnding returns the first outside report in the inbox that will settle a commitment, or nil.
+func (v *view) waitingEnding(h *head, c *tesselv1.Commitment, format uint32) *tesselv1.OutsideReport {
+	var first *tesselv1.InboxItem
+	consider := func(item *tesselv1.InboxItem) {
+		report := item.GetReport()
+		settles := report.GetCommitment() == c.Id && report.GetOutside() != nil && commitment.BearingOf(c, report.GetOutside(), format) == commitment.Settles
+		if settles && (first == nil || item.Sequence < first.Sequence) {
+			first = item
+		}
+	}
+	switch {
+	case h.InboxItems == 0 || c.ReportWithinMs == 0 || c.State.Settled():
+	case c.Repeats == 0:
+		for _, state := range []tesselv1.CommitmentState{tesselv1.CommitmentState_FULFILLED, tesselv1.CommitmentState_CANCELLED} {
+			consider(v.waiting(h, aboutOutside(c.Id, &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: c.Release}, State: state})))
+		}
+	default: // It may be on any of the calls, and the topics cannot be scanned.
+		v.inboxRows(h, h.InboxFloor, func(_, value []byte) bool {
+			if bytes.Contains(value, []byte(c.Id)) {
+				consider(decode[tesselv1.InboxItem](value))
+			}
+			return first == nil
+		})
+	}
+	return first.GetReport().GetOutside()
 }
 
 // judgeOutside says whether a report is news for the inbox.
@@ -89,7 +105,7 @@ func (sc *timerStore) noteSilence(h *head, id string) {
 	row := sc.commitments.named(h.subject, id)
 	c := row.Commitment
 	notice := &tesselv1.Silence{Commitment: id, ReportByUnixMs: commitment.ReportBy(c)}
-	if !c.Promise.GetOnBoard() && !sc.endingWaits(c, sc.format) {
+	if !c.Promise.GetOnBoard() && sc.waitingEnding(h, c, sc.format) == nil {
 		sc.commitments.orphan(row, commitment.WhySilent(c))
 	}
 	sc.inboxes.enqueueOnce(h, &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Silence{Silence: notice}})

@@ -136,3 +136,11 @@ func TestSilenceShowsUntilThereIsWordAndCanBeRuledOn(t *testing.T) {
 	r.ok(r.take(job, commitment.OnRuling(r.commitment("c"), ruling)))
 	require.Equal(t, cancelled, r.commitment("c").State)
 }
+
+func TestAnEndingThatWaitsInTheInboxIsNoSilence(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, firstBoot, plain("c"), longRelease(), acceptedUntil(withinMS)))
+	r.ok(posted(commitment.FromOutside("c", r.outside(fulfilled))))
+	require.Equal(t, 2, r.firedBy(withinMS), "the report and the notice")
+	require.Equal(t, tesselv1.CommitmentState_OPEN, r.commitment("c").State)
+}
