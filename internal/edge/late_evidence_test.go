@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,7 +13,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/node"
 )
 
 // puppet hands each call and check to the test, and waits for its answer.
@@ -50,17 +50,17 @@ func put(ctx context.Context, to chan question, c *tesselv1.Commitment) (result 
 
 // withPuppet has a subject on the servers owe a drive, which a puppet performs.
 func withPuppet(t *testing.T, test func(t *testing.T, job *tractor, id string, p *puppet)) {
-	var p *puppet
-	inYard(t, 1, func(t *testing.T, y *yard) {
+	inPuppetsYard(t, func(t *testing.T, y *yard, p *puppet) {
 		job := y.park("job")
 		test(t, job, job.call("owe", &tesselv1.Call{Target: "drive"}).Commitments[0], p)
-	}, func(y *yard) {
+	})
+}
+
+func inPuppetsYard(t *testing.T, test func(*testing.T, *yard, *puppet)) {
+	var p *puppet
+	inYard(t, 1, func(t *testing.T, y *yard) { test(t, y, p) }, func(y *yard) {
 		p = &puppet{calls: make(chan question), checks: make(chan question)}
-		adjust := y.Adjust
-		y.Adjust = func(cfg *node.Config) {
-			adjust(cfg)
-			cfg.Kinds[0].Performers["drive"] = p
-		}
+		y.driver = p
 	})
 }
 
@@ -132,5 +132,57 @@ func TestAReportOnAHarmlessActionsOnlyCallCountsAfterARepeatWasPutOff(t *testing
 		time.Sleep(5 * time.Second)
 		y.told(y.client.ReportFailed(y.ctx, first.token, "stuck"))
 		tr.awaitState(id, cancelled)
+	})
+}
+
+func TestAWaitThatIsHeardOfflineOutlastsATakeover(t *testing.T) {
+	for name, ending := range map[string]kind.Ending{"unknown": kind.Unknown, "put off": kind.NotSent} {
+		for _, reboots := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", reboots: ", reboots), func(t *testing.T) {
+				inPuppetsYard(t, func(t *testing.T, y *yard, p *puppet) {
+					tr := y.tractor("t1")
+					tr.call("owe", &tesselv1.Call{Target: "drive"})
+					call := <-p.calls
+					tr.awaitHolding().goOffline()
+					call.answer <- kind.Result{Ending: ending, RetryAfter: 2 * time.Minute}
+					heard := time.Now()
+					if time.Sleep(time.Second); reboots {
+						tr.reboot()
+					}
+					tr.takeOver()
+					tr.heal()
+					for called := false; !called; {
+						select {
+						case check := <-p.checks:
+							check.answer <- kind.Result{Ending: kind.Failed}
+						case <-p.calls:
+							called = true
+						}
+					}
+					require.GreaterOrEqual(t, time.Since(heard), 2*time.Minute-time.Second)
+				})
+			})
+		}
+	}
+}
+
+func TestManyEarlyReportsOnBoardOutlastATakeover(t *testing.T) {
+	inPuppetsYard(t, func(_ *testing.T, y *yard, p *puppet) {
+		tr := y.tractor("t1")
+		var ids, tokens []string
+		for i := range 30 {
+			ids = append(ids, tr.call(fmt.Sprint(i), &tesselv1.Call{Target: "drive", Destination: fmt.Sprint("lane-", i)}).Commitments...)
+			tokens = append(tokens, (<-p.calls).token)
+		}
+		tr.awaitHolding().goOffline()
+		cab := tr.onBoard()
+		for _, token := range tokens {
+			y.told(cab.ReportDone(y.ctx, token, nil))
+		}
+		tr.takeOver()
+		tr.heal()
+		for _, id := range ids {
+			tr.awaitState(id, fulfilled)
+		}
 	})
 }

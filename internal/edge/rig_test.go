@@ -43,6 +43,8 @@ type yard struct {
 	client  *client.Client
 	crane   *crane
 	vehicle *vehicle
+	// driver, if set, performs drives in place of the vehicle.
+	driver kind.Performer
 	// reportWithin is that of the vehicle's drives.
 	reportWithin time.Duration
 	// restoredAt is in Unix milliseconds, and 0 unless the site was restored.
@@ -74,6 +76,9 @@ func (y *yard) kinds() []kind.Hosted {
 	hosted.Performers = map[string]kind.Performer{"crane": y.crane, "brake": y.crane}
 	if y.vehicle != nil {
 		hosted.Performers["drive"], hosted.Performers["coast"] = y.vehicle, y.vehicle
+	}
+	if y.driver != nil {
+		hosted.Performers["drive"] = y.driver
 	}
 	return []kind.Hosted{hosted}
 }

@@ -3,3 +3,5 @@
 package edge_test
 
 const seeds = 600
+
+const evidenceStride = 1

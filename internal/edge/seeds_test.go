@@ -3,3 +3,6 @@
 package edge_test
 
 const seeds = 8
+
+// Every so many cases of the table of evidence are run.
+const evidenceStride = 23

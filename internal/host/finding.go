@@ -81,8 +81,7 @@ func (h heardOnBoard) record(d *decide.Draft, c *tesselv1.Commitment) { d.Report
 func (a *incarnation) passOn(e evidence) {
 	if found, ended := e.(foundEnded); ended {
 		if report := found.report(a.Format()); report != nil {
-			a.table.ending.releases.Add(1)
-			a.table.postReport(a.id, report)
+			a.post(report)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -127,4 +128,16 @@ func (a *incarnation) EarlierWait(promise *tesselv1.Promise) *timestamppb.Timest
 		}
 	}
 	return nil
+}
+
+// reportEarlierWaits is for a tractor that has rebooted in a lane. It may be taken over before it records that doubt.
+func (a *incarnation) reportEarlierWaits() {
+	if !a.onBoard() || a.Format() < commitment.KeepsLateAnswers {
+		return
+	}
+	for _, c := range a.view.Owed(commitment.Released.Has) {
+		if until := a.EarlierWait(c.Promise); until != nil && c.Release.Run != a.run {
+			a.post(commitment.FromWait(c.Id, until))
+		}
+	}
 }

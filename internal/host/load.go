@@ -163,6 +163,7 @@ func (a *incarnation) install(l *load, held bool) {
 	if held {
 		a.hold(l.image.Authority.Epoch)
 		a.findOrphans()
+		a.reportEarlierWaits()
 		// A tractor has begun its epoch already, and may be switched off before its next step.
 		if a.tail.passedOver && a.table.hasRoomForSnapshot(&a.tail) {
 			a.snapshot()

@@ -279,6 +279,12 @@ func (a *incarnation) stepOutcome() bool {
 // post sends its report to the subject's inbox.
 func (at *attempt) post() { at.table.postReport(at.of.id, &at.report.Report) }
 
+// post sends a report that ends no attempt.
+func (a *incarnation) post(report *tesselv1.Report) {
+	a.table.ending.releases.Add(1)
+	a.table.postReport(a.id, report)
+}
+
 // postReport takes one that counts among the releases which a stop waits for.
 func (t *table) postReport(subject string, report *tesselv1.Report) {
 	post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}}

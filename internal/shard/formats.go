@@ -53,7 +53,7 @@ const (
 	_ rule = commitment.KeepsLateAnswers
 	// Any report may speak for an earlier call of a harmless action.
 	_ rule = commitment.HearsEarlierCalls
-	// A check's finding may come as a report, or out of a rejected step.
+	// A check's finding may come as a report. It is taken out of a rejected step, and so is a wait.
 	findingsAreKept rule = commitment.KeepsFindings
 	// Each contradiction is listed by its time.
 	contradictionsAreListed rule = 6

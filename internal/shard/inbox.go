@@ -54,6 +54,8 @@ func about(item *tesselv1.InboxItem) topic {
 			return aboutOutside(report.Commitment, report.GetOutside())
 		case report.GetChecked() != nil:
 			return aboutFinding(report.Commitment, report.GetChecked())
+		case report.Release == nil:
+			return topic{'w'}.number(uint64(report.NotBefore.GetSeconds())).last(report.Commitment)
 		case report.GetUnstarted():
 			outcome = 'u'
 		case report.GetSettled() != nil:

@@ -172,6 +172,14 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 			return
 		}
 	}
+	if m.follows(findingsAreKept) {
+		if change.NotBefore != nil && change.NotBefore.AsTime().UnixMilli() > m.wallUnixMS {
+			m.report(h.subject, commitment.FromWait(change.Id, change.NotBefore))
+		}
+		if finding := commitment.SalvageFinding(row.Commitment, change); finding != nil {
+			m.report(h.subject, finding)
+		}
+	}
 	report, passed := commitment.Step{Entry: entry, FirstRules: !m.follows(commitmentsAreStrict)}.Salvage(row, change)
 	if passed && m.follows(rejectedHandBacksAreExact) {
 		row.PassedRelease = row.Commitment.Release.Position

@@ -19,16 +19,19 @@ func onChecked(c *tesselv1.Commitment, checked *tesselv1.Checked) *Change {
 		return nil
 	case findingDisproves(c, ending):
 		return contradicting(c, ending)
-	case Open.Has(c) && cancels(ending) && (c.Promise.Key == "" || c.Acceptance != nil):
-		return nil // A later call or word of work may have overtaken it, so the next check decides.
+	case cancels(ending) && c.Promise.Key == "" && (Open.Has(c) || c.Acceptance != nil):
+		return nil // A later call or word of work may have overtaken it, and a fresh key would repeat the work.
 	default:
 		return OnEvidence(c, ending)
 	}
 }
 
-// isAbout takes nil for either.
+// isAbout takes nil for either. Work that was done under any of the keys that were made for c is its own.
 func isAbout(checked *tesselv1.Checked, c *tesselv1.Commitment) bool {
-	return checked != nil && c.GetPromise() != nil && checked.IdempotencyKey == c.IdempotencyKey && !c.AwaitingKey
+	if checked == nil || c.GetPromise() == nil || c.AwaitingKey {
+		return false
+	}
+	return checked.IdempotencyKey == c.IdempotencyKey || c.Promise.Key == "" && !cancels(checked.Ending)
 }
 
 // findingDisproves is false if the work may have been done under another key, or by a rival under this one.

@@ -1,6 +1,10 @@
 package commitment
 
-import "github.com/tessel-freight/tessel/api/tesselv1"
+import (
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+)
 
 // KeepsLateAnswers is the first format in which OnLateAnswer makes changes.
 const KeepsLateAnswers = 6
@@ -17,6 +21,11 @@ func OnLateAnswer(c *tesselv1.Commitment, report *tesselv1.Report, format uint32
 	default:
 		return nil
 	}
+}
+
+// FromWait wraps a target's wait for the commitment's inbox. It names no release, and so puts none in doubt.
+func FromWait(id string, notBefore *timestamppb.Timestamp) *tesselv1.Report {
+	return &tesselv1.Report{Commitment: id, NotBefore: notBefore, Outcome: &tesselv1.Report_Unknown{Unknown: "its target asked for a wait"}}
 }
 
 // answerDisproves is false for the refusal of one call of several, which says nothing against another's success. Either may be nil.

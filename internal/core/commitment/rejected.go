@@ -68,3 +68,20 @@ func (s Step) Salvage(r *Record, change *Change) (report *tesselv1.Report, passe
 	}
 	return report, false
 }
+
+// SalvageFinding returns the check's finding that a change in a rejected step records, or nil.
+func SalvageFinding(c *tesselv1.Commitment, change *Change) *tesselv1.Report {
+	if fresh := change.GetFreshKey(); fresh.GetBasis() == tesselv1.Basis_LOOKUP {
+		return FromCheck(c.Id, fresh.OldKey, &tesselv1.Settlement{State: tesselv1.CommitmentState_CANCELLED, Basis: fresh.Basis, Reason: fresh.Reason})
+	}
+	ending := endingIn(change)
+	switch basis := ending.GetBasis(); {
+	case basis != tesselv1.Basis_LOOKUP && basis != tesselv1.Basis_KEY_CLOSED:
+		return nil
+	case cancels(ending) && c.Promise.GetKey() == "" && (c.FreshKeys > 0 || Unsettled.Has(c)):
+		return nil // The change does not say which key was closed.
+	}
+	ending = ending.CloneVT()
+	ending.Basis = tesselv1.Basis_LOOKUP
+	return FromCheck(c.Id, c.IdempotencyKey, ending)
+}
