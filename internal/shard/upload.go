@@ -20,6 +20,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	var result *pb.Result
 	var spared, tookIDs []uint64
 	var quiet uint64
+	var findings []*tesselv1.Report
 	h, previous := m.head(u.Subject), chain.Hash{}
 	copy(previous[:], u.PreviousHash)
 	step := &pb.Step{Subject: u.Subject, PreviousHash: previous[:]}
@@ -58,7 +59,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 			if m.follows(uploadsAreToldMore) {
 				_, answer.ListedBefore = m.get(rejectedKey(h.subject, m.listable(entry), chain.Next(previous, entry)))
 			}
-			m.reject(h, previous, u.Entries[i:], answer.Refusal.GetReason())
+			findings = m.reject(h, previous, u.Entries[i:], answer.Refusal.GetReason())
 			result = answer
 			break
 		}
@@ -84,7 +85,8 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	if u.Snapshot != nil && m.maySnapshot(h, u) {
 		_ = m.takeSnapshot(&pb.SaveSnapshot{Subject: u.Subject, Snapshot: u.Snapshot})
 	}
-	for _, report := range u.Reports {
+	// A report that agrees with a finding goes first, since it has the answer.
+	for _, report := range slices.Concat(u.Reports, findings) {
 		m.report(u.Subject, report)
 	}
 	if spared != nil || tookIDs != nil || quiet > 0 {
@@ -120,8 +122,8 @@ func (a *applying) listable(raw []byte) *tesselv1.Entry {
 }
 
 // reject keeps entries beside the journal. It ends the runs that wrote them, so
-// that no late copy of one can be accepted after all.
-func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason string) {
+// that no late copy of one can be accepted after all. It returns what their checks found.
+func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason string) (findings []*tesselv1.Report) {
 	for _, raw := range entries {
 		entry := m.listable(raw)
 		hash = chain.Next(hash, raw)
@@ -135,10 +137,13 @@ func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason stri
 		m.write(key, &tesselv1.RejectedStep{Entry: entry, Hash: hash[:], Reason: m.recovery.whyRejected(entry, reason)})
 		h.RejectedSteps++
 		for _, change := range entry.Commitments {
-			m.salvage(h, entry, change)
+			if finding := m.salvage(h, entry, change); finding != nil {
+				findings = append(findings, finding)
+			}
 		}
 	}
 	m.save(h)
+	return findings
 }
 
 func rejectedKey(subject string, entry *tesselv1.Entry, hash chain.Hash) rowKey {
@@ -150,8 +155,8 @@ func onlyBegins(e *tesselv1.Entry) bool {
 	return e.Begin != nil && e.Request == nil && e.Takes == 0 && len(e.Events)+len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
 }
 
-// salvage keeps what a rejected step proves about a commitment.
-func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.CommitmentChange) {
+// salvage keeps what a rejected step proves about a commitment, except for a check's finding, which it returns.
+func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.CommitmentChange) (finding *tesselv1.Report) {
 	row := m.commitments.find(h.subject, change.Id)
 	if row == nil && change.GetOpen() == nil {
 		row = m.commitments.recalled(h, change.Id)
@@ -161,7 +166,7 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 		if change.GetOpen() != nil && !m.recovery.predatesRestore(entry) && !m.recovery.wasStale(h, entry) {
 			m.commitments.addRejected(h, change, entry)
 		}
-		return
+		return nil
 	}
 	if m.follows(rejectedStepsLeaveEvidence) {
 		if suspects := commitment.SuspectKeysAfter(row.Commitment, change); suspects != row.Commitment.SuspectKeys {
@@ -169,16 +174,14 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 			m.commitments.amend(row)
 		}
 		if commitment.AcceptanceIsStale(row, change, m.wallUnixMS) {
-			return
+			return nil
 		}
 	}
 	if m.follows(findingsAreKept) {
 		if change.NotBefore != nil && change.NotBefore.AsTime().UnixMilli() > m.wallUnixMS {
 			m.report(h.subject, commitment.FromWait(change.Id, change.NotBefore))
 		}
-		if finding := commitment.SalvageFinding(row.Commitment, change); finding != nil {
-			m.report(h.subject, finding)
-		}
+		finding = commitment.SalvageFinding(row.Commitment, change)
 	}
 	report, passed := commitment.Step{Entry: entry, FirstRules: !m.follows(commitmentsAreStrict)}.Salvage(row, change)
 	if passed && m.follows(rejectedHandBacksAreExact) {
@@ -191,6 +194,7 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 		}
 		m.report(h.subject, report)
 	}
+	return finding
 }
 
 func (v *view) listRejected(h *head, q *tesselv1.ListRejectedRequest) *pb.Answer {
