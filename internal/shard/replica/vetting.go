@@ -107,6 +107,9 @@ func (v *vetting) vetWaiting(ctx context.Context, c *courier) {
 	keys := v.waiting
 	v.waiting = nil
 	v.mu.Unlock()
+	if len(keys) == 0 {
+		return
+	}
 	used := c.usedAmong(ctx, keys)
 	for _, key := range keys {
 		if !slices.Contains(used, key) {
