@@ -2,6 +2,7 @@ package render
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
@@ -156,7 +157,8 @@ func acceptance(a *tesselv1.Acceptance) string {
 	if a == nil {
 		return ""
 	}
-	return because(fmt.Sprintf("by word of %s, with a report due %s", Text(a.By), moment(a.ReportBy)), a.Reason)
+	due := a.ReportBy.AsTime().Format(time.RFC3339Nano) // A ruling must name it exactly.
+	return because(fmt.Sprintf("by word of %s, with a report due %s", Text(a.By), due), a.Reason)
 }
 
 func outsideReport(r *tesselv1.OutsideReport) string {

@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 )
@@ -91,4 +93,9 @@ func TestALongLabelIsKeptApartFromItsValue(t *testing.T) {
 	s.add("state", "open")
 	s.add("abandonments", "1")
 	require.Equal(t, "state       open\nabandonments 1", s.text())
+}
+
+func TestAReportsDueTimeIsShownAsARulingMustNameIt(t *testing.T) {
+	due := timestamppb.New(time.Date(2027, 1, 9, 10, 42, 0, 125e6, time.UTC))
+	require.Contains(t, acceptance(&tesselv1.Acceptance{By: "s1", ReportBy: due}), "2027-01-09T10:42:00.125Z")
 }
