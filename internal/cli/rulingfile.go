@@ -155,7 +155,13 @@ func writeRulings(out io.Writer, plan []*ruling) error {
 			if r.releasedAt == 0 && commitment.MayFollowADoubt(c) {
 				releasedAt = "" // The row is on the first doubt, and only the server can tell whether this is that one.
 			}
-			row := []string{c.Subject, c.Id, c.IdempotencyKey, releasedAt, strconv.FormatUint(c.Abandonments, 10), r.word(), r.reason}
+			abandonments := "0"
+			if r.abandonments != nil {
+				abandonments = strconv.FormatUint(*r.abandonments, 10)
+			} else if c.Abandonments > 0 {
+				abandonments = "" // The row may be older than they are.
+			}
+			row := []string{c.Subject, c.Id, c.IdempotencyKey, releasedAt, abandonments, r.word(), r.reason}
 			if restored {
 				row = append(row, strconv.FormatUint(r.echoMS, 10))
 			}

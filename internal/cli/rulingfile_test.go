@@ -104,3 +104,13 @@ func TestASavedPlanCancelsNothingAfterAnAbandonment(t *testing.T) {
 		require.Equal(t, want, row.progress)
 	}
 }
+
+func TestSavingARowAgainGivesItNoAbandonmentsThatItDidNotName(t *testing.T) {
+	row := &ruling{rulingRow: rulingRow{state: tesselv1.CommitmentState_CANCELLED, reason: "r"}}
+	row.plan(&tesselv1.Commitment{Subject: "a/b/c", Id: "1", State: tesselv1.CommitmentState_IN_DOUBT, OpenedAt: 1, Abandonments: 1})
+	var saved bytes.Buffer
+	require.NoError(t, writeRulings(&saved, []*ruling{row}))
+	rows, err := readRulings(&saved, rulingRow{})
+	require.NoError(t, err)
+	require.Nil(t, rows[0].abandonments)
+}

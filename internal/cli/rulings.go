@@ -141,7 +141,7 @@ func (r *remote) planByFilter(ctx context.Context, filter *tesselv1.ListCommitme
 		}
 		next := &ruling{rulingRow: row}
 		next.key, next.releasedAt, next.echoMS = c.IdempotencyKey, commitment.RuledRelease(c), c.EchoMs
-		next.reportBy = c.Acceptance.GetReportBy()
+		next.abandonments, next.reportBy = new(c.Abandonments), c.Acceptance.GetReportBy()
 		if followsALoss(c) {
 			next.state = 0
 		}
