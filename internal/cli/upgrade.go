@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -69,5 +70,14 @@ func upgradeOf(status *tesselv1.SiteStatus) *tesselv1.Upgrade {
 	if status.Upgrade.GetVersion() >= coreversion.Current {
 		return status.Upgrade
 	}
-	return controller.UpgradeByCode(status)
+	u := controller.UpgradeByCode(status)
+	if slices.ContainsFunc(status.Code, mayHaveFinished) {
+		u.Blockers = append(u.Blockers, render.OlderAnswer)
+	}
+	return u
+}
+
+func mayHaveFinished(use *tesselv1.CodeInUse) bool {
+	runs := use.Code.GetVersion()
+	return len(use.Servers) > 0 && (runs == 0 || runs >= coreversion.Current)
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 )
 
+// OlderAnswer is the blocker that marks an answer in which a finish would not show.
+const OlderAnswer = "an older server answered"
+
 // Upgrade shows who runs which version of Tessel, and what the finish waits for and brings.
 func Upgrade(status *tesselv1.SiteStatus) string {
 	var s sheet
@@ -43,6 +46,8 @@ func UpgradeProgress(u *tesselv1.Upgrade) string {
 
 func upgradeState(u *tesselv1.Upgrade) string {
 	switch {
+	case slices.Contains(u.Blockers, OlderAnswer):
+		return fmt.Sprintf("unknown: only a server of version %d can tell whether a finish has begun, so ask one with --server", u.Version)
 	case u.Format >= u.Version:
 		return fmt.Sprintf("finished: the site uses format %d", u.Format)
 	case u.Finishing:
