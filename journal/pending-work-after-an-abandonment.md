@@ -47,7 +47,7 @@ That wait must also come with a repeated upload after another holder has begun, 
 A reboot begins an epoch too, and must not pass for a new base. A field in `Begin` would say so, but tractors of version 4 would never set it. So a base skips epochs, which they obey already.
 One of version 4 notices only at its next renewal. One of version 5 is woken, and forwards requests until its upload has caught up, or a busy one would stay stale for good.
 
-**What is left.** A kept step may cancel as unstarted what a server did in the lost steps. Its hash cannot change. Its unclaim is dropped, so the key stays used.
+**What was left.** At format 5 a kept step may cancel as unstarted what a server did in the lost steps. Its unclaim is dropped, so the key stays used. Format 6 [rejects such a step](bugs/a-stale-step-cancelled-what-lost-steps-ran.md).
 
 ## Who is spared
 

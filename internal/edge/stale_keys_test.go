@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,16 +11,29 @@ import (
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
-// cancelWhatLostStepsRan has an offline tractor open a lift and cancel it, while a server runs it in steps that are abandoned.
-func cancelWhatLostStepsRan(t *testing.T, then func(t *testing.T, tr *tractor, id string), options ...tessel.OweOption) {
+// staleCancel has an offline tractor cancel a lift, while a server runs it in steps that are abandoned.
+type staleCancel struct {
+	format  uint32
+	options []tessel.OweOption
+	// openedInTouch has the lift's opening survive. Its earliest start is then past the tractor's lease, so it is not released.
+	openedInTouch bool
+}
+
+func (s staleCancel) run(t *testing.T, then func(t *testing.T, tr *tractor, id string)) {
 	var lifts atomic.Int32
 	k := tessel.Define[int]("hauler")
 	lift := tessel.Action(k, "lift", func(*tessel.Decision, int, tessel.Outcome[string]) {})
 	order := tessel.Command(k, "order", func(d *tessel.Decision, _ int, box string) error {
+		options := s.options
+		if s.openedInTouch {
+			options = append([]tessel.OweOption{tessel.NotBefore(d.Now().Add(20 * time.Second))}, options...)
+		}
 		lift.Owe(d, box, options...)
 		return nil
 	})
@@ -35,42 +49,76 @@ func cancelWhatLostStepsRan(t *testing.T, then func(t *testing.T, tr *tractor, i
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.park("t1")
 		tr.subject = "yard/hauler/t1"
-		tr.startWith(hauler.Hosted()).awaitHolding().goOffline()
+		if s.openedInTouch {
+			tr.lease = 10 * time.Second
+		}
+		tr.startWith(hauler.Hosted()).awaitHolding()
+		if !s.openedInTouch {
+			tr.goOffline()
+		}
 		request, err := order.Request(tr.subject, "box")
 		require.NoError(t, err)
 		request.RequestId = "order"
 		id := tr.mustSend(request).Commitments[0]
+		if s.openedInTouch {
+			tr.await("the lift waits", func() bool { return commitment.Waiting.Has(tr.commitment(id)) })
+			tr.goOffline()
+		}
+		cancel, err := callOff.Request(tr.subject, id)
+		require.NoError(t, err)
 		y.loseWhatFollows(func() {
 			tr.takeOver()
 			_, err := y.client.Send(y.ctx, request)
 			require.NoError(t, err)
 			y.await("a server has lifted", func() bool { return lifts.Load() == 1 })
 		})
-		request, err = callOff.Request(tr.subject, id)
-		require.NoError(t, err)
-		tr.mustSend(request)
+		tr.mustSend(cancel)
 		tr.heal()
 		then(t, tr, id)
 	}, func(y *yard) {
-		y.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = []kind.Hosted{hauler.Hosted()}, 1 }
+		y.Adjust = func(cfg *node.Config) {
+			cfg.Kinds, cfg.Shards, cfg.FoundsAt = []kind.Hosted{hauler.Hosted()}, 1, s.format
+		}
 	})
 }
 
-func TestAKeyThatAStaleStepLeftUsedOutlastsTheNextAbandonment(t *testing.T) {
-	cancelWhatLostStepsRan(t, func(t *testing.T, tr *tractor, id string) {
-		tr.await("the kept step is saved", func() bool { return tr.commitment(id) != nil })
-		for _, server := range []string{"yard1", "yard2"} {
-			delete(tr.Disks, server)
-			tr.Start(server)
-		}
-		tr.AwaitHealth()
-		time.Sleep(5 * time.Second)
-		tr.loseWhatFollows(func() {})
+func TestATractorsKeptStepCancelsNothingThatAbandonedStepsCarriedOut(t *testing.T) {
+	for _, inTouch := range []bool{false, true} {
+		t.Run(fmt.Sprint("opened in touch: ", inTouch), func(t *testing.T) {
+			staleCancel{openedInTouch: inTouch}.run(t, func(t *testing.T, tr *tractor, id string) {
+				require.NotEqual(t, cancelled, tr.awaitHolding().commitment(id).GetState(), "the lift that was done is cancelled")
+				tr.awaitState(id, inDoubt)
+			})
+		})
+	}
+}
 
-		rival := tr.park("rival")
-		rival.subject = "yard/hauler/rival"
-		receipt, err := tr.client.Send(tr.ctx, &tesselv1.SendRequest{Subject: rival.subject, Command: "order", Data: []byte(`"box"`)})
-		require.NoError(t, err)
-		rival.awaitState(receipt.Commitments[0], cancelled)
-	}, tessel.Key("box"))
+func TestAKeyThatAStaleStepLeftUsedOutlastsTheNextAbandonment(t *testing.T) {
+	for _, format := range []uint32{5, shard.BatchFormat} {
+		for _, inTouch := range []bool{false, true} {
+			t.Run(fmt.Sprintf("format %d, opened in touch: %t", format, inTouch), func(t *testing.T) {
+				staleCancel{format, []tessel.OweOption{tessel.Key("box")}, inTouch}.run(t, func(t *testing.T, tr *tractor, id string) {
+					tr.await("the kept step is saved", func() bool { return tr.commitment(id) != nil })
+					if inTouch { // The servers forget the tractor as they restart.
+						tr.awaitHolding().dock()
+						tr.awaitAshore()
+						tr.kill()
+					}
+					for _, server := range []string{"yard1", "yard2"} {
+						delete(tr.Disks, server)
+						tr.Start(server)
+					}
+					tr.AwaitHealth()
+					time.Sleep(5 * time.Second)
+					tr.loseWhatFollows(func() {})
+
+					rival := tr.park("rival")
+					rival.subject = "yard/hauler/rival"
+					receipt, err := tr.client.Send(tr.ctx, &tesselv1.SendRequest{Subject: rival.subject, Command: "order", Data: []byte(`"box"`)})
+					require.NoError(t, err)
+					rival.awaitState(receipt.Commitments[0], cancelled)
+				})
+			})
+		}
+	}
 }

@@ -57,6 +57,15 @@ func (r *rig) okForced(command *pb.Command) *pb.Result {
 	return result
 }
 
+func (r *rig) okForcedAt(format uint32, command *pb.Command) *pb.Result {
+	r.Helper()
+	batch := st.Batch(r.clock, r.wall, command)
+	batch.Term, batch.Forcings, batch.Format = 1<<30, 1, format
+	result := r.apply(batch)[0]
+	require.Nil(r, result.GetRefusal())
+	return result
+}
+
 func (r *rig) base() *pb.Image {
 	return r.Query(&pb.Query{Query: &pb.Query_Base{Base: &pb.GetBase{Subject: job, Version: shard.BatchFormat}}}).GetBase().Image
 }
@@ -128,6 +137,11 @@ func TestTheMarkingIsBoundedAndOutlastsCrashesAndASecondAbandonment(t *testing.T
 }
 
 func TestAStaleTractorsStepsAreKeptAndCountAsEchoes(t *testing.T) {
+	t.Run("format 5", func(t *testing.T) { keepStaleSteps(t, 5, st.Settle("keyed", cancelled, unstarted)) })
+	t.Run("now", func(t *testing.T) { keepStaleSteps(t, shard.BatchFormat) })
+}
+
+func keepStaleSteps(t *testing.T, format uint32, more ...*st.Change) {
 	r := newSurvivor(t)
 	r.ok(r.begin(job, firstBoot, plain("old"), keyed("keyed", "k")))
 	r.carry()
@@ -137,9 +151,9 @@ func TestAStaleTractorsStepsAreKeptAndCountAsEchoes(t *testing.T) {
 
 	release := r.upload(&entry{
 		Takes: message, Timers: timerAt("t", 70_000), Messages: []*tesselv1.Message{{To: other, Command: "do"}},
-		Commitments: changes{st.Release("old"), st.HandBack("old"), plain("new"), st.Release("new"), st.Settle("keyed", cancelled, unstarted)},
+		Commitments: append(changes{st.Release("old"), st.HandBack("old"), plain("new"), st.Release("new")}, more...),
 	})
-	require.EqualValues(t, barrierMS, r.okForced(release).QuietMs, "it must start nothing")
+	require.EqualValues(t, barrierMS, r.okForcedAt(format, release).QuietMs, "it must start nothing")
 	require.Len(t, r.fronts(), 1, "the key stays used")
 	require.Equal(t, lostEcho, shard.EchoIn(r.fronts()[0].Parcels[0]))
 	require.NotZero(t, r.image(job).Timers[0].EchoMs)
@@ -162,6 +176,53 @@ func TestAStaleTractorsStepsAreKeptAndCountAsEchoes(t *testing.T) {
 	require.EqualValues(t, barrierMS, r.okForced(release).QuietMs, "its verdict may have been lost")
 	require.Zero(t, r.okForced(r.upload(&entry{Commitments: changes{plain("later"), st.Release("later")}})).QuietMs)
 	require.Zero(t, r.commitment("later").EchoMs)
+}
+
+func TestAStaleStepSettlesOnlyWhatNoLostStepCanMakeUntrue(t *testing.T) {
+	for name, c := range map[string]struct {
+		changes changes
+		kept    bool
+	}{
+		"unstarted": {changes: changes{st.Settle("c", cancelled, unstarted)}},
+		"refused":   {changes: changes{st.Release("c"), st.Settle("c", cancelled, byReport)}},
+		"done":      {changes: changes{st.Release("c"), st.Settle("c", fulfilled, byReport)}, kept: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newSurvivor(t)
+			r.ok(r.begin(job, firstBoot, plain("c")))
+			r.abandon()
+			result := r.forced(r.upload(&entry{Commitments: c.changes}))
+			require.Equal(t, c.kept, r.commitment("c").State.Settled())
+			require.Equal(t, !c.kept, result.Listed)
+			require.Empty(t, result.Holder, "the tractor would stand by")
+		})
+	}
+}
+
+func TestOnlyAStaleChainOfFormatFiveLeavesFreedKeysUsed(t *testing.T) {
+	for name, c := range map[string]struct {
+		format  uint32
+		takesUp bool
+		stale   bool
+	}{
+		"format 5":       {format: 5, stale: true},
+		"no stale chain": {format: 5, takesUp: true},
+		"now":            {format: shard.BatchFormat},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newSurvivor(t)
+			r.ok(r.begin(job, firstBoot, keyed("c", "k"), st.Settle("c", cancelled, unstarted)))
+			ask := &pb.Query{AsksIfStale: true, Query: &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: job, Id: "c"}}}
+			require.Equal(t, new(false), r.Query(ask).MayBeStale, "its shard has lost nothing")
+			r.abandon()
+			if c.takesUp {
+				r.okForcedAt(c.format, r.takeUp(r.base(), secondBoot))
+			} else {
+				r.okForcedAt(c.format, r.upload(new(entry)))
+			}
+			require.Equal(t, new(c.stale), r.Query(ask).MayBeStale)
+		})
+	}
 }
 
 func TestAServerThatTakesOverFromAStaleTractorStartsNothingOfIts(t *testing.T) {

@@ -169,6 +169,8 @@ const (
 	unprovenStepsAreCut rule = 5
 	// A forced shard records that its keys have been claimed again.
 	reclaimingIsRecorded rule = 6
+	// A stale step is rejected if it settles a commitment in a way that the lost steps may have made untrue.
+	staleStepsSettleSoundly rule = 6
 )
 
 // Snapshots and comparisons.

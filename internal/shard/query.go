@@ -50,7 +50,7 @@ func Refused(why *tesselv1.Refusal) *pb.Answer {
 }
 
 func (v *view) answer(q *pb.Query) *pb.Answer {
-	load := v.load
+	load, asksIfStale := v.load, q.GetAsksIfStale()
 	if q.GetReader() {
 		load = v.loadForReader
 	}
@@ -62,7 +62,11 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 	case *pb.Query_Outcome:
 		return ask(v, q.Outcome, v.getOutcome)
 	case *pb.Query_Commitment:
-		return ask(v, q.Commitment, v.getCommitment)
+		answer := ask(v, q.Commitment, v.getCommitment)
+		if c := answer.GetCommitment(); c != nil && asksIfStale {
+			answer.MayBeStale = new(v.mayBeStale(v.head(c.Subject), c))
+		}
+		return answer
 	case *pb.Query_Load:
 		return ask(v, q.Load, load)
 	case *pb.Query_Inbox:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
@@ -14,6 +15,8 @@ import (
 //   - its timers and messages are echoes;
 //   - it starts no action, since each answer makes the tractor wait for a whole lease, and none renews that;
 //   - its commitments are judged as the tractor has them, and marked when the next holder begins.
+//
+// It rejects one that settles a commitment as no echo could be settled, since its handler has heard an outcome that may be untrue.
 //
 // A reboot begins an epoch too, but goes on with the chain. Only an entry that skips epochs, as a base tells it to, begins a new one.
 
@@ -77,6 +80,38 @@ func (rc *recovery) endStaleChain(d *draft) {
 	}
 }
 
+// checkStale judges a stale step's settlements.
+func (rc *recovery) checkStale(d *draft) (denied *pb.Result) {
+	if !rc.follows(staleStepsSettleSoundly) {
+		return nil
+	}
+	for _, change := range d.entry.Commitments {
+		if commitment.AssumesNoLoss(d.commitments.find(change.Id).after.Commitment, change) {
+			denied = rc.denyStale(d.head)
+			denied.Refusal = refusal.New(refusal.Fenced, "%s; they may have decided commitment %s otherwise than entry %d does", abandonedReason, change.Id, d.entry.Position)
+			return denied
+		}
+	}
+	return nil
+}
+
+// mayBeStale reports whether a stale chain, of a format that did not check its settlements, may have settled a commitment.
+func (v *view) mayBeStale(h *head, c *tesselv1.Commitment) bool {
+	return slices.ContainsFunc(v.cuts(h.subject), func(cut *pb.Parcel) (stale bool) {
+		if cut.SettlesSoundly || cut.Index > 0 || cut.Position <= c.OpenedAt && !c.Reopened {
+			return false
+		}
+		unread := stopsAtSealed(func() {
+			v.checkedLinks(h, cut.Position-1, nil, func(link Link) bool {
+				first := decode[tesselv1.Entry](link.Entry)
+				stale = v.wasStale(h, first) && (first.Begin == nil || first.Begin.Host.IsTractor())
+				return false
+			})
+		})
+		return stale || unread != nil
+	})
+}
+
 // echoStale makes echoes of what a stale step leaves behind.
 func (rc *recovery) echoStale(d *draft) {
 	again := rc.echoOfAbandonment()
@@ -100,8 +135,8 @@ func (rc *recovery) echoStale(d *draft) {
 }
 
 // wasStale holds for an entry of a stale chain, however late it comes.
-func (rc *recovery) wasStale(h *head, entry *tesselv1.Entry) bool {
-	return rc.unmarked(h.SubjectRow) || entry.Epoch <= h.StaleThrough
+func (v *view) wasStale(h *head, entry *tesselv1.Entry) bool {
+	return v.unmarked(h.SubjectRow) || entry.Epoch <= h.StaleThrough
 }
 
 // staleQuiet is for how long a stale run must start no action: until any lease that it has is over.

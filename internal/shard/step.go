@@ -141,6 +141,9 @@ func (m *Machine) check(d *draft) *pb.Result {
 	}
 	m.outboxes.draftMessages(d)
 	if d.stale {
+		if denied := m.recovery.checkStale(d); denied != nil {
+			return denied
+		}
 		m.recovery.echoStale(d)
 	}
 	refused := cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), m.outboxes.checkOutboxRoom(d), m.checkRetirement(d))

@@ -5,11 +5,13 @@ A lift expired on an offline tractor, while a server ran it in steps that were t
 
 **Cause.** The shard drops such a step's unclaim on purpose, and records nothing of that. The sweep went by the settlement alone.
 
-**Fix.** The sweep leaves a key as it is if a stale step opened its commitment, or if its subject has a tractor. A settlement has no position, so the step that made it cannot be told more exactly.
+**The first fix.** The sweep left a key as it is if a stale step opened its commitment, or if its subject had a tractor. That erred both ways.
+A key that a tractor's subject rightly freed stayed held. And servers know a docked or replaced tractor only until they all restart, after which a stale cancel's key was freed.
 
-**Cost.** One more query for each freed key. A key that such a subject rightly freed stays held, if the abandonment lost that, as in version 5.
+**Fix.** From format 6, [no stale step frees a key](a-stale-step-cancelled-what-lost-steps-ran.md), and the journal's cut says so. For an older cut, the subject's shard reads the entry there, which shows whether a stale chain began.
+A mark in the commitment's row was the first plan, but version 5's rows would have lacked it. A leader of version 5 gives no answer, and the first fix then applies.
 
-**Left.** Servers know a docked or replaced tractor only until they all restart. After that, a commitment that was opened earlier, and only cancelled by a stale step, still has its key freed. That needs a mark in its row.
+**Cost.** One more query for each freed key. If a subject had a stale chain at format 5, a key that it rightly freed before stays held when an abandonment loses that.
 
-**Test.** `edge.TestAKeyThatAStaleStepLeftUsedOutlastsTheNextAbandonment`.
-Its first form passed without the fix, since its lift never expired on board. It now cancels the lift by a handler.
+**Tests.** `edge.TestAKeyThatAStaleStepLeftUsedOutlastsTheNextAbandonment`, `shard.TestOnlyAStaleChainOfFormatFiveLeavesFreedKeysUsed`.
+The first one at first passed without the fix, since its lift never expired on board. It now cancels the lift by a handler.

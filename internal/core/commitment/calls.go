@@ -92,3 +92,15 @@ func (s Step) FreesKey(c *tesselv1.Commitment, change *Change) bool {
 func HasFreedKey(c *tesselv1.Commitment) bool {
 	return c.Contradiction == nil && Step{}.FreesKey(c, &Change{Change: &tesselv1.CommitmentChange_Settle{Settle: c.Settlement}})
 }
+
+// AssumesNoLoss reports whether a change, which has left c as it is, is a settlement that steps which its writer never saw may make untrue.
+func AssumesNoLoss(c *tesselv1.Commitment, change *Change) bool {
+	settled := change.GetSettle()
+	if settled == nil {
+		return false
+	}
+	echo, strict := Copy(c), Step{}
+	echo.EchoMs = max(c.EchoMs, 1)
+	byARival := settled.Basis == tesselv1.Basis_LOOKUP && !cancels(settled) && mayBeARivals(echo)
+	return byARival || strict.FreesKey(c, change) || strict.forbidsOfEcho(echo, change) != ""
+}

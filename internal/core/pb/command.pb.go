@@ -2433,8 +2433,10 @@ type Parcel struct {
 	Resumed bool `protobuf:"varint,431,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// When the sender's shard saved the message. Only a shard that has been forced is told, since its lost steps may have taken it.
 	WrittenUnixMs int64 `protobuf:"varint,432,opt,name=written_unix_ms,json=writtenUnixMs,proto3" json:"written_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in a cut: no stale step from here settles what the lost steps may have carried out.
+	SettlesSoundly bool `protobuf:"varint,433,opt,name=settles_soundly,json=settlesSoundly,proto3" json:"settles_soundly,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Parcel) Reset() {
@@ -2569,6 +2571,13 @@ func (x *Parcel) GetWrittenUnixMs() int64 {
 		return x.WrittenUnixMs
 	}
 	return 0
+}
+
+func (x *Parcel) GetSettlesSoundly() bool {
+	if x != nil {
+		return x.SettlesSoundly
+	}
+	return false
 }
 
 type isParcel_Content interface {
@@ -3533,7 +3542,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"oldest_era\x18\x03 \x01(\x04R\toldestEra\x12#\n" +
 	"\rafter_upgrade\x18\x04 \x01(\bR\fafterUpgrade\x12\x17\n" +
-	"\x06single\x18\xae\x03 \x01(\bR\x06single\"\xb6\x03\n" +
+	"\x06single\x18\xae\x03 \x01(\bR\x06single\"\xe6\x03\n" +
 	"\x06Parcel\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12.\n" +
@@ -3547,7 +3556,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x05leaps\x18\xdc\x01 \x01(\x04R\x05leaps\x12,\n" +
 	"\x12lost_since_unix_ms\x18\xae\x03 \x01(\x03R\x0flostSinceUnixMs\x12\x19\n" +
 	"\aresumed\x18\xaf\x03 \x01(\bR\aresumed\x12-\n" +
-	"\x0fwritten_unix_ms\x18\xb0\x03 \x01(\x03B\x04\xf8\xf3(\x05R\rwrittenUnixMsB\t\n" +
+	"\x0fwritten_unix_ms\x18\xb0\x03 \x01(\x03B\x04\xf8\xf3(\x05R\rwrittenUnixMs\x12.\n" +
+	"\x0fsettles_soundly\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0esettlesSoundlyB\t\n" +
 	"\acontent\"\x88\x02\n" +
 	"\tDelivered\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x10\n" +

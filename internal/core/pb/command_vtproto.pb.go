@@ -922,6 +922,7 @@ func (m *Parcel) CloneVT() *Parcel {
 	r.LostSinceUnixMs = m.LostSinceUnixMs
 	r.Resumed = m.Resumed
 	r.WrittenUnixMs = m.WrittenUnixMs
+	r.SettlesSoundly = m.SettlesSoundly
 	if m.Content != nil {
 		r.Content = m.Content.(interface{ CloneVT() isParcel_Content }).CloneVT()
 	}
@@ -3706,6 +3707,18 @@ func (m *Parcel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.SettlesSoundly {
+		i--
+		if m.SettlesSoundly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.WrittenUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenUnixMs))
 		i--
@@ -5746,6 +5759,9 @@ func (m *Parcel) SizeVT() (n int) {
 	}
 	if m.WrittenUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenUnixMs))
+	}
+	if m.SettlesSoundly {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11808,6 +11824,26 @@ func (m *Parcel) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 433:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettlesSoundly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SettlesSoundly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19624,6 +19660,26 @@ func (m *Parcel) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 433:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettlesSoundly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SettlesSoundly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

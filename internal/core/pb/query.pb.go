@@ -64,7 +64,9 @@ type Query struct {
 	// A commitment that needs those, or more than a few, is refused as unavailable.
 	Near bool `protobuf:"varint,240,opt,name=near,proto3" json:"near,omitempty"`
 	// A caller of the API asks. Its pages are built in turn, and may be refused as overloaded.
-	Reader        bool `protobuf:"varint,261,opt,name=reader,proto3" json:"reader,omitempty"`
+	Reader bool `protobuf:"varint,261,opt,name=reader,proto3" json:"reader,omitempty"`
+	// For a commitment: asks for Answer.may_be_stale.
+	AsksIfStale   bool `protobuf:"varint,433,opt,name=asks_if_stale,json=asksIfStale,proto3" json:"asks_if_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +357,13 @@ func (x *Query) GetReader() bool {
 	return false
 }
 
+func (x *Query) GetAsksIfStale() bool {
+	if x != nil {
+		return x.AsksIfStale
+	}
+	return false
+}
+
 type isQuery_Query interface {
 	isQuery_Query()
 }
@@ -539,7 +548,9 @@ type Answer struct {
 	// With a commitment in doubt: the shard has subjects from before format 4, so its handed_back may be unset wrongly.
 	HandBacksUnnoted bool `protobuf:"varint,14,opt,name=hand_backs_unnoted,json=handBacksUnnoted,proto3" json:"hand_backs_unnoted,omitempty"`
 	// With a commitment: the format by which its shard would judge a report. Servers before version 6 leave it out.
-	JudgedBy      uint32 `protobuf:"varint,670,opt,name=judged_by,json=judgedBy,proto3" json:"judged_by,omitempty"`
+	JudgedBy uint32 `protobuf:"varint,670,opt,name=judged_by,json=judgedBy,proto3" json:"judged_by,omitempty"`
+	// With a commitment: a tractor may have settled it in a step that an abandonment kept before format 6. Version 5 does not say.
+	MayBeStale    *bool `protobuf:"varint,433,opt,name=may_be_stale,json=mayBeStale,proto3,oneof" json:"may_be_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +827,13 @@ func (x *Answer) GetJudgedBy() uint32 {
 		return x.JudgedBy
 	}
 	return 0
+}
+
+func (x *Answer) GetMayBeStale() bool {
+	if x != nil && x.MayBeStale != nil {
+		return *x.MayBeStale
+	}
+	return false
 }
 
 type isAnswer_Answer interface {
@@ -2916,7 +2934,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\x9c\v\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\xc1\v\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -2949,8 +2967,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x0ewants_validity\x18\r \x01(\bR\rwantsValidity\x12\x1c\n" +
 	"\tasks_host\x18\xc9\x01 \x01(\bR\basksHost\x12\x13\n" +
 	"\x04near\x18\xf0\x01 \x01(\bR\x04near\x12\x17\n" +
-	"\x06reader\x18\x85\x02 \x01(\bR\x06readerB\a\n" +
-	"\x05query\"\x84\v\n" +
+	"\x06reader\x18\x85\x02 \x01(\bR\x06reader\x12#\n" +
+	"\rasks_if_stale\x18\xb1\x03 \x01(\bR\vasksIfStaleB\a\n" +
+	"\x05query\"\xbd\v\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -2981,8 +3000,11 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x05state\x18\xe8\x02 \x01(\v2\x17.tessel.v1.SubjectStateB\x04\xf8\xf3(\x05H\x00R\x05state\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12,\n" +
 	"\x12hand_backs_unnoted\x18\x0e \x01(\bR\x10handBacksUnnoted\x12&\n" +
-	"\tjudged_by\x18\x9e\x05 \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\bjudgedByB\b\n" +
-	"\x06answer\"\xc7\x03\n" +
+	"\tjudged_by\x18\x9e\x05 \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\bjudgedBy\x12&\n" +
+	"\fmay_be_stale\x18\xb1\x03 \x01(\bH\x01R\n" +
+	"mayBeStale\x88\x01\x01B\b\n" +
+	"\x06answerB\x0f\n" +
+	"\r_may_be_stale\"\xc7\x03\n" +
 	"\aOutcome\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1e\n" +

@@ -33,6 +33,7 @@ func (m *Query) CloneVT() *Query {
 	r.AsksHost = m.AsksHost
 	r.Near = m.Near
 	r.Reader = m.Reader
+	r.AsksIfStale = m.AsksIfStale
 	if m.Query != nil {
 		r.Query = m.Query.(interface{ CloneVT() isQuery_Query }).CloneVT()
 	}
@@ -336,6 +337,10 @@ func (m *Answer) CloneVT() *Answer {
 	r.JudgedBy = m.JudgedBy
 	if m.Answer != nil {
 		r.Answer = m.Answer.(interface{ CloneVT() isAnswer_Answer }).CloneVT()
+	}
+	if rhs := m.MayBeStale; rhs != nil {
+		tmpVal := *rhs
+		r.MayBeStale = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1383,6 +1388,18 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.AsksIfStale {
+		i--
+		if m.AsksIfStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Reader {
 		i--
 		if m.Reader {
@@ -2164,6 +2181,18 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x29
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.MayBeStale != nil {
+		i--
+		if *m.MayBeStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.HandBacksUnnoted {
 		i--
@@ -4978,6 +5007,9 @@ func (m *Query) SizeVT() (n int) {
 	if m.Reader {
 		n += 3
 	}
+	if m.AsksIfStale {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5363,6 +5395,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.HandBacksUnnoted {
 		n += 2
+	}
+	if m.MayBeStale != nil {
+		n += 3
 	}
 	if m.JudgedBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.JudgedBy))
@@ -7763,6 +7798,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Query = &Query_State{State: v}
 			}
 			iNdEx = postIndex
+		case 433:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsksIfStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsksIfStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8994,6 +9049,27 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				m.Answer = &Answer_State{State: v}
 			}
 			iNdEx = postIndex
+		case 433:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.MayBeStale = &b
 		case 670:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field JudgedBy", wireType)
@@ -14896,6 +14972,26 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Query = &Query_State{State: v}
 			}
 			iNdEx = postIndex
+		case 433:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsksIfStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsksIfStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16127,6 +16223,27 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Answer = &Answer_State{State: v}
 			}
 			iNdEx = postIndex
+		case 433:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.MayBeStale = &b
 		case 670:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field JudgedBy", wireType)

@@ -172,10 +172,14 @@ func (c *courier) lastWordOf(ctx context.Context, user *tesselv1.Commitment) (*p
 
 // mayBeStale reports whether a tractor may have settled a commitment in a step that an abandonment kept. Such a step frees no key.
 func (c *courier) mayBeStale(ctx context.Context, user *tesselv1.Commitment) (bool, error) {
-	if user.Reopened {
+	answer, err := c.askAbout(ctx, &pb.Query{AsksIfStale: true, Query: &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: user.Subject, Id: user.Id}}})
+	if err != nil || answer.MayBeStale != nil {
+		return answer.GetMayBeStale(), err
+	}
+	if user.Reopened { // Its shard's leader is of version 5.
 		return true, nil
 	}
-	answer, err := c.askAbout(ctx, &pb.Query{Query: &pb.Query_Describe{Describe: &tesselv1.DescribeRequest{Subject: user.Subject}}})
+	answer, err = c.askAbout(ctx, &pb.Query{Query: &pb.Query_Describe{Describe: &tesselv1.DescribeRequest{Subject: user.Subject}}})
 	d := answer.GetDescription()
 	return d.GetTractor() != nil || d.GetHolder().IsTractor(), err
 }
