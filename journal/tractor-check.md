@@ -40,7 +40,7 @@ Faults 1 to 4 were found by reading the code. Each has a test that fails without
    At 100 KB a second a step of 0.9 MB had no verdict after 70 s. At 57 KB it now has one in 17 s, and at 30 KB still none, until fault 8 was fixed. `TestALargeStepIsUploadedOverASlowLink`.
 
 The docs also promised too much: that time for which a tractor is off never counts against an id. After 49 hours off, an id that had left the memory ran again,
-since the site had forgotten it. The tractor cannot tell that from the mark of a rejected request, so the docs now state the limit.
+since the site had forgotten it. The tractor cannot tell that from the mark of a rejected request, so the docs then stated the limit. It has [since been fixed](bugs/an-id-ran-again-after-days-off.md).
 
 ## A second pass
 

@@ -80,6 +80,9 @@ func (b backend) outcome(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
 		wasSaved := b.ledger.sawSaved(q.Subject(), q.GetOutcome().RequestId, q.GetOutcome().Sequence)
 		// A rejected request may have been sent again and saved, which only the site can rule out.
 		answer, err := b.ask(ctx, q)
+		if err == nil && !unsynced {
+			answer, err = b.orFromJournal(ctx, q.GetOutcome(), answer)
+		}
 		switch known := answer.GetOutcome(); {
 		case err == nil && unsynced && known.GetReceipt().GetPosition() == 0 && !known.GetSuperseded():
 			return nil, errUnsyncedID

@@ -199,13 +199,16 @@ func (t *Tractor) route(r *trip) {
 	doubted := ours && !r.fresh && req.RequestId != "" && known == nil && !l.covers(r.cleared) && l.doubts(req.RequestId, req.Sequence)
 	forgotten := l.mayHaveLost(req)
 	conflict, outlived := l.conflict(req), t.outlived(r)
+	ashore := !ours || !l.holds() || l.windingUp
 	switch {
 	case l.onDisk(known):
 		receipt := repeat(known, req.RequestId, chain.Digest(req.Subject, req.Command, req.Data))
 		l.answer(&caller{receipt: receipt, first: r.first, verdict: r.verdict})
 	case outlived != nil:
 		defer r.refuse(outlived)
-	case !ours || !l.holds() || l.windingUp:
+	case ashore && r.cleared == nil && !r.fresh && l.trace(req.Subject, req.RequestId, req.Sequence) != nil:
+		defer t.aside(r, t.inquire)
+	case ashore:
 		defer t.aside(r, t.forward)
 	case conflict != nil:
 		defer r.refuse(conflict)

@@ -30,12 +30,25 @@ func (v *view) recallIDs(h *head, q *pb.Recall) *pb.Answer {
 		return &pb.Answer{Answer: &pb.Answer_Recalled{Recalled: v.recallRows(h, q)}}
 	}
 	recalled, room := new(pb.Recalled), page{items: unbounded, bytes: recallBytes}
-	rest, unread := v.requestsIn(h, q, func(entry *tesselv1.Entry) bool { return gather(&room, &recalled.Ids, entry.Request.Id) })
+	rest, unread := v.requestsIn(h, q, func(entry *tesselv1.Entry) bool {
+		if q.Sought == nil {
+			return gather(&room, &recalled.Ids, entry.Request.Id)
+		}
+		if Reaches(entry.Request.Id, q.Sought) && (entry.Takes == 0 || !IsAnsweredAt(entry.Request.Refusal)) {
+			recalled.Found = Remember(entry)
+		}
+		return recalled.Found == nil
+	})
 	// The tractor would ask for the same stretch again at once.
 	if recalled.Rest = rest; rest.GetThrough() == min(q.Through, h.position) && rest.GetRows() == nil {
 		must(unread)
 	}
 	return &pb.Answer{Answer: &pb.Answer_Recalled{Recalled: recalled}}
+}
+
+// Reaches reports whether an id is another, or comes later in its lane.
+func Reaches(id, other *tesselv1.RequestID) bool {
+	return id.Name == other.Name && (id.Sequence == other.Sequence || other.Sequence > 0 && id.Sequence > other.Sequence)
 }
 
 // requestsIn reads a stretch of the journal backwards, and offers the last day's entries that name a request id.

@@ -2376,7 +2376,9 @@ type Recall struct {
 	// The tractor's, as in tessel.v1.Host.
 	Version uint32 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// Set once the stretch has proved unreadable, for a tractor of version 4 or later.
-	Rows          *RowCursor `protobuf:"bytes,6,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows *RowCursor `protobuf:"bytes,6,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Asks only for this request, or a later one of its lane. Version 5 gives every id instead.
+	Sought        *tesselv1.RequestID `protobuf:"bytes,7,opt,name=sought,proto3" json:"sought,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2453,14 +2455,23 @@ func (x *Recall) GetRows() *RowCursor {
 	return nil
 }
 
+func (x *Recall) GetSought() *tesselv1.RequestID {
+	if x != nil {
+		return x.Sought
+	}
+	return nil
+}
+
 type Recalled struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   []*tesselv1.RequestID  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	// Absent if that is all.
 	Rest *Recall `protobuf:"bytes,2,opt,name=rest,proto3" json:"rest,omitempty"`
 	// In place of ids, if they come from the shard's rows: each one's fingerprint, and its sequence.
-	Fingerprints  []uint64 `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
-	Sequences     []uint64 `protobuf:"varint,4,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Fingerprints []uint64 `protobuf:"fixed64,3,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	Sequences    []uint64 `protobuf:"varint,4,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// The result of the one that was sought.
+	Found         *Remembered `protobuf:"bytes,5,opt,name=found,proto3" json:"found,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2519,6 +2530,13 @@ func (x *Recalled) GetFingerprints() []uint64 {
 func (x *Recalled) GetSequences() []uint64 {
 	if x != nil {
 		return x.Sequences
+	}
+	return nil
+}
+
+func (x *Recalled) GetFound() *Remembered {
+	if x != nil {
+		return x.Found
 	}
 	return nil
 }
@@ -3136,7 +3154,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"siteFormat\x1a;\n" +
 	"\rReservedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xbc\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xea\x01\n" +
 	"\x06Recall\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -3144,12 +3162,14 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vage_seconds\x18\x04 \x01(\rR\n" +
 	"ageSeconds\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\rR\aversion\x12-\n" +
-	"\x04rows\x18\x06 \x01(\v2\x19.tessel.cluster.RowCursorR\x04rows\"\xa0\x01\n" +
+	"\x04rows\x18\x06 \x01(\v2\x19.tessel.cluster.RowCursorR\x04rows\x12,\n" +
+	"\x06sought\x18\a \x01(\v2\x14.tessel.v1.RequestIDR\x06sought\"\xd2\x01\n" +
 	"\bRecalled\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.tessel.v1.RequestIDR\x03ids\x12*\n" +
 	"\x04rest\x18\x02 \x01(\v2\x16.tessel.cluster.RecallR\x04rest\x12\"\n" +
 	"\ffingerprints\x18\x03 \x03(\x06R\ffingerprints\x12\x1c\n" +
-	"\tsequences\x18\x04 \x03(\x04R\tsequences\"\xb7\x01\n" +
+	"\tsequences\x18\x04 \x03(\x04R\tsequences\x120\n" +
+	"\x05found\x18\x05 \x01(\v2\x1a.tessel.cluster.RememberedR\x05found\"\xb7\x01\n" +
 	"\n" +
 	"Remembered\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.tessel.v1.RequestIDR\x02id\x12\x16\n" +
@@ -3332,17 +3352,19 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	17, // 69: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
 	25, // 70: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
 	23, // 71: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
-	58, // 72: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 73: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	58, // 74: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	50, // 75: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	29, // 76: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	40, // 77: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	58, // 72: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
+	58, // 73: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 74: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	19, // 75: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
+	58, // 76: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	50, // 77: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	29, // 78: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	40, // 79: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
