@@ -444,6 +444,37 @@ func TestASurvivorThatWasAbandonedInItsTurnHalts(t *testing.T) {
 	})
 }
 
+func TestAStoredSurvivorStopsNoSiteInUseThoughItsClockWasAhead(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		goOnWithout := func(lost ...string) {
+			awaitProblem(s, "no leader")
+			_, err := abandon(t, s, true, lost...)
+			require.NoError(t, err)
+		}
+		s.Kill("s1", "s2", "s3")
+		usual := s.Adjust
+		s.Adjust = func(cfg *node.Config) {
+			clock := fault.NewClock(cfg.Env.Clock)
+			clock.Jump(time.Hour)
+			cfg.Env.Clock = clock
+		}
+		s.Start("s3")
+		goOnWithout("s1", "s2")
+		save(t, s.Client(), "alone", precious)
+		s.Kill("s3")
+		s.Adjust = usual
+		s.Start("s1", "s2")
+		goOnWithout("s3")
+		save(t, s.Client(), "chosen", precious)
+
+		s.Start("s3")
+		requireFailure(t, s, "s3", "the history that was given up")
+		wipe(s, "s3")
+		s.AwaitHealth()
+		require.Equal(t, 1, count(nodetest.Events(t, s.Client(), precious), "chosen"))
+	})
+}
+
 func TestAServerThatMissedOneAbandonmentMayOutliveTheNext(t *testing.T) {
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		for _, lost := range [][]string{{"s1", "s2"}, {"s2", "s3"}, {"s3", "s1"}} {

@@ -89,6 +89,7 @@ func (c *Config) fill(ctx context.Context, data *datadir.Folder, from *backup.Re
 	if err != nil {
 		return err
 	}
+	from.LastLoss = data.LastLoss()
 	err = from.Restore(ctx, state, c.Archive, site, c.Env.Clock.Now)
 	if err = cmp.Or(err, state.Close()); err != nil {
 		return err

@@ -106,18 +106,21 @@ func TestAFindingFromBeforeAnAbandonmentCancelsNothing(t *testing.T) {
 
 func TestARulingThatNamesNoAbandonmentCancelsOnlyWhatWasOpenedSince(t *testing.T) {
 	t.Parallel()
-	ruleAcrossAnAbandonment(t, false)
-	ruleAcrossAnAbandonment(t, true)
+	ruleAcrossAnAbandonment(t, false, 0)
+	ruleAcrossAnAbandonment(t, true, 0)
+	ruleAcrossAnAbandonment(t, false, time.Hour)
 }
 
 // An unfinished site neither dates its abandonments nor makes echoes, which a ruling would have to name.
-func ruleAcrossAnAbandonment(t *testing.T, unfinished bool) {
+func ruleAcrossAnAbandonment(t *testing.T, unfinished bool, ahead time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
 		s.Adjust = func(cfg *node.Config) {
 			hosted := builtin.Log(map[string]builtin.Target{"crane": {}}).Hosted()
 			hosted.Performers = map[string]kind.Performer{"crane": muteCrane{}}
-			cfg.Kinds = []kind.Hosted{hosted}
+			clock := fault.NewClock(cfg.Env.Clock)
+			clock.Jump(ahead)
+			cfg.Kinds, cfg.Env.Clock = []kind.Hosted{hosted}, clock
 		}
 		if unfinished {
 			s.Unfinished()
@@ -129,10 +132,14 @@ func ruleAcrossAnAbandonment(t *testing.T, unfinished bool) {
 			time.Sleep(20 * time.Second)
 			return &tesselv1.ResolveCommitmentRequest{Subject: "s/log/a", Id: receipt.Commitments[0], State: tesselv1.CommitmentState_CANCELLED, By: "kim", Reason: "not lifted"}
 		}
-		before := doubt()
+		before, setBack := doubt(), ahead > 0
 		s.Kill("s1", "s2")
+		if ahead = 0; setBack {
+			s.Kill("s3")
+			s.Start("s3")
+		}
 		awaitProblem(s, "no leader")
-		_, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true, MayRepeat: unfinished})
+		_, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true, MayRepeat: unfinished, NothingLost: setBack})
 		require.NoError(t, err)
 		time.Sleep(5 * time.Second)
 		_, err = c.API().ResolveCommitment(t.Context(), before)

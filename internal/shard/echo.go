@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -137,7 +136,7 @@ func (sc *timerStore) fileEcho(subject string, before, after *tesselv1.SetTimer)
 }
 
 // RestoreSlack is for how long after a restore the earlier site is taken to have run on, since their clocks may differ.
-const RestoreSlack = time.Minute
+const RestoreSlack = pb.RestoreSlack
 
 // outlivedAt is spent for an echo in a loop of actions or messages, which has no waits to count:
 // the restored site has run for as long as the earlier one may have. Without a date that cannot be told.

@@ -73,6 +73,14 @@ func (v *view) cuts(subject string) []*pb.Parcel {
 	return read[pb.Marks](v, cutsKey(subject)).GetLast()
 }
 
+// forcingsBefore counts those that came before an entry, if its journal has had none since. Otherwise it is 0.
+func (v *view) forcingsBefore(h *head, position uint64) uint64 {
+	if h.Forcings == 0 || slices.ContainsFunc(v.cuts(h.subject), func(cut *pb.Parcel) bool { return cut.Position > position }) {
+		return 0
+	}
+	return h.Forcings
+}
+
 // cutBefore returns the cut that gave up the entry which sent a parcel, or nil.
 func cutBefore(parcel *pb.Parcel, cuts []*pb.Parcel) *pb.Parcel {
 	for _, cut := range cuts {

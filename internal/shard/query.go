@@ -213,7 +213,11 @@ func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answ
 		return Refused(noCommitment(h.subject, q.Id))
 	}
 	c := v.explained(h, commitment.Shown(row))
-	return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: c}, JudgedBy: v.storedRules(), HandBacksUnnoted: c.State == tesselv1.CommitmentState_IN_DOUBT && v.upgraded()}
+	answer := &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: c}, JudgedBy: v.storedRules()}
+	if c.State == tesselv1.CommitmentState_IN_DOUBT {
+		answer.HandBacksUnnoted, answer.ForcingsBeforeOpening = v.upgraded(), v.forcingsBefore(h, c.OpenedAt)
+	}
+	return answer
 }
 
 func (v *view) load(h *head, q *pb.Load) *pb.Answer {

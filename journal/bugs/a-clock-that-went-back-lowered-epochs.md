@@ -10,7 +10,18 @@
 
 **Tests.** `backup.TestEpochsRiseThroughTwoAbandonmentsThoughTheClockWentBack`, which failed without the fix.
 
-**What is left.** A subject may have begun over 2,000 epochs between the losses. And where no server outlives both, only the clock orders them:
+## Where no server outlives both losses
 
-- Two restores of one backup have the same input but for the clock. `backup.TestEpochsRiseThroughTwoRestoresThoughTheClockWentBack` is expected to fail. An archive or another site may know the earlier era. Asking those was not tried.
-- Two abandonments that know nothing of each other are alike but for their times. Halting both sides needs no clock, but lets any stale server stop the live site. It was not tried.
+**Two restores.** A running site now records the time of its last loss in its archive, and beside each data folder. A restore whose clock is behind either goes on from a minute after it.
+The times of backups would be a later bound, but one wrong clock among them would put the era far ahead. Until the clock reaches the era, requests that callers date by their clocks are `superseded`.
+
+**Two abandonments that know nothing of each other** are alike on disk but for their times. So a stored survivor whose clock had been ahead halted the site that was in use.
+Now a side that has had no leader since it started yields to one that has, whatever the times. Halting both was weighed and not built: any stale server could stop the live site.
+
+**Tests.** `backup.TestARecordOfTheLastRestoreOutranksAClockThatWentBack`, `node.TestAStoredSurvivorStopsNoSiteInUseThoughItsClockWasAhead`.
+
+**What is left.**
+
+- With no record, nothing can order two restores. The floor is then a function of the file and the clock, and the two may come in either order. `backup.TestEpochsRiseThroughTwoRestoresThoughTheClockWentBack` is expected to fail.
+- If both sides of two abandonments have restarted, or neither has, the times decide. The side that halts gives both, and deletes nothing.
+- With the clock behind, a subject may have begun more epochs since the last loss than the next one adds: 2,000 for an abandonment, and 60,000 for a restore.

@@ -4,10 +4,10 @@
 
 **Cause.** Demanding the count would have burdened every later ruling in that shard.
 
-**Fix.** The gateway demands it only of a cancel whose finding can be older than the last abandonment. So a commitment that was opened since is spared, by its entry's time, and so is one whose `echo_ms` the ruling must name anyway.
+**Fix.** The gateway demands it only of a cancel whose finding can be older than the last abandonment. So a commitment that was opened since is spared, and so is one whose `echo_ms` the ruling must name anyway.
 
-**Left.** That comparison goes by wall clocks. A site at format 4 dates no abandonment, so there every cancel needs the count.
+That first compared the opening entry's time with the abandonment's, so a clock that had gone back let the ruling through. The shard now tells it from the cuts in the journal. A leader of version 5 does not say, and the count is then demanded.
 
-**Cost.** One read of the journal for such a ruling, in a shard that was abandoned.
+**Cost.** One more row is read for a commitment in doubt, in a journal that has been cut.
 
 **Test.** `node.TestARulingThatNamesNoAbandonmentCancelsOnlyWhatWasOpenedSince`.

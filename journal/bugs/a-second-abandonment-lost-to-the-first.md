@@ -8,7 +8,7 @@ and at the next failure its history replaced all that had been saved since.
 **Fix.** Each abandonment has a time, and every server keeps the list of those that it has heard of. A server stores it before it forces a group. Servers whose lists differ ignore each other,
 and those with the earlier last time halt, with their data untouched. A forced log also leaps once for each abandonment in the list.
 
-**Cost.** One small file, and up to seven bytes in a presence for each abandonment. The server that halts must be emptied. The two histories are alike but for their times, so a wrong clock can halt the wrong side, which deletes nothing.
+**Cost.** One small file, and up to seven bytes in a presence for each abandonment. The server that halts must be emptied. The two histories are alike but for their times, so a wrong clock [can halt the wrong side](a-clock-that-went-back-lowered-epochs.md), which deletes nothing.
 
 **Tests.** `node.TestASurvivorThatWasAbandonedInItsTurnHalts`. `node.TestAServerThatMissedOneAbandonmentMayOutliveTheNext` passes without the fix too, and guards what it must not break.
 

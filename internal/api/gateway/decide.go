@@ -56,7 +56,7 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 	return s.decide(ctx, decision{
 		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
 		check: func(seen *pb.Answer) error {
-			if err := s.checkUnnamedHistory(ctx, seen.GetCommitment(), req); err != nil {
+			if err := s.checkUnnamedHistory(seen, req); err != nil {
 				return err
 			}
 			if err := s.checkUnnamedReport(ctx, seen.GetCommitment(), req); err != nil {

@@ -41,6 +41,11 @@ func (k *Keeper) NextAbandonment(at time.Time) *pb.Abandonments {
 // Abandonments counts those that this server knows of.
 func (k *Keeper) Abandonments() uint64 { return uint64(len(k.self().GetAbandonments().GetUnixMs())) }
 
+// LastLoss is the time of the latest restore or abandonment that this server knows of, in Unix milliseconds, or 0.
+func (k *Keeper) LastLoss() int64 {
+	return max(k.self().GetAbandonments().Last(), int64(k.Map().GetEra()))
+}
+
 // NoteAbandonments stores a list, unless this server knows all of it. It must come before a group is forced.
 func (k *Keeper) NoteAbandonments(list *pb.Abandonments) error {
 	k.noting.Lock()
@@ -63,7 +68,7 @@ func (k *Keeper) loadAbandonments() error {
 	stored := new(pb.Abandonments)
 	found, err := k.read(AbandonmentsFile, stored)
 	if found {
-		k.cfg.Roster.Announce(func(p *pb.Presence) { p.Abandonments = stored })
+		k.cfg.Roster.Announce(func(p *pb.Presence) { p.Abandonments, p.Dormant = stored, true })
 	}
 	return err
 }
@@ -82,6 +87,9 @@ func (k *Keeper) followAbandonments(ctx context.Context) {
 		view, changed := k.cfg.Roster.Watch()
 		if err := k.NoteAbandonments(k.heardAbandonments(view)); err != nil {
 			k.cfg.Log.Warn("storing the site's abandonments", "error", err)
+		}
+		if k.self().GetDormant() && slices.ContainsFunc(view.Leaders, func(l membership.Leader) bool { return l.Term != 0 }) {
+			k.cfg.Roster.Announce(func(p *pb.Presence) { p.Dormant = false })
 		}
 		select {
 		case <-ctx.Done():

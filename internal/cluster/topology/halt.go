@@ -55,14 +55,25 @@ func (k *Keeper) whyGiveWay(m *pb.SiteMap, name string, other *pb.Presence) stri
 			return " has the data of an older site of this name, so this one was founded by mistake"
 		}
 	case abandonments.Forks(other.Abandonments):
-		if abandonments.Last() < other.Abandonments.Last() {
-			return givenUp
-		}
+		return whyYield(k.self().Presence, other)
 	case !lineage.GivesWayTo(other.Lineage):
 	case lineage.Forcings < other.Lineage.GetForcings():
 		return givenUp
 	default:
 		return " knows of a server that joined the site, and this server's disk went on without it, so that disk is an old copy"
+	}
+	return ""
+}
+
+// whyYield judges two abandonments that know nothing of each other. A clock may be wrong, so no stored disk stops a site that is in use.
+func whyYield(own, other *pb.Presence) string {
+	switch earlier := own.Abandonments.Last() <= other.Abandonments.Last(); {
+	case other.Dormant && !own.Dormant:
+	case earlier && own.Dormant == other.Dormant:
+		return givenUp + ", if the wall clocks were right: " + time.UnixMilli(own.Abandonments.Last()).UTC().Format(time.RFC3339) +
+			" at this side's abandonment, and " + time.UnixMilli(other.Abandonments.Last()).UTC().Format(time.RFC3339) + " at the other's"
+	case own.Dormant && !other.Dormant:
+		return givenUp
 	}
 	return ""
 }

@@ -1,5 +1,7 @@
 package pb
 
+import "time"
+
 // leapTerms is fewer Raft terms than a forced recovery skips.
 const leapTerms = 1 << 29
 
@@ -14,3 +16,6 @@ func Leaps(term uint64) uint64 { return term / leapTerms }
 
 // LeastEpochLeap counts only while the clock is behind an earlier loss's. An abandonment takes more milliseconds, so it gains nothing on the clock.
 const LeastEpochLeap = 2000
+
+// RestoreSlack is for how long after a loss the earlier history is taken to have run on, since clocks may differ.
+const RestoreSlack = time.Minute

@@ -103,6 +103,8 @@ type Presence struct {
 	// A restarted replica needs a map that names this lifetime (Server.boot).
 	AwaitsMap    bool          `protobuf:"varint,201,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
 	Abandonments *Abandonments `protobuf:"bytes,202,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
+	// It read those from its disk, and has heard of no leader since.
+	Dormant bool `protobuf:"varint,433,opt,name=dormant,proto3" json:"dormant,omitempty"`
 	// For each target of the built-in kind, a hash of its address.
 	Targets map[string]uint64 `protobuf:"bytes,275,rep,name=targets,proto3" json:"targets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// From a founder that has no map and no replica: a random id, which is stored on its disk.
@@ -452,6 +454,13 @@ func (x *Presence) GetAbandonments() *Abandonments {
 		return x.Abandonments
 	}
 	return nil
+}
+
+func (x *Presence) GetDormant() bool {
+	if x != nil {
+		return x.Dormant
+	}
+	return false
 }
 
 func (x *Presence) GetTargets() map[string]uint64 {
@@ -1514,7 +1523,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\x81\x14\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xa6\x14\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1567,7 +1576,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\alineage\x18\xc8\x01 \x01(\v2\x17.tessel.cluster.LineageR\alineage\x12\x1e\n" +
 	"\n" +
 	"awaits_map\x18\xc9\x01 \x01(\bR\tawaitsMap\x12A\n" +
-	"\fabandonments\x18\xca\x01 \x01(\v2\x1c.tessel.cluster.AbandonmentsR\fabandonments\x12J\n" +
+	"\fabandonments\x18\xca\x01 \x01(\v2\x1c.tessel.cluster.AbandonmentsR\fabandonments\x12#\n" +
+	"\adormant\x18\xb1\x03 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\adormant\x12J\n" +
 	"\atargets\x18\x93\x02 \x03(\v2%.tessel.cluster.Presence.TargetsEntryB\b\xf8\xf3(\x06\x80\xf4(\x01R\atargets\x12\x1f\n" +
 	"\vunused_disk\x18K \x01(\x06R\n" +
 	"unusedDisk\x12\"\n" +

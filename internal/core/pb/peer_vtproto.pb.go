@@ -54,6 +54,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.Lineage = m.Lineage.CloneVT()
 	r.AwaitsMap = m.AwaitsMap
 	r.Abandonments = m.Abandonments.CloneVT()
+	r.Dormant = m.Dormant
 	r.UnusedDisk = m.UnusedDisk
 	r.ClockSkewMs = m.ClockSkewMs
 	r.History = m.History.CloneVT()
@@ -667,6 +668,18 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Dormant {
+		i--
+		if m.Dormant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.Backlogs) > 0 {
 		var pksize2 int
@@ -2472,6 +2485,9 @@ func (m *Presence) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Dormant {
+		n += 3
 	}
 	if m.ActiveFormat != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveFormat))
@@ -4736,6 +4752,26 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Backlogs", wireType)
 			}
+		case 433:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dormant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Dormant = bool(v != 0)
 		case 500:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ActiveFormat", wireType)
@@ -9454,6 +9490,26 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Backlogs", wireType)
 			}
+		case 433:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dormant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Dormant = bool(v != 0)
 		case 500:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ActiveFormat", wireType)

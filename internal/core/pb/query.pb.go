@@ -550,9 +550,11 @@ type Answer struct {
 	// With a commitment: the format by which its shard would judge a report. Servers before version 6 leave it out.
 	JudgedBy uint32 `protobuf:"varint,670,opt,name=judged_by,json=judgedBy,proto3" json:"judged_by,omitempty"`
 	// With a commitment: a tractor may have settled it in a step that an abandonment kept before format 6. Version 5 does not say.
-	MayBeStale    *bool `protobuf:"varint,433,opt,name=may_be_stale,json=mayBeStale,proto3,oneof" json:"may_be_stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayBeStale *bool `protobuf:"varint,433,opt,name=may_be_stale,json=mayBeStale,proto3,oneof" json:"may_be_stale,omitempty"`
+	// With a commitment in doubt: so many of its shard's forced recoveries, at least, came before it was opened.
+	ForcingsBeforeOpening uint64 `protobuf:"varint,434,opt,name=forcings_before_opening,json=forcingsBeforeOpening,proto3" json:"forcings_before_opening,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -834,6 +836,13 @@ func (x *Answer) GetMayBeStale() bool {
 		return *x.MayBeStale
 	}
 	return false
+}
+
+func (x *Answer) GetForcingsBeforeOpening() uint64 {
+	if x != nil {
+		return x.ForcingsBeforeOpening
+	}
+	return 0
 }
 
 type isAnswer_Answer interface {
@@ -2987,7 +2996,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04near\x18\xf0\x01 \x01(\bR\x04near\x12\x17\n" +
 	"\x06reader\x18\x85\x02 \x01(\bR\x06reader\x12#\n" +
 	"\rasks_if_stale\x18\xb1\x03 \x01(\bR\vasksIfStaleB\a\n" +
-	"\x05query\"\xbd\v\n" +
+	"\x05query\"\xf6\v\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -3020,7 +3029,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x12hand_backs_unnoted\x18\x0e \x01(\bR\x10handBacksUnnoted\x12&\n" +
 	"\tjudged_by\x18\x9e\x05 \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\bjudgedBy\x12&\n" +
 	"\fmay_be_stale\x18\xb1\x03 \x01(\bH\x01R\n" +
-	"mayBeStale\x88\x01\x01B\b\n" +
+	"mayBeStale\x88\x01\x01\x127\n" +
+	"\x17forcings_before_opening\x18\xb2\x03 \x01(\x04R\x15forcingsBeforeOpeningB\b\n" +
 	"\x06answerB\x0f\n" +
 	"\r_may_be_stale\"\xc7\x03\n" +
 	"\aOutcome\x12,\n" +

@@ -335,6 +335,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Validity = m.Validity.CloneVT()
 	r.HandBacksUnnoted = m.HandBacksUnnoted
 	r.JudgedBy = m.JudgedBy
+	r.ForcingsBeforeOpening = m.ForcingsBeforeOpening
 	if m.Answer != nil {
 		r.Answer = m.Answer.(interface{ CloneVT() isAnswer_Answer }).CloneVT()
 	}
@@ -2189,6 +2190,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x29
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.ForcingsBeforeOpening != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForcingsBeforeOpening))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.MayBeStale != nil {
 		i--
@@ -5438,6 +5446,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.MayBeStale != nil {
 		n += 3
+	}
+	if m.ForcingsBeforeOpening != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForcingsBeforeOpening))
 	}
 	if m.JudgedBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.JudgedBy))
@@ -9124,6 +9135,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.MayBeStale = &b
+		case 434:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForcingsBeforeOpening", wireType)
+			}
+			m.ForcingsBeforeOpening = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForcingsBeforeOpening |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 670:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field JudgedBy", wireType)
@@ -16378,6 +16408,25 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.MayBeStale = &b
+		case 434:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForcingsBeforeOpening", wireType)
+			}
+			m.ForcingsBeforeOpening = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForcingsBeforeOpening |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 670:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field JudgedBy", wireType)

@@ -55,3 +55,30 @@ func TestEpochsRiseThroughTwoRestoresThoughTheClockWentBack(t *testing.T) {
 		})
 	})
 }
+
+func TestARecordOfTheLastRestoreOutranksAClockThatWentBack(t *testing.T) {
+	for _, where := range []string{"in the archive", "beside the folder"} {
+		t.Run(where, func(t *testing.T) {
+			inYard(t, func(t *testing.T, y *yard) {
+				if where == "in the archive" {
+					y.withArchive(fault.NewArchive(1), false)
+				}
+				file := y.found().Backup()
+				y.shiftClocks(time.Hour)
+				y.requireEpochsRise(func() {
+					if where == "in the archive" {
+						y.Restore(file)
+					} else {
+						y.Kill(y.Servers()...)
+						for _, disk := range y.Disks {
+							require.NoError(t, disk.RemoveAll("/data"))
+						}
+						require.NoError(t, y.TryRestore("yard1", file))
+						y.Found()
+					}
+					y.client = y.Client()
+				})
+			})
+		})
+	}
+}

@@ -23,6 +23,8 @@ type Reader struct {
 	// Founding and Place are the manifest's.
 	Founding uint32
 	Place    []byte
+	// LastLoss is the time of the latest restore or abandonment that the site is known to have had, in Unix milliseconds.
+	LastLoss int64
 	frames   *frameReader
 	// copies is empty from format 3 on.
 	copies []*pb.CopyMark

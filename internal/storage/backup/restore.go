@@ -35,6 +35,9 @@ func (r *Reader) Restore(ctx context.Context, into *store.Store, to archive.Stor
 	if err := r.checkClock(now()); err != nil {
 		return err
 	}
+	if err := r.recallLosses(ctx, r.archive, to); err != nil {
+		return err
+	}
 	restoration := r.restoration(now())
 	r.Summary.EpochFloor = restoration.EpochFloor
 	if err := startAtFormatOf(into, r.Summary.Shards, site); err != nil {
@@ -80,11 +83,14 @@ func (r *Reader) checkClock(now time.Time) error {
 	return nil
 }
 
-// restoration takes its epoch floor from the clock, since nothing else orders two restores of one
-// backup. No subject begins an epoch each millisecond, so no site's epochs overtake that clock.
+// restoration takes its epoch floor from the clock, unless that is behind a loss of which there is a record.
+// No subject begins an epoch each millisecond, so no site's epochs overtake that clock.
 func (r *Reader) restoration(now time.Time) *pb.Restoration {
 	taken := r.Summary.Taken.AsTime().UnixMilli()
 	until := max(now.UnixMilli(), taken)
+	if until <= r.LastLoss {
+		until = r.LastLoss + clockSlack.Milliseconds()
+	}
 	return &pb.Restoration{
 		EpochFloor:  max(uint64(until), r.Summary.HighestEpoch+uint64(until-taken)),
 		TakenUnixMs: taken, UntilUnixMs: until + clockSlack.Milliseconds(),
