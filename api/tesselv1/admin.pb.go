@@ -355,7 +355,7 @@ type AbandonRequest struct {
 	NothingLost bool `protobuf:"varint,4,opt,name=nothing_lost,json=nothingLost,proto3" json:"nothing_lost,omitempty"`
 	// The operator knows that the silent rooms of these servers are down, and not just cut off. Two such rooms could be saving on their own.
 	RoomsDown bool `protobuf:"varint,5,opt,name=rooms_down,json=roomsDown,proto3" json:"rooms_down,omitempty"`
-	// The operator accepts that actions may run twice, and messages be lost. A site that still uses format 4 needs this.
+	// The operator accepts that actions may run twice, and messages be lost. A site that still uses format 4 needs this, unless all its programs are upgraded.
 	MayRepeat     bool `protobuf:"varint,6,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -435,10 +435,12 @@ func (x *AbandonRequest) GetMayRepeat() bool {
 
 // Abandonment lists the shards that are stuck.
 type Abandonment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*ShardLoss           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*ShardLoss           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The site still uses format 4, so its upgrade is finished as they go on.
+	FinishesUpgrade bool `protobuf:"varint,2,opt,name=finishes_upgrade,json=finishesUpgrade,proto3" json:"finishes_upgrade,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Abandonment) Reset() {
@@ -476,6 +478,13 @@ func (x *Abandonment) GetShards() []*ShardLoss {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Abandonment) GetFinishesUpgrade() bool {
+	if x != nil {
+		return x.FinishesUpgrade
+	}
+	return false
 }
 
 type ShardLoss struct {
@@ -2087,9 +2096,10 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"rooms_down\x18\x05 \x01(\bB\x04\xf8\xf3(\x05R\troomsDown\x12#\n" +
 	"\n" +
-	"may_repeat\x18\x06 \x01(\bB\x04\xf8\xf3(\x06R\tmayRepeat\";\n" +
+	"may_repeat\x18\x06 \x01(\bB\x04\xf8\xf3(\x06R\tmayRepeat\"f\n" +
 	"\vAbandonment\x12,\n" +
-	"\x06shards\x18\x01 \x03(\v2\x14.tessel.v1.ShardLossR\x06shards\"\x94\x02\n" +
+	"\x06shards\x18\x01 \x03(\v2\x14.tessel.v1.ShardLossR\x06shards\x12)\n" +
+	"\x10finishes_upgrade\x18\x02 \x01(\bR\x0ffinishesUpgrade\"\x94\x02\n" +
 	"\tShardLoss\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\acontrol\x18\x02 \x01(\bR\acontrol\x12\x12\n" +

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -151,8 +152,15 @@ func (a *incarnation) stepRequest() bool {
 	return true
 }
 
+func (h *Host) awaitsDate(req *tesselv1.SendRequest) *tesselv1.Refusal {
+	if req.FirstSentUnixMs == 0 || h.awaitsDates == nil {
+		return nil
+	}
+	return refusal.AwaitsDates(h.awaitsDates(), req.FirstSentUnixMs)
+}
+
 func (a *incarnation) decideRequest(r *request, place *corePlace) {
-	if refused := a.belongsElsewhere(r.send.Command); refused != nil {
+	if refused := cmp.Or(a.belongsElsewhere(r.send.Command), a.table.host.awaitsDate(r.send)); refused != nil {
 		a.refuse(r, refused)
 		return
 	}

@@ -161,6 +161,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	}
 	presence.Actions = actionNames(cfg.Kinds)
 	presence.Code = kind.Describe(cfg.Kinds)
+	presence.Code.Version = cmp.Or(cfg.SaysVersion, presence.Code.Version)
 	var markTrial func(boot, trial uint64) (func() error, error)
 	var markSuspect func(digest uint32) func()
 	var replicas host.Replicas
@@ -215,7 +216,8 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.inquiries = &inquiries{node: n}
 	n.host = host.New(host.Config{
 		Inquire: n.inquiries.ask, Build: kind.Describe(cfg.Kinds).Build, MarkTrial: markTrial, MarkSuspect: markSuspect, DiedIn: n.aServerDiedIn, Replicas: replicas, WarmFiles: warmFiles, Cores: cfg.Env.Cores,
-		Format: n.roster.Format, HostOfCommand: func(kind, command string) string { return n.roster.View().HostOfCommand(kind, command) },
+		AwaitsDates: func() int64 { return n.roster.View().AwaitsDates() },
+		Format:      n.roster.Format, HostOfCommand: func(kind, command string) string { return n.roster.View().HostOfCommand(kind, command) },
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake}, MayCall: n.mayReachOut,
 	})

@@ -55,7 +55,10 @@ func (rc *recovery) followAbandonment(batch *pb.Batch) {
 // abandon begins the marking, even if one is under way: no batch has moved the start of the loss since.
 func (rc *recovery) abandon(unixMS int64) {
 	since := cmp.Or(rc.reachedUnixMS, unixMS-unknownLoss.Milliseconds())
-	rc.setAbandonment(&pb.AbandonedRow{SinceUnixMs: min(since, unixMS), UnixMs: unixMS, MarkFrom: rowKey{0}, EpochFloor: rc.floorOfAbandonment(unixMS)})
+	rc.setAbandonment(&pb.AbandonedRow{
+		SinceUnixMs: min(since, unixMS), UnixMs: unixMS, MarkFrom: rowKey{0}, EpochFloor: rc.floorOfAbandonment(unixMS),
+		Undated: rc.follows(abandonmentsCoverFormatFour) && (rc.reachedUnixMS == 0 || rc.abandonment().GetUndated()),
+	})
 }
 
 // echoOfAbandonment is that of what was pending then.
@@ -148,8 +151,11 @@ func (rc *recovery) echoPendingAshore(h *head, again reecho) {
 }
 
 // echoOfDelivery is for a message that was on its way at the abandonment. Lost steps may have taken it, and its sender not have heard.
-func (rc *recovery) echoOfDelivery(parcel *pb.Parcel) Echo {
-	if parcel.WrittenUnixMs == 0 || parcel.WrittenUnixMs >= rc.abandonment().GetUnixMs() {
+func (rc *recovery) echoOfDelivery(q queue, front *pb.Parcels, parcel *pb.Parcel) Echo {
+	a := rc.abandonment()
+	// Another site may never date its parcels, so only those that come soon can count.
+	undated := a.GetUndated() && front.GetToForcings() > 0 && (!q.abroad() || rc.wallUnixMS < a.UnixMs+RestoreSlack.Milliseconds())
+	if parcel.WrittenUnixMs == 0 && !undated || parcel.WrittenUnixMs >= a.GetUnixMs() {
 		return Echo{}
 	}
 	return rc.echoOfAbandonment().echo

@@ -291,6 +291,21 @@ func TestAMessageWhoseDeliveryWasNotRecordedIsAnEchoInAShardThatLostSteps(t *tes
 	}
 }
 
+func TestAMessageOfFormatFourIsAnEchoInAShardThatLostStepsOfThatFormat(t *testing.T) {
+	sender, receiver := newRig(t), newRig(t)
+	inFormatFour := func(command *pb.Command) {
+		batch := st.Batch(sender.clock, survivedMS, command)
+		batch.Format = 4
+		require.Nil(t, sender.apply(batch)[0].GetRefusal())
+	}
+	inFormatFour(sender.begin(job, runA))
+	inFormatFour(sender.step(job, &entry{Messages: []*tesselv1.Message{{To: other, Command: "do"}}}))
+	receiver.abandon()
+	sender.ok(&pb.Command{Command: &pb.Command_Sending{Sending: &pb.Sending{Site: "site", Forcings: []uint64{1}}}})
+	receiver.okForced(st.Deliver(sender.fronts()[0]))
+	require.Equal(t, lostEcho.UntilUnixMS, shard.EchoIn(receiver.inbox(other)[0]).UntilUnixMS)
+}
+
 func TestARejectedStaleStepIsNoProofThatItsCommitmentNeverStarted(t *testing.T) {
 	r := newSurvivor(t)
 	r.ok(r.begin(job, firstBoot))

@@ -101,7 +101,7 @@ func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tes
 				Command: parcel.GetMessage().Command, Data: parcel.GetMessage().Data,
 			}}}
 			mayRepeat := to.mayRepeat(front, parcel)
-			if echo := m.recovery.echoOfParcel(parcel).Join(m.recovery.echoOfLoss(parcel)).Join(m.recovery.echoOfDelivery(parcel)); mayRepeat || parcel.LostSinceUnixMs != 0 || !m.endsOnArrival(h, parcel, echo) {
+			if echo := m.recovery.echoOfParcel(parcel).Join(m.recovery.echoOfLoss(parcel)).Join(m.recovery.echoOfDelivery(q, front, parcel)); mayRepeat || parcel.LostSinceUnixMs != 0 || !m.endsOnArrival(h, parcel, echo) {
 				item.EchoMs, item.EchoUntilUnixMs = echo.Fields()
 			}
 			if full = in.check(item); full != nil {

@@ -171,6 +171,8 @@ const (
 	reclaimingIsRecorded rule = 6
 	// A stale step is rejected if it settles a commitment in a way that the lost steps may have made untrue.
 	staleStepsSettleSoundly rule = 6
+	// An abandonment also cuts the unproven steps of format 4, and makes echoes of that format's undated parcels.
+	abandonmentsCoverFormatFour rule = 6
 )
 
 // Snapshots and comparisons.

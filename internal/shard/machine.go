@@ -243,7 +243,7 @@ func (m *Machine) applyBatch(batch *pb.Batch, results []*pb.Result, hashes []cha
 		m.put(outageTable.key(), encodeNumber(outage))
 	}
 	m.wallUnixMS, m.term, m.forcings = batch.GetWallUnixMs(), batch.GetTerm(), batch.GetForcings()
-	m.unproven = batch.GetUnproven() && m.follows(unprovenStepsAreCut)
+	m.unproven = batch.GetUnproven() && (m.follows(unprovenStepsAreCut) || CoversFormatFour(batch.GetAbandonedIn()))
 	m.beginBatch(batch)
 	if !oldDeliveriesAreSought.isIn(earlierRules) && m.follows(oldDeliveriesAreSought) {
 		m.outboxes.markSentByFirstRelease()

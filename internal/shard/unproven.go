@@ -11,6 +11,9 @@ import (
 
 func unprovenKey(subject string) rowKey { return unprovenTable.key().last(subject) }
 
+// CoversFormatFour reports whether an abandonment in some format sets pb.Batch.AbandonedIn.
+func CoversFormatFour(format uint32) bool { return abandonmentsCoverFormatFour.isIn(format) }
+
 // noteUnproven records a journal's first unproven entry.
 func (rc *recovery) noteUnproven(d *draft) {
 	if !rc.unproven {

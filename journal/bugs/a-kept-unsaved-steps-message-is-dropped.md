@@ -15,5 +15,5 @@
   - Dropping the unproven entries. Some may have been saved and confirmed.
 - **A wrong first version** set the flag only on the decoded batch. A continuous backup can read across the recovery from the replica's recent log, and would have replayed those batches without it.
 - **Cost.** An unproven step may in fact have been saved, and its message taken. That one was dropped rightly before, and now awaits a ruling.
-- **Not covered.** Unproven batches of format 4 keep their rows, so the fault remains for a leader that was cut off before the finish.
+- **Unproven batches of format 4** were not covered at first. An abandonment in format 6 [flags those too](an-abandonment-in-format-4-repeated-actions-unasked.md#the-abandonment-finishes-the-upgrade).
 - **Tests.** `shard.TestTheMessageOfAnUnsavedStepThatAnAbandonmentKeepsIsNotDropped` and `backup.TestTheMessageOfAStepThatACutOffLeaderKeptAwaitsARuling`.

@@ -10,8 +10,8 @@ import (
 type Shard interface {
 	// Marks reports whether the shard's format lets it make echoes of that work.
 	Marks() bool
-	// Abandoned returns the entry that has it do so.
-	Abandoned(unixMS int64) []byte
+	// Abandoned returns the entry that has it do so, unless the time is 0, and go on in at least some format.
+	Abandoned(unixMS int64, format uint32) []byte
 }
 
 // pending decides what becomes of a group's pending work.
@@ -22,7 +22,7 @@ type pending struct {
 }
 
 func (r *Rescuer) pendingIn(group uint32, ask *pb.Rescue) pending {
-	if shard := r.Shard(group); shard != nil && shard.Marks() {
+	if shard := r.Shard(group); shard != nil && (shard.Marks() || ask.Format != 0) {
 		return pending{shard, ask}
 	}
 	return pending{}
@@ -43,8 +43,11 @@ func (p pending) after(loss multiraft.Loss) tesselv1.PendingWork {
 }
 
 func (p pending) lastEntry(loss multiraft.Loss) []byte {
-	if p.after(loss) != tesselv1.PendingWork_PENDING_WORK_ECHOES {
-		return nil
+	switch {
+	case p.after(loss) == tesselv1.PendingWork_PENDING_WORK_ECHOES:
+		return p.shard.Abandoned(p.ask.Abandonments.Last(), p.ask.Format)
+	case p.ask.GetFormat() != 0:
+		return p.shard.Abandoned(0, p.ask.Format)
 	}
-	return p.shard.Abandoned(p.ask.Abandonments.Last())
+	return nil
 }

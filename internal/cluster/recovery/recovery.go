@@ -66,27 +66,26 @@ func New(cfg Config) *Rescuer {
 // Close ends this server's part in any rescue.
 func (r *Rescuer) Close() { r.tasks.Stop() }
 
-var errMayRepeat = refusal.New(refusal.WrongState, "the site still uses format 4, which cannot put pending work in doubt, so actions may run twice and messages be lost; "+
-	"bring a lost server back, or restore a backup, or accept that with --may-repeat")
-
 // Abandon says what each stuck group would lose without some servers, and with Yes has it go on.
 func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*tesselv1.Abandonment, error) {
-	marks := r.Roster.Format() >= version.DatesAbandonments
-	m, servers, nothingLost := r.Maps.Map(), req.Servers, req.NothingLost && marks
+	finishes, unsafe := r.finishes(req)
+	marks := finishes || r.Roster.Format() >= version.DatesAbandonments
+	m, servers := r.Maps.Map(), req.Servers
 	without, err := r.lostIDs(m, servers)
 	if err == nil && req.Yes && !req.RoomsDown {
 		err = checkRooms(m, r.Roster.View(), without)
 	}
-	if err == nil && req.Yes && !marks && !req.MayRepeat {
-		err = errMayRepeat
-	}
-	if err != nil {
+	if err = cmp.Or(err, unsafe); err != nil {
 		return nil, err
 	}
 	asks, rescue := map[string]*pb.Rescue{}, rand.Uint64()|1
+	how := &pb.Rescue{Turn: rescue, Without: without, NothingLost: req.NothingLost && marks}
+	if finishes {
+		how.Format = version.Current
+	}
 	for name, member := range r.Roster.View().Heard {
 		if member.Class == tesselv1.HostClass_SERVER {
-			asks[name] = &pb.Rescue{Turn: rescue, Without: without, NothingLost: nothingLost}
+			asks[name] = how.CloneVT()
 		}
 	}
 	asked := slices.Collect(maps.Keys(asks))
@@ -99,10 +98,18 @@ func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*t
 	if len(servers) == 0 && len(losses) == 0 {
 		return nil, refusal.New(refusal.Invalid, "name the lost servers: no shard is stuck without a leader")
 	}
-	if req.Yes {
-		r.forceInOrder(ctx, &pb.Rescue{Turn: rescue, Without: without, NothingLost: nothingLost, Abandonments: r.Maps.NextAbandonment(r.Clock.Now())}, losses, readings)
+	result := &tesselv1.Abandonment{FinishesUpgrade: finishes && slices.ContainsFunc(slices.Collect(maps.Values(losses)), func(loss *tesselv1.ShardLoss) bool {
+		return loss.Obstacle == "" && int(loss.Shard) < len(m.Groups)-1
+	})}
+	if req.Yes && result.FinishesUpgrade {
+		if err := r.closeFolders(ctx, m); err != nil {
+			return nil, err
+		}
 	}
-	result := new(tesselv1.Abandonment)
+	if req.Yes {
+		how.Abandonments = r.Maps.NextAbandonment(r.Clock.Now())
+		r.forceInOrder(ctx, how, losses, readings)
+	}
 	for _, group := range slices.Sorted(maps.Keys(losses)) {
 		losses[group].Control = int(group) == len(m.Groups)-1
 		result.Shards = append(result.Shards, losses[group])

@@ -125,7 +125,9 @@ type Batch struct {
 	// It only marks some more of the work that was pending then. No tenure has begun, so its clock accounts for no outage.
 	Marks bool `protobuf:"varint,432,opt,name=marks,proto3" json:"marks,omitempty"`
 	// Never in a log: an abandonment keeps this batch, though the lost servers may have saved others in its place.
-	Unproven      bool `protobuf:"varint,433,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	Unproven bool `protobuf:"varint,433,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	// With unproven: the abandonment's format, if that has the flag count even in a batch of format 4.
+	AbandonedIn   uint32 `protobuf:"varint,434,opt,name=abandoned_in,json=abandonedIn,proto3" json:"abandoned_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *Batch) GetUnproven() bool {
 		return x.Unproven
 	}
 	return false
+}
+
+func (x *Batch) GetAbandonedIn() uint32 {
+	if x != nil {
+		return x.AbandonedIn
+	}
+	return 0
 }
 
 // Restoration cuts a shard off from the site whose backup it comes from.
@@ -3346,7 +3355,7 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\xde\x05\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\x88\x06\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -3369,7 +3378,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bforcings\x18\xae\x03 \x01(\x04R\bforcings\x121\n" +
 	"\x11abandoned_unix_ms\x18\xaf\x03 \x01(\x03B\x04\xf8\xf3(\x05R\x0fabandonedUnixMs\x12\x1b\n" +
 	"\x05marks\x18\xb0\x03 \x01(\bB\x04\xf8\xf3(\x05R\x05marks\x12!\n" +
-	"\bunproven\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x05R\bunprovenB\x0e\n" +
+	"\bunproven\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x05R\bunproven\x12(\n" +
+	"\fabandoned_in\x18\xb2\x03 \x01(\rB\x04\xf8\xf3(\x06R\vabandonedInB\x0e\n" +
 	"\f_most_alarms\"\xa8\x02\n" +
 	"\vRestoration\x12\x1f\n" +
 	"\vepoch_floor\x18\x01 \x01(\x04R\n" +

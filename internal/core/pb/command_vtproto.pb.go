@@ -42,6 +42,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.AbandonedUnixMs = m.AbandonedUnixMs
 	r.Marks = m.Marks
 	r.Unproven = m.Unproven
+	r.AbandonedIn = m.AbandonedIn
 	if rhs := m.MostAlarms; rhs != nil {
 		tmpVal := *rhs
 		r.MostAlarms = &tmpVal
@@ -1247,6 +1248,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AbandonedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AbandonedIn))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Unproven {
 		i--
@@ -4721,6 +4729,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Unproven {
 		n += 3
 	}
+	if m.AbandonedIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AbandonedIn))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6608,6 +6619,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unproven = bool(v != 0)
+		case 434:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedIn", wireType)
+			}
+			m.AbandonedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedIn |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14326,6 +14356,25 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unproven = bool(v != 0)
+		case 434:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbandonedIn", wireType)
+			}
+			m.AbandonedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AbandonedIn |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -399,7 +399,9 @@ type AbandonedRow struct {
 	// While the work that was pending is being marked as echoes: the key to go on from.
 	MarkFrom []byte `protobuf:"bytes,4,opt,name=mark_from,json=markFrom,proto3" json:"mark_from,omitempty"`
 	// Above every epoch that the lost steps can have reached.
-	EpochFloor    uint64 `protobuf:"varint,9,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	EpochFloor uint64 `protobuf:"varint,9,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// What is left may be of format 4, so parcels from before the abandonment may have no date.
+	Undated       bool `protobuf:"varint,10,opt,name=undated,proto3" json:"undated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +469,13 @@ func (x *AbandonedRow) GetEpochFloor() uint64 {
 		return x.EpochFloor
 	}
 	return 0
+}
+
+func (x *AbandonedRow) GetUndated() bool {
+	if x != nil {
+		return x.Undated
+	}
+	return false
 }
 
 // Ouster records the takeovers of one epoch.
@@ -1431,14 +1440,16 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\bforcings\x18\xae\x03 \x01(\x04R\bforcings\x12\"\n" +
 	"\tmarked_at\x18\xaf\x03 \x01(\x04B\x04\xf8\xf3(\x05R\bmarkedAt\x12*\n" +
 	"\rstale_through\x18\xb0\x03 \x01(\x04B\x04\xf8\xf3(\x05R\fstaleThroughB\x11\n" +
-	"\x0f_exact_snapshot\"\xab\x01\n" +
+	"\x0f_exact_snapshot\"\xcb\x01\n" +
 	"\fAbandonedRow\x12\x1a\n" +
 	"\bforcings\x18\x01 \x01(\x04R\bforcings\x12\"\n" +
 	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x1b\n" +
 	"\tmark_from\x18\x04 \x01(\fR\bmarkFrom\x12\x1f\n" +
 	"\vepoch_floor\x18\t \x01(\x04R\n" +
-	"epochFloor:\x04\xf8\xf3(\x05\"j\n" +
+	"epochFloor\x12\x1e\n" +
+	"\aundated\x18\n" +
+	" \x01(\bB\x04\xf8\xf3(\x06R\aundated:\x04\xf8\xf3(\x05\"j\n" +
 	"\x06Ouster\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\atractor\x18\x02 \x01(\tR\atractor\x12\x1c\n" +

@@ -13,6 +13,14 @@ func AwaitsFinish(feature string, since uint32) *tesselv1.Refusal {
 
 const awaitsFinish = "waits until the site's upgrade is finished with `tessel upgrade finish`"
 
+// AwaitsDates refuses a retry that an abandonment may have lost, until its shard can be told its date. Otherwise it returns nil.
+func AwaitsDates(abandonedUnixMS, firstSentUnixMS int64) *tesselv1.Refusal {
+	if firstSentUnixMS == 0 || abandonedUnixMS == 0 || firstSentUnixMS >= abandonedUnixMS {
+		return nil
+	}
+	return New(Unavailable, "an abandonment is finishing the site's upgrade")
+}
+
 // AwaitsTractor refuses it after the finish, for a subject whose tractor runs an earlier one.
 func AwaitsTractor(feature string, since uint32, tractor string, runs uint32) *tesselv1.Refusal {
 	return New(WrongState, "%s needs version %d, and %s runs version %d; upgrade it, or take its subject over", feature, since, tractor, runs)

@@ -78,8 +78,10 @@ func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrive
 		Caller:  req.Caller,
 	}}}}
 	post.Item.Refusable = req.QueueSeconds == 0
-	if d.Roster.Format() >= version.DatesAbandonments {
+	if view := d.Roster.View(); view.Format >= version.DatesAbandonments {
 		post.FirstSentUnixMs = req.FirstSentUnixMs
+	} else if refused := refusal.AwaitsDates(view.AwaitsDates(), req.FirstSentUnixMs); refused != nil {
+		return refusal.Receipt(refused), 0
 	}
 	result, err := d.Shards.Command(ctx, shard, &pb.Command{Command: &pb.Command_Post{Post: post}})
 	switch {

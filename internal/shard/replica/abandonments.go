@@ -6,6 +6,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 func (r *Replica) forcings() uint64 { return multiraft.Forcings(r.state.Mark().Index) }
@@ -13,11 +14,11 @@ func (r *Replica) forcings() uint64 { return multiraft.Forcings(r.state.Mark().I
 // Marks reports whether an abandonment would mark the shard's pending work. That waits for the finish of the upgrade to version 5.
 func (r *Replica) Marks() bool { return r.formatToWrite() >= 5 }
 
-// Abandoned returns the entry that tells the shard of its loss, as it is forced to go on.
-func (r *Replica) Abandoned(unixMS int64) []byte {
+// Abandoned returns the entry that tells the shard of its loss, as it is forced to go on in at least some format. With no time, it marks nothing.
+func (r *Replica) Abandoned(unixMS int64, format uint32) []byte {
 	site := r.Map()
 	return pb.Encode(&pb.Batch{
-		Format: r.formatToWrite(), SiteEra: site.GetEra(), BackupUnixMs: site.GetBackupUnixMs(), AbandonedUnixMs: unixMS, MostAlarms: new(uint32(0)),
+		Format: max(r.formatToWrite(), format), SiteEra: site.GetEra(), BackupUnixMs: site.GetBackupUnixMs(), AbandonedUnixMs: unixMS, MostAlarms: new(uint32(0)),
 	})
 }
 
@@ -26,9 +27,13 @@ func tellUnproven(entries []multiraft.Entry, batches []*pb.Batch) {
 	if len(batches) == 0 || batches[len(batches)-1].AbandonedUnixMs == 0 {
 		return
 	}
+	flag := &pb.Batch{Unproven: true}
+	if format := batches[len(batches)-1].Format; shard.CoversFormatFour(format) {
+		flag.AbandonedIn = format
+	}
 	for i, entry := range entries {
 		if batches[i].Unproven = entry.Unproven; entry.Unproven {
-			entries[i].Data = slices.Concat(entry.Data, pb.Encode(&pb.Batch{Unproven: true}))
+			batches[i].AbandonedIn, entries[i].Data = flag.AbandonedIn, slices.Concat(entry.Data, pb.Encode(flag))
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
@@ -77,7 +78,7 @@ func (y *yard) abandonWithTimers(req *tesselv1.AbandonRequest) (work map[tesselv
 
 func TestASiteThatCannotPutPendingWorkInDoubtAbandonsNothingUnasked(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
-		y.Unfinished()
+		y.holdBack()
 		y.found()
 		lost := y.Servers()[:2]
 		y.Kill(lost...)
@@ -110,7 +111,7 @@ func TestPendingWorkGoesOnOnlyIfNothingWasLostOrRepeatsAreAccepted(t *testing.T)
 			synctest.Test(t, func(t *testing.T) {
 				y := newYard(nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", c.servers))
 				if c.unfinished {
-					y.Unfinished()
+					y.holdBack()
 				}
 				y.found()
 				time.Sleep(5 * time.Second) // for the witnesses to be chosen
@@ -126,7 +127,14 @@ func TestPendingWorkGoesOnOnlyIfNothingWasLostOrRepeatsAreAccepted(t *testing.T)
 }
 
 func TestADatedRetryOfAnAbandonedRequestDoesNotRunAgain(t *testing.T) {
+	for _, format := range []uint32{version.Oldest, version.Current} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { retryAbandonedRequests(t, format) })
+	}
+}
+
+func retryAbandonedRequests(t *testing.T, format uint32) {
 	inYard(t, func(t *testing.T, y *yard) {
+		y.UnfinishedAt(format)
 		y.found()
 		caller, err := client.New([]string{"yard1:2", "yard2:2", "yard3:2"}, client.WithDialer(y.Net.Boot("deaf").Dial))
 		require.NoError(t, err)
@@ -189,10 +197,11 @@ func TestADatedRetryOfAnAbandonedRequestDoesNotRunAgain(t *testing.T) {
 func TestOnlyAnAbandonmentAfterTheFinishMakesEchoes(t *testing.T) {
 	longtest.Only(t)
 	inYard(t, func(_ *testing.T, y *yard) {
-		y.Unfinished()
+		upgrade := y.holdBack()
 		y.found().send(named("a"), order{After: time.Minute, Then: &order{Job: "before"}})
 		y.loseWhatFollows(func() {})
 		y.AwaitHealth()
+		upgrade()
 		y.Finish()
 		y.awaitState("before", fulfilled)
 
