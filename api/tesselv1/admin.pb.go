@@ -356,7 +356,9 @@ type AbandonRequest struct {
 	// The operator knows that the silent rooms of these servers are down, and not just cut off. Two such rooms could be saving on their own.
 	RoomsDown bool `protobuf:"varint,5,opt,name=rooms_down,json=roomsDown,proto3" json:"rooms_down,omitempty"`
 	// The operator accepts that actions may run twice, and messages be lost. A site that still uses format 4 needs this, unless all its programs are upgraded.
-	MayRepeat     bool `protobuf:"varint,6,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	MayRepeat bool `protobuf:"varint,6,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	// The operator accepts going on from survivors' disks that are known to be from before the site grew back.
+	OldDisks      bool `protobuf:"varint,7,opt,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +431,13 @@ func (x *AbandonRequest) GetRoomsDown() bool {
 func (x *AbandonRequest) GetMayRepeat() bool {
 	if x != nil {
 		return x.MayRepeat
+	}
+	return false
+}
+
+func (x *AbandonRequest) GetOldDisks() bool {
+	if x != nil {
+		return x.OldDisks
 	}
 	return false
 }
@@ -2087,7 +2096,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\rServerRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\"\xc3\x01\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"\xe6\x01\n" +
 	"\x0eAbandonRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x10\n" +
@@ -2096,7 +2105,8 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"rooms_down\x18\x05 \x01(\bB\x04\xf8\xf3(\x05R\troomsDown\x12#\n" +
 	"\n" +
-	"may_repeat\x18\x06 \x01(\bB\x04\xf8\xf3(\x06R\tmayRepeat\"f\n" +
+	"may_repeat\x18\x06 \x01(\bB\x04\xf8\xf3(\x06R\tmayRepeat\x12!\n" +
+	"\told_disks\x18\a \x01(\bB\x04\xf8\xf3(\x06R\boldDisks\"f\n" +
 	"\vAbandonment\x12,\n" +
 	"\x06shards\x18\x01 \x03(\v2\x14.tessel.v1.ShardLossR\x06shards\x12)\n" +
 	"\x10finishes_upgrade\x18\x02 \x01(\bR\x0ffinishesUpgrade\"\x94\x02\n" +

@@ -85,6 +85,7 @@ func (m *AbandonRequest) CloneVT() *AbandonRequest {
 	r.NothingLost = m.NothingLost
 	r.RoomsDown = m.RoomsDown
 	r.MayRepeat = m.MayRepeat
+	r.OldDisks = m.OldDisks
 	if rhs := m.Servers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -736,6 +737,16 @@ func (m *AbandonRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OldDisks {
+		i--
+		if m.OldDisks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.MayRepeat {
 		i--
@@ -2383,6 +2394,9 @@ func (m *AbandonRequest) SizeVT() (n int) {
 	if m.MayRepeat {
 		n += 2
 	}
+	if m.OldDisks {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3479,6 +3493,26 @@ func (m *AbandonRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayRepeat = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldDisks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OldDisks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8111,6 +8145,26 @@ func (m *AbandonRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayRepeat = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldDisks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OldDisks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

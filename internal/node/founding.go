@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/controller"
 	"github.com/tessel-freight/tessel/internal/cluster/topology"
 	"github.com/tessel-freight/tessel/internal/storage/archiver"
-	"github.com/tessel-freight/tessel/internal/storage/backup"
 	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
@@ -27,7 +26,7 @@ func (c *Config) archived(ctx context.Context) (string, error) {
 	if c.Archive == nil {
 		return "", nil
 	}
-	folders := backup.Catalog{Store: c.Archive, Cluster: c.Cluster, Site: c.Site}.Folders()
+	folders := c.catalog().Folders()
 	for shard := range uint32(c.Shards) {
 		folders = append(folders, archiver.Segments{Site: c.Site}.Folder(shard))
 	}

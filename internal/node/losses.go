@@ -2,21 +2,33 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/cluster/membership"
+	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/storage/backup"
 )
 
-// noteLossTime bounds one try at the archive, and the pause before the next.
-const noteLossTime = 10 * time.Second
+const (
+	// noteLossTime bounds one try at the archive, and the pause before the next.
+	noteLossTime = 10 * time.Second
+	// lookBackTime bounds an abandonment's wait for it.
+	lookBackTime = 2 * time.Second
+)
 
 // recordLosses keeps the time of the site's last restore or abandonment where it may outlast the data folders. The next restore goes on above it.
+// Once the site has grown back from an abandonment the record is a millisecond later, which outdates its survivors' disks from before.
 func (n *lifetime) recordLosses(ctx context.Context) {
 	for recorded := int64(0); ctx.Err() == nil; {
-		_, changed := n.roster.Watch()
+		view, changed := n.roster.Watch()
 		m, planned := n.maps.Watch()
-		if last := n.maps.LastLoss(); last > recorded && m != nil && !m.Drill {
+		last := n.maps.LastLoss()
+		if hasGrownBack(view, n.cfg.Name, last) {
+			last++
+		}
+		if last > recorded && m != nil && !m.Drill {
 			if err := n.recordLoss(ctx, last); err != nil {
 				n.cfg.Log.Debug("recording the site's last loss in the archive", "error", err)
 				syncx.Sleep(ctx, noteLossTime)
@@ -41,5 +53,40 @@ func (n *lifetime) recordLoss(ctx context.Context, unixMS int64) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, noteLossTime)
 	defer cancel()
-	return backup.Catalog{Store: n.cfg.Archive, Cluster: n.cfg.Cluster, Site: n.cfg.Site}.NoteLoss(ctx, unixMS)
+	return n.cfg.catalog().NoteLoss(ctx, unixMS)
+}
+
+// hasGrownBack holds once an abandonment has taken effect, and every group has all its copies.
+func hasGrownBack(view *membership.View, self string, lossUnixMS int64) bool {
+	list := view.Heard[self].GetAbandonments()
+	if lossUnixMS == 0 || list.Last() != lossUnixMS || slices.Max(view.Forcings) < uint64(len(list.UnixMs)) {
+		return false
+	}
+	for group := range uint32(len(view.Leaders)) {
+		if report := view.Report(group); len(report.GetVoters()) < placement.Copies || report.GetCopies() < placement.Copies {
+			return false
+		}
+	}
+	return true
+}
+
+// outgrown is for recovery.Config. An archive that is away bars no abandonment.
+func (n *lifetime) outgrown(ctx context.Context) (record string) {
+	own := n.maps.LastLoss()
+	switch {
+	case n.maps.Map().GetDrill() || n.data == nil:
+	case n.data.LastLoss() > own:
+		return "the file beside the data folder of " + n.cfg.Name
+	case n.cfg.Archive != nil:
+		ctx, cancel := context.WithTimeout(ctx, lookBackTime)
+		defer cancel()
+		if last, _ := n.cfg.catalog().LastLoss(ctx); last > own {
+			return "the archive"
+		}
+	}
+	return ""
+}
+
+func (c *Config) catalog() backup.Catalog {
+	return backup.Catalog{Store: c.Archive, Cluster: c.Cluster, Site: c.Site}
 }

@@ -3,14 +3,17 @@ package node_test
 import (
 	"maps"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 // cutOff keeps removed servers from hearing the two that took their places.
@@ -64,6 +67,41 @@ func TestOneOldDiskBeginsNoHistoryWithRemovedServers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoAbandonmentGoesBackUnaskedToADiskThatTheSiteOutgrew(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, objects := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), fault.NewArchive(1)
+		adjust := s.Adjust
+		s.Adjust = func(cfg *node.Config) {
+			if cfg.Archive = objects; adjust != nil {
+				adjust(cfg)
+			}
+		}
+		s.Found().Kill("s1", "s2")
+		time.Sleep(2 * time.Second)
+		requireAllForced(t, s, "s1", "s2")
+		s.Kill("s3")
+		s.Start("s3")
+		awaitProblem(s, survivorsRestarted)
+		requireAllForced(t, s, "s1", "s2") // This disk is the latest.
+		save(t, s.Client(), "since", precious)
+		old := s.Copy("s3")
+		replaceTwo(t, s)
+
+		s.Kill(s.Servers()...)
+		s.Disks["s3"] = old
+		s.Start("s3")
+		awaitProblem(s, survivorsRestarted)
+		req := &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true}
+		_, err := s.Client().Admin().AbandonServers(t.Context(), req)
+		require.ErrorContains(t, err, "the archive shows that the site grew back")
+		req.OldDisks = true
+		_, err = s.Client().Admin().AbandonServers(t.Context(), req)
+		require.NoError(t, err)
+		save(t, s.Client(), "accepted", precious)
+	})
 }
 
 // forkFounders has the site go on with s4 and s5 in place of s1 and s2, and returns the founders' disks from before that.

@@ -43,6 +43,8 @@ type Config struct {
 	Verdict func(group uint32) Verdict
 	// Shard returns nil unless this process has a replica of the group, and that is a shard.
 	Shard func(group uint32) Shard
+	// Outgrown names a record, outside the data folder, that the site went further than this server's disk knows. Otherwise it returns "".
+	Outgrown func(context.Context) string
 }
 
 // Rescuer both leads a rescue and does one server's part in it.
@@ -74,6 +76,9 @@ func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*t
 	without, err := r.lostIDs(m, servers)
 	if err == nil && req.Yes && !req.RoomsDown {
 		err = checkRooms(m, r.Roster.View(), without)
+	}
+	if err == nil && !req.OldDisks {
+		err = r.checkOutgrown(ctx)
 	}
 	if err = cmp.Or(err, unsafe); err != nil {
 		return nil, err
@@ -115,6 +120,21 @@ func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*t
 		result.Shards = append(result.Shards, losses[group])
 	}
 	return result, nil
+}
+
+// checkOutgrown is for survivors that have restarted. Their disks cannot show that they are the latest.
+func (r *Rescuer) checkOutgrown(ctx context.Context) error {
+	restarted := those(r.Roster.View(), func(m membership.Member) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(m.Groups)), (*pb.GroupReport).GetAwaitsAbandon)
+	})
+	if len(restarted) == 0 {
+		return nil
+	}
+	if record := r.Outgrown(ctx); record != "" {
+		return refusal.New(refusal.WrongState, "%s shows that the site grew back or went on after the disk of %s was written, so going on from that loses saved steps; "+
+			"start the servers that have the later copies, or restore a backup, or accept the loss with --old-disks", record, strings.Join(restarted, " and "))
+	}
+	return nil
 }
 
 func (r *Rescuer) lostIDs(m *pb.SiteMap, servers []string) (ids []uint64, _ error) {

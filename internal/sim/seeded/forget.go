@@ -156,7 +156,7 @@ func (f *forgetting) acceptLoss(ctx context.Context) {
 			return
 		}
 		if time.Now().After(heard) {
-			answer, err := f.at.Client.Admin().AbandonServers(ctx, &tesselv1.AbandonRequest{Yes: true, MayRepeat: true})
+			answer, err := f.at.Client.Admin().AbandonServers(ctx, &tesselv1.AbandonRequest{Yes: true, MayRepeat: true, OldDisks: true})
 			f.log.Info("accepting the loss", "answer", answer, "error", err)
 		}
 	}
