@@ -104,6 +104,16 @@ func TestNoAbandonmentGoesBackUnaskedToADiskThatTheSiteOutgrew(t *testing.T) {
 	})
 }
 
+func TestNoSiteIsRestoredToWaitForFoundersThatItRemoved(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		outgrowSoleSurvivor(t, s)
+		file := s.Backup()
+		s.Kill(s.Servers()...)
+		clear(s.Disks)
+		require.ErrorContains(t, s.TryRestore("s3", file), "[s1 s2], which were removed")
+	})
+}
+
 // forkFounders has the site go on with s4 and s5 in place of s1 and s2, and returns the founders' disks from before that.
 func forkFounders(t *testing.T, s *nodetest.Site) map[string]*vfs.MemFS {
 	old := map[string]*vfs.MemFS{"s1": s.Copy("s1"), "s2": s.Copy("s2"), "s3": s.Copy("s3")}

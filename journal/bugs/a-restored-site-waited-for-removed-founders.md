@@ -6,6 +6,9 @@
 
 **Fix.** `restore` names the founders that must start, and says what to do if they will not. So does the runbook.
 
-**Left.** It does not refuse. A removed name is free in the new site, so it cannot know that none will start.
+At first it did not refuse, since a removed name is free in the new site.
 
 **Test.** `TestBackupVerbs`, in `test/`.
+
+**The refusal.** Words alone still left the site waiting. A backup's manifest now lists the removed servers, and `restore` is refused if two other founders are among them.
+A drill is let through, since it often starts every founder's name anew. Backups of earlier versions have no list. `node.TestNoSiteIsRestoredToWaitForFoundersThatItRemoved`.

@@ -105,7 +105,9 @@ type Manifest struct {
 	// A hash of the machine and address of the server that began the backup.
 	Place []byte `protobuf:"bytes,6,opt,name=place,proto3" json:"place,omitempty"`
 	// As in SiteMap.
-	Founding      uint32 `protobuf:"fixed32,41,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding uint32 `protobuf:"fixed32,41,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The servers that the site had removed.
+	Removed       []string `protobuf:"bytes,42,rep,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *Manifest) GetFounding() uint32 {
 		return x.Founding
 	}
 	return 0
+}
+
+func (x *Manifest) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
 }
 
 // BackupRecord is a section of a backup after its manifest.
@@ -665,7 +674,9 @@ type SegmentPart struct {
 	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Data   []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// It has no copy left, so no more of it follows.
-	Lost          bool `protobuf:"varint,240,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,240,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The name of digests that are left out. The other fields then make up a segment of one byte, which version 4 does not report as lost.
+	StandsFor     string `protobuf:"bytes,241,opt,name=stands_for,json=standsFor,proto3" json:"stands_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -728,6 +739,13 @@ func (x *SegmentPart) GetLost() bool {
 	return false
 }
 
+func (x *SegmentPart) GetStandsFor() string {
+	if x != nil {
+		return x.StandsFor
+	}
+	return ""
+}
+
 // BackupProgress is all that a server needs to go on with a backup that another began.
 type BackupProgress struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -753,7 +771,9 @@ type BackupProgress struct {
 	StateBytes uint64 `protobuf:"varint,13,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	LogBytes   uint64 `protobuf:"varint,14,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	// That of the site's map: about the time of the restore that began it, or 0. Before format 4 it is always 0.
-	Era           uint64 `protobuf:"varint,15,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"varint,15,opt,name=era,proto3" json:"era,omitempty"`
+	// The site's when the backup began.
+	Format        uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +909,13 @@ func (x *BackupProgress) GetLogBytes() uint64 {
 func (x *BackupProgress) GetEra() uint64 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *BackupProgress) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -1414,7 +1441,7 @@ var File_tessel_cluster_backup_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xf2\x01\n" +
+	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\x92\x02\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
@@ -1422,7 +1449,8 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x06copies\x18\x04 \x03(\v2\x18.tessel.cluster.CopyMarkR\x06copies\x12\x16\n" +
 	"\x06shards\x18\x05 \x01(\rR\x06shards\x12\x1a\n" +
 	"\x05place\x18\x06 \x01(\fB\x04\xf8\xf3(\x06R\x05place\x12 \n" +
-	"\bfounding\x18) \x01(\aB\x04\xf8\xf3(\x06R\bfounding\"\x84\x02\n" +
+	"\bfounding\x18) \x01(\aB\x04\xf8\xf3(\x06R\bfounding\x12\x1e\n" +
+	"\aremoved\x18* \x03(\tB\x04\xf8\xf3(\x06R\aremoved\"\x84\x02\n" +
 	"\fBackupRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\x05state\x18\x02 \x01(\v2\x19.tessel.cluster.StatePartH\x00R\x05state\x12+\n" +
@@ -1453,12 +1481,14 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\bsegments\x18\x03 \x01(\x04R\bsegments\x12\x1a\n" +
 	"\barchived\x18\x04 \x01(\x04R\barchived\x12\"\n" +
 	"\flast_segment\x18\x9a\x03 \x01(\tR\vlastSegment\x12\x15\n" +
-	"\x05trail\x18\xa4\x03 \x01(\x06R\x05trail\"b\n" +
+	"\x05trail\x18\xa4\x03 \x01(\x06R\x05trail\"\x88\x01\n" +
 	"\vSegmentPart\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x13\n" +
-	"\x04lost\x18\xf0\x01 \x01(\bR\x04lost\"\xd8\x03\n" +
+	"\x04lost\x18\xf0\x01 \x01(\bR\x04lost\x12$\n" +
+	"\n" +
+	"stands_for\x18\xf1\x01 \x01(\tB\x04\xf8\xf3(\x06R\tstandsFor\"\xf6\x03\n" +
 	"\x0eBackupProgress\x12\x17\n" +
 	"\asite_id\x18\x01 \x01(\x06R\x06siteId\x12\"\n" +
 	"\rbegan_unix_ms\x18\x02 \x01(\x03R\vbeganUnixMs\x12\x1a\n" +
@@ -1478,7 +1508,8 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\vstate_bytes\x18\r \x01(\x04R\n" +
 	"stateBytes\x12\x1b\n" +
 	"\tlog_bytes\x18\x0e \x01(\x04R\blogBytes\x12\x10\n" +
-	"\x03era\x18\x0f \x01(\x04R\x03era\"6\n" +
+	"\x03era\x18\x0f \x01(\x04R\x03era\x12\x1c\n" +
+	"\x06format\x18\x10 \x01(\rB\x04\xf8\xf3(\x06R\x06format\"6\n" +
 	"\n" +
 	"BackupPart\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +

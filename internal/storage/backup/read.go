@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,9 +21,10 @@ var errOutOfOrder = fmt.Errorf("%w: a record is out of order", ErrDamaged)
 type Reader struct {
 	// Summary has the manifest's part at once, and the rest when the backup has been read.
 	Summary *pb.BackupSummary
-	// Founding and Place are the manifest's.
+	// Founding, Place and Removed are the manifest's.
 	Founding uint32
 	Place    []byte
+	Removed  []string
 	// LastLoss is the time of the latest restore or abandonment that the site is known to have had, in Unix milliseconds.
 	LastLoss int64
 	frames   *frameReader
@@ -45,7 +47,7 @@ func Open(ctx context.Context, from io.Reader) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, Founding: m.Founding, Place: m.Place, frames: frames, copies: m.Copies}, nil
+	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, Founding: m.Founding, Place: m.Place, Removed: m.Removed, frames: frames, copies: m.Copies}, nil
 }
 
 // Close ends the reads from an archive.
@@ -117,11 +119,11 @@ func (r *Reader) nextSegment() (info segment.Info, data []byte, _ error) {
 			return info, nil, err
 		}
 		part := record.GetSegment()
-		named, ok := segment.ParseName(part.GetName())
+		named, ok := segment.ParseName(cmp.Or(part.GetStandsFor(), part.GetName()))
 		switch {
 		case !ok || data != nil && named != info:
 			return info, nil, errOutOfOrder
-		case part.Lost && named.IsDigests():
+		case (part.Lost || part.StandsFor != "") && named.IsDigests():
 			return named, nil, nil
 		case part.Lost:
 			addMissing(r.Summary, archiver.Segments{Site: r.Summary.Site}.Name(named))

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -59,11 +60,16 @@ func (s *Service) newStream(progress *pb.BackupProgress, mibPerSecond uint32) (*
 		return nil, refusal.New(refusal.Unavailable, "this server does not know its site yet")
 	case progress == nil:
 		now := s.Clock.Now()
-		st.progress = &pb.BackupProgress{SiteId: siteID, Era: s.Map().GetEra(), BeganUnixMs: now.UnixMilli(), Whole: make([]bool, s.Shards)}
+		st.progress = &pb.BackupProgress{SiteId: siteID, Era: s.Map().GetEra(), Format: s.Map().Active(), BeganUnixMs: now.UnixMilli(), Whole: make([]bool, s.Shards)}
 		for range s.Shards {
 			st.progress.Marks = append(st.progress.Marks, new(pb.CopyMark))
 		}
 		manifest := &pb.Manifest{Cluster: s.Cluster, Site: s.Site, Taken: timestamppb.New(now), Shards: uint32(s.Shards), Founding: s.Map().GetFounding()}
+		for _, server := range s.Map().GetServers() {
+			if server.State == tesselv1.ServerState_REMOVED {
+				manifest.Removed = append(manifest.Removed, server.Name)
+			}
+		}
 		if s.Place != nil {
 			manifest.Place = s.Place()
 		}
@@ -237,12 +243,22 @@ func (st *stream) readSegment(ctx context.Context, list segment.List, info segme
 	return st.ReadSegment(ctx, info)
 }
 
+// hasStandIns is the first format whose every restorer knows pb.SegmentPart.StandsFor.
+const hasStandIns = 6
+
+func (st *stream) leftOut(info segment.Info) *pb.SegmentPart {
+	if !info.IsDigests() || st.progress.Format < hasStandIns {
+		return &pb.SegmentPart{Name: info.Name(), Lost: true}
+	}
+	return &pb.SegmentPart{Name: segment.Info{Bytes: 1}.Name(), Data: []byte{0}, StandsFor: info.Name()}
+}
+
 func (st *stream) copySegment(ctx context.Context, list segment.List, info segment.Info) error {
 	p := st.progress
 	data, err := st.readSegment(ctx, list, info)
 	if st.leavesOut(info, err) && ctx.Err() == nil {
 		p.Segments, p.Offset = p.Segments+1, 0
-		return st.write(ctx, &pb.BackupRecord{Shard: p.Shard, Record: &pb.BackupRecord_Segment{Segment: &pb.SegmentPart{Name: info.Name(), Lost: true}}})
+		return st.write(ctx, &pb.BackupRecord{Shard: p.Shard, Record: &pb.BackupRecord_Segment{Segment: st.leftOut(info)}})
 	}
 	if err != nil {
 		return err
