@@ -2106,10 +2106,10 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"rooms_down\x18\x05 \x01(\bB\x04\xf8\xf3(\x05R\troomsDown\x12#\n" +
 	"\n" +
 	"may_repeat\x18\x06 \x01(\bB\x04\xf8\xf3(\x06R\tmayRepeat\x12!\n" +
-	"\told_disks\x18\a \x01(\bB\x04\xf8\xf3(\x06R\boldDisks\"f\n" +
+	"\told_disks\x18\a \x01(\bB\x04\xf8\xf3(\x06R\boldDisks\"l\n" +
 	"\vAbandonment\x12,\n" +
-	"\x06shards\x18\x01 \x03(\v2\x14.tessel.v1.ShardLossR\x06shards\x12)\n" +
-	"\x10finishes_upgrade\x18\x02 \x01(\bR\x0ffinishesUpgrade\"\x94\x02\n" +
+	"\x06shards\x18\x01 \x03(\v2\x14.tessel.v1.ShardLossR\x06shards\x12/\n" +
+	"\x10finishes_upgrade\x18\x02 \x01(\bB\x04\xf8\xf3(\x06R\x0ffinishesUpgrade\"\x94\x02\n" +
 	"\tShardLoss\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\acontrol\x18\x02 \x01(\bR\acontrol\x12\x12\n" +

@@ -2961,7 +2961,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\xc1\v\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\xc7\v\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -2994,9 +2994,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x0ewants_validity\x18\r \x01(\bR\rwantsValidity\x12\x1c\n" +
 	"\tasks_host\x18\xc9\x01 \x01(\bR\basksHost\x12\x13\n" +
 	"\x04near\x18\xf0\x01 \x01(\bR\x04near\x12\x17\n" +
-	"\x06reader\x18\x85\x02 \x01(\bR\x06reader\x12#\n" +
-	"\rasks_if_stale\x18\xb1\x03 \x01(\bR\vasksIfStaleB\a\n" +
-	"\x05query\"\xf6\v\n" +
+	"\x06reader\x18\x85\x02 \x01(\bR\x06reader\x12)\n" +
+	"\rasks_if_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\vasksIfStaleB\a\n" +
+	"\x05query\"\x82\f\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -3027,10 +3027,10 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x05state\x18\xe8\x02 \x01(\v2\x17.tessel.v1.SubjectStateB\x04\xf8\xf3(\x05H\x00R\x05state\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12,\n" +
 	"\x12hand_backs_unnoted\x18\x0e \x01(\bR\x10handBacksUnnoted\x12&\n" +
-	"\tjudged_by\x18\x9e\x05 \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\bjudgedBy\x12&\n" +
-	"\fmay_be_stale\x18\xb1\x03 \x01(\bH\x01R\n" +
-	"mayBeStale\x88\x01\x01\x127\n" +
-	"\x17forcings_before_opening\x18\xb2\x03 \x01(\x04R\x15forcingsBeforeOpeningB\b\n" +
+	"\tjudged_by\x18\x9e\x05 \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\bjudgedBy\x12,\n" +
+	"\fmay_be_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06H\x01R\n" +
+	"mayBeStale\x88\x01\x01\x12=\n" +
+	"\x17forcings_before_opening\x18\xb2\x03 \x01(\x04B\x04\xf8\xf3(\x06R\x15forcingsBeforeOpeningB\b\n" +
 	"\x06answerB\x0f\n" +
 	"\r_may_be_stale\"\xc7\x03\n" +
 	"\aOutcome\x12,\n" +
@@ -3164,7 +3164,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"siteFormat\x1a;\n" +
 	"\rReservedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xea\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xf0\x01\n" +
 	"\x06Recall\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -3172,14 +3172,14 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vage_seconds\x18\x04 \x01(\rR\n" +
 	"ageSeconds\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\rR\aversion\x12-\n" +
-	"\x04rows\x18\x06 \x01(\v2\x19.tessel.cluster.RowCursorR\x04rows\x12,\n" +
-	"\x06sought\x18\a \x01(\v2\x14.tessel.v1.RequestIDR\x06sought\"\xd2\x01\n" +
+	"\x04rows\x18\x06 \x01(\v2\x19.tessel.cluster.RowCursorR\x04rows\x122\n" +
+	"\x06sought\x18\a \x01(\v2\x14.tessel.v1.RequestIDB\x04\xf8\xf3(\x06R\x06sought\"\xd8\x01\n" +
 	"\bRecalled\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.tessel.v1.RequestIDR\x03ids\x12*\n" +
 	"\x04rest\x18\x02 \x01(\v2\x16.tessel.cluster.RecallR\x04rest\x12\"\n" +
 	"\ffingerprints\x18\x03 \x03(\x06R\ffingerprints\x12\x1c\n" +
-	"\tsequences\x18\x04 \x03(\x04R\tsequences\x120\n" +
-	"\x05found\x18\x05 \x01(\v2\x1a.tessel.cluster.RememberedR\x05found\"\xb7\x01\n" +
+	"\tsequences\x18\x04 \x03(\x04R\tsequences\x126\n" +
+	"\x05found\x18\x05 \x01(\v2\x1a.tessel.cluster.RememberedB\x04\xf8\xf3(\x06R\x05found\"\xb7\x01\n" +
 	"\n" +
 	"Remembered\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.tessel.v1.RequestIDR\x02id\x12\x16\n" +
