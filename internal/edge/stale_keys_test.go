@@ -83,9 +83,9 @@ func (s staleCancel) run(t *testing.T, then func(t *testing.T, tr *tractor, id s
 }
 
 func TestATractorsKeptStepCancelsNothingThatAbandonedStepsCarriedOut(t *testing.T) {
-	for _, inTouch := range []bool{false, true} {
-		t.Run(fmt.Sprint("opened in touch: ", inTouch), func(t *testing.T) {
-			staleCancel{openedInTouch: inTouch}.run(t, func(t *testing.T, tr *tractor, id string) {
+	for _, c := range []staleCancel{{}, {openedInTouch: true}, {format: 5}, {format: 5, openedInTouch: true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			c.run(t, func(t *testing.T, tr *tractor, id string) {
 				require.NotEqual(t, cancelled, tr.awaitHolding().commitment(id).GetState(), "the lift that was done is cancelled")
 				tr.awaitState(id, inDoubt)
 			})

@@ -14,7 +14,9 @@ A fulfilment by the tractor's own call, a ruling and an outside report still sta
 | Reject it only if the lost steps held a takeover | Nothing that is left can tell. |
 | Reject it | Taken. After that takeover it would have been rejected anyway. |
 
-**Cost.** The tractor's later provisional steps are rejected with it, and listed, even if there was no takeover. Format 5 keeps its verdict, so the fix waits for the upgrade's finish.
+**Cost.** The tractor's later provisional steps are rejected with it, and listed, even if there was no takeover.
+
+**Before the finish.** Format 5 must keep its verdict. So there the leader first logs the steps before such a one, and a fence of its run, after which every version rejects it. It goes by the entry alone, and so rejects each cancel by a check too.
 
 **Tests.** `edge.TestATractorsKeptStepCancelsNothingThatAbandonedStepsCarriedOut`, `shard.TestAStaleStepSettlesOnlyWhatNoLostStepCanMakeUntrue`.
 `shard.TestAStaleTractorsStepsAreKeptAndCountAsEchoes` had such a cancel among its kept changes. It now runs unchanged at format 5, and without that cancel at format 6.

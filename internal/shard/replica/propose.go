@@ -63,7 +63,7 @@ func (r *Replica) enqueue(commands [][]byte, done func([]*pb.Result)) bool {
 	if t == nil {
 		return false
 	}
-	s := screen(commands, done, t.format.Load(), t.putOff)
+	s := screen(commands, done, t.format.Load(), func(command []byte) *pb.Result { return cmp.Or(t.putOff(command), r.stopStaleChain(t, command)) })
 	if len(s.commands) == 0 {
 		r.tasks.Go(func(context.Context) { s.done([]*pb.Result{}) })
 		return true
