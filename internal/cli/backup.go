@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 
@@ -206,7 +207,7 @@ func restoreCommand() *cobra.Command {
 			Cluster: s.Cluster, Site: s.Site, Name: s.Name, Servers: launch.Members(s.Servers), Shards: s.Shards, DataDir: s.DataDir, Archive: own, Env: env.Real(),
 		}, from, *fromCluster, *replace)
 		if err == nil {
-			cmd.PrintErrln(foundersAwaited(s.Servers))
+			cmd.PrintErrln(foundersAwaited(s.Servers, from.Removed))
 		}
 		if err == nil && from.Summary.Drill {
 			cmd.PrintErrln("This site is a DRILL: it will call no outside system, reach no other site and keep no continuous backup.\n" +
@@ -221,10 +222,12 @@ func restoreCommand() *cobra.Command {
 }
 
 // foundersAwaited is for a site that has removed some of its founders, whose settings list them still.
-func foundersAwaited(founders []config.Member) string {
+func foundersAwaited(founders []config.Member, removed []string) string {
 	var names []string
 	for _, founder := range founders {
-		names = append(names, founder.Name)
+		if names = append(names, founder.Name); slices.Contains(removed, founder.Name) {
+			names[len(names)-1] += " (REMOVED from the earlier site)"
+		}
 	}
 	return "The site will wait for the founders that the setting servers lists: " + strings.Join(names, ", ") + ". It can do without one.\n" +
 		"If more will not start, as when they were removed, list the servers that will in every server's settings, empty this folder and restore again."

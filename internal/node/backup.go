@@ -47,10 +47,6 @@ func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster s
 		return fmt.Errorf("%s is not among the founders %v; restore to one of those", cfg.Name, cfg.founders())
 	}
 	from.Summary.Drill = !replaces && !cfg.takesPlace(from.Place)
-	gone := slices.DeleteFunc(cfg.founders(), func(name string) bool { return name == cfg.Name || !slices.Contains(from.Removed, name) })
-	if len(gone) > 1 && !from.Summary.Drill {
-		return fmt.Errorf("the restored site would wait for the founders %v, which were removed; in every server's setting servers, list those that will start, and restore again", gone)
-	}
 	// A server that waited for a site only assumed its layout.
 	owner := cfg.owner()
 	owner.Layout = cmp.Or(datadir.StoredLayout(cfg.Env.FS, cfg.DataDir), owner.Layout)

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"maps"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/storage/backup"
 )
 
 // cutOff keeps removed servers from hearing the two that took their places.
@@ -104,13 +106,12 @@ func TestNoAbandonmentGoesBackUnaskedToADiskThatTheSiteOutgrew(t *testing.T) {
 	})
 }
 
-func TestNoSiteIsRestoredToWaitForFoundersThatItRemoved(t *testing.T) {
+func TestABackupNamesTheServersThatItsSiteRemoved(t *testing.T) {
 	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
 		outgrowSoleSurvivor(t, s)
-		file := s.Backup()
-		s.Kill(s.Servers()...)
-		clear(s.Disks)
-		require.ErrorContains(t, s.TryRestore("s3", file), "[s1 s2], which were removed")
+		from, err := backup.Open(t.Context(), bytes.NewReader(s.Backup()))
+		require.NoError(t, err)
+		require.Equal(t, []string{"s1", "s2"}, from.Removed)
 	})
 }
 

@@ -6,9 +6,9 @@
 
 **Fix.** `restore` names the founders that must start, and says what to do if they will not. So does the runbook.
 
-At first it did not refuse, since a removed name is free in the new site.
+**Left.** It does not refuse. A removed name is free in the new site, so it cannot know that none will start.
 
 **Test.** `TestBackupVerbs`, in `test/`.
 
-**The refusal.** Words alone still left the site waiting. A backup's manifest now lists the removed servers, and `restore` is refused if two other founders are among them.
-A drill is let through, since it often starts every founder's name anew. Backups of earlier versions have no list. `node.TestNoSiteIsRestoredToWaitForFoundersThatItRemoved`.
+**A refusal was tried,** in "Keep old commands and removed founders from misleading a backup's user". It broke a sound use, which `backup.TestAnotherSiteFindsARestoredOneWhoseFoundersHadBeenReplaced` has: new machines under the founders' names.
+Going on from the one founder that is left would save steps on a single disk. What stays is the manifest's list of removed servers, which `restore` marks among the founders. `node.TestABackupNamesTheServersThatItsSiteRemoved`.
