@@ -71,16 +71,16 @@ func hasGrownBack(view *membership.View, self string, lossUnixMS int64) bool {
 }
 
 // outgrown is for recovery.Config. An archive that is away bars no abandonment.
-func (n *lifetime) outgrown(ctx context.Context) (record string) {
+func (n *lifetime) outgrown(ctx context.Context, isSurvivor bool) (record string) {
 	own := n.maps.LastLoss()
 	switch {
 	case n.maps.Map().GetDrill() || n.data == nil:
-	case n.data.LastLoss() > own:
+	case n.data.LastLoss() == own+1, isSurvivor && n.data.LastLoss() > own: // Any other may have been in another history.
 		return "the file beside the data folder of " + n.cfg.Name
 	case n.cfg.Archive != nil:
 		ctx, cancel := context.WithTimeout(ctx, lookBackTime)
 		defer cancel()
-		if last, _ := n.cfg.catalog().LastLoss(ctx); last > own {
+		if times, _ := n.cfg.catalog().Losses(ctx); slices.Contains(times, own+1) {
 			return "the archive"
 		}
 	}

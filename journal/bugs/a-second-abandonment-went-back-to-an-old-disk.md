@@ -6,7 +6,8 @@
 **Cause.** Nothing in a data folder can show that it is the latest.
 
 **Fix.** The site already [records its last loss](a-clock-that-went-back-lowered-epochs.md) in its archive, and beside each folder. It now raises that record once every group has three copies again.
-While survivors wait, the command reads both records, and is refused if either is later than the disk knows. `--old-disks` overrides that, since the later disks may be gone too.
+While survivors wait, the command reads both records, and is refused if either says that the site grew back from their abandonment. `--old-disks` overrides that, since the later disks may be gone too.
+Any later record counted at first. An existing test showed that it can be from another history, which a server has since left.
 
 **Cost.** Such a command waits up to 2 s for the archive.
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	"github.com/tessel-freight/tessel/internal/storage/archive"
@@ -9,22 +10,22 @@ import (
 
 // A backup knows nothing of the restores and abandonments that came after it. The archive keeps their times, so that a restore need not trust its clock.
 
-// LastLoss returns the time of the site's latest, in Unix milliseconds, or 0.
-func (c Catalog) LastLoss(ctx context.Context) (last int64, _ error) {
+// Losses returns the times of the site's, in Unix milliseconds.
+func (c Catalog) Losses(ctx context.Context) (times []int64, _ error) {
 	for object, err := range c.Store.List(ctx, c.folder("losses")) {
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		if unixMS, err := strconv.ParseInt(object.Name, 10, 64); err == nil {
-			last = max(last, unixMS)
+			times = append(times, unixMS)
 		}
 	}
-	return last, nil
+	return times, nil
 }
 
-// NoteLoss records one, unless it or a later one is there.
+// NoteLoss records one, unless it is there.
 func (c Catalog) NoteLoss(ctx context.Context, unixMS int64) error {
-	if last, err := c.LastLoss(ctx); err != nil || last >= unixMS {
+	if times, err := c.Losses(ctx); err != nil || slices.Contains(times, unixMS) {
 		return err
 	}
 	name := strconv.FormatInt(unixMS, 10)
@@ -38,8 +39,8 @@ func (r *Reader) recallLosses(ctx context.Context, archives ...archive.Store) er
 			continue
 		}
 		if err := patiently(ctx, func() error {
-			last, err := Catalog{store, r.Summary.Cluster, r.Summary.Site}.LastLoss(ctx)
-			r.LastLoss = max(r.LastLoss, last)
+			times, err := Catalog{store, r.Summary.Cluster, r.Summary.Site}.Losses(ctx)
+			r.LastLoss = slices.Max(append(times, r.LastLoss))
 			return err
 		}); err != nil {
 			return err
