@@ -42,7 +42,7 @@ func (g *groups) compareReplicas() {
 	g.jury = consistency.New(consistency.Config{
 		Voters: g.otherVoters, Silent: n.mesh.Silent,
 		Found:    func(found map[uint32]string) { n.roster.Announce(func(p *pb.Presence) { p.Findings = found }) },
-		Outvoted: dissent, Disputed: g.setDispute, Confirmed: g.confirmCopy,
+		Outvoted: dissent, Disputed: g.setDispute, Confirmed: g.confirmCopy, Majority: g.noteMajority,
 		Agreed: g.shards.Agreed, Weighed: g.shards.Weighed, Unconfirmed: g.shards.Hurry,
 	})
 	g.rememberCopies()
@@ -110,6 +110,7 @@ func (g *groups) otherVoters(shard uint32) (others []string, votes bool) {
 func (g *groups) digested(digest *pb.Digest, slice *pb.Slice, lap uint64) {
 	shard := digest.Shard
 	digest.Copied, digest.Outvoted, digest.Dispute = g.copied[shard].Load(), g.outvoted(shard), g.dispute(shard)
+	digest.MajorityAt = g.lastMajority(shard)
 	// A voter that the map does not name may be waiting to lead.
 	servers, _ := g.otherVoters(shard)
 	servers = append(servers, g.otherReplicas(shard)...)

@@ -24,12 +24,15 @@ const (
 func (g *groups) rememberCopies() {
 	shards := uint32(g.node.cfg.Shards)
 	g.copied, g.disputes = make([]atomic.Bool, shards), make([]atomic.Pointer[pb.Dispute], shards)
+	g.majorities = make([]majority, shards)
 	copied, disputed := new(pb.ShardSet), new(pb.ShardSet)
 	err := g.data.Load(copiedFile, copied)
 	unreadable := err != nil && !errors.Is(err, fs.ErrNotExist)
 	_ = g.data.Load(disputedFile, disputed) // The rivals' digests tell of it too.
 	for shard := range shards {
 		g.copied[shard].Store(unreadable || slices.Contains(copied.Shards, shard))
+		g.majorities[shard].at.Store(disputed.Majorities[shard])
+		g.majorities[shard].digests.Store(unsavedDigests)
 		if slices.Contains(disputed.Shards, shard) {
 			g.disputes[shard].Store(cmp.Or(disputed.Disputes[shard], new(pb.Dispute)))
 			g.jury.Resume(shard, g.dispute(shard))
@@ -41,6 +44,9 @@ func (g *groups) rememberCopies() {
 		}
 	})
 	g.disputeSaver = g.newSaver(disputedFile, func(set *pb.ShardSet, shard uint32) {
+		if at := g.majorities[shard].at.Load(); at > 0 {
+			set.Majorities[shard] = at
+		}
 		if dispute := g.dispute(shard); dispute != nil {
 			set.Shards, set.Disputes[shard] = append(set.Shards, shard), dispute
 		}
@@ -55,6 +61,26 @@ func (g *groups) dispute(shard uint32) *pb.Dispute { return g.disputes[shard].Lo
 func (g *groups) setDispute(shard uint32, dispute *pb.Dispute) {
 	g.disputes[shard].Store(dispute)
 	g.disputeSaver.due.Ring()
+}
+
+// majority is a replica's pb.Digest.MajorityAt, and how many digests it has made since. It is saved once it has stood for unsavedDigests.
+type majority struct{ at, digests atomic.Uint64 }
+
+const unsavedDigests = 2
+
+func (g *groups) noteMajority(shard uint32, index uint64) {
+	if m := &g.majorities[shard]; index > m.at.Load() {
+		m.at.Store(index)
+		m.digests.Store(0)
+	}
+}
+
+func (g *groups) lastMajority(shard uint32) uint64 {
+	m := &g.majorities[shard]
+	if m.at.Load() > 0 && !g.health.Load().Full && m.digests.Add(1) == unsavedDigests {
+		g.disputeSaver.due.Ring()
+	}
+	return m.at.Load()
 }
 
 func (g *groups) confirmCopy(shard uint32) {
@@ -115,7 +141,7 @@ func (g *groups) newSaver(file string, add func(set *pb.ShardSet, shard uint32))
 	s := &saver{due: syncx.NewBell(), save: func() error {
 		saving.Lock()
 		defer saving.Unlock()
-		set := &pb.ShardSet{Disputes: map[uint32]*pb.Dispute{}}
+		set := &pb.ShardSet{Disputes: map[uint32]*pb.Dispute{}, Majorities: map[uint32]uint64{}}
 		for shard := range uint32(g.node.cfg.Shards) {
 			add(set, shard)
 		}

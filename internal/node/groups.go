@@ -63,6 +63,7 @@ type groups struct {
 	// copied and disputes are by shard too, and are saved by their files.
 	copied                    []atomic.Bool
 	disputes                  []atomic.Pointer[pb.Dispute]
+	majorities                []majority
 	copiedSaver, disputeSaver *saver
 }
 

@@ -250,7 +250,9 @@ type Digest struct {
 	Outvoted bool     `protobuf:"varint,7,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
 	Dispute  *Dispute `protobuf:"bytes,8,opt,name=dispute,proto3" json:"dispute,omitempty"`
 	// The format and sum that version 5 gives, if that passes over part of the slice.
-	Narrower      *Digest `protobuf:"bytes,9,opt,name=narrower,proto3" json:"narrower,omitempty"`
+	Narrower *Digest `protobuf:"bytes,9,opt,name=narrower,proto3" json:"narrower,omitempty"`
+	// The last index at which the replica was one of two voices that agreed, and were in no dispute.
+	MajorityAt    uint64 `protobuf:"varint,10,opt,name=majority_at,json=majorityAt,proto3" json:"majority_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +350,13 @@ func (x *Digest) GetNarrower() *Digest {
 	return nil
 }
 
+func (x *Digest) GetMajorityAt() uint64 {
+	if x != nil {
+		return x.MajorityAt
+	}
+	return 0
+}
+
 // Dispute is a difference between replicas that no majority has decided. It stops their shard.
 type Dispute struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -417,7 +426,9 @@ type ShardSet struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// In "disputed", each shard's. Version 4 kept none.
-	Disputes      map[uint32]*Dispute `protobuf:"bytes,2,rep,name=disputes,proto3" json:"disputes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Disputes map[uint32]*Dispute `protobuf:"bytes,2,rep,name=disputes,proto3" json:"disputes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// In "disputed", the `majority_at` of any shard.
+	Majorities    map[uint32]uint64 `protobuf:"bytes,3,rep,name=majorities,proto3" json:"majorities,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +477,13 @@ func (x *ShardSet) GetDisputes() map[uint32]*Dispute {
 	return nil
 }
 
+func (x *ShardSet) GetMajorities() map[uint32]uint64 {
+	if x != nil {
+		return x.Majorities
+	}
+	return nil
+}
+
 var File_tessel_cluster_compare_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_compare_proto_rawDesc = "" +
@@ -486,7 +504,7 @@ const file_tessel_cluster_compare_proto_rawDesc = "" +
 	"\aStretch\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\"\xa3\x02\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"\xca\x02\n" +
 	"\x06Digest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -496,17 +514,26 @@ const file_tessel_cluster_compare_proto_rawDesc = "" +
 	"\x06copied\x18\x06 \x01(\bR\x06copied\x12 \n" +
 	"\boutvoted\x18\a \x01(\bB\x04\xf8\xf3(\x05R\boutvoted\x127\n" +
 	"\adispute\x18\b \x01(\v2\x17.tessel.cluster.DisputeB\x04\xf8\xf3(\x05R\adispute\x128\n" +
-	"\bnarrower\x18\t \x01(\v2\x16.tessel.cluster.DigestB\x04\xf8\xf3(\x06R\bnarrower\"p\n" +
+	"\bnarrower\x18\t \x01(\v2\x16.tessel.cluster.DigestB\x04\xf8\xf3(\x06R\bnarrower\x12%\n" +
+	"\vmajority_at\x18\n" +
+	" \x01(\x04B\x04\xf8\xf3(\x06R\n" +
+	"majorityAt\"p\n" +
 	"\aDispute\x12+\n" +
 	"\x05slice\x18\x01 \x01(\v2\x15.tessel.cluster.SliceR\x05slice\x12\x16\n" +
 	"\x06rivals\x18\x02 \x03(\tR\x06rivals\x12\x1a\n" +
-	"\x05index\x18\x03 \x01(\x04B\x04\xf8\xf3(\x06R\x05index:\x04\xf8\xf3(\x05\"\xc2\x01\n" +
+	"\x05index\x18\x03 \x01(\x04B\x04\xf8\xf3(\x06R\x05index:\x04\xf8\xf3(\x05\"\xd1\x02\n" +
 	"\bShardSet\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12H\n" +
-	"\bdisputes\x18\x02 \x03(\v2&.tessel.cluster.ShardSet.DisputesEntryB\x04\xf8\xf3(\x05R\bdisputes\x1aT\n" +
+	"\bdisputes\x18\x02 \x03(\v2&.tessel.cluster.ShardSet.DisputesEntryB\x04\xf8\xf3(\x05R\bdisputes\x12N\n" +
+	"\n" +
+	"majorities\x18\x03 \x03(\v2(.tessel.cluster.ShardSet.MajoritiesEntryB\x04\xf8\xf3(\x06R\n" +
+	"majorities\x1aT\n" +
 	"\rDisputesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.tessel.cluster.DisputeR\x05value:\x028\x01B3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\v2\x17.tessel.cluster.DisputeR\x05value:\x028\x01\x1a=\n" +
+	"\x0fMajoritiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_compare_proto_rawDescOnce sync.Once
@@ -520,7 +547,7 @@ func file_tessel_cluster_compare_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_compare_proto_rawDescData
 }
 
-var file_tessel_cluster_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tessel_cluster_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tessel_cluster_compare_proto_goTypes = []any{
 	(*Slice)(nil),    // 0: tessel.cluster.Slice
 	(*Bookmark)(nil), // 1: tessel.cluster.Bookmark
@@ -529,22 +556,24 @@ var file_tessel_cluster_compare_proto_goTypes = []any{
 	(*Dispute)(nil),  // 4: tessel.cluster.Dispute
 	(*ShardSet)(nil), // 5: tessel.cluster.ShardSet
 	nil,              // 6: tessel.cluster.ShardSet.DisputesEntry
+	nil,              // 7: tessel.cluster.ShardSet.MajoritiesEntry
 }
 var file_tessel_cluster_compare_proto_depIdxs = []int32{
-	1, // 0: tessel.cluster.Slice.from:type_name -> tessel.cluster.Bookmark
-	1, // 1: tessel.cluster.Slice.to:type_name -> tessel.cluster.Bookmark
-	2, // 2: tessel.cluster.Slice.stretches:type_name -> tessel.cluster.Stretch
-	2, // 3: tessel.cluster.Bookmark.journal:type_name -> tessel.cluster.Stretch
-	4, // 4: tessel.cluster.Digest.dispute:type_name -> tessel.cluster.Dispute
-	3, // 5: tessel.cluster.Digest.narrower:type_name -> tessel.cluster.Digest
-	0, // 6: tessel.cluster.Dispute.slice:type_name -> tessel.cluster.Slice
-	6, // 7: tessel.cluster.ShardSet.disputes:type_name -> tessel.cluster.ShardSet.DisputesEntry
-	4, // 8: tessel.cluster.ShardSet.DisputesEntry.value:type_name -> tessel.cluster.Dispute
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: tessel.cluster.Slice.from:type_name -> tessel.cluster.Bookmark
+	1,  // 1: tessel.cluster.Slice.to:type_name -> tessel.cluster.Bookmark
+	2,  // 2: tessel.cluster.Slice.stretches:type_name -> tessel.cluster.Stretch
+	2,  // 3: tessel.cluster.Bookmark.journal:type_name -> tessel.cluster.Stretch
+	4,  // 4: tessel.cluster.Digest.dispute:type_name -> tessel.cluster.Dispute
+	3,  // 5: tessel.cluster.Digest.narrower:type_name -> tessel.cluster.Digest
+	0,  // 6: tessel.cluster.Dispute.slice:type_name -> tessel.cluster.Slice
+	6,  // 7: tessel.cluster.ShardSet.disputes:type_name -> tessel.cluster.ShardSet.DisputesEntry
+	7,  // 8: tessel.cluster.ShardSet.majorities:type_name -> tessel.cluster.ShardSet.MajoritiesEntry
+	4,  // 9: tessel.cluster.ShardSet.DisputesEntry.value:type_name -> tessel.cluster.Dispute
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_compare_proto_init() }
@@ -558,7 +587,7 @@ func file_tessel_cluster_compare_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_compare_proto_rawDesc), len(file_tessel_cluster_compare_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

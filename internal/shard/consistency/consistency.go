@@ -34,6 +34,8 @@ type Config struct {
 	Unconfirmed func(shard uint32)
 	// Confirmed says that they have agreed for a whole lap since this server last took a copy.
 	Confirmed func(shard uint32)
+	// Majority gives what this server's next digests are to have as MajorityAt.
+	Majority func(shard uint32, index uint64)
 	// Found gives all that is amiss and cannot be mended, by shard, whenever that changes.
 	Found func(map[uint32]string)
 }
@@ -132,13 +134,23 @@ func (d *docket) decidedElsewhere() bool {
 	for _, kept := range d.theirs {
 		last := kept[len(kept)-1]
 		h := hearing{theirs: d.alongside(last)}
-		objects := func(o *pb.Digest) bool { return !agree(last, o) || o.Dispute != nil || o.Broken != "" }
-		if last.Index > max(d.own.GetIndex(), d.dispute.GetIndex()) && h.count(objects) == 0 && h.count(independent) > 1 {
+		var agreedAt uint64
+		switch {
+		case h.count(func(o *pb.Digest) bool { return !seconds(o, last) }) > 0:
+		case h.count(independent) > 1:
+			agreedAt = last.Index
+		case independent(last): // The other has taken a copy since, which cannot become a voice without this one.
+			agreedAt = last.MajorityAt
+		}
+		if agreedAt > max(d.own.GetIndex(), d.dispute.GetIndex()) {
 			return true
 		}
 	}
 	return false
 }
+
+// seconds reports whether a digest agrees with another, and has nothing amiss.
+func seconds(d, other *pb.Digest) bool { return agree(d, other) && d.Dispute == nil && d.Broken == "" }
 
 func independent(d *pb.Digest) bool { return !d.Copied && !d.Outvoted }
 
@@ -227,6 +239,9 @@ func (j *Jury) judge(d *docket) {
 	}
 	j.report(shard)
 	j.weigh(d, h)
+	if d.dispute == nil && independent(d.own) && h.count(func(o *pb.Digest) bool { return seconds(o, d.own) && independent(o) }) > 0 {
+		j.cfg.Majority(shard, d.own.Index)
+	}
 	if h.unanimous() && !d.unanimous {
 		d.unanimous = true
 		j.countAgreement(d)

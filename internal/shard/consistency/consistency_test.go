@@ -15,6 +15,7 @@ type court struct {
 	*consistency.Jury
 	voters, silent               []string
 	outvoted, vouched, confirmed bool
+	majorityAt                   uint64
 	stopped                      bool
 	dispute                      *pb.Dispute
 	found                        map[uint32]string
@@ -27,6 +28,7 @@ func newCourt() *court {
 		Silent:      func(server string) bool { return slices.Contains(c.silent, server) },
 		Outvoted:    func(uint32) { c.outvoted = true },
 		Disputed:    func(_ uint32, dispute *pb.Dispute) { c.dispute = dispute },
+		Majority:    func(_ uint32, index uint64) { c.majorityAt = index },
 		Agreed:      func(uint32, uint64) {},
 		Weighed:     func(_ uint32, vouched bool) { c.vouched = vouched },
 		Unconfirmed: func(uint32) {},
@@ -255,4 +257,24 @@ func TestAnOlderReleaseIsNoVoiceOnWhatItPassesOver(t *testing.T) {
 	c.hear(1, rows, &pb.Digest{Format: 9, Sum: 5, Narrower: sum(1)}, &pb.Digest{Format: 9, Sum: 6, Narrower: sum(1)}, sum(1))
 	require.False(t, c.vouched)
 	require.Equal(t, []string{"a"}, c.dispute.GetRivals())
+}
+
+func TestADisputedReplicaTakesACopyThoughOneOfThoseThatDecidedWasCopiedSince(t *testing.T) {
+	for name, want := range map[string]struct {
+		index uint64
+		third *pb.Digest
+		taken bool
+	}{
+		"they had agreed":      {8, sum(1), true},
+		"before the dispute":   {6, sum(1), false},
+		"it was always a copy": {8, copied, false},
+		"it was in dispute":    {8, &pb.Digest{Sum: 1, Dispute: &pb.Dispute{Slice: rows}}, false},
+	} {
+		voice, c := newCourt(), newCourt()
+		voice.hear(want.index, trail, sum(1), want.third, nil)
+		c.Resume(0, &pb.Dispute{Slice: rows, Rivals: []string{"a"}, Index: 7})
+		c.Theirs("a", &pb.Digest{Sum: 1, Index: 20, MajorityAt: voice.majorityAt})
+		c.Theirs("b", &pb.Digest{Sum: 1, Index: 20, Copied: true, MajorityAt: 19})
+		require.Equal(t, want.taken, c.Copying(0, 21), name)
+	}
 }
