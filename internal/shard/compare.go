@@ -202,6 +202,12 @@ func (d *digester) lookUp(key rowKey) {
 // reread adds nothing to the sum of a shard that has sealed, since its replicas differ in which entries are on their
 // tapes. A sound chain still shows that they agree, when their heads are compared.
 func (d *digester) reread(stretch *pb.Stretch, sealed bool) {
+	head, _, err := d.tables.Head(stretch.Subject)
+	if must(err); head < stretch.Through {
+		// No chain is broken, and it may be the leader that has too many entries.
+		d.add(encodeNumber(head))
+		return
+	}
 	position, hash, sound := stretch.After, chain.Origin(stretch.Subject), true
 	for after, anchor := max(stretch.After, 1)-1, stretch.After; ; anchor = after + 1 {
 		if after = unlessSealed(func() {

@@ -78,3 +78,16 @@ func TestAnUpgradeWithWaitingMessagesLeavesEveryReplicaTheSameTrail(t *testing.T
 	}
 	require.Len(t, trails, 1)
 }
+
+func TestAJournalThatIsShorterThanTheLeadersDiffersAndIsNotBroken(t *testing.T) {
+	leader, follower := handled(t, "right"), handled(t, "right")
+	follower.tables.journals[job] = follower.tables.journals[job][:1]
+	nothing := &pb.Bookmark{Row: []byte("z")}
+	slice := &pb.Slice{From: nothing, To: nothing, Stretches: []*pb.Stretch{{Subject: job, Through: 2}}}
+	longer, err := shard.Digest(leader.tables, slice)
+	require.NoError(t, err)
+	shorter, err := shard.Digest(follower.tables, slice)
+	require.NoError(t, err)
+	require.NotEqual(t, longer.Sum, shorter.Sum)
+	require.Empty(t, shorter.Broken, "two such replicas could not outvote the leader")
+}
