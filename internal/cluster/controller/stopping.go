@@ -13,9 +13,17 @@ import (
 // lacksHistoryOf reports whether a replica may lack segments of a group that another server has.
 func lacksHistoryOf(m *pb.SiteMap, view *membership.View, group uint32, replica, server uint64) bool {
 	history := func(id uint64) *pb.HistoryReport { return view.Heard[m.Server(id).GetName()].GetHistory() }
-	missing := func(id uint64) uint32 { return history(id).GetShards()[group].GetMissing() }
-	// Segments that are lost everywhere hold up no stop.
-	return missing(replica) > 0 && (missing(replica) > missing(server) || history(replica).Unavailable == 0)
+	own, other := history(replica).GetShards()[group], history(server).GetShards()[group]
+	if archiveFails(view.Heard[m.Server(replica).GetName()].GetArchive()) && own.GetAbsentBits()&^own.GetMissingBits()&^other.GetAbsentBits() != 0 {
+		return true
+	}
+	// Segments that are lost everywhere hold up no stop. Version 5 gives only their count.
+	lacksOthers := own.GetMissing() > other.GetMissing() || other.GetMissingBits() != 0 && own.GetMissingBits()&^other.MissingBits != 0
+	return own.GetMissing() > 0 && (lacksOthers || history(replica).Unavailable == 0)
+}
+
+func archiveFails(status *tesselv1.ArchiveStatus) bool {
+	return status.GetFailure() != "" || status.GetUnconfirmed()
 }
 
 // mayHoldOnlyHistory reports whether a server may have segments of a group that no voter which stays has.

@@ -47,3 +47,23 @@ func TestAWitnessIsNotSafeToStopWhileItsShardHasNoLeader(t *testing.T) {
 	delete(view.Heard, "c")
 	require.NotEmpty(t, NeededBy(m, view, "d"))
 }
+
+func TestAServerThatLacksOtherSegmentsIsNotSafeToStop(t *testing.T) {
+	m, view := soundShard()
+	for name, bits := range map[string]uint64{"a": 1, "b": 1, "c": 2} {
+		view.Heard[name].History = &pb.HistoryReport{Shards: map[uint32]*pb.ShardHistory{0: {Missing: 1, MissingBits: bits}}, Unavailable: 1}
+	}
+	require.True(t, needs(m, view, 0, 3))
+	view.Heard["c"].History.Shards[0].MissingBits = 1
+	require.Empty(t, NeededBy(m, view, "c"))
+}
+
+func TestAnArchiveThatFailsStandsInForNoServer(t *testing.T) {
+	for archive, needed := range map[*tesselv1.ArchiveStatus]bool{{}: false, {Failure: "denied"}: true, {Unconfirmed: true}: true} {
+		m, view := soundShard()
+		for _, name := range []string{"a", "b"} {
+			view.Heard[name].Archive, view.Heard[name].History = archive, &pb.HistoryReport{Shards: map[uint32]*pb.ShardHistory{0: {AbsentBits: 1}}}
+		}
+		require.Equal(t, needed, needs(m, view, 0, 3), archive)
+	}
+}

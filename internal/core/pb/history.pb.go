@@ -608,6 +608,10 @@ type ShardHistory struct {
 	Held uint64 `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
 	// How many of the missing ones no server has, while `since` is set.
 	Lost uint32 `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Each missing segment sets a few of these bits, by its hash. A server that has one of them clear is not missing that segment.
+	MissingBits uint64 `protobuf:"fixed64,8,opt,name=missing_bits,json=missingBits,proto3" json:"missing_bits,omitempty"`
+	// The same of all that it lacks within its limit, archived or not.
+	AbsentBits uint64 `protobuf:"fixed64,9,opt,name=absent_bits,json=absentBits,proto3" json:"absent_bits,omitempty"`
 	// It lacks some digests of keys, archived or not.
 	LacksDigests  bool `protobuf:"varint,6,opt,name=lacks_digests,json=lacksDigests,proto3" json:"lacks_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -686,6 +690,20 @@ func (x *ShardHistory) GetLost() uint32 {
 	return 0
 }
 
+func (x *ShardHistory) GetMissingBits() uint64 {
+	if x != nil {
+		return x.MissingBits
+	}
+	return 0
+}
+
+func (x *ShardHistory) GetAbsentBits() uint64 {
+	if x != nil {
+		return x.AbsentBits
+	}
+	return 0
+}
+
 func (x *ShardHistory) GetLacksDigests() bool {
 	if x != nil {
 		return x.LacksDigests
@@ -744,14 +762,17 @@ const file_tessel_cluster_history_proto_rawDesc = "" +
 	"unreadKeys\x1aW\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.tessel.cluster.ShardHistoryR\x05value:\x028\x01\"\xe9\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.tessel.cluster.ShardHistoryR\x05value:\x028\x01\"\xc1\x02\n" +
 	"\fShardHistory\x12\x18\n" +
 	"\amissing\x18\x01 \x01(\rR\amissing\x12#\n" +
 	"\rmissing_bytes\x18\x02 \x01(\x03R\fmissingBytes\x12\x14\n" +
 	"\x05since\x18\x03 \x01(\x04R\x05since\x12#\n" +
 	"\rwaiting_bytes\x18\x04 \x01(\x03R\fwaitingBytes\x12\x12\n" +
 	"\x04held\x18\x05 \x01(\x04R\x04held\x12\x1c\n" +
-	"\x04lost\x18\a \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\x04lost\x12-\n" +
+	"\x04lost\x18\a \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\x04lost\x12+\n" +
+	"\fmissing_bits\x18\b \x01(\x06B\b\xf8\xf3(\x06\x80\xf4(\x01R\vmissingBits\x12)\n" +
+	"\vabsent_bits\x18\t \x01(\x06B\b\xf8\xf3(\x06\x80\xf4(\x01R\n" +
+	"absentBits\x12-\n" +
 	"\rlacks_digests\x18\x06 \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\flacksDigestsB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (

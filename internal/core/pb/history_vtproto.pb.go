@@ -256,6 +256,8 @@ func (m *ShardHistory) CloneVT() *ShardHistory {
 	r.WaitingBytes = m.WaitingBytes
 	r.Held = m.Held
 	r.Lost = m.Lost
+	r.MissingBits = m.MissingBits
+	r.AbsentBits = m.AbsentBits
 	r.LacksDigests = m.LacksDigests
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -830,6 +832,18 @@ func (m *ShardHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AbsentBits != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AbsentBits))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.MissingBits != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MissingBits))
+		i--
+		dAtA[i] = 0x41
+	}
 	if m.Lost != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lost))
 		i--
@@ -1138,6 +1152,12 @@ func (m *ShardHistory) SizeVT() (n int) {
 	}
 	if m.Lost != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lost))
+	}
+	if m.MissingBits != 0 {
+		n += 9
+	}
+	if m.AbsentBits != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2612,6 +2632,26 @@ func (m *ShardHistory) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingBits", wireType)
+			}
+			m.MissingBits = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissingBits = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbsentBits", wireType)
+			}
+			m.AbsentBits = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbsentBits = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4117,6 +4157,26 @@ func (m *ShardHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingBits", wireType)
+			}
+			m.MissingBits = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissingBits = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbsentBits", wireType)
+			}
+			m.AbsentBits = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbsentBits = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -72,7 +72,7 @@ func (a *Archiver) surveyAll() {
 // after completes a survey from the last, so that its cost does not grow with the history.
 func (s *survey) after(last *survey) *survey {
 	known := 0
-	if last != nil && last.state == s.state && last.archived <= s.archived {
+	if last != nil && last.state == s.state && last.archived <= s.archived && s.extends(last) {
 		if last.archived == s.archived && len(last.all) == len(s.all) && last.share == s.share {
 			return last
 		}
@@ -86,6 +86,12 @@ func (s *survey) after(last *survey) *survey {
 		s.evicted, s.evictedKeys = s.lastEvicted(0), s.lastEvicted(rules.KeysLevel)
 	}
 	return s
+}
+
+// extends is false after a copy has brought another history, as it may after an abandonment.
+func (s *survey) extends(last *survey) bool {
+	count := len(last.all)
+	return count == 0 || (&prefix{count, last.all[count-1]}).within(s.all) > 0
 }
 
 // lastEvicted returns where the newest segment of a level ends that does not fit in the share. The digests of keys stay, and do not count.

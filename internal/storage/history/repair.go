@@ -177,6 +177,9 @@ func (k *Keeper) fetchOne(ctx context.Context, info segment.Info, serversOnly bo
 		}
 		failed = err
 	}
+	if k.folder.Rediscover(ctx, info) {
+		return nil
+	}
 	if file, err := k.derive(ctx, info); err == nil {
 		return k.folder.Install(info, file.Data)
 	}

@@ -34,6 +34,7 @@ type survey struct {
 	// missing counts only the absent ones that are not archived.
 	missing                    uint32
 	missingBytes, waitingBytes int64
+	missingBits, absentBits    uint64
 	// held is the last entry before the first segment that is neither here nor archived.
 	held                 uint64
 	strays, lacksDigests bool
@@ -144,9 +145,11 @@ func (s *survey) lack(info segment.Info, archived bool) {
 	default:
 		s.urgent = append(s.urgent, info)
 	}
-	if archived {
+	bits := uint64(1)<<(info.Hash[2]%64) | 1<<(info.Hash[3]%64) | 1<<(info.Hash[4]%64)
+	if s.absentBits |= bits; archived {
 		return
 	}
+	s.missingBits |= bits
 	if s.missing, s.missingBytes = s.missing+1, s.missingBytes+info.Bytes; waits {
 		s.waitingBytes += info.Bytes
 	}
@@ -167,6 +170,7 @@ func (k *Keeper) report(m *pb.SiteMap) *pb.HistoryReport {
 	report := &pb.HistoryReport{Shards: map[uint32]*pb.ShardHistory{}}
 	for shard, s := range k.surveys {
 		said := &pb.ShardHistory{Missing: s.missing, MissingBytes: s.missingBytes, WaitingBytes: s.waitingBytes, Held: s.held, LacksDigests: s.lacksDigests}
+		said.MissingBits, said.AbsentBits = s.missingBits, s.absentBits
 		// This lets former holders delete their copies. Only history past the limit may rest on the archive.
 		if place := m.Groups[shard]; len(place.Formers) > 0 && s.of.replica.IsCurrent() && k.releases(m, shard) {
 			said.Since, said.Lost = place.Since, s.missing
@@ -211,6 +215,9 @@ func newsAfter(before, after *pb.HistoryReport) time.Duration {
 		for shard := range report.GetShards() {
 			a, b := before.GetShards()[shard], after.GetShards()[shard]
 			if a.GetSince() != b.GetSince() || (a.GetMissing() == 0) != (b.GetMissing() == 0) || a.GetLacksDigests() != b.GetLacksDigests() || b.GetHeld() < a.GetHeld() {
+				return 0
+			}
+			if b.GetAbsentBits()&^a.GetAbsentBits() != 0 && b.GetMissing() == 0 {
 				return 0
 			}
 			if b.GetMissing() > 0 {

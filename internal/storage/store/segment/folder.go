@@ -278,8 +278,20 @@ func (f *Folder) open(segment Info, use func(Source) error) error {
 	err := f.lend(segment, Info.Name, use)
 	if isDamage(err) {
 		f.condemn(segment, err)
+	} else if errors.Is(err, fs.ErrPermission) && f.forget(segment) { // It keeps its name, since its bytes may be sound.
+		f.log.Error("a segment may not be opened, and will be fetched again", "file", f.path(segment), "error", err)
 	}
 	return err
+}
+
+// Rediscover counts a file that has the segment's name, if it can be read now and is sound.
+func (f *Folder) Rediscover(ctx context.Context, segment Info) bool {
+	file, err := f.fs.Open(f.path(segment))
+	if err != nil {
+		return false
+	}
+	data, err := Read(ctx, openFile{file}, segment)
+	return errors.Join(err, file.Close()) == nil && f.Keep(File{Info: segment, Data: data}) == nil
 }
 
 func (f *Folder) lend(segment Info, name func(Info) string, use func(Source) error) error {
