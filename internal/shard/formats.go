@@ -33,6 +33,8 @@ const (
 	keysAreSealed rule = 5
 	// A replica that can read the sealed keys goes by its own reading, and not by the leader's.
 	readingsAreChecked rule = 6
+	// A shard that had keys under format 5 records how far its commitments have claimed theirs again.
+	usedKeysAreRechecked rule = 6
 	// A step's result says that it released a commitment whose cancel waits.
 	releasesHearOfCancels rule = 4
 	// While an outside report waits, its commitment frees no key and starts no call, and no server ends its release.

@@ -91,6 +91,8 @@ func (m *Machine) stepKeys(step *pb.KeyStep) *tesselv1.Refusal {
 		m.shedKeys()
 	case *pb.KeyStep_Seal:
 		m.sealKeys(s.Seal)
+	case *pb.KeyStep_Recheck:
+		m.noteRecheck(s.Recheck)
 	case *pb.KeyStep_Merged:
 		if s.Merged.GetLevel() > DigestsLevel && m.history.follows(s.Merged) {
 			m.addSegment(s.Merged)

@@ -76,7 +76,7 @@ const (
 	ownerTable  table = 'k' // key → KeyVerdict that names its holder
 	deniedTable table = 'd' // key, subject, commitment id → KeyVerdict
 
-	generationsTable table = ']' // → KeyGenerations
+	generationsTable table = ']' // → KeyGenerations; 'r' → a page token, until the keys of format 5 are claimed again
 	generationTable  table = '^' // generation, the key of a row of table K, d or k → its value, or nothing if it was deleted
 
 	timerTable table = 't' // subject, name → SetTimer

@@ -86,6 +86,9 @@ func (m *Machine) adoptRules(format uint32) {
 		if !oldDeliveriesAreSought.isIn(m.rules) && m.follows(oldDeliveriesAreSought) && m.upgraded() {
 			m.put(upgradedTable.key(), nil)
 		}
+		if !usedKeysAreRechecked.isIn(m.rules) && m.follows(usedKeysAreRechecked) {
+			m.beginRecheck()
+		}
 		m.rules = format
 		m.put(rulesTable.key(), encodeNumber(uint64(format)))
 	}

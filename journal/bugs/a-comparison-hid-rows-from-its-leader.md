@@ -17,4 +17,11 @@ A scan up to the very end of an unordered table counts as one of them, as it alr
 
 **Tests.** `store.TestScansAcrossTablesHideNoRowsThroughSlowCheckpointsCopiesAndPowerCuts` does all three. Each of its six seeds failed without the fix.
 
-**Left.** Nothing looks for keys that an earlier release left out of a generation.
+**Keys that were left out.** The fix did not put those back. Now the first batch of format 6 marks each shard that has keys, and its leader repeats the claim of each of its commitments that holds one.
+Where the row is, that changes nothing. The log has the progress, so a new leader goes on from there.
+
+An abandonment's sweep was not used as it is. There every key's shard reads every subject's shard, and here all shards need it at once. So each reads only its own commitments, at a bounded rate.
+
+That costs a reading of the shard's history and two logged commands for each key, once. It was not timed.
+A key can still be granted again before the check comes to it, and the check waits at history that cannot be read. A listing by such a key may still lack its commitment.
+`archiver.TestTheFinishPutsBackKeysThatVersionFiveLeftOut` failed without it.

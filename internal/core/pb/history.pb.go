@@ -209,6 +209,7 @@ type KeyStep struct {
 	//	*KeyStep_Shed
 	//	*KeyStep_Seal
 	//	*KeyStep_Merged
+	//	*KeyStep_Recheck
 	Step          isKeyStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -287,6 +288,15 @@ func (x *KeyStep) GetMerged() *Segment {
 	return nil
 }
 
+func (x *KeyStep) GetRecheck() *KeyRecheck {
+	if x != nil {
+		if x, ok := x.Step.(*KeyStep_Recheck); ok {
+			return x.Recheck
+		}
+	}
+	return nil
+}
+
 type isKeyStep_Step interface {
 	isKeyStep_Step()
 }
@@ -309,6 +319,10 @@ type KeyStep_Merged struct {
 	Merged *Segment `protobuf:"bytes,4,opt,name=merged,proto3,oneof"`
 }
 
+type KeyStep_Recheck struct {
+	Recheck *KeyRecheck `protobuf:"bytes,5,opt,name=recheck,proto3,oneof"`
+}
+
 func (*KeyStep_Cut) isKeyStep_Step() {}
 
 func (*KeyStep_Shed) isKeyStep_Step() {}
@@ -316,6 +330,62 @@ func (*KeyStep_Shed) isKeyStep_Step() {}
 func (*KeyStep_Seal) isKeyStep_Step() {}
 
 func (*KeyStep_Merged) isKeyStep_Step() {}
+
+func (*KeyStep_Recheck) isKeyStep_Step() {}
+
+// KeyRecheck is how far a shard's commitments have claimed the keys again that they used under version 5.
+type KeyRecheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the listing of all its commitments.
+	PageToken     string `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Done          bool   `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRecheck) Reset() {
+	*x = KeyRecheck{}
+	mi := &file_tessel_cluster_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRecheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRecheck) ProtoMessage() {}
+
+func (x *KeyRecheck) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRecheck.ProtoReflect.Descriptor instead.
+func (*KeyRecheck) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeyRecheck) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *KeyRecheck) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
 
 // KeyCut ends the open generation.
 type KeyCut struct {
@@ -329,7 +399,7 @@ type KeyCut struct {
 
 func (x *KeyCut) Reset() {
 	*x = KeyCut{}
-	mi := &file_tessel_cluster_history_proto_msgTypes[3]
+	mi := &file_tessel_cluster_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +411,7 @@ func (x *KeyCut) String() string {
 func (*KeyCut) ProtoMessage() {}
 
 func (x *KeyCut) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_history_proto_msgTypes[3]
+	mi := &file_tessel_cluster_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +424,7 @@ func (x *KeyCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyCut.ProtoReflect.Descriptor instead.
 func (*KeyCut) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{3}
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeyCut) GetGeneration() uint64 {
@@ -384,7 +454,7 @@ type KeySeal struct {
 
 func (x *KeySeal) Reset() {
 	*x = KeySeal{}
-	mi := &file_tessel_cluster_history_proto_msgTypes[4]
+	mi := &file_tessel_cluster_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +466,7 @@ func (x *KeySeal) String() string {
 func (*KeySeal) ProtoMessage() {}
 
 func (x *KeySeal) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_history_proto_msgTypes[4]
+	mi := &file_tessel_cluster_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +479,7 @@ func (x *KeySeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeySeal.ProtoReflect.Descriptor instead.
 func (*KeySeal) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{4}
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *KeySeal) GetCutId() uint64 {
@@ -448,7 +518,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_tessel_cluster_history_proto_msgTypes[5]
+	mi := &file_tessel_cluster_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +530,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_history_proto_msgTypes[5]
+	mi := &file_tessel_cluster_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +543,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Finding) GetCommand() uint32 {
@@ -518,7 +588,7 @@ type HistoryReport struct {
 
 func (x *HistoryReport) Reset() {
 	*x = HistoryReport{}
-	mi := &file_tessel_cluster_history_proto_msgTypes[6]
+	mi := &file_tessel_cluster_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +600,7 @@ func (x *HistoryReport) String() string {
 func (*HistoryReport) ProtoMessage() {}
 
 func (x *HistoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_history_proto_msgTypes[6]
+	mi := &file_tessel_cluster_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +613,7 @@ func (x *HistoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryReport.ProtoReflect.Descriptor instead.
 func (*HistoryReport) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HistoryReport) GetShards() map[uint32]*ShardHistory {
@@ -620,7 +690,7 @@ type ShardHistory struct {
 
 func (x *ShardHistory) Reset() {
 	*x = ShardHistory{}
-	mi := &file_tessel_cluster_history_proto_msgTypes[7]
+	mi := &file_tessel_cluster_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +702,7 @@ func (x *ShardHistory) String() string {
 func (*ShardHistory) ProtoMessage() {}
 
 func (x *ShardHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_history_proto_msgTypes[7]
+	mi := &file_tessel_cluster_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +715,7 @@ func (x *ShardHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardHistory.ProtoReflect.Descriptor instead.
 func (*ShardHistory) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardHistory) GetMissing() uint32 {
@@ -731,13 +801,19 @@ const file_tessel_cluster_history_proto_rawDesc = "" +
 	"commitment\x12\x16\n" +
 	"\x06hashes\x18\x04 \x03(\fR\x06hashes\x12\x14\n" +
 	"\x05entry\x18\x05 \x01(\fR\x05entry\x12\x16\n" +
-	"\x03row\x18\x06 \x01(\fB\x04\xf8\xf3(\x05R\x03row\"\xbb\x01\n" +
+	"\x03row\x18\x06 \x01(\fB\x04\xf8\xf3(\x05R\x03row\"\xf9\x01\n" +
 	"\aKeyStep\x12*\n" +
 	"\x03cut\x18\x01 \x01(\v2\x16.tessel.cluster.KeyCutH\x00R\x03cut\x12\x14\n" +
 	"\x04shed\x18\x02 \x01(\bH\x00R\x04shed\x12-\n" +
 	"\x04seal\x18\x03 \x01(\v2\x17.tessel.cluster.KeySealH\x00R\x04seal\x121\n" +
-	"\x06merged\x18\x04 \x01(\v2\x17.tessel.cluster.SegmentH\x00R\x06merged:\x04\xf8\xf3(\x05B\x06\n" +
-	"\x04step\">\n" +
+	"\x06merged\x18\x04 \x01(\v2\x17.tessel.cluster.SegmentH\x00R\x06merged\x12<\n" +
+	"\arecheck\x18\x05 \x01(\v2\x1a.tessel.cluster.KeyRecheckB\x04\xf8\xf3(\x06H\x00R\arecheck:\x04\xf8\xf3(\x05B\x06\n" +
+	"\x04step\"E\n" +
+	"\n" +
+	"KeyRecheck\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x01 \x01(\tR\tpageToken\x12\x12\n" +
+	"\x04done\x18\x02 \x01(\bR\x04done:\x04\xf8\xf3(\x06\">\n" +
 	"\x06KeyCut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -787,31 +863,33 @@ func file_tessel_cluster_history_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_history_proto_rawDescData
 }
 
-var file_tessel_cluster_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tessel_cluster_history_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tessel_cluster_history_proto_goTypes = []any{
 	(*Segment)(nil),       // 0: tessel.cluster.Segment
 	(*Excerpt)(nil),       // 1: tessel.cluster.Excerpt
 	(*KeyStep)(nil),       // 2: tessel.cluster.KeyStep
-	(*KeyCut)(nil),        // 3: tessel.cluster.KeyCut
-	(*KeySeal)(nil),       // 4: tessel.cluster.KeySeal
-	(*Finding)(nil),       // 5: tessel.cluster.Finding
-	(*HistoryReport)(nil), // 6: tessel.cluster.HistoryReport
-	(*ShardHistory)(nil),  // 7: tessel.cluster.ShardHistory
-	nil,                   // 8: tessel.cluster.HistoryReport.ShardsEntry
+	(*KeyRecheck)(nil),    // 3: tessel.cluster.KeyRecheck
+	(*KeyCut)(nil),        // 4: tessel.cluster.KeyCut
+	(*KeySeal)(nil),       // 5: tessel.cluster.KeySeal
+	(*Finding)(nil),       // 6: tessel.cluster.Finding
+	(*HistoryReport)(nil), // 7: tessel.cluster.HistoryReport
+	(*ShardHistory)(nil),  // 8: tessel.cluster.ShardHistory
+	nil,                   // 9: tessel.cluster.HistoryReport.ShardsEntry
 }
 var file_tessel_cluster_history_proto_depIdxs = []int32{
-	3, // 0: tessel.cluster.KeyStep.cut:type_name -> tessel.cluster.KeyCut
-	4, // 1: tessel.cluster.KeyStep.seal:type_name -> tessel.cluster.KeySeal
+	4, // 0: tessel.cluster.KeyStep.cut:type_name -> tessel.cluster.KeyCut
+	5, // 1: tessel.cluster.KeyStep.seal:type_name -> tessel.cluster.KeySeal
 	0, // 2: tessel.cluster.KeyStep.merged:type_name -> tessel.cluster.Segment
-	0, // 3: tessel.cluster.KeySeal.rows:type_name -> tessel.cluster.Segment
-	0, // 4: tessel.cluster.KeySeal.digests:type_name -> tessel.cluster.Segment
-	8, // 5: tessel.cluster.HistoryReport.shards:type_name -> tessel.cluster.HistoryReport.ShardsEntry
-	7, // 6: tessel.cluster.HistoryReport.ShardsEntry.value:type_name -> tessel.cluster.ShardHistory
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 3: tessel.cluster.KeyStep.recheck:type_name -> tessel.cluster.KeyRecheck
+	0, // 4: tessel.cluster.KeySeal.rows:type_name -> tessel.cluster.Segment
+	0, // 5: tessel.cluster.KeySeal.digests:type_name -> tessel.cluster.Segment
+	9, // 6: tessel.cluster.HistoryReport.shards:type_name -> tessel.cluster.HistoryReport.ShardsEntry
+	8, // 7: tessel.cluster.HistoryReport.ShardsEntry.value:type_name -> tessel.cluster.ShardHistory
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_history_proto_init() }
@@ -824,6 +902,7 @@ func file_tessel_cluster_history_proto_init() {
 		(*KeyStep_Shed)(nil),
 		(*KeyStep_Seal)(nil),
 		(*KeyStep_Merged)(nil),
+		(*KeyStep_Recheck)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -831,7 +910,7 @@ func file_tessel_cluster_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_history_proto_rawDesc), len(file_tessel_cluster_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
@@ -33,6 +35,7 @@ type Replica struct {
 	tenure     atomic.Pointer[tenure]
 	followers  followers
 	grown      syncx.Signal
+	rechecks   *rate.Limiter
 	comparison comparison
 	recent     recentLog
 	excerpts   excerpts
@@ -136,7 +139,7 @@ func (r *Replica) lead(ctx context.Context, t *tenure) {
 	duties := syncx.NewGroup()
 	defer duties.Stop()
 	r.takeOver(t)
-	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireAlarms, r.wakePending, r.carryParcels, r.countStalled, r.compareSlices, r.vouchForReturners, r.raiseRules, r.reclaimKeys, r.vetKeys} {
+	for _, duty := range []func(context.Context, *tenure){r.fenceSilentRuns, r.watchTractors, r.fireAlarms, r.wakePending, r.carryParcels, r.countStalled, r.compareSlices, r.vouchForReturners, r.raiseRules, r.reclaimKeys, r.vetKeys, r.recheckKeys} {
 		duties.Go(func(ctx context.Context) { duty(ctx, t) })
 	}
 	r.Roster.Lead(r.shard, t.term)

@@ -59,6 +59,8 @@ type resending struct {
 	search bool
 	// keys says that the search is for claims.
 	keys bool
+	// recheck says that it is that of recheck.go.
+	recheck bool
 }
 
 // noteResend takes why that work has failed, or nil once it has ended.
@@ -73,6 +75,9 @@ func (c *courier) noteResend(work resending, failure error) {
 		c.resends[work] = &outgoing{Queue: shard.Queue{From: fmt.Sprint("shard ", c.shard), To: work.site}, movedAt: c.Clock.Uptime()}
 	}
 	c.resends[work].why = fmt.Sprintf("what %s lost in a restore or an abandonment cannot be sent again yet: %v", work.site, failure)
+	if work.recheck {
+		c.resends[work].why = fmt.Sprintf("the keys that were used before the upgrade cannot be checked yet: %v", failure)
+	}
 }
 
 // stuck counts the queues that have not moved for long, and logs one line for those that it had not found so before.

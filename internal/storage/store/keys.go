@@ -16,6 +16,9 @@ func (s *Store) GenerationRows() uint64 { return uint64(max(s.SegmentBytes()>>10
 // KeyGenerations is how far the shard has come in sealing its keys.
 func (s *Shard) KeyGenerations() shard.KeyGenerations { return s.state.Load().generations }
 
+// KeyRecheck is shard.KeyRecheck.
+func (s *Shard) KeyRecheck() (*pb.KeyRecheck, error) { return read(s, shard.KeyRecheck) }
+
 // HasUncutKeys is shard.HasUncutKeys, of the rows that are written back.
 func (s *Shard) HasUncutKeys() (has bool, _ error) {
 	now, d, err := s.pin()

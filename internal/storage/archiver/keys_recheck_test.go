@@ -1,0 +1,59 @@
+package archiver_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/shard/shardtest"
+	"github.com/tessel-freight/tessel/internal/storage/store"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+)
+
+// sealWithoutRows has a stopped server seal its live keys in a file that lacks them.
+func (s *keyedSite) sealWithoutRows(server string) {
+	stored, err := store.Open(store.Config{FS: s.Disks[server], Dir: "/data/store", SegmentDir: "/data/segments", Site: s.Name})
+	require.NoError(s.T, err)
+	replica, err := stored.Shard(0)
+	require.NoError(s.T, err)
+	rows, digests := segment.NewKeysWriter(0, replica.History().Through(shard.KeysLevel)+1, 0, nil).Finish()
+	require.NoError(s.T, stored.Segments().Keep(rows))
+	require.NoError(s.T, stored.Segments().Keep(digests))
+	cut := &pb.KeyStep{Step: &pb.KeyStep_Cut{Cut: &pb.KeyCut{Generation: replica.KeyGenerations().Open, Id: 1}}}
+	seal := store.CutKeys{CutID: 1, Rows: []segment.Info{rows.Info}, Digests: []segment.Info{digests.Info}}.Seal()
+	batch := shardtest.Batch(0, 0, &pb.Command{Command: &pb.Command_KeyStep{KeyStep: cut}}, &pb.Command{Command: &pb.Command_KeyStep{KeyStep: seal}})
+	batch.Format = 5
+	_, err = replica.Apply([]*pb.Batch{batch}, replica.Mark())
+	require.NoError(s.T, err)
+	require.NoError(s.T, stored.Close())
+	require.NoError(s.T, s.Disks[server].Remove("/data/store/manifest-seal"))
+}
+
+func TestTheFinishPutsBackKeysThatVersionFiveLeftOut(t *testing.T) {
+	onKeyedSite(t, true, func(t *testing.T, s *keyedSite) {
+		s.client = s.UnfinishedAt(5).Found().Client()
+		s.requireClaims(0, 3, fulfilled)
+		time.Sleep(5 * time.Second)
+		servers := s.Servers()
+		for _, server := range servers {
+			s.Net.PowerOff(server)
+		}
+		for _, server := range servers {
+			require.NoError(t, s.Running[server].Close())
+			delete(s.Running, server)
+			s.sealWithoutRows(server)
+		}
+		s.Start(servers...)
+		s.AwaitHealth()
+		s.client = s.Client()
+		s.requireClaims(0, 1, fulfilled) // So the keys are forgotten.
+
+		s.Finish()
+		time.Sleep(time.Minute)
+		s.AwaitHealth()
+		s.requireClaims(0, 3, cancelled)
+	})
+}
