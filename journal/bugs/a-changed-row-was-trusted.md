@@ -28,3 +28,4 @@ Until the next write-back, a changed lane's digest and position have no sum, and
 
 **Tests.** `shard.TestARowThatChangedAfterItWasWrittenGivesNoWrongAnswer` failed before. `shard.TestAChangedBitShowsInAnyRow`, `shard.TestARowThatChangedInAMachinesCacheGivesNoWrongAnswer`, `memtable.TestACheckFindsAKeyThatChanged`.
 Three tests read or forge stored rows, and now strip or add the sum: `TestARetiredSubjectLeavesATombstoneAndTakesNoMoreSteps`, `TestTheTrailShowsAWrongHeadBeforeItIsWritten`, and those that use `unsettledIn`. The test rig's digest of its tables strips it too.
+`store.TestDamageIsNeverServed` chose the tables of heads by their size, which those of rows now reached too. It has a higher bound, and damages the same files as before.

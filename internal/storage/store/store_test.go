@@ -260,7 +260,7 @@ func TestDamageIsNeverServed(t *testing.T) {
 	scribble := func(fs vfs.FS, path string) {
 		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
-		if info, _ := file.Stat(); info.Size() > 40_000 {
+		if info, _ := file.Stat(); info.Size() > 100_000 { // Those have the heads. Damage to other rows may show as the store opens.
 			_, err = file.WriteAt([]byte("damage"), 40_000)
 		}
 		require.NoError(t, errors.Join(err, file.Close()))
