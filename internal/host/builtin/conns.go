@@ -153,6 +153,18 @@ func (c *conn) endWith(ctx context.Context) bool {
 	return true
 }
 
+// resetOnClose has the system drop what it has not delivered when the socket is closed, or the process dies.
+// Otherwise a call that a cut has held goes out when that ends, though it has been ruled on since.
+func (c *conn) resetOnClose(reset bool) {
+	seconds := -1
+	if reset {
+		seconds = 0
+	}
+	if tcp, is := c.socket.(interface{ SetLinger(seconds int) error }); is {
+		_ = tcp.SetLinger(seconds) // It fails only on a socket that is closed.
+	}
+}
+
 func (c *conn) abort() {
 	c.unwatch()
 	_ = c.socket.Close()

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -119,4 +120,21 @@ func TestARefusalCountsThoughTheTargetReadsNoBody(t *testing.T) {
 		}
 	})
 	require.Equal(t, kind.Failed, newCaller(Target{URL: server.URL}).Do(t.Context(), owedWith(strings.Repeat("x", 32<<20))).Ending)
+}
+
+func TestWhatACutHeldOfACallIsNotSentOnceItIsGivenUp(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	givenUp, ended := make(chan struct{}), make(chan error, 1)
+	server, _ := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		conn, _, err := http.NewResponseController(w).Hijack()
+		if giveUp(); err == nil {
+			defer conn.Close()
+			<-givenUp
+			_, err = io.Copy(io.Discard, conn)
+		}
+		ended <- err
+	})
+	require.Equal(t, kind.Unknown, newCaller(Target{URL: server.URL}).Do(ctx, owedWith(strings.Repeat("x", 1<<20))).Ending)
+	close(givenUp)
+	require.ErrorIs(t, <-ended, syscall.ECONNRESET)
 }

@@ -99,7 +99,11 @@ func (e *endpoint) post(ctx context.Context, owed *tesselv1.Commitment, body []b
 	if err != nil {
 		return reply{}, false, err
 	}
+	c.resetOnClose(true)
 	answer, reusable, err := c.exchange(e.appendHead(c.request[:0], owed, body), body)
+	if err == nil {
+		c.resetOnClose(false)
+	}
 	sent = !c.turnedAway(err)
 	if reusable && ctx.Err() == nil {
 		e.keep(c)

@@ -1,6 +1,8 @@
-// Whether what was written to a socket has reached the other machine.
+// Whether what was written to a socket has reached the other machine, and how to take back what has not.
 import { readFile } from 'node:fs/promises';
-import type { Socket } from 'node:net';
+import type http from 'node:http';
+import https from 'node:https';
+import { connect, type NetConnectOpts, type Socket } from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
 
 /** Linux may skip a row while its table changes. A sound socket that is missed this often is on a system that lists none. */
@@ -29,4 +31,26 @@ async function undelivered({ localPort = 0, remotePort = 0, remoteFamily }: Sock
   // The states are "established" and "closed by the peer". Sockets of other addresses may have the same two ports.
   const rows = [...table.matchAll(new RegExp(`:${hex(localPort)} \\w+:${hex(remotePort)} 0[18] (\\w+):`, 'g'))];
   return rows.length === 0 ? undefined : Math.max(...rows.map(([, queued]) => Number(`0x${queued}`)));
+}
+
+const underTLS = new WeakMap<Socket, Socket>();
+
+/** Lets `reset` work on an agent's connections. Node.js resets no TLS socket, so each is put on a plain one. */
+export function resettable<A extends http.Agent>(agent: A): A {
+  if (!(agent instanceof https.Agent)) return agent;
+  const maker = agent as unknown as { createConnection(options: NetConnectOpts & { socket?: Socket }): Socket };
+  const secure = maker.createConnection.bind(agent);
+  maker.createConnection = (options) => {
+    const plain = connect({ ...options, signal: undefined });
+    const socket = secure({ ...options, socket: plain });
+    underTLS.set(socket, plain);
+    return socket;
+  };
+  return agent;
+}
+
+/** Drops what the system has not delivered. After an orderly close, a call that a cut has held goes out when that ends. */
+export function reset(socket: Socket): void {
+  const plain = underTLS.get(socket) ?? socket;
+  if (!socket.destroyed && !plain.destroyed && !plain.connecting) plain.resetAndDestroy();
 }

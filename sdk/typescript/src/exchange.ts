@@ -3,7 +3,7 @@ import http from 'node:http';
 import https from 'node:https';
 import type { Socket } from 'node:net';
 import { Duplex } from 'node:stream';
-import { delivered } from './delivery.js';
+import { delivered, reset, resettable } from './delivery.js';
 
 export interface Posted {
   status: number;
@@ -21,6 +21,7 @@ export class Exchange {
   readonly #request: http.ClientRequest;
   readonly #secure: boolean;
   #socket!: Socket;
+  #answered = false;
   #fail!: (why: unknown) => void;
   /** Every wait races this, so none depends on what the target does. */
   readonly #failed = new Promise<never>((_, reject) => {
@@ -31,7 +32,7 @@ export class Exchange {
     this.#failed.catch(() => {});
     this.#secure = url.protocol === 'https:';
     const { Agent, request } = this.#secure ? https : http;
-    const agent = new Agent() as unknown as { createConnection(options: object): Duplex };
+    const agent = resettable(new Agent()) as unknown as { createConnection(options: object): Duplex };
     const connect = agent.createConnection.bind(agent);
     agent.createConnection = (options) => {
       this.#socket = connect({ ...options, allowHalfOpen: true }) as Socket;
@@ -58,11 +59,13 @@ export class Exchange {
       await this.during(delivered(this.#socket)).catch((cause) => {
         throw new Error(`the target gave HTTP ${reply.status}, and may not have taken the whole request: ${cause.message}`, { cause });
       });
+    this.#answered = true;
     return reply;
   }
 
   end(why?: unknown): void {
     this.#fail(why);
+    if (!this.#answered) reset(this.#socket);
     this.#request.destroy();
     this.#socket.destroy();
   }

@@ -1,4 +1,6 @@
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { type AddressInfo, createServer } from 'node:net';
 import { Readable } from 'node:stream';
 import { test } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
@@ -140,4 +142,19 @@ test('a post ends by its timeout, even in the middle of a reply', async (t) => {
   const crane = await serve(t, (response) => response.write('half', () => t.mock.timers.tick(10_000)));
   t.mock.timers.enable({ apis: ['setTimeout'] });
   assert.match((await perform((call) => post(call, `http://${crane.address}`))).reason ?? '', /^Error: no answer within 10000 ms/);
+});
+
+test('what a cut held of a post is not sent once it is given up', async (t) => {
+  const crane = createServer().listen(0, '127.0.0.1');
+  t.after(() => crane.close());
+  await once(crane, 'listening');
+  t.mock.timers.enable({ apis: ['setTimeout'] });
+  const ended = new Promise<string | undefined>((resolve) =>
+    crane.on('connection', (socket) => {
+      socket.once('data', () => setImmediate(() => t.mock.timers.tick(10_000)));
+      socket.on('end', () => resolve('an orderly end')).on('error', ({ code }: NodeJS.ErrnoException) => resolve(code));
+    }),
+  );
+  assert.equal((await perform((call) => post(call, `http://127.0.0.1:${(crane.address() as AddressInfo).port}`))).ending, 'unknown');
+  assert.equal(await ended, 'ECONNRESET');
 });
