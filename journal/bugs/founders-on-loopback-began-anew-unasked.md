@@ -11,4 +11,15 @@ A file in the user's home would outlast more, but would also stop every test or 
 
 **Tests.** `node.TestASiteOnLoopbackIsFoundedUnaskedOnlyOnce`, which failed without the fix.
 
-**What is left.** If the folder above is lost too, it is a first start again. If that folder cannot be written, the server only logs a warning.
+**What is left.** If the folder above is lost too, it is a first start again.
+
+## A folder above that cannot be written
+
+**Found** by a model that [looked again](../limits-looked-at-again.md) at what was left. The founder only logged a warning, so a service that owns nothing but its data folder was never protected.
+
+**Fix.** The first founder tries a write there before it founds a site unasked. If that fails it needs the word, and the status says why.
+Writing the file itself first would be simpler, but a crash just then would leave a new site waiting for the word.
+
+**Cost.** Such a site needs `tessel server found` at its first start.
+
+**Test.** `node.TestAFounderThatCanLeaveNoTraceNeedsTheWord`, which failed without the fix.

@@ -24,6 +24,10 @@ func (k *Keeper) forbidden(ctx context.Context) string {
 		return fmt.Sprintf("the site is not founded again, since its archive has %s; restore a backup, or give a new site another archive", object)
 	case k.awaitsWord():
 		return k.lacksWord()
+	case k.cfg.LeavesTrace && !k.cfg.Folder.Has(datadir.WordFile):
+		if err := k.cfg.Folder.CheckTrace(); err != nil {
+			return fmt.Sprintf("no file can be kept beside the data folder (%v), so %s", err, k.lacksWord())
+		}
 	}
 	return ""
 }
