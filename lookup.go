@@ -49,6 +49,8 @@ func Lookup[S, A any](k *Kind[S], name string, found func(d *Decision, state S, 
 
 // Ask adds a question about a [Key] to a decision, and returns its id. If the key is
 // unused, asking closes it: a tractor that is still on its way will be turned away. Give it the action's [Destination], if that has one.
+//
+// The key is that of the asking subject's site. The finding says nothing of a commitment in another site.
 func (l *LookupType[S, A]) Ask(d *Decision, key string, payload A, options ...OweOption) string {
 	return l.action.Owe(d, payload, append(slices.Clip(options), func(p *tesselv1.Promise) error {
 		p.LooksUp = key

@@ -190,3 +190,4 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [The design](newcomer-and-design.md): a review, and a newcomer's walk through the manual.
 - [Loosened tests](loosened-tests.md): each compared with what it replaced.
 - [Narrowed promises](narrowed-promises.md): those that the manual had made weaker.
+- [Limits](limits-looked-at-again.md): a second search for fixes to those that were called unavoidable.
