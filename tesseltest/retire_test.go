@@ -1,6 +1,7 @@
 package tesseltest_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -57,4 +58,62 @@ func TestASubjectRetiresOnlyOnceItOwesAndAwaitsNothing(t *testing.T) {
 		require.NoError(t, site.Retire(desk))
 		require.Equal(t, "retired", ending(desk))
 	})
+}
+
+func TestEachHandlerThatRetiresHasItsDecisionSaved(t *testing.T) {
+	const job, desk = "test/job/1", "test/job/desk"
+	type plan struct {
+		Lifts, Timers, Messages int
+		// Once has a handler retire only a job that has not ended.
+		Once bool
+	}
+	for i := range 4 * 3 * 2 * 2 {
+		p := plan{Lifts: i % 4, Timers: i / 4 % 3, Messages: i / 12 % 2, Once: i >= 24}
+		handlers := p.Lifts + p.Timers + p.Messages
+		if handlers < 2 {
+			continue
+		}
+		kind := tessel.Define[int]("job")
+		ended := tessel.Event(kind, "ended", func(n *int, _ tessel.None) { *n++ })
+		finish := func(d *tessel.Decision, endings int) {
+			if ended.Record(d, tessel.None{}); endings == 0 || !p.Once {
+				d.Retire()
+			}
+		}
+		lift := tessel.Action(kind, "lift", func(d *tessel.Decision, n int, _ tessel.Outcome[int]) { finish(d, n) })
+		end := tessel.Command(kind, "end", func(d *tessel.Decision, n int, _ tessel.None) error {
+			finish(d, n)
+			return nil
+		})
+		start := tessel.Command(kind, "start", func(d *tessel.Decision, _ int, _ tessel.None) error {
+			for i := range p.Lifts {
+				lift.Owe(d, i)
+			}
+			for i := range p.Timers {
+				end.Schedule(d, fmt.Sprint("deadline-", i), d.Now().Add(time.Second), tessel.None{})
+			}
+			return nil
+		})
+		callOff := tessel.Command(kind, "call-off", func(d *tessel.Decision, _ int, _ tessel.None) error {
+			end.Tell(d, job, tessel.None{})
+			return nil
+		})
+		t.Run(fmt.Sprintf("%+v", p), func(t *testing.T) {
+			tesseltest.Run(t, []tesseltest.Kind{kind}, func(t *testing.T, site *tesseltest.Site) {
+				tesseltest.Send(site, start, job, tessel.None{})
+				for range p.Messages {
+					tesseltest.Send(site, callOff, desk, tessel.None{})
+				}
+				site.Advance(2 * time.Second)
+				for _, c := range site.Commitments(job) {
+					c.Complete(nil)
+				}
+				site.Crash()
+				site.Advance(time.Minute)
+				require.Equal(t, handlers, tesseltest.State(site, kind, job))
+				require.True(t, site.Retired(job))
+				require.Empty(t, site.Parked(job))
+			})
+		})
+	}
 }

@@ -101,6 +101,8 @@ type Entry struct {
 	Cause *Cause `protobuf:"bytes,13,opt,name=cause,proto3" json:"cause,omitempty"`
 	// Set on a retired subject's last entry.
 	Retires *Retirement `protobuf:"bytes,14,opt,name=retires,proto3" json:"retires,omitempty"`
+	// The step decided to retire, but other handlers that do are still to succeed. If the last of them does not retire, the shard does.
+	RetiresLater bool `protobuf:"varint,15,opt,name=retires_later,json=retiresLater,proto3" json:"retires_later,omitempty"`
 	// If not 0 the step is an echo: a site that was restored from a backup may have
 	// taken it before, and then run on for up to this long. No action that it opens is started.
 	// So may steps that an abandonment gave up.
@@ -244,6 +246,13 @@ func (x *Entry) GetRetires() *Retirement {
 		return x.Retires
 	}
 	return nil
+}
+
+func (x *Entry) GetRetiresLater() bool {
+	if x != nil {
+		return x.RetiresLater
+	}
+	return false
 }
 
 func (x *Entry) GetEchoMs() uint64 {
@@ -1242,7 +1251,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xfe\x05\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xad\x06\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1258,7 +1267,8 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x05takes\x18\v \x01(\x04R\x05takes\x120\n" +
 	"\thand_over\x18\f \x01(\v2\x13.tessel.v1.HandOverR\bhandOver\x12&\n" +
 	"\x05cause\x18\r \x01(\v2\x10.tessel.v1.CauseR\x05cause\x125\n" +
-	"\aretires\x18\x0e \x01(\v2\x15.tessel.v1.RetirementB\x04\xf8\xf3(\x05R\aretires\x12\x17\n" +
+	"\aretires\x18\x0e \x01(\v2\x15.tessel.v1.RetirementB\x04\xf8\xf3(\x05R\aretires\x12-\n" +
+	"\rretires_later\x18\x0f \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\fretiresLater\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12*\n" +
 	"\x06parked\x182 \x01(\v2\x12.tessel.v1.ParkingR\x06parked\x12\x19\n" +

@@ -38,6 +38,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.HandOver = m.HandOver.CloneVT()
 	r.Cause = m.Cause.CloneVT()
 	r.Retires = m.Retires.CloneVT()
+	r.RetiresLater = m.RetiresLater
 	r.EchoMs = m.EchoMs
 	r.EchoUntilUnixMs = m.EchoUntilUnixMs
 	r.Parked = m.Parked.CloneVT()
@@ -469,6 +470,16 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.RetiresLater {
+		i--
+		if m.RetiresLater {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Retires != nil {
 		size, err := m.Retires.MarshalToSizedBufferVT(dAtA[:i])
@@ -1500,6 +1511,9 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.Retires.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RetiresLater {
+		n += 2
+	}
 	if m.EchoMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoMs))
 	}
@@ -2300,6 +2314,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiresLater", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetiresLater = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EchoMs", wireType)
@@ -5084,6 +5118,26 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiresLater", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetiresLater = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EchoMs", wireType)

@@ -89,8 +89,8 @@ const (
 	offeredRetriesStayListed rule = 6
 	// A request that an earlier release parked, and that this one would have refused, has no more tries.
 	unfitRequestsAreRefused rule = EndsParkedRequests
-	// Handlers that fail only to retire have one order, and do not wait for each other.
-	retirementsHaveAnOrder rule = 6
+	// Handlers that fail only to retire do not wait for each other.
+	retirementsAreDeferred rule = DefersRetirements
 )
 
 // Messages and timers.

@@ -39,7 +39,7 @@ type Applied struct {
 	// Stirred lists the subjects whose inboxes grew, or that were handed or taken
 	// over with work pending, perhaps with repeats.
 	Stirred []string
-	// Dismissed lists the subjects that operators retired while they had holders.
+	// Dismissed lists the subjects that the shard retired while they had holders.
 	Dismissed []Dismissal
 	// RunEnded says that a run ended. Sweep finds the subjects that it left with work pending.
 	RunEnded bool

@@ -46,31 +46,64 @@ func Obstacle(onTractor bool, unsettled, timers int64) string {
 	}
 }
 
+// DefersRetirements is the first format in which a step can be saved ahead of the retirement that it decided.
+const DefersRetirements = 6
+
+// Handlers that have failed only to retire would wait for each other. So each but the last is saved with RetiresLater.
+const onlyRivals = "other handlers that retire it are still to succeed"
+
+// MayRetireLater reports whether a step that was refused its retirement can be saved with RetiresLater.
+func MayRetireLater(subject string, why *tesselv1.Refusal) bool {
+	return why != nil && why.Reason == CannotRetire(subject, onlyRivals).Reason
+}
+
 // checkRetirement takes a step that is drafted in full. What is still in the inbox came after the step's own input, and so is no obstacle.
 func (m *Machine) checkRetirement(d *draft) *tesselv1.Refusal {
 	if d.entry.Retires == nil {
 		return nil
 	}
-	h := d.head
-	obstacle := Obstacle(d.byTractor, h.UnsettledItems+d.commitments.growth(weighCommitment).items, h.TimerItems+d.timers.growth(weighTimer).items)
-	switch {
-	case obstacle != "":
-	case m.leavesHandlerFailing(d):
-		obstacle = "the handler of a commitment has failed, and is to run again"
-	case m.leavesParked(d):
-		obstacle = "it has parked work"
-	default:
+	subject := d.head.subject
+	isRival := func(failure string) bool { return IsCannotRetire(subject, failure) }
+	switch obstacle := m.obstacle(d, func(string) bool { return false }); {
+	case obstacle == "":
 		return nil
+	case m.follows(retirementsAreDeferred) && m.obstacle(d, isRival) == "":
+		return CannotRetire(subject, onlyRivals)
+	default:
+		return CannotRetire(subject, obstacle)
 	}
-	return CannotRetire(h.subject, obstacle)
 }
 
-// Work that has failed only to retire has one order, or two such would wait for each other: parked timers, which stay set and so bar
-// all the rest; then the handlers of commitments, as those were opened; then parked messages, as they came. The first to retire leaves the rest undone.
+// obstacle passes over work whose last failure is excused.
+func (m *Machine) obstacle(d *draft, excused func(failure string) bool) string {
+	h := d.head
+	timers := h.TimerItems + d.timers.growth(weighTimer).items - m.excusedTimers(d, excused)
+	switch obstacle := Obstacle(d.byTractor, h.UnsettledItems+d.commitments.growth(weighCommitment).items, timers); {
+	case obstacle != "":
+		return obstacle
+	case m.leavesHandlerFailing(d, excused):
+		return "the handler of a commitment has failed, and is to run again"
+	case m.leavesParked(d, excused):
+		return "it has parked work"
+	default:
+		return ""
+	}
+}
 
-func (m *Machine) leavesHandlerFailing(d *draft) bool {
+// excusedTimers counts among the parked timers that a step leaves set.
+func (m *Machine) excusedTimers(d *draft, excused func(string) bool) (count int64) {
+	m.findParked(d.head, func() rowKey { return parkedTable.of(d.head.subject) }, func(row *tesselv1.Parked) bool {
+		if fired := row.Item.GetTimer(); fired != nil && d.timers.find(fired.Name) == nil && row.Failure != nil && excused(row.Failure.Error()) {
+			count++
+		}
+		return false
+	})
+	return count
+}
+
+func (m *Machine) leavesHandlerFailing(d *draft, excused func(string) bool) bool {
 	bars := func(row *commitment.Record) bool {
-		return row.Commitment.HandlerFailures > 0 && !m.goesBeforeHandler(d, row)
+		return row.Commitment.HandlerFailures > 0 && !excused(row.Commitment.HandlerFailure)
 	}
 	failing := slices.ContainsFunc(d.commitments.list, func(e *edit[commitment.Record]) bool { return bars(e.after) })
 	for _, r := range m.handlerTries(d.head) {
@@ -79,27 +112,15 @@ func (m *Machine) leavesHandlerFailing(d *draft) bool {
 	return failing
 }
 
-func (m *Machine) goesBeforeHandler(d *draft, failed *commitment.Record) bool {
-	switch {
-	case !m.follows(retirementsHaveAnOrder) || !IsCannotRetire(d.head.subject, failed.Commitment.HandlerFailure):
-		return false
-	case d.retried != "":
-		return d.commitments.find(d.retried).after.Ordinal < failed.Ordinal
-	default:
-		return d.taken.GetTimer() != nil && len(d.commitments.list) == 0
-	}
-}
-
-func (m *Machine) leavesParked(d *draft) bool {
-	// No command can retire while anything is owed, so in a step that changes a commitment it was an outcome handler that did.
-	goesBeforeMessages := m.follows(retirementsHaveAnOrder) && (d.taken.GetTimer() != nil || len(d.commitments.list) > 0)
+// leavesParked passes over timers, which stay set while they are parked.
+func (m *Machine) leavesParked(d *draft, excused func(string) bool) bool {
 	taken := d.taken.GetParkedId()
 	var passed Sender
 	return m.findParked(d.head, func() rowKey { return parkedTable.of(d.head.subject) }, func(row *tesselv1.Parked) bool {
-		if goesBeforeMessages && row.Failure != nil && IsCannotRetire(d.head.subject, row.Failure.Error()) {
+		if row.Failure != nil && excused(row.Failure.Error()) {
 			passed = cmp.Or(SenderOf(row.Item), passed) // So is what waits behind it.
 		}
-		return (passed == "" || SenderOf(row.Item) != passed) && row.Item.GetTimer() == nil && (taken == 0 || row.Id < taken) // The step leaves no timer set.
+		return (passed == "" || SenderOf(row.Item) != passed) && row.Item.GetTimer() == nil && (taken == 0 || row.Id < taken)
 	}) != nil
 }
 
@@ -111,16 +132,14 @@ func (m *Machine) handlerTries(h *head) []retry {
 	return slices.SortedFunc(maps.Keys(m.owedRetries(rowKey{}.text(h.subject))), func(a, b retry) int { return strings.Compare(a.name, b.name) })
 }
 
-// endHandlerTries is for the handlers that a retirement went before. Their commitments keep the failures.
-func (m *Machine) endHandlerTries(h *head) {
-	if m.follows(retirementsHaveAnOrder) {
-		for _, r := range m.handlerTries(h) {
-			m.retries.clear(r)
-		}
+// retireIfDecided follows a step. The last of several handlers may see the job ended, and not retire.
+func (m *Machine) retireIfDecided(d *draft) {
+	if d.head.Retiring && !d.byTractor {
+		m.retire(&pb.Retire{Subject: d.head.subject}) // Whatever refuses it ends by another step.
 	}
 }
 
-// retire is an operator's command.
+// retire has the shard write the last entry.
 func (m *Machine) retire(r *pb.Retire) *pb.Result {
 	if !m.follows(subjectsRetire) {
 		return refuse(errUnknownCommand)
@@ -148,7 +167,7 @@ func (m *Machine) retire(r *pb.Retire) *pb.Result {
 	return &pb.Result{RetiredAt: h.position}
 }
 
-// Dismissal names the holder of a subject that an operator has retired, which may still have it in memory.
+// Dismissal names the holder of a subject that its shard has retired, which may still have it in memory.
 type Dismissal struct {
 	Subject string
 	Holder  *tesselv1.Host

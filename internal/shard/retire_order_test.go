@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
@@ -25,28 +25,54 @@ func (r *rig) awaitTries(wait time.Duration) {
 	r.tick()
 }
 
-func TestOfTwoOutcomeHandlersThatRetireTheEarlierDoes(t *testing.T) {
+// retireLater saves a step that only other retiring handlers keep from being the last.
+func (r *rig) retireLater(list ...*st.Change) {
+	require.True(r, r.mayRetireLater(list...))
+	e := &entry{Commitments: list, RetiresLater: true}
+	if items := r.inbox(job); len(items) > 0 {
+		e.Takes = items[0].Sequence
+	}
+	r.ok(r.step(job, e))
+}
+
+func (r *rig) mayRetireLater(list ...*st.Change) bool {
+	why := r.do(r.lastStep(list...)).GetRefusal()
+	require.True(r, refusal.Is(why, refusal.WrongState))
+	return shard.MayRetireLater(job, why)
+}
+
+func TestNoSubjectRetiresBeforeEachOutcomeHandlerHasDecided(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA, plain("z"), plain("a")))
+	r.ok(r.change(job, changeOf("z", cancelling(cannotRetire.Error())), changeOf("a", cancelling(cannotRetire.Error()))))
+	r.awaitTries(time.Minute)
+	r.ok(r.take(job, changeOf("a", retried(cannotRetire.Error()))))
+	retired := r.do(r.lastStep(changeOf("z", retried("")))).GetVerdict() == pb.Verdict_ACCEPTED
+	require.False(t, retired && r.commitment("a").HandlerFailures > 0, "its decision is never saved")
+}
+
+func TestTheShardRetiresASubjectWhoseLastHandlerDoesNot(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA, plain("z"), plain("a")))
 	r.ok(r.change(job, changeOf("z", cancelling(cannotRetire.Error())), changeOf("a", cancelling("a bug"))))
-	try := func(failure string) {
-		r.awaitTries(time.Minute)
-		r.refused(refusal.WrongState, r.lastStep(changeOf("a", retried(""))))
-		r.ok(r.take(job, changeOf("a", retried(failure))))
-	}
-	try("a bug")
-	r.refused(refusal.WrongState, r.lastStep(changeOf("z", retried(""))))
+	r.awaitTries(time.Minute)
+	r.ok(r.take(job, changeOf("a", retried("a bug"))))
+	require.False(t, r.mayRetireLater(changeOf("z", retried(""))))
 	r.ok(r.take(job, changeOf("z", retried(cannotRetire.Error()))))
 
-	try(cannotRetire.Error())
-	r.ok(r.lastStep(changeOf("z", retried(""))))
+	r.awaitTries(time.Minute)
+	r.retireLater(changeOf("a", retried("")))
+	r.mail(other, "scan")
+	r.ok(r.take(job, changeOf("z", retried(""))))
+	require.False(t, r.image(job).Authority.Retired)
+	r.ok(r.take(job))
+	require.True(t, r.image(job).Authority.Retired)
 	r.awaitTries(time.Hour)
 	require.Empty(t, r.parked())
 	require.Empty(t, r.inbox(job))
-	require.NotEmpty(t, r.commitment("a").HandlerFailure)
 }
 
-func TestAnOutcomeRetiresAheadOfAMessageThatCouldNot(t *testing.T) {
+func TestAnOutcomeLeavesTheRetirementToAMessageThatItKeptFromRetiring(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA, plain("c")))
 	r.mail(other, "abort", "behind")
@@ -54,24 +80,22 @@ func TestAnOutcomeRetiresAheadOfAMessageThatCouldNot(t *testing.T) {
 	r.mail("site/job/3", "scan")
 	scan := r.inbox(job)[0].Sequence
 	r.ok(r.park())
-	r.refused(refusal.WrongState, r.lastStep(cancelling("")))
+	require.False(t, r.mayRetireLater(cancelling("")))
 	r.ok(discard(scan))
 	r.ok(r.take(job))
-	r.ok(r.lastStep(cancelling("")))
-	require.Equal(t, []string{"abort", "behind"}, r.stranded())
+	r.retireLater(cancelling(""))
+	r.awaitTries(time.Minute)
+	r.ok(r.lastStep())
+	require.Equal(t, []string{"behind"}, r.stranded())
 }
 
-func TestATimerRetiresAheadOfWhatItKeptFromRetiring(t *testing.T) {
+func TestNoRetirementIsDeferredUnderTheLastFormat(t *testing.T) {
 	r := newRig(t)
-	r.ok(r.begin(job, runA, plain("c")))
-	r.mail(other, "abort")
-	r.ok(r.parkFor(cannotRetire))
-	r.ok(r.change(job, cancelling(cannotRetire.Error())))
-	r.setTimer("end", timestamppb.New(time.UnixMilli(0)))
-	r.tick()
-	require.NotNil(t, r.inbox(job)[0].GetTimer())
-	r.ok(r.lastStep())
-	require.Equal(t, []string{"abort"}, r.stranded())
+	r.ok(r.begin(job, runA))
+	batch := st.Batch(r.clock, r.wall, r.step(job, &entry{RetiresLater: true}))
+	batch.Format = shard.Retires
+	require.Equal(t, pb.Verdict_ACCEPTED, r.apply(batch)[0].GetVerdict())
+	require.False(t, r.image(job).Authority.Retired)
 }
 
 func TestARequestToRetireThatAnEarlierReleaseParkedIsRefusedAtItsNextTry(t *testing.T) {

@@ -95,7 +95,9 @@ func (m *Machine) judge(step *preparedStep, mayWait bool) *pb.Result {
 	}
 	m.commit(d, link)
 	m.runs.extendLease(entry.Run, step.LeaseMs)
-	return m.accept(h, entry)
+	result := m.accept(h, entry)
+	m.retireIfDecided(d)
+	return result
 }
 
 func brokenChain(format string, args ...any) *pb.Result {
@@ -155,7 +157,7 @@ func (m *Machine) check(d *draft) *pb.Result {
 
 // onlyRecords reports whether an entry leaves its subject's row as it is.
 func onlyRecords(e *tesselv1.Entry) bool {
-	return e.Begin == nil && e.HandOver == nil && e.Retires == nil && e.Takes == 0 && e.Parked == nil && e.Cause.GetSetAt() == 0 && len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
+	return e.Begin == nil && e.HandOver == nil && e.Retires == nil && !e.RetiresLater && e.Takes == 0 && e.Parked == nil && e.Cause.GetSetAt() == 0 && len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
 }
 
 func (m *Machine) commit(d *draft, link Link) {
@@ -197,6 +199,7 @@ func (m *Machine) commitAuthority(h *head, entry *tesselv1.Entry) {
 		m.bury(h, entry)
 		return
 	}
+	h.Retiring = h.Retiring || entry.RetiresLater
 	if entry.Begin != nil {
 		m.begin(h, entry)
 	}

@@ -38,7 +38,6 @@ func (h *head) checkAlive() *tesselv1.Refusal {
 // bury follows a last entry. The tombstone keeps what readers, late messages and the subject's own outbox need.
 func (m *Machine) bury(h *head, last *tesselv1.Entry) {
 	m.closeInbox(h)
-	m.endHandlerTries(h)
 	large := func(position uint64) bool {
 		row, _ := m.get(snapshotKey(h.subject, position))
 		return len(row) > smallStateBytes
@@ -58,7 +57,7 @@ func (m *Machine) bury(h *head, last *tesselv1.Entry) {
 		}
 	}
 	m.recovery.stopAwaiting(h.subject, 0)
-	h.Retired, h.Epoch, h.Run, h.Ouster, h.Barriers = true, last.Epoch, 0, nil, nil
+	h.Retired, h.Retiring, h.Epoch, h.Run, h.Ouster, h.Barriers = true, false, last.Epoch, 0, nil, nil
 	h.PinnedTo, h.LastPin, h.PinEpoch, h.AwaitsHost = "", "", 0, false
 }
 

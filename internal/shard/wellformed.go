@@ -111,6 +111,7 @@ func (a *applying) checkEntry(e *tesselv1.Entry) *tesselv1.Refusal {
 	} else if e.Retires != nil {
 		e.Retires = nil // As a replica of that format's release does not see it.
 	}
+	e.RetiresLater = e.RetiresLater && a.follows(retirementsAreDeferred)
 	if e.Parked != nil {
 		refused = cmp.Or(refused, checkParking(e))
 	}

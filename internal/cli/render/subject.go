@@ -148,6 +148,9 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 	if e.HandOver != nil {
 		facts = append(facts, because(strings.TrimSuffix("handed over to "+Text(e.HandOver.To), " to "), e.HandOver.Reason))
 	}
+	if e.RetiresLater {
+		facts = append(facts, "decided to retire")
+	}
 	if by := e.Retires.GetBy(); e.Retires != nil {
 		facts = append(facts, because(strings.TrimSuffix("retired by "+Text(by), " by "), e.Retires.Reason))
 	}

@@ -68,6 +68,8 @@ type SubjectRow struct {
 	RejectedSteps uint64 `protobuf:"varint,25,opt,name=rejected_steps,json=rejectedSteps,proto3" json:"rejected_steps,omitempty"`
 	// The row is a tombstone: the journal has its last entry.
 	Retired bool `protobuf:"varint,27,opt,name=retired,proto3" json:"retired,omitempty"`
+	// An entry has had retires_later.
+	Retiring bool `protobuf:"varint,28,opt,name=retiring,proto3" json:"retiring,omitempty"`
 	// The messages, timers and requests that are parked.
 	ParkedItems int64 `protobuf:"varint,50,opt,name=parked_items,json=parkedItems,proto3" json:"parked_items,omitempty"`
 	ParkedBytes int64 `protobuf:"varint,51,opt,name=parked_bytes,json=parkedBytes,proto3" json:"parked_bytes,omitempty"`
@@ -307,6 +309,13 @@ func (x *SubjectRow) GetRejectedSteps() uint64 {
 func (x *SubjectRow) GetRetired() bool {
 	if x != nil {
 		return x.Retired
+	}
+	return false
+}
+
+func (x *SubjectRow) GetRetiring() bool {
+	if x != nil {
+		return x.Retiring
 	}
 	return false
 }
@@ -1390,8 +1399,7 @@ var File_tessel_cluster_state_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\xe2\n" +
-	"\n" +
+	"\x1atessel/cluster/state.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/site.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x15tessel/v1/since.proto\"\x84\v\n" +
 	"\n" +
 	"SubjectRow\x12-\n" +
 	"\x04eras\x18\xdc\x01 \x03(\v2\x18.tessel.cluster.EraStartR\x04eras\x12\x15\n" +
@@ -1428,7 +1436,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\vawaits_host\x18\xf0\x01 \x01(\bR\n" +
 	"awaitsHost\x12%\n" +
 	"\x0erejected_steps\x18\x19 \x01(\x04R\rrejectedSteps\x12\x1e\n" +
-	"\aretired\x18\x1b \x01(\bB\x04\xf8\xf3(\x05R\aretired\x12!\n" +
+	"\aretired\x18\x1b \x01(\bB\x04\xf8\xf3(\x05R\aretired\x12 \n" +
+	"\bretiring\x18\x1c \x01(\bB\x04\xf8\xf3(\x06R\bretiring\x12!\n" +
 	"\fparked_items\x182 \x01(\x03R\vparkedItems\x12!\n" +
 	"\fparked_bytes\x183 \x01(\x03R\vparkedBytes\x12'\n" +
 	"\x0findexed_through\x184 \x01(\x04R\x0eindexedThrough\x12\x1c\n" +

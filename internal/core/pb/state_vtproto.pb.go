@@ -50,6 +50,7 @@ func (m *SubjectRow) CloneVT() *SubjectRow {
 	r.AwaitsHost = m.AwaitsHost
 	r.RejectedSteps = m.RejectedSteps
 	r.Retired = m.Retired
+	r.Retiring = m.Retiring
 	r.ParkedItems = m.ParkedItems
 	r.ParkedBytes = m.ParkedBytes
 	r.IndexedThrough = m.IndexedThrough
@@ -549,6 +550,18 @@ func (m *SubjectRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.Retiring {
+		i--
+		if m.Retiring {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Retired {
 		i--
@@ -1715,6 +1728,9 @@ func (m *SubjectRow) SizeVT() (n int) {
 	if m.Retired {
 		n += 3
 	}
+	if m.Retiring {
+		n += 3
+	}
 	if m.ParkedItems != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParkedItems))
 	}
@@ -2693,6 +2709,26 @@ func (m *SubjectRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Retired = bool(v != 0)
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retiring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retiring = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ParkedItems", wireType)
@@ -5706,6 +5742,26 @@ func (m *SubjectRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Retired = bool(v != 0)
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retiring", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retiring = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ParkedItems", wireType)

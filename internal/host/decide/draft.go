@@ -89,6 +89,8 @@ type making struct {
 	blamed, spared Handler
 	lost           []Lost
 	cannotRetire   *tesselv1.Refusal
+	// wasParked says that the step tries an item again.
+	wasParked bool
 	// first is the first handler that the step came to.
 	first Handler
 

@@ -185,7 +185,7 @@ func (d *Draft) add(out *kind.Output) {
 	}
 	d.cancels = append(d.cancels, out.Cancels...)
 	if out.Retire {
-		entry.Retires = new(tesselv1.Retirement)
+		d.retire()
 	}
 }
 

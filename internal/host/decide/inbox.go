@@ -24,10 +24,11 @@ const (
 func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 	d.step.Entry.Takes = item.Sequence
 	d.echo(shard.EchoIn(item))
-	answeredAt, discard, wasParked := item.AnsweredAt, item.Discard, item.ParkedId != 0
+	answeredAt, discard := item.AnsweredAt, item.Discard
+	d.wasParked = item.ParkedId != 0
 	switch item := item.Item.(type) {
 	case *tesselv1.InboxItem_Request:
-		d.barParkedRetirement(wasParked)
+		d.barParkedRetirement()
 		d.queued(item.Request, answeredAt, discard)
 	case *tesselv1.InboxItem_Message:
 		d.delivered(item.Message, discard)

@@ -13,18 +13,38 @@ func (d *Draft) checkRetirement(out *kind.Output) *tesselv1.Refusal {
 		return nil
 	}
 	timers, _ := d.timersAfter(out.Timers)
+	if d.in.Timer != "" && d.wasParked && d.host.Format() >= shard.DefersRetirements {
+		timers = 0 // The others may be parked for this one.
+	}
 	if obstacle := shard.Obstacle(d.host.OnTractor(), int64(d.view.owed.count+len(out.Opens)), int64(timers)); obstacle != "" {
 		return shard.CannotRetire(d.view.subject, obstacle)
 	}
 	if d.host.Format() < shard.Retires {
 		return refusal.AwaitsFinish("retiring a subject", shard.Retires)
 	}
+	if d.defersRetirement() {
+		return nil
+	}
 	return d.cannotRetire
 }
 
+// defersRetirement is false for a request's handler, whose caller can be refused.
+func (d *Draft) defersRetirement() bool {
+	isRequest := d.in.Settled == nil && d.in.Overdue == nil && d.in.Timer == "" && d.in.From == ""
+	return !isRequest && shard.MayRetireLater(d.view.subject, d.cannotRetire)
+}
+
+func (d *Draft) retire() {
+	if d.defersRetirement() {
+		d.step.Entry.RetiresLater = true
+	} else {
+		d.step.Entry.Retires = new(tesselv1.Retirement)
+	}
+}
+
 // barParkedRetirement is for a request. An earlier release may have parked it for failing to retire, and its item does not say.
-func (d *Draft) barParkedRetirement(wasParked bool) {
-	if wasParked && d.host.Format() < shard.EndsParkedRequests {
+func (d *Draft) barParkedRetirement() {
+	if d.wasParked && d.host.Format() < shard.EndsParkedRequests {
 		d.BarRetirement(shard.CannotRetire(d.view.subject, "its site's upgrade is unfinished, by a request that was parked; send a new one"))
 	}
 }
