@@ -62,7 +62,7 @@ I first took that for a fault of the day's load, and timed its lifts by the true
 
 The second rule was in for a while, and was worse: it gave wrong times with a right clock, on any computer that gets its time from satellites. No rule gets all three.
 A clock that stood still while the power was off for two days, and is then set right, gives the same readings as a sound one that jumps by two days after a short stop.
-So the seeded days now time lifts by the true clock between a tractor's reboot, or a start on another disk, and its first link, and by `d.Now()` otherwise.
+So the seeded days timed lifts by the true clock between a tractor's reboot and its first link, until [that error got a bound](bugs/a-rebooted-tractor-believed-any-clock.md).
 At first they excused every restart, and also began the uptime anew under the same boot id, which no computer does. Tests in `internal/edge` have the first and last columns.
 
 ### A wait that grew with the lane

@@ -18,6 +18,9 @@ const (
 	leap = 40 * time.Millisecond
 )
 
+// BelievedStop is the longest stop for which the wall clock's word is taken, and so how far ahead that can put a handler's time.
+const BelievedStop = 10 * time.Minute
+
 // siteClock bounds the site's time by its last word and the uptime since, so the tractor's own wall clock may be wrong by any amount.
 type siteClock struct {
 	env.Clock
@@ -108,9 +111,24 @@ func (r timeReading) asOf(uptime time.Duration) timeReading {
 }
 
 // Now is the tractor's own time, as far as that can be the site's.
-// After a boot with no link, the wall clock may be as wrong as it was, or have been set right. It takes the earlier that is possible.
 func (c *siteClock) Now() time.Time {
-	known, wall := c.likely(), c.Clock.Now()
+	now, _ := c.guess()
+	return now
+}
+
+// guess leaves out a long stop, since a wall clock that has gone wrong shows one too. The time is then the one that timers go by.
+func (c *siteClock) guess() (now time.Time, leavesOutStop bool) {
+	known := c.likely()
+	now = c.byWall(known)
+	if !known.bounded() && !known.Earliest.IsZero() && now.Sub(known.reckoned) > BelievedStop {
+		return known.reckoned, true
+	}
+	return now, false
+}
+
+// byWall allows that after a boot with no link, the wall clock may be as wrong as it was, or have been set right. It takes the earlier that is possible.
+func (c *siteClock) byWall(known timeReading) time.Time {
+	wall := c.Clock.Now()
 	if righted := wall.Add(-c.earlierSkew); !known.bounded() && !righted.Before(known.Earliest) && (righted.Before(wall) || wall.Before(known.Earliest)) {
 		return righted
 	}
@@ -148,6 +166,14 @@ func (s localShard) SiteTime() time.Time {
 		return spooled
 	}
 	return reckoned
+}
+
+// TimeInDoubt implements host.Provisional.
+func (s localShard) TimeInDoubt(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	present, leavesOutStop := s.clock.guess()
+	return leavesOutStop && !s.heardTime || present.Sub(now) > BelievedStop
 }
 
 // likely is the reading, with the last process's upper bound until the site is heard.

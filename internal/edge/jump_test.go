@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/platform/env"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 type jumpingClock struct {
@@ -128,8 +127,38 @@ func TestAClockThatWasSeenToBeWrongMisleadsNoHandlerAfterAReboot(t *testing.T) {
 }
 
 func TestAClockThatFirstGoesWrongAtARebootMisleadsNoHandler(t *testing.T) {
-	knownbug.Expect(t, "it is taken for a long stop")
 	inYard(t, 5, func(t *testing.T, y *yard) {
 		require.Less(t, y.errorAfterReboots(0, 48*time.Hour), time.Hour, "it is taken for a long stop")
 	})
+}
+
+// A wrong clock gives the same readings as the stop, and takes less time to show.
+func TestNoTimerIsSetByATimeThatALongStopLeavesInDoubt(t *testing.T) {
+	inYard(t, 6, func(t *testing.T, y *yard) {
+		tr := y.radioTractor(pki.Everywhere)
+		cfg := tr.config()
+		clock := &jumpingClock{Clock: cfg.Env.Clock}
+		cfg.Kinds, cfg.Env.Clock = y.radios(), clock
+		tr.run(cfg).awaitHolding()
+		time.Sleep(5 * time.Second)
+		tr.goOffline()
+		tr.kill()
+		clock.ahead.Store(int64(48 * time.Hour))
+		cfg = tr.config()
+		cfg.Kinds, cfg.Env.Clock, cfg.Env.Machine = y.radios(), clock, "another boot"
+		tr.run(cfg)
+
+		_, _, err := radioCallSoon.Send(y.ctx, tr, tr.subject, "yard/radio/x")
+		require.ErrorContains(t, err, "until it has a link")
+		go func() { _, _, _ = radioCall.Send(y.ctx, tr, tr.subject, "yard/radio/y") }()
+		time.Sleep(time.Second)
+		tr.heal()
+		time.Sleep(20 * time.Second)
+		require.EqualValues(t, 1, y.callsHeardBy("yard/radio/y"))
+
+		_, _, err = radioCallSoon.Send(y.ctx, tr, tr.subject, "yard/radio/x")
+		require.NoError(t, err)
+		time.Sleep(20 * time.Second)
+		require.EqualValues(t, 1, y.callsHeardBy("yard/radio/x"))
+	}, withTLS, withRadios)
 }

@@ -31,6 +31,7 @@ func (*board) AwaitPrior(context.Context, string) bool               { return tr
 func (*board) MayExpire(*tesselv1.Commitment) bool                   { return true }
 func (*board) AwaitsTime(time.Duration)                              {}
 func (*board) Linked() bool                                          { return false }
+func (*board) TimeInDoubt(time.Time) bool                            { return false }
 func (*board) SiteTime() time.Time                                   { return time.Now() }
 func (*board) Confirm(context.Context, *pb.Confirm) *pb.Result       { return pb.Accepted }
 func (*board) ResumesReplay() bool                                   { return false }

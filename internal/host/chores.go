@@ -152,6 +152,12 @@ func (a *incarnation) SiteTime(own time.Time) time.Time {
 	return own
 }
 
+// TimeInDoubt implements decide.Host.
+func (a *incarnation) TimeInDoubt(own time.Time) bool {
+	p := a.table.host.provisional
+	return p != nil && p.TimeInDoubt(own)
+}
+
 // OutboxFull implements decide.Host.
 func (a *incarnation) OutboxFull() bool { return a.outboxFullFor(a.answering) }
 

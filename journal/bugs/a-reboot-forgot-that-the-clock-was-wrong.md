@@ -5,6 +5,5 @@
 - **Cause.** Only the lower bound on the site's time outlasted a boot.
 - **Fix.** The wall clock's error is kept too, and flushed when it changes. After a boot the clock is either as wrong as it was or has been set right. `d.Now()` is the earlier of the two that the lower bound allows.
 - **Cost.** A clock that was ahead, and is set right during a stop that is longer than its error, is taken to be wrong still. `d.Now()` is then behind by that error until the link is back.
-- **What remains.** A clock that first goes wrong at the reboot, or after it, gives the same readings as a long stop. [No rule](../deadlines-in-a-lane.md#a-jump-after-a-restart) gets both right, so the seeded days still excuse that time.
-  Deadlines still go by the lower bound, so a commitment that is cancelled before the first link may be late and not flagged.
-- **Tests.** `edge.TestAClockThatWasSeenToBeWrongMisleadsNoHandlerAfterAReboot`. `edge.TestAClockThatFirstGoesWrongAtARebootMisleadsNoHandler` is expected to fail.
+- **What remained.** [A clock that first goes wrong at the reboot](a-rebooted-tractor-believed-any-clock.md).
+- **Test.** `edge.TestAClockThatWasSeenToBeWrongMisleadsNoHandlerAfterAReboot`.

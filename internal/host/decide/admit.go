@@ -40,7 +40,7 @@ func (d *Draft) admit(out *kind.Output) *tesselv1.Refusal {
 	if bytes > decisionBytes {
 		return refusal.New(refusal.TooLarge, "the step has about %d bytes; the limit is %d", bytes, decisionBytes)
 	}
-	if refused := cmp.Or(d.checkTimers(out.Timers), d.checkTerms(out.Opens), d.checkOpens(out.Opens), d.checkRetirement(out)); refused != nil {
+	if refused := cmp.Or(d.checkTimers(out.Timers), d.checkTerms(out.Opens), d.checkOpens(out.Opens), d.checkRetirement(out), d.checkTimeKnown(out)); refused != nil {
 		return refused
 	}
 	claims := slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Key != "" })

@@ -41,6 +41,8 @@ type Host interface {
 	InboxTime() time.Time
 	// SiteTime is the time by which deadlines pass, when the host's clock shows own.
 	SiteTime(own time.Time) time.Time
+	// TimeInDoubt reports whether own may be far behind that.
+	TimeInDoubt(own time.Time) bool
 	// OutboxFull reports whether steps that send or claim must wait.
 	OutboxFull() bool
 	// HandlerFailed tells of a handler that failed.

@@ -85,6 +85,10 @@ func (d *Draft) Handler() string {
 	return d.in.Command
 }
 
+func (d *Draft) decidesRequest() bool {
+	return d.in.Settled == nil && d.in.Overdue == nil && d.in.Timer == "" && d.in.From == ""
+}
+
 // handle runs the handler on d.in, and adds its decision to the step whole or not at all.
 // own says that a refusal is what the handler decided, and so no failure.
 func (d *Draft) handle() (refused *tesselv1.Refusal, own bool) {

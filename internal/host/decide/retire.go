@@ -30,8 +30,7 @@ func (d *Draft) checkRetirement(out *kind.Output) *tesselv1.Refusal {
 
 // defersRetirement is false for a request's handler, whose caller can be refused.
 func (d *Draft) defersRetirement() bool {
-	isRequest := d.in.Settled == nil && d.in.Overdue == nil && d.in.Timer == "" && d.in.From == ""
-	return !isRequest && shard.MayRetireLater(d.view.subject, d.cannotRetire)
+	return !d.decidesRequest() && shard.MayRetireLater(d.view.subject, d.cannotRetire)
 }
 
 func (d *Draft) retire() {

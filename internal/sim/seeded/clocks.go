@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/internal/edge"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
@@ -30,7 +31,7 @@ func (s *site) liftTime(now time.Time, _ bool) time.Time {
 	return now
 }
 
-// liftTime allows for two things. After a reboot with no link, nothing on board can tell a wrong clock from a long stop.
+// liftTime allows for two things. After a reboot with no link, a clock that is a little ahead passes for a short stop.
 // And a tractor keeps a time that its site was misled into until it hears a better one.
 func (t *tractor) liftTime(l *life) behaviour.LiftTime {
 	var firstLink atomic.Pointer[time.Time]
@@ -48,7 +49,7 @@ func (t *tractor) liftTime(l *life) behaviour.LiftTime {
 			}
 			return now
 		}
-		if since == nil && !l.bounded.Load() || t.site.misledSince(time.Unix(0, t.rightAt.Load())) {
+		if since == nil && !l.bounded.Load() && time.Until(now) <= edge.BelievedStop || t.site.misledSince(time.Unix(0, t.rightAt.Load())) {
 			return time.Now()
 		}
 		return now

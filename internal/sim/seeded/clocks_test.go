@@ -26,7 +26,8 @@ func TestALiftIsExcusedOnlyWhileItsTimeCanRightlyBeWrong(t *testing.T) {
 			return !isFarAhead(liftTime(time.Now().Add(time.Hour), linked))
 		}
 		onBoard := (&tractor{machine: &machine{site: s}}).liftTime(new(life))
-		require.True(t, excused(onBoard, false), "it has had no link since its boot")
+		require.False(t, isFarAhead(onBoard(time.Now().Add(time.Minute), false)), "it has had no link since its boot")
+		require.False(t, excused(onBoard, false))
 		require.False(t, excused(onBoard, true))
 		require.False(t, excused(onBoard, false))
 
