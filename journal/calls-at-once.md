@@ -59,12 +59,12 @@ Named destinations each began with four calls and learned alone. With 100 behind
 Each now begins with one call, the bound for the timeout is the action's, and a stall adds no call while other destinations' calls end in their turn.
 On fake time, with a fair queue, the longest call is then 7.8 s where it was 63. On real processes, with an unfair one, 330 are still in doubt.
 
-**This is not cured.** Three hosts' first calls to 100 destinations are 7.5 s of that gateway's work. A limit for the whole target would cure it, but until something answers, a gateway's queue and cranes that hang look alike,
-so hung ones would hold up a sound one. That was not built. Such a target should name no destinations, or fewer.
+**That was no cure.** Three hosts' first calls to 100 destinations are 7.5 s of that gateway's work. A limit for the whole target would cure it, but until something answers, a gateway's queue and cranes that hang look alike,
+so hung ones would hold up a sound one. It was [built later](bugs/two-queues-that-no-limit-saw.md).
 
 ## Three more targets
 
-Further runs on real processes found three targets. The first two were worse than in version 4. The third is still misjudged.
+Further runs on real processes found three targets. The first two were worse than in version 4. The third was [cured later](bugs/two-queues-that-no-limit-saw.md).
 
 | Target, with a timeout of 10 s | Then | Version 4 |
 | --- | --- | --- |

@@ -58,6 +58,7 @@ func (c *Call) Begin() bool {
 func (d *destination) join(c *Call) {
 	c.beganAt = d.pool.executor.now()
 	d.crowd.begun++
+	d.limit.laggards.join(c)
 	d.limit.begunAt, c.number = c.beganAt, d.crowd.begun
 	if c.crowdBefore = d.crowd.add(1, c.beganAt); d.crowd.calls == 1 {
 		d.limit.heardAt = c.beganAt
@@ -78,6 +79,7 @@ func (d *destination) part(c *Call, now time.Duration) (beside float64) {
 		d.running--
 		d.admit()
 	}
+	d.limit.laggards.part(c)
 	return max(float64(d.crowd.add(-1, now)-c.crowdBefore)/float64(max(now-c.beganAt, 1)), 1)
 }
 
@@ -132,6 +134,7 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {
 		d.unlock()
 		return
 	}
+	d.pool.turns.ended(d, answered(result), now-c.beganAt, now)
 	before := d.breaker
 	d.give(c)
 	d.catchUp.saves.Add(c.saveTook, d.catchUp.on && !d.breaker.open)
@@ -173,6 +176,7 @@ func (d *destination) answered(c *Call, beside float64, now time.Duration) {
 }
 
 func (d *destination) failed(c *Call, of *tesselv1.Commitment, result kind.Result, now time.Duration) {
+	d.limit.laggards.failed(now-c.beganAt, now)
 	if d.name == "" {
 		d.suspects.add(of)
 	}

@@ -33,6 +33,7 @@ type destination struct {
 	begunThen  uint64
 	backlogged bool
 
+	turn    turn
 	limit   limit
 	crowd   crowd
 	breaker breaker
@@ -78,9 +79,17 @@ func (d *destination) lock() { d.pool.mu.Lock() }
 
 // unlock first offers any room to the next in the queue. That one passes on what it leaves.
 func (d *destination) unlock() {
+	for next := d.unlockOne(); next != nil; next = next.unlockOne() {
+		next.lock()
+	}
+}
+
+// unlockOne returns another destination whose turn has come, or nil.
+func (d *destination) unlockOne() *destination {
 	p, load := d.pool, min(d.used, max(d.limit.calls, d.running))
 	p.load, d.load = p.load+load-d.load, load
 	offer := d.next()
+	next := p.turns.pass(d)
 	d.noteBacklog()
 	if d.queue.Len() > 0 || d.entering != nil {
 		d.watchLater()
@@ -89,6 +98,7 @@ func (d *destination) unlock() {
 	if offer.seat != nil {
 		offer.seat.waiter.Offer(offer)
 	}
+	return next
 }
 
 func (d *destination) next() (offer Offer) {
@@ -139,6 +149,10 @@ func (d *destination) gathered() int {
 
 // hasRoom reports whether a slot may be taken, besides some that are spoken for.
 func (d *destination) hasRoom(reserved int) bool {
+	return d.hasOwnRoom(reserved) && d.pool.turns.allows(d)
+}
+
+func (d *destination) hasOwnRoom(reserved int) bool {
 	e := d.pool.executor
 	switch {
 	case !d.pool.allows(d), !e.OnBoard && d.isHeld():
@@ -226,6 +240,7 @@ func (d *destination) watch() {
 	d.timerAt, d.moved = 0, false
 	d.saving.age()
 	d.noteSlowness()
+	d.pool.turns.widenIfStalled(d.pool.executor.now())
 	if d.breaker.open && d.pool.executor.now() >= d.breaker.probeAt {
 		d.admit()
 	}

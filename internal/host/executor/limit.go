@@ -36,6 +36,7 @@ type limit struct {
 	fixed                           bool
 	timeout                         time.Duration
 	shared                          *shared
+	laggards                        laggards
 
 	learned
 	// heardAt is when a call last ended, or the present ones began, and begunAt when any call last did.
@@ -100,6 +101,7 @@ func (p *Pool) newLimit(named bool) limit {
 	l.least = min(max(given.MinCalls, 1), l.most)
 	l.first = min(max(l.first, l.least), l.most)
 	l.calls = l.first
+	l.laggards.window = window{size: firstLaggards, least: 1, timeout: l.timeout}
 	return l
 }
 
@@ -155,11 +157,14 @@ func (l *limit) add(c *Call, all *crowd, beside float64) {
 		l.calls = max(min(l.calls, fits-1), l.least)
 	case growth < 1:
 		l.calls = min(l.calls, max(fits-1, l.first))
-	case took > l.ceiling(), l.age < firstRounds && l.recent > slack/2:
+	case took > l.ceiling(), l.age < firstRounds && l.recent > slack/2, l.laggards.untried():
 	case fits > l.calls:
 		l.calls++
 	default:
 		l.calls = min(l.calls, max(fits, l.first))
+	}
+	if full := l.laggards.answered(took, now); full && l.quick.quick > l.quick.all/5 { // Fewer quick ones hide nothing.
+		l.calls = max(min(l.calls, int(l.laggards.size)), l.least)
 	}
 }
 

@@ -167,10 +167,11 @@ func TestATargetWhoseCallsTakeUnevenTimesKeepsUp(t *testing.T) {
 	}
 }
 
-func TestDestinationsBehindOneGatewayStayWithinItsTimeout(t *testing.T) { shareGateway(t, 10, 30, 100) }
+func TestDestinationsBehindOneGatewayStayWithinItsTimeout(t *testing.T) {
+	shareGateway(t, 10, 30, 50, 100)
+}
 
 func TestHundredsOfDestinationsBehindOneGatewayStayWithinItsTimeout(t *testing.T) {
-	knownbug.Expect(t, "calls time out in the gateway")
 	shareGateway(t, 200)
 }
 
@@ -274,7 +275,6 @@ func TestASlowTargetThatSometimesHangsKeepsUp(t *testing.T) {
 }
 
 func TestQuickAnswersDoNotHideAQueue(t *testing.T) {
-	knownbug.Expect(t, "calls time out in the queue")
 	synctest.Test(t, func(t *testing.T) {
 		calls := 0
 		to := newTarget(1, func() time.Duration {
@@ -286,4 +286,53 @@ func TestQuickAnswersDoNotHideAQueue(t *testing.T) {
 		drain(t, to, timed, 1, 1000, 0)
 		require.Less(t, to.longest, timed.Timeout, "calls time out in the queue")
 	})
+}
+
+// shareCrane returns the longest call at a target that queues one call in so many.
+func shareCrane(t *testing.T, hosts, oneIn int) (longest time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 2))
+		to := newTarget(1, func() time.Duration {
+			if random.IntN(oneIn) == 0 {
+				return 400 * time.Millisecond
+			}
+			return 0
+		})
+		to.transit = 3 * time.Millisecond
+		drain(t, to, timed, hosts, 60*oneIn, 0)
+		longest = to.longest
+	})
+	return longest
+}
+
+func TestNoShareOfQuickAnswersHidesAQueue(t *testing.T) {
+	for _, oneIn := range []int{2, 5, 10} {
+		require.Less(t, shareCrane(t, 1, oneIn), timed.Timeout, "one in %d", oneIn)
+	}
+}
+
+func TestManyHostsThatBeginTogetherStayWithinTheTimeoutOfAHiddenQueue(t *testing.T) {
+	knownbug.Expect(t, "their first calls time out")
+	require.Less(t, shareCrane(t, 10, 5), timed.Timeout, "their first calls time out")
+}
+
+func TestManyDestinationsThatAreSlowOrHangHoldUpASoundOneOnlyForSeconds(t *testing.T) {
+	for _, takes := range []time.Duration{2 * time.Second, 7 * time.Second, hangs} {
+		t.Run(takes.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				h := newHost(t, newTarget(5000, always(takes)), timed)
+				h.destinations = 100
+				h.owe(100, 5)
+				for range 20 {
+					sound, began := &host{pool: h.pool, to: newTarget(1, always(time.Millisecond)), destinations: 200, subjects: 150}, time.Now()
+					sound.owe(1, 1)
+					sound.owed.Wait()
+					t.Log("waited", time.Since(began).Round(time.Second))
+					require.Less(t, time.Since(began), timed.Timeout)
+					time.Sleep(time.Second)
+				}
+				h.owed.Wait()
+			})
+		})
+	}
 }

@@ -33,6 +33,7 @@ type Pool struct {
 	tidiedAt time.Duration
 	cancels  cancelRun
 	shared   shared
+	turns    turns
 }
 
 // Alias has the pool serve the commitments that were opened under an earlier name of its action.
@@ -43,7 +44,11 @@ func (p *Pool) serves(action string) bool {
 }
 
 func (p *Pool) newDestination(name string) *destination {
-	return &destination{pool: p, name: name, limit: p.newLimit(name != "")}
+	d := &destination{pool: p, name: name, limit: p.newLimit(name != "")}
+	if name != "" && p.limits.Timeout > 0 && p.limits.MinCalls == 0 && !d.limit.fixed && !p.executor.OnBoard {
+		d.turn = noTurn
+	}
+	return d
 }
 
 // enter returns a destination, which is not forgotten until it is left.

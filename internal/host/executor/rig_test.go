@@ -24,6 +24,7 @@ type target struct {
 	workers chan struct{}
 	takes   func() time.Duration
 	unfair  bool
+	transit time.Duration
 
 	mu                   sync.Mutex
 	underWay, most, done int
@@ -43,7 +44,7 @@ func (to *target) do(context.Context, *tesselv1.Commitment) kind.Result {
 	to.most = max(to.most, to.underWay)
 	takes := to.takes()
 	to.mu.Unlock()
-	if takes > 0 {
+	if time.Sleep(to.transit); takes > 0 {
 		to.work(takes)
 	}
 	to.mu.Lock()
