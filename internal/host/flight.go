@@ -70,6 +70,8 @@ type setbacks struct {
 	refusals map[any]refusals
 	// putOff has, by their causes, the results of steps that had to follow the inbox.
 	putOff map[any]*pb.Result
+	// Chores share one cause, so putOffChore names a commitment that theirs was for.
+	putOffChore string
 	// Until outboxFullUntil, steps that send are not tried. Those that take a message have more room, and so a time of their own.
 	outboxFullUntil, answersFullUntil time.Duration
 }

@@ -35,6 +35,8 @@ type script struct {
 	Messages []*tesselv1.Message `json:",omitempty"`
 	Timers   []*tesselv1.Timer   `json:",omitempty"`
 	Retire   bool                `json:",omitempty"`
+	// RetireUnder retires only a subject that has fewer events.
+	RetireUnder int `json:",omitempty"`
 	// Bulk only takes room.
 	Bulk string `json:",omitempty"`
 	// Again has an outcome owe the same once more, and a message go back to its sender.
@@ -153,7 +155,7 @@ func (c *counter) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 	} else if s.Again {
 		s.Messages = append(s.Messages, &tesselv1.Message{To: in.From, Command: in.Command, Data: in.Data})
 	}
-	out.Retire = s.Retire
+	out.Retire = s.Retire || c.count < s.RetireUnder
 	for i, promise := range s.Opens {
 		if s.Chain && i > 0 {
 			promise.After = out.Opens[i-1].ID

@@ -336,3 +336,24 @@ func TestACallsAnswerFollowsAReportThatWasGivenOnBoard(t *testing.T) {
 		require.Equal(t, tesselv1.Basis_OUTSIDE_REPORT, s.commitment(box, id).Settlement.GetBasis())
 	})
 }
+
+func TestARetirementFollowsMailThoughAnEarlierOneCameToNothing(t *testing.T) {
+	inEachFormat(t, func(t *testing.T, s *site, a *node) {
+		expiring := func(span time.Duration, outcome script) []*tesselv1.Promise {
+			return []*tesselv1.Promise{{Action: "lift", Data: outcome.data(), LatestStart: in(span)}}
+		}
+		s.crane.ends(kind.NotSent)
+		first := a.save(box, script{Opens: expiring(3*time.Second, script{RetireUnder: backlogItems})}).Commitments[0]
+		pass(2 * time.Second)
+		a.sendBacklog(6 * time.Second)
+		a.save(other, mail(1, script{Cancels: []string{first}}))
+		a.save(other, mail(20, script{Sleep: 100 * time.Millisecond}))
+		pass(4 * time.Second)
+		a.save(other, mail(20, script{Sleep: 100 * time.Millisecond}))
+		a.save(other, mail(1, script{Opens: expiring(0, script{Retire: true})}))
+		a.sendBacklog(6 * time.Second)
+		pass(30 * time.Second)
+		require.Equal(t, 2*backlogItems, s.noted("mail"))
+		require.True(t, s.describe(box).Retired)
+	})
+}

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -17,7 +19,11 @@ var notSubmitted = &pb.Result{Verdict: pb.Verdict_REFUSED}
 
 // mayStrandMail is false for an input that is known to have come before the items that wait.
 func (a *incarnation) mayStrandMail(f *flight, entry *tesselv1.Entry) bool {
-	return entry.Retires != nil && entry.Takes == 0 && a.putOff[f.cause] != notSubmitted && (f.request == nil || a.items.Len() == 0)
+	return entry.Retires != nil && entry.Takes == 0 && !a.followedMail(f) && (f.request == nil || a.items.Len() == 0)
+}
+
+func (a *incarnation) followedMail(f *flight) bool {
+	return a.putOff[f.cause] == notSubmitted && (f.cause != choreCause{} || slices.ContainsFunc(f.changes, func(c *tesselv1.CommitmentChange) bool { return c.Id == a.putOffChore }))
 }
 
 // submitIfNoMail asks the shard, since a wake may be late or lost.
@@ -44,7 +50,9 @@ func (a *incarnation) notePutOff(f *flight, result *pb.Result) bool {
 	if a.putOff == nil {
 		a.putOff = map[any]*pb.Result{}
 	}
-	a.putOff[f.cause] = result
+	if a.putOff[f.cause] = result; f.cause == (choreCause{}) && len(f.changes) > 0 {
+		a.putOffChore = f.changes[0].Id
+	}
 	return true
 }
 
