@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -172,7 +173,11 @@ func (m machine) react(t *tenure, applied *store.Applied, fired bool) {
 	if len(applied.Outgoing) > 0 {
 		t.courier.add(applied.Outgoing)
 	}
-	if due, _ := m.state.NextDue(); t.nextDue.Swap(due) != due {
+	due, anyDue := m.state.NextDue()
+	if !anyDue {
+		due = math.MaxInt64
+	}
+	if t.nextDue.Swap(due) != due {
 		t.dueChanged.Ring()
 	}
 }
