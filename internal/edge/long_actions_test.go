@@ -443,3 +443,21 @@ func TestAReportersCredentialDoesNothingElse(t *testing.T) {
 		require.True(t, refusal.Is(err, refusal.Forbidden), err)
 	}, withTLS)
 }
+
+func TestADockedTractorWithANewDiskKeepsReports(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.dock()
+		tr.awaitAshore()
+		tr.kill()
+		tr.disk = y.park("spare").disk
+		tr.start()
+		id, token := tr.accepted("a server's", "")
+		time.Sleep(3 * time.Second)
+		tr.goOffline()
+		require.True(t, y.told(tr.onBoard().ReportDone(y.ctx, token, nil)).Pending)
+		tr.reboot()
+		tr.heal()
+		tr.awaitState(id, fulfilled)
+	})
+}

@@ -85,7 +85,7 @@ func (b backend) Keep(ctx context.Context, report *tesselv1.Report) error {
 	if outside := report.GetOutside(); !outside.State.Settled() {
 		needs, outside.KeptUnixMs = commitment.KeepsEvidence, l.clock.Now().UnixMilli()
 	}
-	if l.Format() < needs {
+	if max(l.Format(), l.data.Format()) < needs { // A tractor that has not held its subject on this disk has only the folder's.
 		return refusal.New(refusal.Offline, "this tractor is offline, and has not heard that its site takes such reports")
 	}
 	l.mu.Lock()
