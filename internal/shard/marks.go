@@ -195,7 +195,7 @@ func awaitsRuling(row *tesselv1.Parked) bool {
 
 // ruleNew takes an operator's word that a held message is new.
 func (pk *parkingStore) ruleNew(h *head, id uint64) *tesselv1.Refusal {
-	row := pk.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool { return row.Id == id })
+	row := pk.parkedByID(h, id)
 	if row == nil {
 		return noSuchItem(h, id)
 	}

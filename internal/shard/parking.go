@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
@@ -211,6 +212,18 @@ func (v *view) findParked(h *head, prefix func() rowKey, match func(*tesselv1.Pa
 	v.scanUnder(prefix(), func(_, value []byte) bool {
 		if row := decode[tesselv1.Parked](value); match(row) {
 			found = row
+		}
+		return found == nil
+	})
+	return found
+}
+
+// parkedByID goes by the keys, since decoding every row of a large backlog would stall the shard.
+func (v *view) parkedByID(h *head, id uint64) (found *tesselv1.Parked) {
+	end := rowKey{}.number(id)
+	v.scanUnder(parkedTable.of(h.subject), func(key, value []byte) bool {
+		if bytes.HasSuffix(key, end) {
+			found = decode[tesselv1.Parked](value)
 		}
 		return found == nil
 	})

@@ -44,7 +44,7 @@ func (pk *parkingStore) keepQueued(h *head, id *tesselv1.RequestID, parked *tess
 
 // checkRefusable admits a discard that no operator asked for. One that would wait for another try is not worth making.
 func (pk *parkingStore) checkRefusable(h *head, id uint64) *tesselv1.Refusal {
-	row := pk.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool { return row.Id == id })
+	row := pk.parkedByID(h, id)
 	if row == nil || row.InboxSequence != 0 || !pk.refusable(row.Item) {
 		return wrongState("item %d of %s is queued for good", id, h.subject)
 	}

@@ -246,3 +246,20 @@ func TestNoSubjectRetiresUnderTheLastFormat(t *testing.T) {
 	r.apply(batch)
 	require.NotNil(t, r.image(job).Authority.Holder, "a replica of version 4 would not see the field")
 }
+
+func TestADiscardDoesNotDecodeEveryLateMessage(t *testing.T) {
+	const late = 2000
+	r := newRig(t)
+	r.ok(r.begin(job, runA))
+	r.ok(r.lastStep())
+	for i := range 20 {
+		r.mail("site/vessel/"+string(rune('a'+i)), slices.Repeat([]string{"scan"}, late/20)...)
+	}
+	allocations := func(id uint64) float64 {
+		return testing.AllocsPerRun(1, func() {
+			r.ok(discard(id))
+			id++
+		})
+	}
+	require.Less(t, allocations(late-1), allocations(1)+3*late) // The rig copies each key and value.
+}

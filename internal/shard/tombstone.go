@@ -95,7 +95,7 @@ func (pk *parkingStore) discardStranded(h *head, u *pb.Unpark) *tesselv1.Refusal
 	if u.Discard == nil || u.IfRefusable {
 		return Retired(h.subject)
 	}
-	row := pk.findParked(h, func() rowKey { return parkedTable.of(h.subject) }, func(row *tesselv1.Parked) bool { return row.Id == u.Id })
+	row := pk.parkedByID(h, u.Id)
 	if row == nil {
 		return noSuchItem(h, u.Id)
 	}
