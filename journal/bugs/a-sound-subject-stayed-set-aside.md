@@ -12,4 +12,7 @@ before it starts its host. And three of the five sorts of input, a request, a ch
 
 **Cost.** A subject that is deadly, and that nobody mends, kills a process again after 1 minute, 10 minutes, 100 minutes, 17 hours and 7 days: four more in its first day.
 
+**What stays.** Four such kills still cost a minute. A worker has no disk, so they leave just what a deadly handler does: `host.TestKillsFromOutsideSetNoSoundSubjectAside` and
+`host.TestASubjectThatKeepsKillingItsHostIsSetAside` begin with the same four deaths. Only a shorter first rest could pass the former. That tells nothing apart, and costs a process more, so it was not built.
+
 **Test.** `host.TestASubjectThatIsSetAsideIsTriedAgainAtGrowingGaps`.

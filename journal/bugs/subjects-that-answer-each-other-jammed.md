@@ -12,5 +12,6 @@ We had thought that this took handlers that send more than they take.
 **Cost.** Up to twice the live state for such a subject.
 
 **What stays.** A cycle that sends more than it takes, or that other subjects' messages keep feeding, can fill any bounded room. Only dropping a message, or having no bound, would end that.
+Bounding answers by bytes alone should let the cycle of `node.TestACycleThatSendsMoreThanItTakesRunsToItsEnd` finish, but not a larger one. It was not built: one outbox could then hold millions of rows.
 
 **Test.** `host.TestSubjectsThatAnswerEachOtherDrainTheirFullOutboxes`. It is a long test, since filling outboxes with JSON takes 9 s. Under the race detector it passed in 118 s, so it had only seemed to hang there.
