@@ -277,6 +277,8 @@ const (
 	Wait_PRIOR Wait_Cause = 9
 	// Its earliest start has not come.
 	Wait_TIME Wait_Cause = 10
+	// The outside system has reported its end, which its subject's host has yet to record.
+	Wait_REPORTED Wait_Cause = 11
 )
 
 // Enum value maps for Wait_Cause.
@@ -293,6 +295,7 @@ var (
 		8:  "ON_BOARD",
 		9:  "PRIOR",
 		10: "TIME",
+		11: "REPORTED",
 	}
 	Wait_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -306,6 +309,7 @@ var (
 		"ON_BOARD":          8,
 		"PRIOR":             9,
 		"TIME":              10,
+		"REPORTED":          11,
 	}
 )
 
@@ -380,7 +384,7 @@ type Commitment struct {
 	FreshKeys uint32 `protobuf:"varint,20,opt,name=fresh_keys,json=freshKeys,proto3" json:"fresh_keys,omitempty"`
 	// How many times it was released under its present key although it may have run. See Repeat.
 	Repeats uint32 `protobuf:"varint,21,opt,name=repeats,proto3" json:"repeats,omitempty"`
-	// Why it has not started, if it is open and not released. It is worked out for each read, and is in no journal.
+	// Why it has not started, if it is open and not released, or has not ended as was reported. It is worked out for each read, and is in no journal.
 	Wait *Wait `protobuf:"bytes,22,opt,name=wait,proto3" json:"wait,omitempty"`
 	// If not 0, the action may have run in steps that a restore or an abandonment lost, so only a harmless one is started. See Entry.
 	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
@@ -819,7 +823,7 @@ type OutsideReport struct {
 	Data   []byte          `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// In an inbox: the token matched no saved release when the report came.
 	Stray bool `protobuf:"varint,6,opt,name=stray,proto3" json:"stray,omitempty"`
-	// In an upload: when a tractor was told that work goes on, by the site's time.
+	// In an upload or an inbox: when work was last said to go on, by the site's time.
 	KeptUnixMs    int64 `protobuf:"varint,7,opt,name=kept_unix_ms,json=keptUnixMs,proto3" json:"kept_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1782,15 +1786,15 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\arelease\x18\x01 \x01(\v2\x12.tessel.v1.ReleaseR\arelease\x12\x1d\n" +
 	"\n" +
 	"fresh_keys\x18\x02 \x01(\rR\tfreshKeys\x12-\n" +
-	"\x0fstarted_offline\x18\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0estartedOffline:\x04\xf8\xf3(\x05\"\xe9\x01\n" +
+	"\x0fstarted_offline\x18\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0estartedOffline:\x04\xf8\xf3(\x05\"\xed\x01\n" +
 	"\rOutsideReport\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.tessel.v1.TokenR\x05token\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.tessel.v1.CommitmentStateR\x05state\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x14\n" +
-	"\x05stray\x18\x06 \x01(\bR\x05stray\x12&\n" +
-	"\fkept_unix_ms\x18\a \x01(\x03B\x04\xf8\xf3(\x06R\n" +
+	"\x05stray\x18\x06 \x01(\bR\x05stray\x12*\n" +
+	"\fkept_unix_ms\x18\a \x01(\x03B\b\xf8\xf3(\x06\x80\xf4(\x01R\n" +
 	"keptUnixMs:\x04\xf8\xf3(\x05\"\xa9\x04\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
@@ -1807,11 +1811,11 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x0eearliest_start\x18\v \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x05R\rearliestStart\x12C\n" +
 	"\flatest_start\x18\f \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x05R\vlatestStart\x12+\n" +
 	"\x0estarts_offline\x18\r \x01(\bB\x04\xf8\xf3(\x05R\rstartsOffline\x12.\n" +
-	"\x10report_within_ms\x18\x0e \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\"\x80\x02\n" +
+	"\x10report_within_ms\x18\x0e \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\"\x98\x02\n" +
 	"\x04Wait\x12+\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x15.tessel.v1.Wait.CauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"\x9e\x01\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\"\xb6\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03KEY\x10\x01\x12\b\n" +
@@ -1824,7 +1828,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\bON_BOARD\x10\b\x12\x0f\n" +
 	"\x05PRIOR\x10\t\x1a\x04\xf8\xf3(\x05\x12\x0e\n" +
 	"\x04TIME\x10\n" +
-	"\x1a\x04\xf8\xf3(\x05\"M\n" +
+	"\x1a\x04\xf8\xf3(\x05\x12\x16\n" +
+	"\bREPORTED\x10\v\x1a\b\xf8\xf3(\x06\x80\xf4(\x01\"M\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +

@@ -32,7 +32,8 @@ func (s *commitmentStore) draft(d *draft) *tesselv1.Refusal {
 		if refused := s.checkOrder(d, change, e.after.GetCommitment()); refused != nil {
 			return refused
 		}
-		commitment.Apply(d.room.editable(e), d.room.releases.take(), d.head.subject, change, d.entry)
+		s.traceDoubt(d.room.editable(e), change)
+		commitment.Apply(e.after, d.room.releases.take(), d.head.subject, change, d.entry)
 		if !s.follows(handBacksAreNoted) {
 			e.after.Commitment.HandedBack = false
 		}

@@ -57,6 +57,8 @@ const (
 	_ rule = commitment.HearsEarlierCalls
 	// A check's finding may come as a report. It is taken out of a rejected step, and so is a wait.
 	findingsAreKept rule = commitment.KeepsFindings
+	// Word of work is dated in the inbox, and a row says that such word has ended a doubt which only the shard showed.
+	wordOfWorkIsTraced rule = 6
 	// Each contradiction is listed by its time.
 	contradictionsAreListed rule = 6
 )

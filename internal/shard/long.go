@@ -54,28 +54,50 @@ func (v *view) waitingEnding(h *head, c *tesselv1.Commitment, format uint32) *te
 }
 
 // judgeOutside says whether a report is news for the inbox.
-func (m *Machine) judgeOutside(row *commitment.Record, report *tesselv1.OutsideReport) bool {
+func (m *Machine) judgeOutside(h *head, row *commitment.Record, report *tesselv1.OutsideReport) bool {
 	c := row.Commitment
 	if m.follows(rejectedStepsLeaveEvidence) {
 		commitment.VouchForOfflineCall(c, report, m.format)
 		if kept := report.KeptUnixMs; kept != 0 && c.Acceptance != nil && kept+int64(c.ReportWithinMs) < m.wallUnixMS {
 			return false
 		}
-		report.KeptUnixMs = 0 // An older tractor may be the holder.
 	}
 	bearing := commitment.BearingOf(c, report, m.format)
 	report.Stray = bearing == commitment.Strays
 	if row.Orphaned != "" && commitment.Accepted.Has(c) && (bearing == commitment.Renews || bearing == commitment.Settles) {
+		row.Reassured = m.follows(wordOfWorkIsTraced)
 		m.commitments.reassure(row)
 	}
 	if bearing == commitment.Renews {
 		// The inbox holds one such report, which an offline tractor may have taken long ago.
 		old := silenceKey(row)
-		row.HeardUnixMs = m.wallUnixMS
+		row.HeardUnixMs = m.dateWord(h, row, report)
 		m.alarms.move(old, silenceKey(row), 0)
 		m.commitments.amend(row)
 	}
 	return commitment.OnOutsideReport(c, report, m.format) != nil
+}
+
+// dateWord returns when work was last said to go on. It gives that time to the report, and to any like it that waits in its place.
+func (m *Machine) dateWord(h *head, row *commitment.Record, report *tesselv1.OutsideReport) int64 {
+	if !m.follows(wordOfWorkIsTraced) {
+		return m.wallUnixMS
+	}
+	report.KeptUnixMs = min(max(cmp.Or(report.KeptUnixMs, m.wallUnixMS), row.HeardUnixMs), m.wallUnixMS)
+	if item := m.waiting(h, aboutOutside(row.Commitment.Id, report)); item != nil {
+		item.GetReport().GetOutside().KeptUnixMs = report.KeptUnixMs
+		m.write(inboxKey(h.subject, item.Sequence), item)
+	}
+	return report.KeptUnixMs
+}
+
+// traceDoubt comes just before a change is applied to a record.
+func (s *commitmentStore) traceDoubt(row *commitment.Record, change *commitment.Change) {
+	if change.GetRelease() || change.GetSettle() != nil {
+		row.Reassured = false
+	} else if change.GetAccept() != nil && row.Orphaned != "" {
+		row.Reassured = s.follows(wordOfWorkIsTraced)
+	}
 }
 
 func silenceKey(row *commitment.Record) rowKey {

@@ -72,7 +72,7 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 func (m *Machine) judgeReport(h *head, row *commitment.Record, item *tesselv1.InboxItem_Report) (bool, *tesselv1.Refusal) {
 	c := row.Commitment
 	if outside := item.Report.GetOutside(); outside != nil {
-		return m.judgeOutside(row, outside), nil
+		return m.judgeOutside(h, row, outside), nil
 	}
 	if item.Report.GetChecked() != nil {
 		return commitment.OnReport(c, item.Report, shardAsHolder{m.format}) != nil, nil

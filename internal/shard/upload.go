@@ -183,7 +183,7 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 		}
 		finding = commitment.SalvageFinding(row.Commitment, change)
 	}
-	report, passed := commitment.Step{Entry: entry, FirstRules: !m.follows(commitmentsAreStrict)}.Salvage(row, change)
+	report, passed := commitment.Step{Entry: entry, FirstRules: !m.follows(commitmentsAreStrict), Format: m.format}.Salvage(row, change)
 	if passed && m.follows(rejectedHandBacksAreExact) {
 		row.PassedRelease = row.Commitment.Release.Position
 		m.commitments.amend(row)

@@ -8,16 +8,24 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 )
 
-// explained adds to a commitment what is in no journal: a ruling that waits, and why it has not
+// explained adds to a commitment what is in no journal: a ruling or an ending that waits, and why it has not
 // started as far as the shard knows. Its host knows the rest.
 func (v *view) explained(h *head, c *tesselv1.Commitment) *tesselv1.Commitment {
 	c = v.withRuling(h, c)
-	if !commitment.Unreleased.Has(c) {
+	var ending *tesselv1.OutsideReport
+	if h.InboxItems > 0 && c.ReportWithinMs > 0 {
+		ending = v.waitingEnding(h, c, v.storedRules())
+	}
+	if ending == nil && !commitment.Unreleased.Has(c) {
 		return c
 	}
 	holder := v.authority(h.SubjectRow).Holder.GetHost()
 	wait := &tesselv1.Wait{Host: holder.GetName()}
 	switch quiet := time.Duration(v.quiet(h)) * time.Millisecond; {
+	case ending.GetState() == tesselv1.CommitmentState_FULFILLED:
+		wait.Cause, wait.Reason = tesselv1.Wait_REPORTED, ending.By+" has reported it done, which its subject's host has yet to record"
+	case ending != nil:
+		wait.Cause, wait.Reason = tesselv1.Wait_REPORTED, ending.By+" has reported it failed, which its subject's host has yet to record"
 	case holder == nil:
 		wait.Cause, wait.Reason = tesselv1.Wait_HOST, "no host runs its subject"
 	case c.Promise.GetOnBoard() && !holder.IsTractor():

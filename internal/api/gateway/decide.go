@@ -59,7 +59,7 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 			if err := s.checkUnnamedHistory(seen, req); err != nil {
 				return err
 			}
-			if err := s.checkUnnamedReport(ctx, seen.GetCommitment(), req); err != nil {
+			if err := s.checkUnnamedReport(ctx, seen, req); err != nil {
 				return err
 			}
 			if req.ReleasedAt != 0 || !seen.HandBacksUnnoted {

@@ -5,13 +5,18 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
-// checkUnnamedReport lets a ruling that names no acceptance stand for the release's first doubt. Only the journal says whether c is in that one.
-func (s *service) checkUnnamedReport(ctx context.Context, c *tesselv1.Commitment, req *tesselv1.ResolveCommitmentRequest) error {
+// checkUnnamedReport lets a ruling that names no acceptance stand for the release's first doubt. The journal tells of an earlier one, unless only the shard showed it.
+func (s *service) checkUnnamedReport(ctx context.Context, seen *pb.Answer, req *tesselv1.ResolveCommitmentRequest) error {
+	c := seen.GetCommitment()
 	later := commitment.CheckRuledReport(c, req.State, nil)
 	if req.ReportBy != nil || later == nil {
 		return nil
+	}
+	if seen.Reassured {
+		return later
 	}
 	var doubted bool
 	ended, err := s.trace(ctx, c, max(c.Release.GetPosition(), c.OpenedAt)-1, func(entry *tesselv1.Entry) bool {

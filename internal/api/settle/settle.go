@@ -314,7 +314,7 @@ func Standing(c *tesselv1.Commitment) *tesselv1.Settlement {
 		return &tesselv1.Settlement{Reason: "it could not be read in time"}
 	case c.State == tesselv1.CommitmentState_IN_DOUBT:
 		return &tesselv1.Settlement{State: c.State, Reason: c.Doubt}
-	case c.Acceptance != nil:
+	case c.Acceptance != nil && c.Wait == nil:
 		return &tesselv1.Settlement{State: c.State, Reason: "its work is accepted, and awaits its report"}
 	case c.Wait != nil:
 		return &tesselv1.Settlement{State: c.State, Reason: c.Wait.Reason}

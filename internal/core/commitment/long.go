@@ -110,6 +110,9 @@ func OnOutsideReport(c *tesselv1.Commitment, report *tesselv1.OutsideReport, for
 		return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_StrayReport{StrayReport: stray}}
 	case bearing == Renews:
 		change = acceptingCall(c, report.Token.Release, report.By, report.Reason, format)
+		if report.KeptUnixMs != 0 {
+			change.GetAccept().ReportBy = timestamppb.New(time.UnixMilli(max(report.KeptUnixMs+int64(c.ReportWithinMs), ReportBy(c))))
+		}
 	case bearing == Settles:
 		change = settling(c.Id, ending)
 	case bearing == Disagrees && c.Contradiction == nil:
@@ -135,9 +138,12 @@ func accepting(id, by, reason string) *Change {
 	return &Change{Id: id, Change: &tesselv1.CommitmentChange_Accept{Accept: &tesselv1.Acceptance{By: by, Reason: brief(reason)}}}
 }
 
-// AwaitReport sets when a new acceptance of c runs out. That differs from the last one's time, by which a notice of silence names it.
+// AwaitReport sets when a new acceptance of c runs out, unless it has an earlier time. That differs from the last one's time, by which a notice of silence names it.
 func AwaitReport(c *tesselv1.Commitment, acceptance *tesselv1.Acceptance, now time.Time) {
 	by := now.Add(time.Millisecond-1).UnixMilli() + int64(c.ReportWithinMs)
+	if acceptance.ReportBy != nil {
+		by = min(by, acceptance.ReportBy.AsTime().UnixMilli())
+	}
 	if by == ReportBy(c) {
 		by++
 	}

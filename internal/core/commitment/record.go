@@ -31,7 +31,7 @@ func CopyRecord(to, r *Record) {
 	to.ByOrigin, to.ChangedAt = r.ByOrigin, r.ChangedAt
 	to.Ordinal, to.Orphaned, to.RetryUnixMs = r.Ordinal, r.Orphaned, r.RetryUnixMs
 	to.PassedRelease, to.OpenedUnixNs, to.FoldBefore = r.PassedRelease, r.OpenedUnixNs, r.FoldBefore
-	to.OpeningIndex, to.HeardUnixMs = r.OpeningIndex, r.HeardUnixMs
+	to.OpeningIndex, to.HeardUnixMs, to.Reassured = r.OpeningIndex, r.HeardUnixMs, r.Reassured
 	copyTo(to.Commitment, r.Commitment)
 }
 

@@ -43,7 +43,11 @@ func AcceptanceIsStale(r *Record, change *Change, nowUnixMS int64) bool {
 // on from the saved one, it says that this is passed: a later hand-back is of the new one, and proves nothing about it.
 func (s Step) Salvage(r *Record, change *Change) (report *tesselv1.Report, passed bool) {
 	if change.Token != nil {
-		return OutsideReportIn(change), false
+		report = OutsideReportIn(change)
+		if accepted := change.GetAccept(); accepted != nil && s.Format >= KeepsEvidence {
+			report.GetOutside().KeptUnixMs = accepted.ReportBy.AsTime().UnixMilli() - int64(r.Commitment.ReportWithinMs)
+		}
+		return report, false
 	}
 	entry, release := s.Entry, r.Commitment.Release
 	if r.Commitment.EchoMs > 0 {

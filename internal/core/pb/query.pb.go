@@ -547,6 +547,8 @@ type Answer struct {
 	Validity *Validity `protobuf:"bytes,13,opt,name=validity,proto3" json:"validity,omitempty"`
 	// With a commitment in doubt: the shard has subjects from before format 4, so its handed_back may be unset wrongly.
 	HandBacksUnnoted bool `protobuf:"varint,14,opt,name=hand_backs_unnoted,json=handBacksUnnoted,proto3" json:"hand_backs_unnoted,omitempty"`
+	// With a commitment: as in its row.
+	Reassured bool `protobuf:"varint,671,opt,name=reassured,proto3" json:"reassured,omitempty"`
 	// With a commitment: the format by which its shard would judge a report. Servers before version 6 leave it out.
 	JudgedBy uint32 `protobuf:"varint,670,opt,name=judged_by,json=judgedBy,proto3" json:"judged_by,omitempty"`
 	// With a commitment: a tractor may have settled it in a step that an abandonment kept before format 6. Version 5 does not say.
@@ -820,6 +822,13 @@ func (x *Answer) GetValidity() *Validity {
 func (x *Answer) GetHandBacksUnnoted() bool {
 	if x != nil {
 		return x.HandBacksUnnoted
+	}
+	return false
+}
+
+func (x *Answer) GetReassured() bool {
+	if x != nil {
+		return x.Reassured
 	}
 	return false
 }
@@ -2996,7 +3005,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04near\x18\xf0\x01 \x01(\bR\x04near\x12\x17\n" +
 	"\x06reader\x18\x85\x02 \x01(\bR\x06reader\x12)\n" +
 	"\rasks_if_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\vasksIfStaleB\a\n" +
-	"\x05query\"\x82\f\n" +
+	"\x05query\"\xab\f\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -3026,7 +3035,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vsettlements\x18\x84\x02 \x01(\v2\x1b.tessel.cluster.SettlementsH\x00R\vsettlements\x126\n" +
 	"\x05state\x18\xe8\x02 \x01(\v2\x17.tessel.v1.SubjectStateB\x04\xf8\xf3(\x05H\x00R\x05state\x124\n" +
 	"\bvalidity\x18\r \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12,\n" +
-	"\x12hand_backs_unnoted\x18\x0e \x01(\bR\x10handBacksUnnoted\x12&\n" +
+	"\x12hand_backs_unnoted\x18\x0e \x01(\bR\x10handBacksUnnoted\x12'\n" +
+	"\treassured\x18\x9f\x05 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\treassured\x12&\n" +
 	"\tjudged_by\x18\x9e\x05 \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\bjudgedBy\x12,\n" +
 	"\fmay_be_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06H\x01R\n" +
 	"mayBeStale\x88\x01\x01\x12=\n" +

@@ -334,6 +334,7 @@ func (m *Answer) CloneVT() *Answer {
 	r := new(Answer)
 	r.Validity = m.Validity.CloneVT()
 	r.HandBacksUnnoted = m.HandBacksUnnoted
+	r.Reassured = m.Reassured
 	r.JudgedBy = m.JudgedBy
 	r.ForcingsBeforeOpening = m.ForcingsBeforeOpening
 	if m.Answer != nil {
@@ -2183,6 +2184,18 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Reassured {
+		i--
+		if m.Reassured {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.JudgedBy != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JudgedBy))
@@ -5452,6 +5465,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.JudgedBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.JudgedBy))
+	}
+	if m.Reassured {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9173,6 +9189,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 671:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reassured", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reassured = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16446,6 +16482,26 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 671:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reassured", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reassured = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -241,6 +241,7 @@ func (m *CommitmentRow) CloneVT() *CommitmentRow {
 	r.ByOrigin = m.ByOrigin
 	r.ChangedAt = m.ChangedAt
 	r.HeardUnixMs = m.HeardUnixMs
+	r.Reassured = m.Reassured
 	if rhs := m.Commitment; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Commitment }); ok {
 			r.Commitment = vtpb.CloneVT()
@@ -1165,6 +1166,18 @@ func (m *CommitmentRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Reassured {
+		i--
+		if m.Reassured {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.HeardUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardUnixMs))
 		i--
@@ -1971,6 +1984,9 @@ func (m *CommitmentRow) SizeVT() (n int) {
 	}
 	if m.HeardUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardUnixMs))
+	}
+	if m.Reassured {
+		n += 3
 	}
 	if m.PassedRelease != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PassedRelease))
@@ -4188,6 +4204,26 @@ func (m *CommitmentRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reassured", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reassured = bool(v != 0)
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassedRelease", wireType)
@@ -7229,6 +7265,26 @@ func (m *CommitmentRow) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reassured", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reassured = bool(v != 0)
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassedRelease", wireType)

@@ -1,0 +1,9 @@
+# A `WORKING` that had waited in the inbox ended a later doubt
+
+- **Found by** a model's test runs on real processes. The vehicle told a server that it was at work, and died. When its tractor's link returned, 25 s later, the doubt ended and a new span of 10 s began.
+- **Cause.** Only a report that a tractor had kept was dated. The holder began the span when it took the item.
+- **Fix.** From format 6 the shard dates each `WORKING`, and the span counts from then. The inbox holds one for each call, so a later one gives that its date. One out of a rejected step keeps that step's time.
+- **Not taken.** A holder could skip a report whose span is over. But it may have read the item just before a new report redated it, and that word would be lost.
+- **Left.** The commitment is open for the moment until the shard's alarm fires again. An older tractor ignores the date.
+- **Cost.** One more row is written for each `WORKING` that finds another waiting.
+- **Tests.** `edge.TestWordThatWaitedInTheInboxCountsFromWhenItWasLastGiven`.
