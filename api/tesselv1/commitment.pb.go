@@ -357,6 +357,8 @@ type Commitment struct {
 	OpenedAt uint64 `protobuf:"varint,6,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
 	// True until the site grants a key that the application chose.
 	AwaitingKey bool `protobuf:"varint,7,opt,name=awaiting_key,json=awaitingKey,proto3" json:"awaiting_key,omitempty"`
+	// It was opened by an echo, so the action may have run under another id and key.
+	Reopened bool `protobuf:"varint,41,opt,name=reopened,proto3" json:"reopened,omitempty"`
 	// If not 0, its release is of a long action: the outside system may accept the work, and must then report at least this often.
 	ReportWithinMs uint32 `protobuf:"varint,60,opt,name=report_within_ms,json=reportWithinMs,proto3" json:"report_within_ms,omitempty"`
 	// Absent while the commitment waits.
@@ -389,8 +391,8 @@ type Commitment struct {
 	// If not 0, the action may have run in steps that a restore or an abandonment lost, so only a harmless one is started. See Entry.
 	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	EchoUntilUnixMs int64  `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
-	// It was opened by an echo, so the action may have run under another id and key.
-	Reopened bool `protobuf:"varint,41,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	// For a target: a hash of the address that got the first call that may have run, which is odd if a tractor made it. 0 if that is not known.
+	SentTo uint32 `protobuf:"fixed32,76,opt,name=sent_to,json=sentTo,proto3" json:"sent_to,omitempty"`
 	// While fresh_keys is below this, a tractor may have closed the key in steps that were rejected. It is in no journal.
 	SuspectKeys uint32 `protobuf:"varint,70,opt,name=suspect_keys,json=suspectKeys,proto3" json:"suspect_keys,omitempty"`
 	// While it is in doubt: how often its shard has gone on without abandoned servers. It is in no journal.
@@ -491,6 +493,13 @@ func (x *Commitment) GetOpenedAt() uint64 {
 func (x *Commitment) GetAwaitingKey() bool {
 	if x != nil {
 		return x.AwaitingKey
+	}
+	return false
+}
+
+func (x *Commitment) GetReopened() bool {
+	if x != nil {
+		return x.Reopened
 	}
 	return false
 }
@@ -621,11 +630,11 @@ func (x *Commitment) GetEchoUntilUnixMs() int64 {
 	return 0
 }
 
-func (x *Commitment) GetReopened() bool {
+func (x *Commitment) GetSentTo() uint32 {
 	if x != nil {
-		return x.Reopened
+		return x.SentTo
 	}
-	return false
+	return 0
 }
 
 func (x *Commitment) GetSuspectKeys() uint32 {
@@ -1296,6 +1305,8 @@ type CommitmentChange struct {
 	ReportWithinMs uint32 `protobuf:"varint,19,opt,name=report_within_ms,json=reportWithinMs,proto3" json:"report_within_ms,omitempty"`
 	// With release: as in Commitment.
 	KeySpelling uint32 `protobuf:"varint,75,opt,name=key_spelling,json=keySpelling,proto3" json:"key_spelling,omitempty"`
+	// With release: as in Commitment.
+	SentTo uint32 `protobuf:"fixed32,76,opt,name=sent_to,json=sentTo,proto3" json:"sent_to,omitempty"`
 	// With cancel_requested: as in Commitment.
 	Unmet Term `protobuf:"varint,17,opt,name=unmet,proto3,enum=tessel.v1.Term" json:"unmet,omitempty"`
 	// Set if the subject's handler for this settlement or missed deadline failed,
@@ -1509,6 +1520,13 @@ func (x *CommitmentChange) GetReportWithinMs() uint32 {
 func (x *CommitmentChange) GetKeySpelling() uint32 {
 	if x != nil {
 		return x.KeySpelling
+	}
+	return 0
+}
+
+func (x *CommitmentChange) GetSentTo() uint32 {
+	if x != nil {
+		return x.SentTo
 	}
 	return 0
 }
@@ -1731,7 +1749,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\x8a\v\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xad\v\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -1741,7 +1759,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\apromise\x18\x04 \x01(\v2\x12.tessel.v1.PromiseR\apromise\x12'\n" +
 	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
 	"\topened_at\x18\x06 \x01(\x04R\bopenedAt\x12!\n" +
-	"\fawaiting_key\x18\a \x01(\bR\vawaitingKey\x12.\n" +
+	"\fawaiting_key\x18\a \x01(\bR\vawaitingKey\x12\x1a\n" +
+	"\breopened\x18) \x01(\bR\breopened\x12.\n" +
 	"\x10report_within_ms\x18< \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x12,\n" +
 	"\arelease\x18\b \x01(\v2\x12.tessel.v1.ReleaseR\arelease\x12\x14\n" +
 	"\x05doubt\x18\t \x01(\tR\x05doubt\x12)\n" +
@@ -1764,8 +1783,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\arepeats\x18\x15 \x01(\rR\arepeats\x12#\n" +
 	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
-	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12\x1a\n" +
-	"\breopened\x18) \x01(\bR\breopened\x12+\n" +
+	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12!\n" +
+	"\asent_to\x18L \x01(\aB\b\xf8\xf3(\x06\x80\xf4(\x01R\x06sentTo\x12+\n" +
 	"\fsuspect_keys\x18F \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vsuspectKeys\x12\"\n" +
 	"\fabandonments\x18* \x01(\x04R\fabandonments\x12<\n" +
 	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\x129\n" +
@@ -1840,7 +1859,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05basis\x18\x02 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xa9\b\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xcc\b\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -1864,7 +1883,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\fstray_report\x18\x18 \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05H\x00R\vstrayReport\x12,\n" +
 	"\x05token\x18\x12 \x01(\v2\x10.tessel.v1.TokenB\x04\xf8\xf3(\x05R\x05token\x12.\n" +
 	"\x10report_within_ms\x18\x13 \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x12+\n" +
-	"\fkey_spelling\x18K \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vkeySpelling\x12+\n" +
+	"\fkey_spelling\x18K \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vkeySpelling\x12!\n" +
+	"\asent_to\x18L \x01(\aB\b\xf8\xf3(\x06\x80\xf4(\x01R\x06sentTo\x12+\n" +
 	"\x05unmet\x18\x11 \x01(\x0e2\x0f.tessel.v1.TermB\x04\xf8\xf3(\x05R\x05unmet\x12'\n" +
 	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12&\n" +
 	"\x0foverdue_put_off\x18\x0f \x01(\bR\roverduePutOff\x12\x0e\n" +

@@ -36,6 +36,7 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.IdempotencyKey = m.IdempotencyKey
 	r.OpenedAt = m.OpenedAt
 	r.AwaitingKey = m.AwaitingKey
+	r.Reopened = m.Reopened
 	r.ReportWithinMs = m.ReportWithinMs
 	r.Release = m.Release.CloneVT()
 	r.Doubt = m.Doubt
@@ -54,7 +55,7 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.Wait = m.Wait.CloneVT()
 	r.EchoMs = m.EchoMs
 	r.EchoUntilUnixMs = m.EchoUntilUnixMs
-	r.Reopened = m.Reopened
+	r.SentTo = m.SentTo
 	r.SuspectKeys = m.SuspectKeys
 	r.Abandonments = m.Abandonments
 	r.PendingRuling = m.PendingRuling.CloneVT()
@@ -245,6 +246,7 @@ func (m *CommitmentChange) CloneVT() *CommitmentChange {
 	r.Token = m.Token.CloneVT()
 	r.ReportWithinMs = m.ReportWithinMs
 	r.KeySpelling = m.KeySpelling
+	r.SentTo = m.SentTo
 	r.Unmet = m.Unmet
 	r.HandlerFailure = m.HandlerFailure
 	r.OverduePutOff = m.OverduePutOff
@@ -458,6 +460,14 @@ func (m *Commitment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.SentTo != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SentTo))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe5
 	}
 	if m.KeySpelling != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySpelling))
@@ -1308,6 +1318,14 @@ func (m *CommitmentChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.SentTo != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SentTo))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe5
+	}
 	if m.KeySpelling != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySpelling))
 		i--
@@ -1877,6 +1895,9 @@ func (m *Commitment) SizeVT() (n int) {
 	if m.KeySpelling != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeySpelling))
 	}
+	if m.SentTo != 0 {
+		n += 6
+	}
 	if m.EchoUntilUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoUntilUnixMs))
 	}
@@ -2138,6 +2159,9 @@ func (m *CommitmentChange) SizeVT() (n int) {
 	}
 	if m.KeySpelling != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeySpelling))
+	}
+	if m.SentTo != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3228,6 +3252,16 @@ func (m *Commitment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 76:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentTo", wireType)
+			}
+			m.SentTo = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SentTo = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
@@ -5447,6 +5481,16 @@ func (m *CommitmentChange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 76:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentTo", wireType)
+			}
+			m.SentTo = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SentTo = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6553,6 +6597,16 @@ func (m *Commitment) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 76:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentTo", wireType)
+			}
+			m.SentTo = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SentTo = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
@@ -8835,6 +8889,16 @@ func (m *CommitmentChange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 76:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentTo", wireType)
+			}
+			m.SentTo = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SentTo = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

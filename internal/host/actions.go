@@ -41,6 +41,8 @@ type action struct {
 	reportWithin  time.Duration
 	calls, checks *executor.Pool
 	mayCall       func() error
+	// address and formerAddress are as in kind.Hosted.
+	address, formerAddress uint64
 }
 
 func (action *action) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
@@ -77,6 +79,7 @@ func newHostedKind(hosted kind.Hosted, e *executor.Executor, mayCall func() erro
 		calls, checks := e.Add(k.Name(), name, hosted.Limits[name], hosted.CallsAtOnce)
 		within := hosted.ReportWithin[name]
 		k.actions[name] = &action{Performer: performer, names: []string{name}, repeat: hosted.Repeats[name], canCheck: kind.CanCheck(performer), reportWithin: within, calls: calls, checks: checks, mayCall: mayCall}
+		k.actions[name].address, k.actions[name].formerAddress = hosted.Addresses[name], hosted.FormerAddresses[name]
 		k.hasLongActions = k.hasLongActions || within > 0
 	}
 	for alias, name := range hosted.Aliases {
@@ -128,13 +131,16 @@ func (a *incarnation) free(call *executor.Call) {
 type failedCalls struct {
 	count  int
 	behind uint64
+	// fromFirst says that they began with its key's first call, so that no other holder has had its doubt.
+	fromFirst bool
 }
 
-func (a *incarnation) noteFailedCall(id string) {
+func (a *incarnation) noteFailedCall(c *tesselv1.Commitment) {
 	if a.failed == nil {
 		a.failed = map[string]failedCalls{}
 	}
-	a.failed[id] = failedCalls{a.failed[id].count + 1, a.saved + 1}
+	before := a.failed[c.Id]
+	a.failed[c.Id] = failedCalls{before.count + 1, a.saved + 1, before.fromFirst || c.Repeats == 0}
 }
 
 // Order implements decide.Host. Otherwise those in front could take all of the subject's turns.

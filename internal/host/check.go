@@ -83,7 +83,7 @@ func (a *incarnation) repeats(c *tesselv1.Commitment, action *action) bool {
 	checkDue := r.unasked && (action.checksAfter(c, c.Repeats) || r.refused && action.canCheck && c.EchoMs == 0)
 	// A server checks what only a tractor may repeat. A harmless one waits instead, since the tractor would take a closed key for a refusal.
 	awaitsRepeat := a.mayStart(c) || c.Promise.Repeat == tesselv1.Repeat_HARMLESS
-	return commitment.MayRepeat(c) && !wasTakenOn(c) && action.repeat == c.Promise.Repeat && awaitsRepeat && !checkDue
+	return commitment.MayRepeat(c) && !wasTakenOn(c) && action.repeat == c.Promise.Repeat && awaitsRepeat && !checkDue && !a.sentElsewhere(c, action)
 }
 
 // checksAfter reports whether a check follows a commitment's nth repeat. One that was restored could not go on under a fresh key.
@@ -91,10 +91,12 @@ func (action *action) checksAfter(c *tesselv1.Commitment, n uint32) bool {
 	return action.canCheck && n >= repeatsBeforeCheck && c.EchoMs == 0
 }
 
-// refusedAfterCheck reports whether what refused a call may be a key that was closed since the last repeat, or in rejected steps.
+// refusedAfterCheck reports whether what refused a call may be a key that a check has closed.
+// Rejected steps may have checked it, and so may an earlier holder whose code allows no repeat.
 func (at *attempt) refusedAfterCheck(result kind.Result) bool {
 	c := at.commitment
-	return result.Ending == kind.Failed && (c.Repeats > 0 && at.action.checksAfter(c, c.Repeats-1) || c.FreshKeys < c.SuspectKeys && at.action.checksAfter(c, repeatsBeforeCheck))
+	inherited := c.Repeats > 0 && !at.of.failed[c.Id].fromFirst
+	return result.Ending == kind.Failed && (c.Repeats > repeatsBeforeCheck || inherited || c.FreshKeys < c.SuspectKeys) && at.action.checksAfter(c, repeatsBeforeCheck)
 }
 
 // MayHaveClosedKey implements decide.Host. A check can follow a doubt that is never saved,
@@ -118,7 +120,7 @@ func (a *incarnation) check(call *executor.Call, action *action, c *tesselv1.Com
 	}
 	call.Do(ctx, executor.Performance{Commitment: c, Call: action.Check}, func(result kind.Result) {
 		trial.end(true)
-		a.tell(func() { a.checked(call, c, &result) })
+		a.tell(func() { a.checked(call, c, a.weighCheck(c, action, result)) })
 	})
 }
 

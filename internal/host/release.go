@@ -192,7 +192,7 @@ func (a *incarnation) end(at *attempt, result kind.Result) {
 	}
 	ownEpoch := c.Release.Epoch == a.epoch
 	if ownEpoch && tried && (unsent || result.Ending == kind.Unknown) {
-		a.noteFailedCall(c.Id)
+		a.noteFailedCall(c)
 	}
 	if unsent && a.keepRelease(at, result) {
 		return

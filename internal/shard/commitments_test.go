@@ -236,7 +236,7 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	unhandled := st.Settle("c", fulfilled, byRuling)
 	unhandled.HandlerFailure, unhandled.OverduePutOff, unhandled.NotBefore = "it panicked", true, timestamppb.Now()
 	release := longRelease()
-	release.KeySpelling = 1
+	release.KeySpelling, release.SentTo = 1, 2
 	for _, change := range (changes{freshKey(1), st.Doubt("c"), st.HandBack("c"), release, acceptedUntil(1), st.Doubt("c"), st.CancelRequested("c"), st.Overdue("c"),
 		commitment.OnOutsideReport(c, new(tesselv1.OutsideReport), commitment.KnowsLongActions),
 		commitment.OnPrior(c, fulfilled), commitment.CallOff(c, tesselv1.Term_LATEST_START),

@@ -41,7 +41,7 @@ const (
 	reportsAreNotOvertaken rule = 6
 	// A change may be a setback, or say why a call failed.
 	failuresAreNoted rule = commitment.NotesFailures
-	// A release says how its key is written.
+	// A release says how its key is written, and where its call goes.
 	spellingsAreNoted rule = commitment.NotesSpellings
 	// A promise's destination is a name.
 	destinationsAreNames rule = commitment.HasDestinations

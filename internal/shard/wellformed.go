@@ -153,7 +153,7 @@ func (a *applying) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refu
 		change.Failure = "" // As a replica of that format's release does not see it.
 	}
 	if !a.follows(spellingsAreNoted) {
-		change.KeySpelling = 0
+		change.KeySpelling, change.SentTo = 0, 0
 	}
 	if change.Unmet != 0 && !a.follows(startsHaveTerms) {
 		change.Unmet = 0

@@ -7,7 +7,7 @@
 **Fix.** Hosts announce a hash of each target's address. A guest takes no `log` subject if one differs from all the site's own.
 Saving the address with the release was weighed, but a target that only moved could then never be checked.
 
-**Left.** An application's own performers cannot be compared, nor the targets of a version 5 host. A change of URL during a doubt is believed.
+**Left.** An application's own performers cannot be compared, nor the targets of a version 5 host. A change of URL during a doubt was [fixed later](a-changed-url-repeated-an-action.md).
 
 **Cost.** Two sites that reach one system by different addresses cannot host each other's logs.
 

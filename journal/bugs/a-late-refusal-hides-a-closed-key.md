@@ -11,4 +11,6 @@ So the key is free for another commitment, whose call the target refuses too.
 
 **What no fix can tell.** If the check's answer is lost or later than that, the basis is `REPORT`, which is true. Writing `KEY_CLOSED` would be false whenever the check never arrived.
 
+**Keeping the key** whenever a check went unanswered was weighed, and not built. If the key is closed, its next user is cancelled either way: by the site, or by the target's refusal. If the check never arrived, keeping the key cancels work that would have run.
+
 **Test.** `host.TestALateRefusalOfAChosenKeyThatACheckClosedHasThatBasis`, `host.TestALateRefusalWaitsLittleForACheckThatDoesNotAnswer`.

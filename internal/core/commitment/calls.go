@@ -13,7 +13,7 @@ import (
 // MayHaveRun reports whether a release of a commitment would be a repeat.
 func MayHaveRun(c *tesselv1.Commitment) bool { return InDoubt.Has(c) || c.EchoMs > 0 }
 
-// NotesSpellings is the first format in which a release says how its key is written.
+// NotesSpellings is the first format in which a release says how its key is written, and where its call goes.
 const NotesSpellings = 6
 
 // MayRepeat reports whether a commitment may be released although its action may have run.

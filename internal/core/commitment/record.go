@@ -64,6 +64,7 @@ func copyTo(to, c *tesselv1.Commitment) {
 		LastFailure:     c.LastFailure,
 		PriorFulfilled:  c.PriorFulfilled,
 		Unmet:           c.Unmet,
+		SentTo:          c.SentTo,
 		KeySpelling:     c.KeySpelling,
 		ReportWithinMs:  c.ReportWithinMs,
 		Acceptance:      c.Acceptance,

@@ -252,7 +252,7 @@ func settle(c *tesselv1.Commitment, s *tesselv1.Settlement) {
 
 func noteRelease(c *tesselv1.Commitment, change *Change) {
 	if c.KeySpelling == 0 || !MayHaveRun(c) {
-		c.KeySpelling = change.KeySpelling
+		c.KeySpelling, c.SentTo = change.KeySpelling, change.SentTo
 	}
 	if c.ReportWithinMs = change.ReportWithinMs; MayHaveRun(c) {
 		c.Repeats++

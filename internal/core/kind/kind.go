@@ -138,6 +138,8 @@ type Hosted struct {
 	Limits map[string]Limits
 	// Addresses has a hash of where each action goes, if the runtime knows that.
 	Addresses map[string]uint64
+	// FormerAddresses has the same of where each such system was before it moved.
+	FormerAddresses map[string]uint64
 	// Repeats has the actions that may be sent again after an unknown outcome.
 	Repeats map[string]tesselv1.Repeat
 	// ReportWithin says how long each action's accepted work may go without a report. It is zero unless the action is long.

@@ -19,6 +19,8 @@ const defaultTimeout = 30 * time.Second
 type Target struct {
 	// URL is sent each commitment's body, by POST.
 	URL string
+	// MovedFrom, if set, is a URL that the same system had before.
+	MovedFrom string
 	// Counts makes the target a Counter, and the rest but Repeat and the bounds on calls is then ignored.
 	Counts bool
 	// CheckURL, if set, is asked about commitments in doubt.

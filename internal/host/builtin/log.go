@@ -52,7 +52,8 @@ type logKind struct {
 }
 
 func (l *logKind) Hosted() kind.Hosted {
-	return kind.Hosted{Addresses: l.addresses(), Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, TargetsIn: targetsIn, Show: show}
+	present, former := l.addresses(func(t Target) string { return t.URL }), l.addresses(func(t Target) string { return t.MovedFrom })
+	return kind.Hosted{Addresses: present, FormerAddresses: former, Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, TargetsIn: targetsIn, Show: show}
 }
 
 func (*logKind) Name() string { return subject.LogKind }
@@ -90,11 +91,11 @@ func show(snapshot []byte) []byte {
 }
 
 // addresses leaves out users and queries, which may hold each site's own secret.
-func (l *logKind) addresses() map[string]uint64 {
+func (l *logKind) addresses(of func(Target) string) map[string]uint64 {
 	hashes := map[string]uint64{}
 	for name, performer := range l.targets {
-		if c, calls := performer.(*caller); calls {
-			if to, err := url.Parse(c.target.URL); err == nil {
+		if c, calls := performer.(*caller); calls && of(c.target) != "" {
+			if to, err := url.Parse(of(c.target)); err == nil {
 				hashes[name] = chain.Digest(to.Host, to.Path, nil)
 			}
 		}

@@ -167,6 +167,9 @@ func (t Target) check(name string) error {
 	if t.CheckURL != "" {
 		mistakes = append(mistakes, checkURL(name, "check_url", t.CheckURL))
 	}
+	if t.MovedFrom != "" {
+		mistakes = append(mistakes, checkURL(name, "moved_from", t.MovedFrom))
+	}
 	if t.Timeout < 0 {
 		mistakes = append(mistakes, fmt.Errorf("the timeout of target %q is negative", name))
 	}

@@ -104,6 +104,8 @@ type Site struct {
 // Target is an outside system that takes commitments as HTTP calls.
 type Target struct {
 	URL string `yaml:"url"`
+	// MovedFrom is a URL that the same system had before, so that calls which went there can be checked and repeated here.
+	MovedFrom string `yaml:"moved_from,omitempty"`
 	// CheckURL is asked about a call in doubt. Without it, only a late report
 	// or an operator settles one.
 	CheckURL string `yaml:"check_url,omitempty"`
