@@ -8,12 +8,16 @@ import (
 // A server reads a busy stream no faster than it answers it. If one slow subject filled the stream's
 // room there, every request behind would go at that subject's pace. So its surplus waits in the client.
 
-// subjectWindow is how many attempts a link must have under way before it counts them by subject, and how many it then lets one have.
+// subjectWindow is how many attempts a link must have under way before it counts them by subject, and how many its subjects with backlogs then share.
 const subjectWindow = 1024
+
+// leastWindow is what any subject may have. One that has as many has a backlog.
+const leastWindow = 8
 
 // windows shares a busy link among subjects.
 type windows struct {
-	open map[subject.Hash]int
+	open     map[subject.Hash]int
+	backlogs int
 	// surplus holds the calls of subjects that had no room. Like those in the link's queue, they have not been sent.
 	surplus map[subject.Hash]*fifo.Queue[*call]
 }
@@ -22,7 +26,9 @@ func newWindows() windows {
 	return windows{open: map[subject.Hash]int{}, surplus: map[subject.Hash]*fifo.Queue[*call]{}}
 }
 
-func (w *windows) hasRoom(to subject.Hash) bool { return w.open[to] < subjectWindow }
+func (w *windows) hasRoom(to subject.Hash) bool {
+	return w.open[to] < max(subjectWindow/max(w.backlogs, 1), leastWindow)
+}
 
 // setAside keeps a call if it must wait its subject's turn.
 func (w *windows) setAside(k *call) bool {
@@ -41,7 +47,9 @@ func (w *windows) setAside(k *call) bool {
 // count notes an attempt that begins. One that awaits settlements is free, since its server stops counting it once its step is saved.
 func (w *windows) count(k *call, underWay int) {
 	if k.counted = underWay >= subjectWindow && k.awaitUntil.IsZero(); k.counted {
-		w.open[k.to.hash]++
+		if w.open[k.to.hash]++; w.open[k.to.hash] == leastWindow {
+			w.backlogs++
+		}
 	}
 }
 
@@ -51,7 +59,11 @@ func (w *windows) discount(k *call) bool {
 		return false
 	}
 	k.counted = false
-	if left := w.open[k.to.hash] - 1; left > 0 {
+	left := w.open[k.to.hash] - 1
+	if left == leastWindow-1 {
+		w.backlogs--
+	}
+	if left > 0 {
 		w.open[k.to.hash] = left
 	} else {
 		delete(w.open, k.to.hash)

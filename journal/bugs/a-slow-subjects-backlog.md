@@ -18,4 +18,9 @@ On real processes, 34 of the 300 are now saved and 266 refused, all within 3.4 s
 
 **Not taken.** Refusing on arrival, by a predicted wait, would also turn away the retry that only comes for its result.
 
-**Left.** A stream of your own gets no such fairness, since a server cannot reorder what it has not read. Several slow subjects together can still fill a stream's room.
+**Left.** A stream of your own gets no such fairness, since a server cannot reorder what it has not read.
+
+## Several slow subjects
+
+Each had its own 1,024, so 40 of them filled the stream again. Those with a backlog now share 1,024, and each has at least 8. The cost is that a few busy subjects get fewer requests under way from one client, which was not timed.
+Many hundreds of slow subjects still slow a stream, as any overload does. `client.TestSeveralSubjectsWithBacklogsHoldUpNoOtherOnTheirStream` failed before.

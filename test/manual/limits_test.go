@@ -201,7 +201,7 @@ var limitSources = map[string]string{
 	"Requests that it is forwarding or asking about": "edge.maxForwards",
 
 	"Requests in flight": "client.defaultMaxInFlight client.maxBytesInFlight",
-	"One subject's requests on a connection that has as many under way already": "client.subjectWindow",
+	"The requests of subjects with backlogs, on a connection that has 1,024 under way already": "client.subjectWindow client.leastWindow",
 	"A call with no deadline": "client.defaultTimeout",
 }
 
