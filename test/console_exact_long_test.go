@@ -113,3 +113,13 @@ func TestConsoleMarksAFrozenServersPageAsOldBeforeItGivesUp(t *testing.T) {
 	require.NoError(t, s.Servers[0].Thaw())
 	await(t, "the mark has gone", func() bool { return !strings.Contains(b.text("main"), "out of date") })
 }
+
+func TestConsoleDoesNotRoundAnHourAway(t *testing.T) {
+	s, b := startSite(t), startBrowser(t)
+	b.open(s.Servers[0].API, "")
+	b.eval(`import('./console/words.js').then(({ duration }) => {
+		document.body.append(Object.assign(document.createElement('p'), { id: 'times', textContent: [59, 60, 118, 47 * 60].map(min => duration(min * 60_000)).join(', ') }));
+	})`)
+	b.awaitText("#times", "min")
+	require.Equal(t, "59 min, 1 h, 1 h 58 min, 1 d 23 h", b.text("#times"))
+}

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pagetoken"
@@ -40,7 +43,7 @@ func (v *view) listSubjects(q *tesselv1.ListSubjectsRequest) *pb.Answer {
 // pageOfIndex lists an index whose keys go on with a subject. It seeks past whatever the kind and name prefix
 // rule out, and looks at a bounded number of subjects, so its cost does not depend on how many there are.
 func (v *view) pageOfIndex(index rowKey, q *tesselv1.ListSubjectsRequest, after string) *tesselv1.SubjectPage {
-	list, part := new(tesselv1.SubjectPage), strings.ToLower(q.GetNameContains())
+	list, part := new(tesselv1.SubjectPage), caseless(q.GetNameContains())
 	for seen, from, seek := 0, beyond(after), true; seek; {
 		seek = false
 		v.scan(slices.Clone(index).last(from), index.end(), func(key, _ []byte) bool {
@@ -66,12 +69,14 @@ func (v *view) pageOfIndex(index rowKey, q *tesselv1.ListSubjectsRequest, after 
 	return list
 }
 
-// nameContains takes a part in lower case.
+// nameContains takes a part that is caseless.
 func nameContains(id, part string) bool {
 	_, rest, _ := strings.Cut(id, "/")
 	_, name, _ := strings.Cut(rest, "/")
-	return part == "" || strings.Contains(strings.ToLower(name), part)
+	return part == "" || strings.Contains(caseless(name), part)
 }
+
+func caseless(text string) string { return norm.NFC.String(cases.Fold().String(text)) }
 
 // beyond sorts after every key of a subject and before the next subject, since no id has a control character.
 func beyond(subject string) string { return subject + "\x01" }

@@ -160,3 +160,11 @@ func TestASearchByNameDoesNotSeekForEachName(t *testing.T) {
 	require.Equal(t, []string{"site/job/K-09999"}, r.found(&search{NameContains: "9999"}))
 	require.Equal(t, []string{"site/job/K-10000"}, r.found(&search{NameContains: "k-1"}))
 }
+
+func TestASearchByNameIgnoresCaseAndCompositionInAnyScript(t *testing.T) {
+	r := newRig(t)
+	for name, typed := range map[string]string{"ΟΔΟΣ": "οδος", "T\u00dcR": "tu\u0308r", "Straße": "STRASSE"} {
+		r.ok(r.begin("site/job/"+name, runA))
+		require.Equal(t, []string{"site/job/" + name}, r.found(&search{NameContains: typed}))
+	}
+}

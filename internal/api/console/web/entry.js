@@ -20,7 +20,7 @@ function change(c) {
   if (unmet[c.unmet]) return `called off: ${unmet[c.unmet]}`;
   if (c.release) return 'released to this host';
   if (c.hand_back) return ['handed back unstarted', c.failure && [': ', said(c.failure)]];
-  if (c.setback) return ['was tried in vain: ', said(c.failure)];
+  if (c.setback) return ['had a call or check that decided nothing: ', said(c.failure)];
   return c.cancel_requested ? ['asked to cancel', c.by && [' by ', said(c.by)]] : 'changed';
 }
 

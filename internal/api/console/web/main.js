@@ -85,6 +85,7 @@ if (onBoard) {
   find.hidden = true;
 } else {
   // The pages say why a site cannot be had, and work without the list.
-  offerSites().catch(() => {});
+  const offer = () => offerSites().catch(() => setTimeout(offer, 3000));
+  offer();
 }
 draw();

@@ -19,7 +19,16 @@ function scaled(value, units) {
 
 export const bytes = value => scaled(Number(value ?? 0), [[1, 'B'], [2 ** 10, 'KiB'], [2 ** 20, 'MiB']]);
 
-export const duration = ms => scaled(Number(ms ?? 0) / 1000, [[1, 's'], [60, 'min'], [3600, 'h'], [86_400, 'd']]);
+const [hour, day] = [3600, 86_400];
+const timeUnits = [[1, 's'], [60, 'min'], [hour, 'h'], [day, 'd']];
+
+/** Hours and days come with the next unit, since much may be left of them. */
+export function duration(ms) {
+  const seconds = Number(ms ?? 0) / 1000;
+  const [unit, next] = seconds >= day ? [day, hour] : [hour, 60];
+  const rest = seconds >= hour && seconds % unit >= next ? ` ${scaled(seconds % unit, timeUnits)}` : '';
+  return scaled(seconds, timeUnits) + rest;
+}
 
 function fromNow(time) {
   const ms = Date.now() - new Date(time);
