@@ -213,7 +213,10 @@ func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answ
 		return Refused(noCommitment(h.subject, q.Id))
 	}
 	c := v.explained(h, commitment.Shown(row))
-	answer := &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: c}, JudgedBy: v.storedRules(), Reassured: row.Reassured}
+	answer := &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: c}, Reassured: row.Reassured}
+	if c.ReportWithinMs > 0 { // Any other can be answered from memory.
+		answer.JudgedBy = v.storedRules()
+	}
 	if c.State == tesselv1.CommitmentState_IN_DOUBT {
 		answer.HandBacksUnnoted, answer.ForcingsBeforeOpening = v.upgraded(), v.forcingsBefore(h, c.OpenedAt)
 	}
