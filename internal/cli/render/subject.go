@@ -108,7 +108,7 @@ func FeedEntry(e *tesselv1.FeedEntry) string {
 
 // Facts lists what an entry holds.
 func Facts(e *tesselv1.Entry) (facts []string) {
-	if e.Begin != nil && e.Retires.GetBy() == "" { // No host writes an operator's retirement.
+	if byShard := e.Retires != nil && e.Begin.GetHost().GetClass() == 0; e.Begin != nil && !byShard {
 		facts = append(facts, "epoch begins on "+host(e.Begin.Host))
 		if e.Begin.Takeover != "" {
 			facts = append(facts, Text(e.Begin.Takeover))
