@@ -177,6 +177,8 @@ const (
 	staleStepsSettleSoundly rule = 6
 	// An abandonment also cuts the unproven steps of format 4, and makes echoes of that format's undated parcels.
 	abandonmentsCoverFormatFour rule = 6
+	// The keys that unproven steps gave up stay used.
+	unprovenStepsFreeNoKeys rule = 6
 )
 
 // Snapshots and comparisons.

@@ -100,17 +100,22 @@ func (rc *recovery) checkStale(d *draft) (denied *pb.Result) {
 	return nil
 }
 
-// mayBeStale reports whether a stale chain, of a format that did not check its settlements, may have settled a commitment.
+// mayBeStale reports whether a commitment may have been settled by an unproven step, or by a stale chain of a format that did not check its settlements.
 func (v *view) mayBeStale(h *head, c *tesselv1.Commitment) bool {
+	settles := func(change *commitment.Change) bool { return change.Id == c.Id && change.GetSettle() != nil }
 	return slices.ContainsFunc(v.cuts(h.subject), func(cut *pb.Parcel) (stale bool) {
-		if cut.SettlesSoundly || cut.Index > 0 || cut.Position <= c.OpenedAt && !c.Reopened {
+		end := cut.Position + uint64(cut.Index)
+		if cut.SettlesSoundly || end <= c.OpenedAt && !c.Reopened {
 			return false
 		}
 		unread := stopsAtSealed(func() {
 			v.checkedLinks(h, cut.Position-1, nil, func(link Link) bool {
-				first := decode[tesselv1.Entry](link.Entry)
-				stale = v.wasStale(h, first) && (first.Begin == nil || first.Begin.Host.IsTractor())
-				return false
+				if entry := decode[tesselv1.Entry](link.Entry); cut.Index > 0 {
+					stale = slices.ContainsFunc(entry.Commitments, settles)
+				} else {
+					stale = v.wasStale(h, entry) && (entry.Begin == nil || entry.Begin.Host.IsTractor())
+				}
+				return !stale && link.Position+1 < end
 			})
 		})
 		return stale || unread != nil

@@ -45,7 +45,21 @@ func (rc *recovery) cutUnproven(h *head, again reecho) {
 		}
 		rc.write(rowKey(key), parcel)
 	}
+	rc.keepKeys(h, cut)
 	rc.save(h)
+}
+
+// keepKeys turns the unclaims of unproven steps into claims, since the lost steps may have used those keys.
+func (rc *recovery) keepKeys(h *head, cut *pb.Parcel) {
+	if !rc.follows(unprovenStepsFreeNoKeys) {
+		return
+	}
+	for key, parcel := range rowsUnder[pb.Parcel](rc.view, parcelTable.of(h.subject).tag(toKey)) {
+		if id := parcel.GetUnclaim(); id != "" && parcel.Position >= cut.Position {
+			parcel.Content = &pb.Parcel_Claim{Claim: id}
+			rc.write(rowKey(key), parcel)
+		}
+	}
 }
 
 // EchoOfMessages is the echo of an entry's messages, for sending them again from a journal with some cuts.

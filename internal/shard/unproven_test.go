@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -92,4 +93,35 @@ func TestAnUnprovenStepsMessageIsStillAnEchoWhenItsJournalSendsItAgain(t *testin
 	require.Equal(t, lostEcho, shard.EchoOfMessages(kept, cuts))
 	require.Zero(t, shard.EchoOfMessages(saved, cuts))
 	require.Zero(t, shard.EchoOfMessages(&entry{Position: kept.Position + 1}, cuts))
+}
+
+// afterAnUnsavedCancel has a leader that was cut off cancel a commitment, which the others may have carried out.
+func afterAnUnsavedCancel(t *testing.T) *rig {
+	r := newSurvivor(t)
+	r.ok(r.begin(job, runA, keyed("saved", "j"), keyed("c", "k")))
+	r.carry()
+	r.ok(r.change(job, st.Settle("saved", cancelled, unstarted)))
+	r.keepUnproven(r.step(job, new(entry)))
+	r.keepUnproven(r.change(job, st.Settle("c", cancelled, unstarted)))
+	r.abandon()
+	return r
+}
+
+func TestAnUnsavedCancelThatAnAbandonmentKeepsFreesNoKey(t *testing.T) {
+	r, freed := afterAnUnsavedCancel(t), map[string]bool{}
+	for _, front := range r.fronts() {
+		freed[front.GetKey()] = front.Parcels[0].GetUnclaim() != ""
+	}
+	require.Equal(t, map[string]bool{"j": true, "k": false}, freed)
+	for _, id := range []string{"saved", "c"} {
+		ask := &pb.Query{AsksIfStale: true, Query: &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: job, Id: id}}}
+		require.Equal(t, id == "c", r.Query(ask).GetMayBeStale(), "the sweep must agree on %s", id)
+	}
+	r.carry()
+	require.Empty(t, r.fronts())
+}
+
+func TestAnUnsavedCancelThatAnAbandonmentKeepsIsInDoubt(t *testing.T) {
+	knownbug.Expect(t, "it is cancelled")
+	require.Equal(t, inDoubt, afterAnUnsavedCancel(t).commitment("c").State, "it is cancelled")
 }

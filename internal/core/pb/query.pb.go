@@ -551,7 +551,7 @@ type Answer struct {
 	Reassured bool `protobuf:"varint,671,opt,name=reassured,proto3" json:"reassured,omitempty"`
 	// With a long action: the format by which its shard would judge a report. Servers before version 6 leave it out.
 	JudgedBy uint32 `protobuf:"varint,670,opt,name=judged_by,json=judgedBy,proto3" json:"judged_by,omitempty"`
-	// With a commitment: a tractor may have settled it in a step that an abandonment kept before format 6. Version 5 does not say.
+	// With a commitment: it may have been settled in a step that an abandonment kept, and that lost steps never saw. Version 5 does not say.
 	MayBeStale *bool `protobuf:"varint,433,opt,name=may_be_stale,json=mayBeStale,proto3,oneof" json:"may_be_stale,omitempty"`
 	// With a commitment in doubt: so many of its shard's forced recoveries, at least, came before it was opened.
 	ForcingsBeforeOpening uint64 `protobuf:"varint,434,opt,name=forcings_before_opening,json=forcingsBeforeOpening,proto3" json:"forcings_before_opening,omitempty"`
