@@ -131,6 +131,8 @@ const (
 	subjectsRetire rule = Retires
 	// A retired subject keeps its large snapshots, and counts the deaths of its readers' hosts.
 	retiredStatesStayReadable rule = KeepsRetiredReadable
+	// A retired subject's queued request keeps its outcome when it is discarded.
+	strandedRequestsAreKept rule = 6
 	// A trial records when it set its subject aside.
 	settingAsideIsTimed rule = 4
 )

@@ -55,6 +55,7 @@ const (
 	bySenderTable    table = 'I' // subject, sender, sequence → the inbox item's size
 	callerTable      table = 'C' // subject, caller → how many requests it has waiting, and their size
 	parkedTable      table = 'P' // subject, sender, id → Parked
+	discardedTable   table = '#' // retired subject, a queued request that was discarded →
 	parkedCountTable table = 'N' // → how many rows that table has
 	retryTable       table = 'a' // alarm, subject, sender or commitment id → the shard's clock at the next try, the run that failed
 	retryDueTable    table = 'A' // that clock, alarm, subject, sender or commitment id →

@@ -202,6 +202,11 @@ func (v *view) getOutcome(h *head, q *tesselv1.GetOutcomeRequest) *pb.Answer {
 	if known.row == known.anothers {
 		known.row = nil // It only serves to refuse a sender. This subject never had the request.
 	}
+	if known.row == nil && h.Retired {
+		if _, found := v.get(discardedKey(h.subject, id)); found {
+			known = memory{row: new(pb.RequestRow)}
+		}
+	}
 	outcome := v.outcome(h, id, known)
 	outcome.FirstReleaseTractor = v.heldByFirstRelease(h)
 	return &pb.Answer{Answer: &pb.Answer_Outcome{Outcome: outcome}}

@@ -202,6 +202,7 @@ func TestWhatComesAfterALastStepIsParkedForGood(t *testing.T) {
 		require.EqualValues(t, refusal.Retired, r.outcome(queued).Receipt.Refusal.GetCode())
 		r.ok(&pb.Command{Command: &pb.Command_Unpark{Unpark: &pb.Unpark{Subject: job, Id: p.Id, Discard: refusal.New(refusal.Discarded, "seen")}}})
 	}
+	require.EqualValues(t, refusal.Retired, r.outcome(queued).GetReceipt().GetRefusal().GetCode(), "a discard forgets no request")
 	stalled, err := shard.Stalled(r.tables, time.UnixMilli(0))
 	require.NoError(t, err)
 	require.Zero(t, stalled.Parked)

@@ -100,8 +100,15 @@ func (pk *parkingStore) discardStranded(h *head, u *pb.Unpark) *tesselv1.Refusal
 		return noSuchItem(h, u.Id)
 	}
 	pk.removeParked(h, SenderOf(row.Item), row)
+	if id := row.Item.GetRequest().GetId(); id != nil && pk.follows(strandedRequestsAreKept) {
+		pk.put(discardedKey(h.subject, id), nil)
+	}
 	pk.save(h)
 	return nil
+}
+
+func discardedKey(subject string, id *tesselv1.RequestID) rowKey {
+	return discardedTable.of(subject).number(id.Sequence).last(id.Name)
 }
 
 // takeLateNote does what a holder would with an item about a settled commitment.
