@@ -264,3 +264,14 @@ func TestADiscardDoesNotDecodeEveryLateMessage(t *testing.T) {
 	}
 	require.Less(t, allocations(late-1), allocations(1)+3*late) // The rig copies each key and value.
 }
+
+func TestADiscardKeepsTheOutcomeOfARetiredSubjectsRequest(t *testing.T) {
+	r, queued := newRig(t), &tesselv1.RequestID{Name: "late"}
+	r.ok(r.begin(job, runA))
+	r.mail(other, "last")
+	r.ok(st.Queue(job, queued, nil))
+	r.ok(r.lastStep())
+	r.ok(&pb.Command{Command: &pb.Command_Unpark{Unpark: &pb.Unpark{Subject: job, Id: r.parked()[0].Id, Discard: refusal.New(refusal.Discarded, "seen")}}})
+	require.EqualValues(t, refusal.Retired, r.outcome(queued).GetReceipt().GetRefusal().GetCode())
+	require.Nil(t, r.outcome(&tesselv1.RequestID{Name: "never sent"}).Receipt)
+}

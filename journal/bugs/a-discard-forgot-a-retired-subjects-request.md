@@ -8,4 +8,4 @@
 
 **Cost.** That row stays with the tombstone. Nothing is queued for a retired subject, so there are no more than its inbox held.
 
-**Test.** `shard.TestWhatComesAfterALastStepIsParkedForGood`.
+**Test.** `shard.TestADiscardKeepsTheOutcomeOfARetiredSubjectsRequest`.
