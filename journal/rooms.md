@@ -69,6 +69,7 @@ It would also change the restart rule and its models, so I narrowed the gap inst
 
 I had guessed twice at what made the gap 50 ms. A trace showed four voters for only 2 ms. **The room had died before the promotion.** A dead learner passes for caught up until it is silent, and the other two rooms saved its promotion.
 Killing either other room, at 50 offsets each, left no shard waiting. A move within the far room has a longer gap, which I did not measure.
+[A joint membership](bugs/a-room-that-died-during-a-move-stopped-a-shard.md) later closed the gap.
 
 ## Two rooms lose power, and one returns
 
@@ -84,3 +85,7 @@ Now B, b and F all know nothing of the step, though only one disk has forgotten.
 | Wait, and name the room (kept) | It costs time, and only after two rooms have failed. An operator can abandon the missing servers. |
 
 I reasoned about the first two, and built neither. A room that was only cut off has forgotten nothing, so it waits for no other.
+
+A second model checked this, and found the second option unsafe too unless the terminal stops whenever the far room is away. Any site that survives each room saves with the far one cut off.
+Cut it off, copy B's room, save a step, and cut the near rooms' power. If the copies return, they and the far room hold just what they would had the power gone at the moment of the cut.
+So no design both survives every room and goes on here, unless it trusts that no disk is old. The wait is now among the manual's limits, and not its known issues.

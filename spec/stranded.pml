@@ -20,6 +20,9 @@
 #define FORGETS 1	/* 0 or 1 of those restarts are on an empty disk */
 #endif
 #define NOBODY 4
+#ifndef PARTNER
+#define PARTNER NOBODY	/* it and server 3 replace each other, so the four voters are a joint membership */
+#endif
 
 #include "bugs.h"
 
@@ -51,7 +54,8 @@ hidden byte i, n;
 #define holdsChange(x) (x.log[1] == 1)
 #define applied(x) (holdsChange(x) && x.commit > 0)
 #define voters(changed) ((changed) != REMOVAL -> 15 : 7)
-#define isQuorum(set, changed) (2 * count((set) & voters(changed)) > count(voters(changed)))
+#define isJointQuorum(set) ((count((set) & 7) > 1 || BUG_HALF_A_JOINT_QUORUM) && count((set) & 15 & ~flag(PARTNER)) > 1)
+#define isQuorum(set, changed) (PARTNER != NOBODY && voters(changed) == 15 -> isJointQuorum(set) : 2 * count((set) & voters(changed)) > count(voters(changed)))
 #define takesPart(s) (s != dead && !replica[s].waiting && !elected)
 #define agree(x, y, through) ((through < 1 || x.log[1] == y.log[1]) && (through < 2 || x.log[2] == y.log[2]) && (through < 3 || x.log[3] == y.log[3]))
 

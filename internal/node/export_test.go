@@ -15,3 +15,8 @@ func (p *Process) SubjectsInMemory() int64 {
 
 // Router is the way that a host's commands take.
 func (p *Process) Router() *route.Router { return p.life.Load().router }
+
+// Voters counts those of a shard, as this server's replica has them.
+func (p *Process) Voters(shard uint32) int {
+	return len(p.life.Load().groups.Raft(shard).Status().Voters)
+}

@@ -8,8 +8,11 @@ import (
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 )
 
-// A replica that moves within its room makes two of four voters there. Every quorum still spans two rooms, but the
-// group could not go on without that one. So whatever can be is done before the promotion, and the removal comes straight after.
+// A replica that moves within its room makes two of four voters there. So it is promoted in its predecessor's place, which leaves the other two a quorum.
+// An earlier format has no such membership. So whatever can be is done before the promotion, and the removal comes straight after.
+
+// replacesJointly is the first format whose servers all read a joint membership.
+const replacesJointly = 6
 
 func (s steering) far(id multiraft.NodeID) bool { return s.m.Server(uint64(id)).GetFar() }
 
@@ -27,7 +30,20 @@ func (s steering) promote(ctx context.Context, group *multiraft.Group, learner m
 			return err
 		}
 	}
-	return group.Promote(ctx, learner)
+	return group.PromoteInPlaceOf(ctx, learner, s.predecessor(learner))
+}
+
+// predecessor returns the unwanted voter in a learner's room, or zero.
+func (s steering) predecessor(learner multiraft.NodeID) multiraft.NodeID {
+	if s.view.Format < replacesJointly || len(s.status.Voters) < placement.Copies {
+		return 0
+	}
+	for _, id := range s.status.Voters {
+		if !s.wanted(id) && placement.RoomClashes(s.m, []uint64{uint64(id), uint64(learner)}) > 0 {
+			return id
+		}
+	}
+	return 0
 }
 
 // removesFirst reports whether a fourth voter goes before the witnesses are seen to. With a server away, the removal may need a new witness.

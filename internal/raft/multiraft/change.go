@@ -55,18 +55,24 @@ func (g *Group) AddLearner(ctx context.Context, id NodeID) error {
 }
 
 // Promote waits until a learner has caught up, and makes it a voter. It stops being a witness.
-func (g *Group) Promote(ctx context.Context, id NodeID) error {
+func (g *Group) Promote(ctx context.Context, id NodeID) error { return g.PromoteInPlaceOf(ctx, id, 0) }
+
+// PromoteInPlaceOf is Promote for a learner that is to replace a voter. Until Remove takes out one of the two, the
+// other voters are a quorum without both, so the two may fail together. Version 5 cannot read such a membership.
+func (g *Group) PromoteInPlaceOf(ctx context.Context, id, leaving NodeID) error {
 	return g.change(ctx, func() (members, error) {
 		switch {
 		case g.members.isVoter(id):
 			return g.members, nil
 		case !g.members.has(id):
 			return members{}, fmt.Errorf("%w: node %d is not a learner", ErrBadChange, id)
+		case g.members.leaving != 0 || leaving != 0 && (!g.members.isVoter(leaving) || len(g.members.voters) < minVoters):
+			return members{}, fmt.Errorf("%w: one voter of %d or more may be replaced at a time", ErrBadChange, minVoters)
 		case !g.caughtUp(id):
 			return members{}, errNotYet
 		}
 		next := g.members.without(id)
-		next.voters, next.witnesses = append(next.voters, id), except(next.witnesses, id)
+		next.voters, next.witnesses, next.leaving = append(next.voters, id), except(next.witnesses, id), leaving
 		return next, nil
 	})
 }
@@ -103,11 +109,11 @@ func (g *Group) Remove(ctx context.Context, id NodeID) error {
 			return next, fmt.Errorf("%w: it would leave fewer than %d voters", ErrBadChange, minVoters)
 		}
 		staying := except(g.caughtUpVoters(), id)
-		if id == g.self && len(staying) >= next.quorum() {
+		if id == g.self && next.isQuorum(staying) {
 			g.beginTransfer(staying[int(g.log.id)%len(staying)])
 		}
 		thin := len(next.witnesses) > 0 && 1+len(staying)+len(next.witnesses)-g.countSilent(next.witnesses) < thinServers
-		if id == g.self || 1+len(staying) < next.quorum() || thin {
+		if id == g.self || !next.isQuorum(append(staying, g.self)) || thin {
 			return next, errNotYet
 		}
 		return next, nil

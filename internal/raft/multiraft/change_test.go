@@ -240,7 +240,7 @@ func (cl *cluster) rotate(ctx context.Context) (changes int) {
 				changes++
 			}
 		} else if missing := a + b + c + d - voters[0] - voters[1] - voters[2]; g.AddLearner(limited, missing) == nil {
-			if g.Promote(limited, missing) == nil {
+			if cl.promote(limited, g, missing) == nil {
 				changes++
 			}
 		}

@@ -26,6 +26,8 @@ const (
 type link struct{ from, to NodeID }
 
 type options struct {
+	// joint has each promotion name a voter that it replaces.
+	joint     bool
 	groups    int
 	budget    int64
 	copyRate  int

@@ -188,7 +188,7 @@ func (g *Group) unvouched() []NodeID {
 		emptied := g.those(m.voters, r.answers, func(r *report) bool { return r.emptied })
 		vouching := g.those(except(m.witnesses, g.self), r.attested, func(r *report) bool { return r.end != point{} })
 		vouched := len(emptied) < thinServers && len(m.witnesses) > 0 && len(vouching) == len(m.witnesses)
-		if m.isVoter(g.self) && len(emptied) >= m.quorum() && !vouched {
+		if m.isVoter(g.self) && m.isQuorum(emptied) && !vouched {
 			return emptied
 		}
 	}

@@ -179,7 +179,7 @@ func (g *Group) electionUnderWay() bool {
 }
 
 func (g *Group) quorumAlive() bool {
-	return len(g.members.voters)-g.countSilent(g.members.voters) >= g.members.quorum()
+	return g.members.isQuorum(slices.DeleteFunc(slices.Clone(g.members.voters), g.engine.silent))
 }
 
 func (g *Group) onVoteRequest(m *raftpb.Message) {

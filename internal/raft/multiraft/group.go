@@ -194,21 +194,22 @@ func (g *Group) viewCommitted() {
 func (g *Group) startRaft() {
 	var err error
 	g.node, err = raft.NewRawNode(&raft.Config{
-		ID:                        uint64(g.self),
-		ElectionTick:              int(electionTimeout / tickInterval),
-		HeartbeatTick:             1,
-		Storage:                   raftStorage{g},
-		Applied:                   g.applied.index,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxMessageBytes,
-		MaxCommittedSizePerReady:  maxApplyingBytes,
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightBytes,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    raftLogger{g.logger},
+		ID:                          uint64(g.self),
+		ElectionTick:                int(electionTimeout / tickInterval),
+		HeartbeatTick:               1,
+		Storage:                     raftStorage{g},
+		Applied:                     g.applied.index,
+		AsyncStorageWrites:          true,
+		MaxSizePerMsg:               maxMessageBytes,
+		MaxCommittedSizePerReady:    maxApplyingBytes,
+		MaxInflightMsgs:             maxInflightMessages,
+		MaxInflightBytes:            maxInflightBytes,
+		CheckQuorum:                 true,
+		PreVote:                     true,
+		DisableProposalForwarding:   true,
+		StepDownOnRemoval:           true,
+		DisableConfChangeValidation: true, // writable allows one change at a time, and a joint membership may change its witnesses
+		Logger:                      raftLogger{g.logger},
 	})
 	must(err)
 	g.stepped = true

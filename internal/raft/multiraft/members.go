@@ -8,7 +8,11 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-const membersVersion = 2
+const (
+	membersVersion = 2
+	// jointVersion adds the voter that is leaving. Only such a membership has it, since version 5 of Tessel cannot read it.
+	jointVersion = 3
+)
 
 // members is a group's membership. Its lists are never modified in place.
 type members struct {
@@ -18,13 +22,36 @@ type members struct {
 	voters, learners []NodeID
 	// witnesses are never voters, but may be learners.
 	witnesses []NodeID
+	// leaving, if set, is being replaced by the last voter. A quorum is then a majority without the one, and without the other.
+	leaving NodeID
 }
 
 func (m members) isVoter(id NodeID) bool { return slices.Contains(m.voters, id) }
 
 func (m members) has(id NodeID) bool { return m.isVoter(id) || slices.Contains(m.learners, id) }
 
-func (m members) quorum() int { return len(m.voters)/2 + 1 }
+// onQuorum returns the highest index that a quorum has reached.
+func (m members) onQuorum(reached func(NodeID) uint64) uint64 {
+	without := func(passedOver NodeID) uint64 {
+		indexes := make([]uint64, 0, 8)
+		for _, id := range m.voters {
+			if id != passedOver {
+				indexes = append(indexes, reached(id))
+			}
+		}
+		return reachedBy(len(indexes)/2+1, indexes)
+	}
+	if m.leaving == 0 {
+		return without(0)
+	}
+	return min(without(m.leaving), without(m.lastVoter()))
+}
+
+func (m members) isQuorum(ids []NodeID) bool {
+	return m.onQuorum(func(id NodeID) uint64 { return bit(slices.Contains(ids, id)) }) == 1
+}
+
+func (m members) lastVoter() NodeID { return m.voters[len(m.voters)-1] }
 
 // weakerThan reports whether a restart waits for more under this membership: for every server, or for an operator.
 func (m members) weakerThan(next members) bool {
@@ -34,7 +61,11 @@ func (m members) weakerThan(next members) bool {
 func (m members) all() []NodeID { return slices.Concat(m.voters, m.learners) }
 
 func (m members) without(id NodeID) members {
-	return members{m.index, except(m.voters, id), except(m.learners, id), m.witnesses}
+	if m.isVoter(id) {
+		m.leaving = 0
+	}
+	m.voters, m.learners = except(m.voters, id), except(m.learners, id)
+	return m
 }
 
 // except returns a new list without some nodes.
@@ -82,15 +113,25 @@ func (g *Group) possibleVoters() (voters []NodeID) {
 }
 
 func (m members) appendTo(to []byte) []byte {
-	to = appendNumbers(to, membersVersion, m.index)
+	if m.leaving == 0 {
+		to = appendNumbers(to, membersVersion, m.index)
+	} else {
+		to = appendNumbers(to, jointVersion, uint64(m.leaving), m.index)
+	}
 	return appendNodes(appendNodes(appendNodes(to, m.voters), m.learners), m.witnesses)
 }
 
-func (d *decoder) members() members {
-	if found := d.number(); found != membersVersion {
+func (d *decoder) members() (m members) {
+	if found := d.number(); found == jointVersion {
+		m.leaving = NodeID(d.number())
+	} else if found != membersVersion {
 		d.fail(fmt.Errorf("consensus: unknown membership version %d", found))
 	}
-	return members{d.number(), d.nodes(), d.nodes(), d.nodes()}
+	m.index, m.voters, m.learners, m.witnesses = d.number(), d.nodes(), d.nodes(), d.nodes()
+	if m.leaving != 0 && (!m.isVoter(m.leaving) || m.leaving == m.lastVoter()) {
+		d.fail(errMalformed)
+	}
+	return m
 }
 
 func parseMembers(data []byte) (members, error) {
@@ -112,7 +153,12 @@ func membersIn(entry []byte) (members, error) {
 func (m members) confState() *raftpb.ConfState {
 	state := &raftpb.ConfState{}
 	for _, id := range m.voters {
-		state.Voters = append(state.Voters, uint64(id))
+		if id != m.leaving {
+			state.Voters = append(state.Voters, uint64(id))
+		}
+		if m.leaving != 0 && id != m.lastVoter() {
+			state.VotersOutgoing = append(state.VotersOutgoing, uint64(id))
+		}
 	}
 	for _, id := range m.learners {
 		state.Learners = append(state.Learners, uint64(id))
@@ -139,4 +185,24 @@ func (m members) stepsTo(next members) []*raftpb.ConfChangeSingle {
 		steps = append(steps, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeUpdateNode.Enum()})
 	}
 	return steps
+}
+
+// raftChangesTo lists what Raft must apply to reach another membership. Its only way out of a joint one is to drop the voter that is leaving.
+func (m members) raftChangesTo(next members) (changes []*raftpb.ConfChangeV2) {
+	if m.leaving == next.leaving && slices.Equal(m.voters, next.voters) && slices.Equal(m.learners, next.learners) {
+		return nil
+	}
+	if m.leaving != 0 {
+		changes, m = append(changes, new(raftpb.ConfChangeV2)), m.without(m.leaving)
+	}
+	if next.leaving != 0 {
+		before := next.without(next.lastVoter())
+		before.learners = union(before.learners, []NodeID{next.lastVoter()})
+		joint := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: before.stepsTo(next.without(next.leaving))}
+		return append(append(changes, m.raftChangesTo(before)...), joint)
+	}
+	for _, step := range m.stepsTo(next) {
+		changes = append(changes, &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{step}})
+	}
+	return changes
 }

@@ -131,7 +131,10 @@ func (g *Group) onServers(count int) uint64 {
 		if len(m.witnesses) == 0 {
 			continue
 		}
-		indexes := g.flushedOn(m.voters, make([]uint64, 0, 8))
+		indexes := make([]uint64, 0, 8)
+		for _, id := range m.voters {
+			indexes = append(indexes, g.flushedOn(id))
+		}
 		for _, id := range m.witnesses {
 			if w := g.leading.witnesses[id]; w.firstHeard < g.onQuorum() {
 				indexes = append(indexes, w.index)
@@ -145,22 +148,18 @@ func (g *Group) onServers(count int) uint64 {
 // onQuorum returns the last index that plain Raft would commit, or zero. Only
 // such a position is noted: survivors that lack it would wait for it.
 func (g *Group) onQuorum() uint64 {
-	index := min(g.flushed.index, reachedBy(g.members.quorum(), g.flushedOn(g.members.voters, make([]uint64, 0, 8))))
+	index := min(g.flushed.index, g.members.onQuorum(g.flushedOn))
 	if index < g.log.base.index || g.log.termAt(index) != g.leadership.Term {
 		return 0
 	}
 	return index
 }
 
-func (g *Group) flushedOn(replicas []NodeID, indexes []uint64) []uint64 {
-	for _, id := range replicas {
-		if id == g.self {
-			indexes = append(indexes, g.flushed.index)
-		} else {
-			indexes = append(indexes, g.leading.acked[id])
-		}
+func (g *Group) flushedOn(replica NodeID) uint64 {
+	if replica == g.self {
+		return g.flushed.index
 	}
-	return indexes
+	return g.leading.acked[replica]
 }
 
 // reachedBy returns the highest index that count of them have reached.

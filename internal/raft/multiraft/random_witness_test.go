@@ -96,7 +96,7 @@ func (s *storm) reshuffle(ctx context.Context) (changes int) {
 			err = g.Remove(limited, voters[random.IntN(len(voters))])
 		default:
 			if err = g.AddLearner(limited, spare[0]); err == nil {
-				err = g.Promote(limited, spare[0])
+				err = s.promote(limited, g, spare[0])
 			}
 		}
 		if cancel(); err == nil {

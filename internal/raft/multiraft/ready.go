@@ -230,8 +230,13 @@ func (g *Group) switchMembers(next members) {
 	if next.index <= g.members.index {
 		return
 	}
-	for _, step := range g.members.stepsTo(next) {
-		g.raft().ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{step}})
+	changes := g.members.raftChangesTo(next)
+	// A replacement that is called off takes Raft through a membership that nobody chose, under which a leader could commit.
+	if g.members.leaving != 0 && len(changes) > 1 && g.node.BasicStatus().RaftState == raft.StateLeader {
+		g.raiseTerm(g.node.BasicStatus().GetTerm() + 1)
+	}
+	for _, change := range changes {
+		g.raft().ApplyConfChange(change)
 	}
 	g.setMembers(next)
 	g.releaseAcks()

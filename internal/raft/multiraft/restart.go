@@ -202,7 +202,7 @@ func (g *Group) promisedNothing() bool {
 	if slices.Contains(g.possibleVoters(), g.self) {
 		return false
 	}
-	return len(g.those(g.view.voters, g.restart.answers, func(r *report) bool { return !r.recovering })) >= g.view.quorum()
+	return g.view.isQuorum(g.those(g.view.voters, g.restart.answers, func(r *report) bool { return !r.recovering }))
 }
 
 // waitingFor lists the servers that keep this replica from taking part.

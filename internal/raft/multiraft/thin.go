@@ -24,7 +24,7 @@ func (g *Group) lastHolders() (holders []NodeID) {
 		away := union(except(m.voters, servers(func(*report) bool { return true })...), except(m.witnesses, r.consultation.answered...))
 		away = slices.DeleteFunc(except(away, g.self), g.engine.removed)
 		unsure := union(away, servers(func(r *report) bool { return r.recovering }))
-		couldSave := len(unsure) >= thinServers && len(except(unsure, m.witnesses...)) >= m.quorum()
+		couldSave := len(unsure) >= thinServers && m.isQuorum(unsure)
 		if couldSave && len(servers(func(r *report) bool { return r.vouched && !r.recovering })) > 0 {
 			holders = union(holders, away)
 		}

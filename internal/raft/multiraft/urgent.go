@@ -17,14 +17,14 @@ const (
 // needsToSave reports whether a voter's copy is urgent. It counts on those that have an urgent one already, so a group
 // of three has one at a time. It does not ask who is caught up, since a new leader does not know that yet.
 func (g *Group) needsToSave(to NodeID, term uint64) bool {
-	able := 1
+	able := []NodeID{g.self}
 	for _, id := range except(g.members.voters, g.self, to) {
 		p := g.peer(id)
 		if g.live(id) && (p.copying && p.copyUrgent && p.copyTerm == term || !p.copying && !p.recovering) {
-			able++
+			able = append(able, id)
 		}
 	}
-	return g.members.isVoter(to) && able < g.members.quorum()
+	return g.members.isVoter(to) && !g.members.isQuorum(able)
 }
 
 func (e *Engine) paceUrgent(bytes int) error {
