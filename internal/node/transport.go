@@ -80,8 +80,8 @@ func (t raftTransport) Suspect(id multiraft.NodeID) bool { return t.mesh.Suspect
 func (t raftTransport) Reassure(id multiraft.NodeID) { t.mesh.KeepBrisk(t.name(id)) }
 
 // sender returns the Raft id of a server of this very site that has no twin, or else zero.
-func (t raftTransport) sender(name string, siteID uint64) multiraft.NodeID {
-	if m := t.maps.Map(); m.GetSiteId() == siteID && t.twins.Trusts(name) {
+func (t raftTransport) sender(name string, siteID uint64, trusts func(string) bool) multiraft.NodeID {
+	if m := t.maps.Map(); m.GetSiteId() == siteID && trusts(name) {
 		return multiraft.NodeID(m.ID(name))
 	}
 	return 0
@@ -94,8 +94,11 @@ func (t raftTransport) deliverTo(engine *atomic.Pointer[multiraft.Engine], other
 		if e == nil || end < 0 {
 			return
 		}
-		if id := t.sender(from, binary.LittleEndian.Uint64(frame[end:])); id != 0 {
+		siteID := binary.LittleEndian.Uint64(frame[end:])
+		if id := t.sender(from, siteID, t.twins.Trusts); id != 0 {
 			e.Receive(id, frame[:end])
+		} else if id := t.sender(from, siteID, t.twins.WillTrust); id != 0 {
+			e.ReceiveAsks(id, frame[:end])
 		}
 	})
 	t.mesh.Watch(func(name string) {
@@ -108,7 +111,7 @@ func (t raftTransport) deliverTo(engine *atomic.Pointer[multiraft.Engine], other
 	t.mesh.HandleStreams(func(from string, conn io.ReadWriteCloser) {
 		var opening preface
 		err := binary.Read(conn, binary.LittleEndian, &opening)
-		switch e, id := engine.Load(), t.sender(from, opening.SiteID); {
+		switch e, id := engine.Load(), t.sender(from, opening.SiteID, t.twins.Trusts); {
 		case err != nil || e == nil || id == 0:
 			conn.Close()
 		case others[opening.Purpose] != nil:

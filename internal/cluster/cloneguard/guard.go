@@ -38,7 +38,8 @@ type Guard struct {
 	// Saving is told when a save of the ledger begins and ends. No new lifetime is believed meanwhile. It may be nil.
 	Saving func(bool)
 
-	trusted, met atomic.Pointer[map[string]uint64]
+	// unreplaced is trusted, with the lifetimes that only wait for the ledger to be saved.
+	trusted, unreplaced, met atomic.Pointer[map[string]uint64]
 }
 
 // Met reports whether any lifetime of a server has been heard since this disk was empty. What it knew is then in the ledger.
@@ -48,15 +49,19 @@ func (g *Guard) Met(name string) bool {
 }
 
 // Trusts reports whether the process that is linked under a name may be believed.
-func (g *Guard) Trusts(name string) bool {
+func (g *Guard) Trusts(name string) bool { return g.linkedIsIn(g.trusted.Load(), name) }
+
+// WillTrust is Trusts, but does not wait for the disk. A restart may forget what it says.
+func (g *Guard) WillTrust(name string) bool { return g.linkedIsIn(g.unreplaced.Load(), name) }
+
+func (g *Guard) linkedIsIn(boots *map[string]uint64, name string) bool {
 	peer, _ := g.Mesh.Peer(name)
-	trusted := g.trusted.Load()
-	return trusted != nil && peer.Boot != 0 && (*trusted)[name] == peer.Boot
+	return boots != nil && peer.Boot != 0 && (*boots)[name] == peer.Boot
 }
 
 // Run follows the site until ctx ends. It returns ErrReplaced, or the disk's error.
 func (g *Guard) Run(ctx context.Context) error {
-	defer g.trusted.Store(nil)
+	defer g.believeOnly(nil)
 	l, err := g.load()
 	if err != nil {
 		return err
@@ -76,7 +81,7 @@ func (g *Guard) Run(ctx context.Context) error {
 		} else if asked == nil && len(heard) > 0 {
 			asked = time.After(askTime)
 		}
-		if err := g.commit(l); err != nil {
+		if err := g.commit(l, changed); err != nil {
 			return err
 		}
 		if boots, news := l.known(), l.news(heard); introduces || !maps.Equal(boots, self.Boots) || !slices.Equal(news, self.ReplacedBoots) {
@@ -111,26 +116,54 @@ func (g *Guard) load() (*ledger, error) {
 }
 
 // commit ends a belief at once, but begins one only when a restart could no longer undo what follows from it.
-func (g *Guard) commit(l *ledger) error {
-	trusted := l.trusted()
-	if l.unsaved {
-		if before := g.trusted.Load(); before != nil {
-			still := maps.Clone(*before)
-			maps.DeleteFunc(still, func(name string, boot uint64) bool { return trusted[name] != boot })
-			g.trusted.Store(&still)
-		}
-		if g.Saving != nil {
-			g.Saving(true)
-			defer g.Saving(false)
-		}
-		if err := g.Folder.SaveWithoutRoom(File, l.stored()); err != nil {
-			return err
-		}
-		l.unsaved = false
+// It follows the site meanwhile, since a full disk may hold the save up for good.
+func (g *Guard) commit(l *ledger, changed <-chan struct{}) error {
+	if l.unsaved && g.Saving != nil {
+		g.Saving(true)
+		defer g.Saving(false)
 	}
-	g.trusted.Store(&trusted)
-	g.met.Store(new(maps.Clone(l.latest)))
-	return nil
+	var saved chan error
+	for replaced := false; ; {
+		if !replaced {
+			g.believeOnly(l.trusted())
+		}
+		switch {
+		case saved != nil:
+		case replaced:
+			return ErrReplaced
+		case l.unsaved:
+			done, stored := make(chan error, 1), l.stored().CloneVT()
+			saved, l.unsaved = done, false
+			go func() { done <- g.Folder.SaveWithoutRoom(File, stored) }()
+		default:
+			g.trusted.Store(new(l.trusted()))
+			g.met.Store(new(maps.Clone(l.latest)))
+			return nil
+		}
+		select {
+		case err := <-saved:
+			if saved = nil; err != nil {
+				return err
+			}
+		case <-changed:
+			var view *membership.View
+			view, changed = g.Roster.Watch()
+			l.review(g.otherServers(view), g.Clock.Uptime())
+			if replaced = replaced || l.isReplaced(view.Link(g.Roster.Name()).Boot()); replaced {
+				g.believeOnly(nil)
+			}
+		}
+	}
+}
+
+// believeOnly ends the belief in every other lifetime.
+func (g *Guard) believeOnly(boots map[string]uint64) {
+	if before := g.trusted.Load(); before != nil {
+		still := maps.Clone(*before)
+		maps.DeleteFunc(still, func(name string, boot uint64) bool { return boots[name] != boot })
+		g.trusted.Store(&still)
+	}
+	g.unreplaced.Store(&boots)
 }
 
 // hearsAll reports whether nobody is left who could know of an earlier lifetime.

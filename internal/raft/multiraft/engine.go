@@ -213,11 +213,20 @@ func (e *Engine) Flush() error {
 }
 
 // Receive takes a frame that a peer's Transport sent, and keeps it.
-func (e *Engine) Receive(from NodeID, frame []byte) {
+func (e *Engine) Receive(from NodeID, frame []byte) { e.receive(from, frame, false) }
+
+// ReceiveAsks is Receive for a restarted peer that this server's disk has yet to record. It only answers the asks of groups without
+// witnesses, which cannot do without this server. Should it restart and forget the peer, it must in turn hear every voter that the peer went on with.
+func (e *Engine) ReceiveAsks(from NodeID, frame []byte) { e.receive(from, frame, true) }
+
+func (e *Engine) receive(from NodeID, frame []byte, unrecorded bool) {
 	messages, err := parseFrame(from, e.config.ID, frame)
 	if err != nil {
 		e.config.Log.Warn("dropping a bad frame", "from", from, "error", err)
 		return
+	}
+	for i := range messages {
+		messages[i].unrecorded = unrecorded
 	}
 	e.mu.Lock()
 	if e.inbox.bytes < maxInboxBytes && e.ctx.Err() == nil {

@@ -115,6 +115,13 @@ func (e *Engine) drainInbox() {
 }
 
 func (e *Engine) deliver(m message) {
+	if m.unrecorded {
+		if g := e.running(m.group); g != nil && m.kind == kindAsk && len(g.view.witnesses) == 0 && len(m.report.view.witnesses) == 0 {
+			g.activate()
+			g.receive(m)
+		}
+		return
+	}
 	switch m.kind {
 	case kindNote, kindSeal:
 		e.witness(m)

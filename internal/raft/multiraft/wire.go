@@ -44,6 +44,8 @@ type message struct {
 	raft   *raftpb.Message
 	report *report
 	beat   uint64
+	// unrecorded says that it came by ReceiveAsks.
+	unrecorded bool
 }
 
 // report is what a replica says of itself under the restart rule. What goes to

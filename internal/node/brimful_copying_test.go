@@ -12,7 +12,6 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // copyingDisk copies on write, so it needs room even to write over a file.
@@ -34,7 +33,6 @@ func (f copyingFile) WriteAt(data []byte, offset int64) (int, error) {
 
 func TestABrimfulServerThatCopiesOnWriteLetsAnotherRestart(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "two servers with room save nothing")
 	synctest.Test(t, func(t *testing.T) {
 		s, full := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), new(atomic.Bool)
 		s.Adjust = func(cfg *node.Config) {
@@ -45,9 +43,11 @@ func TestABrimfulServerThatCopiesOnWriteLetsAnotherRestart(t *testing.T) {
 		s.Found()
 		full.Store(true)
 		time.Sleep(5 * time.Second)
-		s.Kill("s2")
-		s.Start("s2")
-		_, err := trySend(t, s.Client(), precious, "saved", 20*time.Second)
-		require.NoError(t, err, "two servers with room save nothing")
+		for _, name := range []string{"s2", "s3", "s2"} {
+			s.Kill(name)
+			s.Start(name)
+			_, err := trySend(t, s.Client(), precious, "saved", 20*time.Second)
+			require.NoError(t, err, "two servers with room save nothing")
+		}
 	})
 }
