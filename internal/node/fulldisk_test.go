@@ -91,12 +91,27 @@ func TestALookupSaysThatARequestIsSupersededWhileDisksAreFull(t *testing.T) {
 
 func TestReadsGoOnWhenTwoDisksRefuseEveryWrite(t *testing.T) {
 	longtest.Only(t)
+	for _, gap := range []time.Duration{0, 3 * time.Second} {
+		t.Run(gap.String(), func(t *testing.T) { readWithTwoDisksThatRefuse(t, gap, false) })
+	}
+}
+
+func TestReadsGoOnWhenTwoDisksRefuseAnElection(t *testing.T) {
+	longtest.Only(t)
 	knownbug.Expect(t, "it cannot be read")
+	readWithTwoDisksThatRefuse(t, 3*time.Second, true)
+}
+
+func readWithTwoDisksThatRefuse(t *testing.T, gap time.Duration, restart bool) {
 	inSickSite(t, 3, func(t *testing.T, s *sickSite) {
 		load := s.StartLoad(24, 50*time.Millisecond)
-		for _, name := range []string{"s1", "s2"} {
-			time.Sleep(3 * time.Second)
-			s.setFree(0, name)
+		time.Sleep(3 * time.Second)
+		s.setFree(0, "s1")
+		time.Sleep(gap)
+		s.setFree(0, "s2")
+		if restart {
+			s.Kill("s3")
+			s.Start("s3")
 		}
 		time.Sleep(8 * time.Second)
 		var failed error

@@ -106,7 +106,7 @@ func (g *groups) open() error {
 		ID: self, FS: g.files, Dir: g.data.Path(logFolder), Transport: g.transport(), Log: cfg.Log, Fatal: n.failed.Report,
 		LogBudget: cfg.LogBudget, CopyRate: cfg.CopyRate, Full: g.full, Low: g.lowOnRoom, Spend: g.allowance.Spend, Unused: n.maps.Unused(), Restored: n.maps.Restored(), Servers: g.servers,
 		Met: func(id multiraft.NodeID) bool { return g.twins.Met(g.transport().name(id)) }, HidesFork: g.hidesFork,
-		Forcings: g.earlierForcings, Removed: g.removed, Far: g.far, Hung: g.hung, Thawing: g.mayBeGivenUp,
+		Forcings: g.earlierForcings, Removed: g.removed, Far: g.far, Hung: g.hung, KeepsLeading: g.keepsLeading, Thawing: g.mayBeGivenUp,
 		ForcingsHeard: func(group multiraft.GroupID) uint64 { return n.roster.View().Forcings[group] },
 	})
 	if err != nil {
@@ -145,6 +145,10 @@ func (g *groups) removed(id multiraft.NodeID) bool {
 }
 
 func (g *groups) far(id multiraft.NodeID) bool { return g.node.maps.Map().Server(uint64(id)).GetFar() }
+
+func (g *groups) keepsLeading(group multiraft.GroupID) bool {
+	return controller.KeepsLeading(g.node.maps.Map(), g.node.roster.View(), uint32(group), g.node.cfg.Name)
+}
 
 func (g *groups) mayBeGivenUp() bool { return g.thawing() || g.node.maps.Halting() }
 

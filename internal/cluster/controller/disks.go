@@ -31,6 +31,14 @@ func LacksRoom(m *pb.SiteMap, view *membership.View, shard uint32) string {
 	return "the disk is full on " + strings.Join(full, ", ")
 }
 
+// KeepsLeading reports whether a full leader should stay for the sake of reads. A successor could save
+// nothing either, and would serve no read until a full disk had flushed its election, which that may refuse.
+func KeepsLeading(m *pb.SiteMap, view *membership.View, shard uint32, leader string) bool {
+	member := view.Heard[leader]
+	stays := !member.GetStopping() && m.Server(m.ID(leader)).GetState() == tesselv1.ServerState_ACTIVE
+	return stays && member.GetDiskFull() && LacksRoom(m, view, shard) != ""
+}
+
 // CanSave reports whether a shard has a leader, and enough servers that are heard and have room.
 func CanSave(m *pb.SiteMap, view *membership.View, shard uint32) bool {
 	return m != nil && view.Leaders[shard].Term != 0 && membersOf(m, view, shard).saveWith(func(id uint64) bool { return hasRoom(m, view, id) })

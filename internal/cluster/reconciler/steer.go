@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cluster/controller"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -161,7 +162,7 @@ func (s steering) urgentHeir(leads map[string]int, stuck bool) multiraft.NodeID 
 	self, _ := s.member(s.status.Leader)
 	gone := self.GetDraining() || self.GetLimping() && stuck
 	mustGo := gone || !s.wanted(s.status.Leader) && len(s.status.Voters) > len(s.place.Want)
-	if !mustGo && !s.makesWay() {
+	if !mustGo && !s.makesWay() || controller.KeepsLeading(s.m, s.view, s.group, self.Link.Name) {
 		return 0
 	}
 	planned := multiraft.NodeID(s.place.Leader)

@@ -152,6 +152,8 @@ type Config struct {
 	Far func(NodeID) bool
 	// Hung, if set, says that another server is heard, but can answer nothing since its disk hangs. It must be cheap.
 	Hung func(NodeID) bool
+	// KeepsLeading, if set, says that no successor could be elected, so this server should lead on though its disk stalls. It must be cheap.
+	KeepsLeading func(GroupID) bool
 	// HidesFork, if set, says that a server which is not among Servers could not yet tell that the group went on without it. It must be cheap.
 	HidesFork func(GroupID) bool
 	// Forcings, if set, counts a group's forced recoveries, which all its replicas may have forgotten.

@@ -197,6 +197,9 @@ func (g *Group) pollHandover(tick bool) {
 // cannot, and so has shown that its disk is better. Raft's own transfer would
 // wait for acknowledgements that are being held back.
 func (g *Group) escapeStall() {
+	if keeps := g.engine.config.KeepsLeading; keeps != nil && keeps(g.log.id) {
+		return
+	}
 	if g.flushed.index == g.log.lastIndex() {
 		_ = g.raft().Propose(nil) // gives followers something to flush; dropped only during a transfer
 		return
