@@ -14,5 +14,16 @@ One bad bit in a last batch now costs a server a catch-up.
 
 **Rejected.** A seal inside the segment would mix cached writes with direct ones. Counting every bad tail as a loss would stop shards after an ordinary power cut.
 
-**What cannot be fixed.** A batch that was flushed just before a power cut, and then lost a sector, leaves the same bytes as one that the cut tore. Only a second flush before every answer
-could tell them apart, and its record would be open to the same damage. It takes that on two disks, in the last 250 ms.
+## The last 250 ms
+
+A batch that was flushed just before a power cut, and then lost a sector, still left the same bytes as one that the cut tore. A second flush had been turned down, since its record is open to the same damage.
+That was a mistake: a damaged `reach` is reported as damage.
+
+**Fix.** The position is flushed before the batch counts. The test above no longer leaves out a flipped bit or zeros straight after a power cut.
+
+**Cost.** A second flush for every batch. `BenchmarkFlush`, in three runs of each build in turn on a heavily loaded machine, in µs:
+
+| Batch | One flush | Two |
+| --- | --- | --- |
+| 4 KiB | 548, 570, 464 | 1,062, 804, 964 |
+| 256 KiB | 1,401, 2,117, 1,121 | 1,958, 3,378, 1,803 |

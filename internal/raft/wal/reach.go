@@ -5,11 +5,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // The segments alone cannot show that their end is missing, or that their last batch was once whole.
@@ -19,13 +16,11 @@ import (
 //	previous, newest: (sequence:u64 size:u64), checksum:u32
 //
 // It never says more than is flushed, so it is true whenever it gets to the disk. The files
-// are flushed before the newest is used. The position is written before a flush counts, and flushed soon after.
+// are flushed before the newest is used, and the position before a batch counts as flushed.
 const (
 	reachName    = "reach"
 	flushedBytes = 12
 	reachBytes   = flushedBytes + 36
-	// reachLag is how long the position may wait for its own flush.
-	reachLag = 250 * time.Millisecond
 )
 
 // extent is a segment's file as it was made. The zero extent is no file.
@@ -72,10 +67,7 @@ func (f folder) readReach() (*reach, error) {
 }
 
 // reachFile keeps the file up to date.
-type reachFile struct {
-	vfs.File
-	unflushed syncx.Bell
-}
+type reachFile struct{ vfs.File }
 
 // openReach replaces the file, and opens it.
 func (f folder) openReach(r reach) (*reachFile, error) {
@@ -93,7 +85,7 @@ func (f folder) openReach(r reach) (*reachFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &reachFile{file, syncx.NewBell()}, nil
+	return &reachFile{file}, nil
 }
 
 func (r *reachFile) setFiles(previous, newest extent) error {
@@ -101,21 +93,5 @@ func (r *reachFile) setFiles(previous, newest extent) error {
 }
 
 func (r *reachFile) setFlushed(at Position) error {
-	_, err := r.WriteAt(summed(uint64(at)), 0)
-	r.unflushed.Ring()
-	return err
-}
-
-// follow flushes the position behind the log, and a last time when the log stops.
-func (r *reachFile) follow(stopped <-chan struct{}) error {
-	for range r.unflushed {
-		select {
-		case <-time.After(reachLag):
-		case <-stopped:
-		}
-		if err := r.SyncData(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return writeFlushed(r.File, summed(uint64(at)), 0)
 }

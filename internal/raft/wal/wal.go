@@ -89,14 +89,10 @@ func Open(config Config, replay func(Ref, []byte) error) (*Log, error) {
 	}
 	l := &Log{config: config, segments: segments, open: batch{at: end}, sealed: batch{at: end}, toFlush: make(chan batch, 1)}
 	l.flushed.Store(uint64(end))
-	stopped := make(chan struct{})
 	l.workers.Go(func() {
 		l.report(l.flushBatches())
 		close(segments.chores)
-		close(segments.reach.unflushed)
-		close(stopped)
 	})
-	l.workers.Go(func() { l.report(segments.reach.follow(stopped)) })
 	l.workers.Go(func() { l.report(segments.keep()) })
 	return l, nil
 }

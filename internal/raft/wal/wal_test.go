@@ -360,10 +360,6 @@ var endHarms = map[string]func(t *testing.T, fs vfs.FS, path string, lastByte in
 func TestAFlushedEndThatIsSpoiledIsNeverTakenForATornWrite(t *testing.T) {
 	for name, harm := range endHarms {
 		for _, stop := range []string{"a kill", "a power cut", "a power cut a second later"} {
-			// Only a second flush before each answer could tell these from a write that the cut tore.
-			if stop == "a power cut" && (name == "a flipped bit" || name == "zeros") {
-				continue
-			}
 			for _, size := range []int{10, minSegmentSize * 3 / 4} { // The larger has a next file made ready.
 				t.Run(fmt.Sprint(name, " after ", stop, size), func(t *testing.T) {
 					synctest.Test(t, func(t *testing.T) {
