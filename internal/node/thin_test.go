@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
@@ -46,5 +48,32 @@ func forgetAStepOnThreeServers(t *testing.T, powerCut bool) {
 		maps.Copy(s.Disks, old)
 		s.Start(replicas[:2]...)
 		requireStoppedOrWhole(t, s, saved)
+	})
+}
+
+func TestAFourthServerNoticesThatTwoOldDisksLostAStep(t *testing.T) { forgetAStepOnTwoServers(t, 4) }
+
+func TestASiteOfThreeNoticesThatTwoOldDisksLostAStep(t *testing.T) {
+	knownbug.Expect(t, `expected: "saved"`)
+	forgetAStepOnTwoServers(t, 3)
+}
+
+func forgetAStepOnTwoServers(t *testing.T, servers int) {
+	inSite(t, servers, func(t *testing.T, s *nodetest.Site) {
+		replicas, old := shardOfPrecious(s.AwaitHealth()).Replicas, map[string]*vfs.MemFS{}
+		s.Kill(replicas[2])
+		save(t, s.Client(), "earlier", precious)
+		for _, name := range replicas[:2] {
+			old[name] = s.Copy(name)
+		}
+		saved, err := trySend(t, s.Client(), precious, "saved", time.Minute)
+		require.NoError(t, err)
+		time.Sleep(20 * time.Millisecond)
+		s.Kill(replicas[:2]...)
+		maps.Copy(s.Disks, old)
+		s.Start(replicas...)
+		requireStoppedOrWhole(t, s, saved)
+		requireLoss(t, s, subject.Shard(precious, nodetest.Shards))
+		s.AwaitHealth()
 	})
 }

@@ -27,6 +27,8 @@ type flushes struct {
 	noted, due, overdue uint64
 	// The witnesses have been sent the entries after tailFrom, up to tailTo.
 	tailFrom, tailTo uint64
+	// toldOutsiders is the commit index when they were last told.
+	toldOutsiders uint64
 	// noteWaits says that a note goes with the next round.
 	noteWaits bool
 	// thin says that thinServers are enough for now.
@@ -180,9 +182,20 @@ func (g *Group) pollServers(tick bool) {
 		g.tellOfForcing()
 		l.overdue, l.due = l.due, l.noted
 	}
+	g.tellOutsiders()
 	heard := len(g.members.voters) + len(g.members.witnesses) - g.countSilent(g.members.voters) - g.countSilent(g.members.witnesses)
 	l.thin = heard < positionServers || g.onServers(positionServers) < l.overdue
 	g.releaseAcks()
+}
+
+// tellOutsiders has the site's other servers note how far a group without witnesses has come. No save waits for them,
+// but replicas that restart together ask them all, and so learn of what both have forgotten.
+func (g *Group) tellOutsiders() {
+	l := &g.leading
+	if len(g.members.witnesses) == 0 && g.log.commit > l.toldOutsiders {
+		l.toldOutsiders = g.log.commit
+		g.sendNote(tail{}, except(g.otherServers(), g.members.voters...)...)
+	}
 }
 
 func (g *Group) countSilent(ids []NodeID) (count int) {
