@@ -157,11 +157,12 @@ func subjectLedBy(s *nodetest.Site, server string) string {
 
 // The witness is the only one of the three that met the twin.
 func TestAWitnessThatRestartsStillRefusesAReplacedServer(t *testing.T) {
-	t.Run("with its disk", func(t *testing.T) { restartWitnessBesideAnOriginal(t, false) })
-	t.Run("empty", func(t *testing.T) { restartWitnessBesideAnOriginal(t, true) })
+	for _, disk := range []string{"current", "empty", "old"} {
+		t.Run(disk, func(t *testing.T) { restartWitnessBesideAnOriginal(t, disk) })
+	}
 }
 
-func restartWitnessBesideAnOriginal(t *testing.T, emptied bool) {
+func restartWitnessBesideAnOriginal(t *testing.T, disk string) {
 	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
 		third, original, fellow, witness := replicas[0], replicas[1], replicas[2], witnesses[0]
 		split := func(side ...string) {
@@ -175,6 +176,7 @@ func restartWitnessBesideAnOriginal(t *testing.T, emptied bool) {
 			}
 		}
 		save(t, s.Client(), "earlier", precious)
+		old := s.Copy(witness)
 		split(original, fellow)
 		adjust := s.Adjust
 		s.Adjust = func(cfg *node.Config) {
@@ -189,8 +191,11 @@ func restartWitnessBesideAnOriginal(t *testing.T, emptied bool) {
 		require.NoError(t, err)
 
 		s.Kill(witness, "twin")
-		if emptied {
+		switch disk {
+		case "empty":
 			delete(s.Disks, witness)
+		case "old":
+			s.Disks[witness] = old
 		}
 		split(original, fellow, witness)
 		s.Start(witness)

@@ -42,7 +42,7 @@ type Guard struct {
 	trusted, unreplaced, met atomic.Pointer[map[string]uint64]
 }
 
-// Met reports whether any lifetime of a server has been heard since this disk was empty. What it knew is then in the ledger.
+// Met reports whether any lifetime of a server has been heard since this one started. What it knew is then in the ledger.
 func (g *Guard) Met(name string) bool {
 	met := g.met.Load()
 	return met != nil && (*met)[name] != 0
@@ -137,7 +137,7 @@ func (g *Guard) commit(l *ledger, changed <-chan struct{}) error {
 			go func() { done <- g.Folder.SaveWithoutRoom(File, stored) }()
 		default:
 			g.trusted.Store(new(l.trusted()))
-			g.met.Store(new(maps.Clone(l.latest)))
+			g.met.Store(new(maps.Clone(l.met)))
 			return nil
 		}
 		select {

@@ -58,10 +58,12 @@ type ledger struct {
 	// own has this server's lifetimes, up to the latest that was introduced.
 	own     []uint64
 	unsaved bool
+	// met has the servers that were heard in this lifetime. It is not stored, since the disk may be an old copy.
+	met map[string]uint64
 }
 
 func newLedger(stored *pb.Lifetimes, now time.Duration) *ledger {
-	l := &ledger{latest: map[string]uint64{}, disputes: map[string]dispute{}, isGone: map[uint64]bool{}, witnessed: stored.Witnessed, own: stored.Own}
+	l := &ledger{met: map[string]uint64{}, latest: map[string]uint64{}, disputes: map[string]dispute{}, isGone: map[uint64]bool{}, witnessed: stored.Witnessed, own: stored.Own}
 	maps.Copy(l.latest, stored.Latest)
 	l.replace(stored.Replaced...)
 	for name, rival := range stored.Rivals {
@@ -113,8 +115,9 @@ func (l *ledger) replace(boots ...uint64) {
 }
 
 func (l *ledger) review(heard map[string]server, now time.Duration) {
-	for _, s := range heard {
+	for name, s := range heard {
 		if l.replace(s.replaced...); s.introduced {
+			l.met[name] = s.boot
 			l.replace(s.follows...)
 		}
 	}
