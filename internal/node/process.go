@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/cluster/cloneguard"
 	"github.com/tessel-freight/tessel/internal/cluster/topology"
+	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/wal"
@@ -130,7 +131,7 @@ func (p *Process) supervise(ctx context.Context) error {
 
 func restartMends(cause error) bool {
 	return storeIsDamaged(cause) || errors.Is(cause, wal.ErrDamaged) || errors.Is(cause, env.ErrUnreadable) ||
-		diskhealth.NoRoom(cause) || errors.Is(cause, cloneguard.ErrReplaced) || errors.Is(cause, topology.ErrSuperseded)
+		diskhealth.NoRoom(cause) || errors.Is(cause, cloneguard.ErrReplaced) || errors.Is(cause, transport.ErrWentBack) || errors.Is(cause, topology.ErrSuperseded)
 }
 
 // end closes a failed lifetime, or says why no other can follow it.

@@ -51,6 +51,7 @@ type hello struct {
 	Via      string        `json:"via,omitempty"`    // the relay that this came through
 	Worker   bool          `json:"worker,omitempty"`
 	Slack    slack         `json:"slack,omitempty"`
+	counts
 	// rank comes from the credential, never from the wire.
 	rank Rank
 	// agreed is the newest version that both ends speak.
@@ -122,13 +123,13 @@ func otherVersion(who string, theirs version.Range) error {
 }
 
 // introduce adds this process's identity to h.
-func (m *Mesh) introduce(h hello) hello {
+func (m *Mesh) introduce(h hello, to string) hello {
 	h.Cluster, h.Name, h.Boot, h.Versions = m.cfg.Cluster, m.cfg.Name, m.cfg.Boot, version.Peers
 	h.Worker = m.cfg.Worker
 	if h.Purpose == forLink {
 		m.mu.RLock()
 		defer m.mu.RUnlock()
-		h.Status = m.status
+		h.Status, h.counts = m.status, m.countsFor(to)
 	}
 	return h
 }
@@ -150,7 +151,10 @@ func (m *Mesh) checkHello(conn net.Conn, h *hello) error {
 	case h.Name == "":
 		return fmt.Errorf("%w: the other end has no name", errRefused)
 	}
-	return m.checkProof(conn, h)
+	if err := m.checkProof(conn, h); err != nil {
+		return err
+	}
+	return m.checkTally(h)
 }
 
 func (m *Mesh) oldestServerVersion() uint32 {
@@ -166,7 +170,7 @@ func (m *Mesh) greet(conn net.Conn, want string, request hello) (h hello, err er
 			m.noteOtherVersion(want)
 		}
 	}()
-	if err := writeMessage(conn, m.introduce(request)); err != nil {
+	if err := writeMessage(conn, m.introduce(request, want)); err != nil {
 		return h, err
 	}
 	if err := readMessage(conn, &h); errors.Is(err, errVersion) {
@@ -200,7 +204,7 @@ func (m *Mesh) welcome(conn net.Conn) (hello, error) {
 		return h, readErr
 	}
 	h.Slack = min(h.Slack, mostSlack)
-	writeErr := writeMessage(conn, m.introduce(hello{Purpose: h.Purpose, Via: h.Via, Slack: h.Slack}))
+	writeErr := writeMessage(conn, m.introduce(hello{Purpose: h.Purpose, Via: h.Via, Slack: h.Slack}, h.Name))
 	if readErr != nil {
 		return h, readErr
 	}

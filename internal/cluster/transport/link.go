@@ -28,6 +28,8 @@ type link struct {
 	ctx     context.Context // ends with the link
 	end     context.CancelFunc
 	out     outbox
+	// sent and heard belong to its tally.
+	sent, heard *atomic.Uint64
 
 	// What the reader tells the detector.
 	received *atomic.Bool // bytes arrived since the last tick
@@ -88,6 +90,7 @@ func (m *Mesh) install(conn net.Conn, h hello, serial uint64) (run func()) {
 	l := &link{peer: h.Name, boot: h.Boot, via: h.Via, conn: conn, rank: h.rank, worker: h.Worker, version: h.agreed, slack: h.Slack, born: m.awake, lastBeat: kindHearing}
 	l.ctx, l.end = context.WithCancel(m.ctx)
 	l.received = lowestTap(conn)
+	m.beginTally(l, h)
 	l.out.ready = syncx.NewBell()
 	l.out.setStatus(m.status) // it may have changed during the handshake
 	if !p.met || p.Boot != h.Boot {
@@ -175,6 +178,7 @@ func (l *link) noteBeat(bits Channel) {
 func (m *Mesh) deliver(l *link, f frame) error {
 	switch f.kind {
 	case kindData:
+		l.heard.Add(1)
 		if l.rank != Server && l.rank > m.cfg.OpenTo[f.channel] {
 			m.warn("dropped a frame that the peer's credential may not send", "peer", l.peer, "channel", f.channel)
 		} else if handle := m.handlers[f.channel]; handle != nil {

@@ -68,7 +68,7 @@ func (m *Mesh) OfferAnswer(to string, ch Channel, frame []byte) bool {
 	if len(frame) <= pieceSize || len(frame) > MaxFrame {
 		return m.Offer(to, ch, frame)
 	}
-	l := m.linkTo(to)
+	l := m.linkForFrame(to)
 	return l != nil && l.out.offerTo(l.out.addAnswer, ch, frame)
 }
 

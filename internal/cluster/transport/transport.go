@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/pki"
@@ -40,6 +41,8 @@ type Config struct {
 	Cluster string
 	// OtherCluster, if set, is told the cluster and status of each server that is refused for its cluster. It must not block.
 	OtherCluster func(cluster string, status []byte)
+	// WentBack, if set, is given ErrWentBack once. It must not block.
+	WentBack func(error)
 	// Name is unique among the live processes of the site.
 	Name string
 	// Boot is the random id of this lifetime of the process.
@@ -74,9 +77,11 @@ type Mesh struct {
 	goroutines sync.WaitGroup
 	news       syncx.Bell // wakes the goroutine that calls the watchers
 	warnings   warnings
+	wentBack   atomic.Bool
 
 	mu           sync.RWMutex
 	peers        map[string]*peer
+	tallies      map[string]*tally
 	status       []byte
 	changed      []string      // peers that the watchers have yet to hear about
 	awake        time.Duration // time since Start, less what was spent frozen
@@ -88,7 +93,7 @@ type Mesh struct {
 
 // New returns a mesh that does nothing until Start.
 func New(cfg Config) *Mesh {
-	m := &Mesh{cfg: cfg, log: cfg.Log, door: cfg.Keys.NewDoor(), news: syncx.NewBell(), peers: map[string]*peer{}}
+	m := &Mesh{cfg: cfg, log: cfg.Log, door: cfg.Keys.NewDoor(), news: syncx.NewBell(), peers: map[string]*peer{}, tallies: map[string]*tally{}}
 	if m.log == nil {
 		m.log = slog.New(slog.DiscardHandler)
 	}
@@ -138,22 +143,30 @@ func (m *Mesh) Close() error {
 // never blocks. It reports false if the frame was dropped, because there is no
 // link to the peer, the queue is full or the frame is over MaxFrame.
 func (m *Mesh) Send(to string, ch Channel, frame []byte) bool {
-	return m.send(to, dataFrame(ch, frame), false)
+	return m.send(m.linkForFrame(to), dataFrame(ch, frame), false)
 }
 
 // Offer is Send for a caller that will try again. It declines the frame before
 // the queue is full. That is no loss, so Peer.Generation stays as it is.
 func (m *Mesh) Offer(to string, ch Channel, frame []byte) bool {
-	return m.send(to, dataFrame(ch, frame), true)
+	return m.send(m.linkForFrame(to), dataFrame(ch, frame), true)
 }
 
-func (m *Mesh) send(to string, f frame, offered bool) bool {
-	if len(f.body) > MaxFrame {
-		m.warn("dropped a frame over the size limit", "peer", to, "limit", MaxFrame)
+// linkForFrame counts a frame, before the peer can have it.
+func (m *Mesh) linkForFrame(to string) *link {
+	l := m.linkTo(to)
+	if l != nil {
+		l.sent.Add(1)
+	}
+	return l
+}
+
+func (m *Mesh) send(l *link, f frame, offered bool) bool {
+	if l == nil {
 		return false
 	}
-	l := m.linkTo(to)
-	if l == nil {
+	if len(f.body) > MaxFrame {
+		m.warn("dropped a frame over the size limit", "peer", l.peer, "limit", MaxFrame)
 		return false
 	}
 	if offered {
@@ -164,18 +177,18 @@ func (m *Mesh) send(to string, f frame, offered bool) bool {
 	}
 	// Watchers learn of this at the next tick, so one that resends cannot spin.
 	m.update(l, m.raiseGeneration)
-	m.warn("dropped frames because the queue to a peer is full", "peer", to, "limit", MaxQueued)
+	m.warn("dropped frames because the queue to a peer is full", "peer", l.peer, "limit", MaxQueued)
 	return false
 }
 
 // SendNow is Send for a caller that gathers its own batches, and uses the frame again afterwards. On an idle link it
 // writes a small frame itself, which spares a goroutine's waking. A steady run of these makes the link brisk.
 func (m *Mesh) SendNow(to string, ch Channel, frame []byte) bool {
-	l := m.linkTo(to)
+	l := m.linkForFrame(to)
 	if l != nil {
 		l.sentNow.Add(1)
 	}
-	return l != nil && l.out.writeNow(ch, frame) || m.send(to, copiedFrame(ch, frame), false)
+	return l != nil && l.out.writeNow(ch, frame) || m.send(l, copiedFrame(ch, frame), false)
 }
 
 // SetStatus sets what peers see in Peer.Status. It overtakes queued frames.
