@@ -77,3 +77,10 @@ func forgetAStepOnTwoServers(t *testing.T, servers int) {
 		s.AwaitHealth()
 	})
 }
+
+func TestTheStatusSaysThatAShardCannotSaveWithoutItsWitnesses(t *testing.T) {
+	inSiteOfFive(t, 1, func(_ *testing.T, s *nodetest.Site, replicas, witnesses []string) {
+		s.Kill(replicas[2], witnesses[0], witnesses[1])
+		awaitProblem(s, "shard 0: nothing can be saved while")
+	})
+}

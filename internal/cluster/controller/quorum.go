@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
@@ -34,6 +35,20 @@ func (g members) saveWith(able func(id uint64) bool) bool {
 		return n
 	}
 	return 2*count(g.voters) > len(g.voters) && (len(g.witnesses) == 0 || count(g.all()) >= placement.Copies)
+}
+
+// lacksServers says whose absence keeps a group that has a leader from saving, or returns "".
+func lacksServers(m *pb.SiteMap, view *membership.View, group uint32) string {
+	servers := membersOf(m, view, group)
+	away := slices.DeleteFunc(distinctNames(m, servers.all()), func(name string) bool { return view.Heard[name].Presence != nil })
+	serves := func(id uint64) bool {
+		member, heard := view.Heard[m.Server(id).GetName()]
+		return heard && (slices.Contains(servers.voters, id) || len(slices.DeleteFunc(slices.Clone(away), member.Met)) < 2)
+	}
+	if view.Report(group) == nil || servers.saveWith(serves) {
+		return ""
+	}
+	return "nothing can be saved while " + strings.Join(away, ", ") + " are away"
 }
 
 // unprotected reports whether a restart of a group that has a leader would wait for more servers than its site's size promises.

@@ -65,6 +65,8 @@ func Status(m *pb.SiteMap, view *membership.View, missing []string, tractors []*
 			if trouble = "nothing can be saved, since " + full; group.Leader == "" {
 				trouble += "; " + groupTrouble(group)
 			}
+		} else if away := lacksServers(m, view, uint32(i)); away != "" {
+			trouble = strings.TrimSuffix(away+"; "+groupTrouble(group), "; ")
 		}
 		if i == len(m.Groups)-1 {
 			if status.Control = group; trouble != "" {

@@ -232,7 +232,7 @@ func (s steering) witnesses() []multiraft.NodeID {
 	}
 	met := func(witness, id uint64) bool {
 		member, _ := s.member(multiraft.NodeID(witness))
-		return member.GetBoots()[s.m.Server(id).GetName()] != 0
+		return member.Met(s.m.Server(id).GetName())
 	}
 	return convert[multiraft.NodeID](placement.Witnesses(s.m, convert[uint64](s.status.Voters), s.place.Want, convert[uint64](s.status.Witnesses), well, met))
 }
