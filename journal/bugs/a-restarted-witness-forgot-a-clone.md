@@ -14,8 +14,9 @@ They saved another step at a position that the site had saved, and an action ran
 **What the first fix missed.** With an emptied witness the same test still gave a stale read. So a witness serves a group only once its ledger has met all but one of the group's other servers, and has thereby been told what they know.
 An emptied or new witness therefore waits while two of those four are away.
 
-**Not done.** A witness on an old disk, from before the copy, has met them all and cannot know that it forgot. Making every restarted witness wait would stop a shard that has a replica and the other witness away.
-It could refuse a leader whose log lacks what it vouched for, but that disk lacks the record too, and a forced recovery is such a leader by design.
+**What the second missed.** A witness on an old disk, from before the copy, has met them all and cannot know that it forgot. The test gave a stale read with such a disk.
+So only servers that were heard in the witness's present lifetime now count as met. It announces the others, so that no leader chooses it where it could not serve.
+That had been turned down for its cost, which stays: a shard that has a replica and the other witness away stops if this one restarts. A restart of either replica already stopped it.
 
 ## Other facts that were only in memory
 

@@ -84,9 +84,10 @@ func (g *Guard) Run(ctx context.Context) error {
 		if err := g.commit(l, changed); err != nil {
 			return err
 		}
-		if boots, news := l.known(), l.news(heard); introduces || !maps.Equal(boots, self.Boots) || !slices.Equal(news, self.ReplacedBoots) {
+		boots, news, unmet := l.known(), l.news(heard), l.unmet()
+		if introduces || !slices.Equal(unmet, self.Unmet) || !maps.Equal(boots, self.Boots) || !slices.Equal(news, self.ReplacedBoots) {
 			g.Roster.Announce(func(p *pb.Presence) {
-				if p.Boots, p.ReplacedBoots = boots, news; introduces {
+				if p.Boots, p.ReplacedBoots, p.Unmet = boots, news, unmet; introduces {
 					p.Introduced, p.EarlierBoots = true, earlier
 				}
 			})

@@ -182,6 +182,10 @@ func (l *ledger) known() map[string]uint64 {
 	return known
 }
 
+func (l *ledger) unmet() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.latest)), func(name string) bool { return l.met[name] != 0 })
+}
+
 // trusted returns the one lifetime of each server that may be believed.
 func (l *ledger) trusted() map[string]uint64 {
 	trusted := l.known()

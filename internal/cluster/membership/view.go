@@ -36,7 +36,9 @@ type Member struct {
 }
 
 // Met reports whether a server has heard another since it started. As a witness it notes nothing while it has yet to meet two of a group's.
-func (m Member) Met(server string) bool { return m.GetBoots()[server] != 0 }
+func (m Member) Met(server string) bool {
+	return m.GetBoots()[server] != 0 && !slices.Contains(m.GetUnmet(), server)
+}
 
 // Runs reports whether the member has the code for a kind.
 func (m Member) Runs(kind string) bool { return slices.Contains(m.GetKinds(), kind) }

@@ -89,6 +89,8 @@ type Presence struct {
 	Findings map[uint32]string `protobuf:"bytes,33,rep,name=findings,proto3" json:"findings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The latest lifetime that it knows of each other server, unless that was replaced.
 	Boots map[string]uint64 `protobuf:"bytes,34,rep,name=boots,proto3" json:"boots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Those of them that it knows only from its disk, and has not heard in this lifetime.
+	Unmet []string `protobuf:"bytes,560,rep,name=unmet,proto3" json:"unmet,omitempty"`
 	// Lifetimes whose place another has taken: the latest, and those that someone still hears.
 	ReplacedBoots []uint64 `protobuf:"fixed64,35,rep,packed,name=replaced_boots,json=replacedBoots,proto3" json:"replaced_boots,omitempty"`
 	// It has settled earlier_boots. Until then nobody believes it.
@@ -396,6 +398,13 @@ func (x *Presence) GetFindings() map[uint32]string {
 func (x *Presence) GetBoots() map[string]uint64 {
 	if x != nil {
 		return x.Boots
+	}
+	return nil
+}
+
+func (x *Presence) GetUnmet() []string {
+	if x != nil {
+		return x.Unmet
 	}
 	return nil
 }
@@ -1532,7 +1541,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xa6\x14\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xc7\x14\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1574,7 +1583,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"flushLagMs\x12\x1b\n" +
 	"\tset_aside\x18  \x03(\tR\bsetAside\x12B\n" +
 	"\bfindings\x18! \x03(\v2&.tessel.cluster.Presence.FindingsEntryR\bfindings\x129\n" +
-	"\x05boots\x18\" \x03(\v2#.tessel.cluster.Presence.BootsEntryR\x05boots\x12%\n" +
+	"\x05boots\x18\" \x03(\v2#.tessel.cluster.Presence.BootsEntryR\x05boots\x12\x1f\n" +
+	"\x05unmet\x18\xb0\x04 \x03(\tB\b\xf8\xf3(\x06\x80\xf4(\x01R\x05unmet\x12%\n" +
 	"\x0ereplaced_boots\x18# \x03(\x06R\rreplacedBoots\x12\x1e\n" +
 	"\n" +
 	"introduced\x18$ \x01(\bR\n" +

@@ -116,7 +116,7 @@ func (e *Engine) check(m message) {
 	}
 }
 
-// uninformed reports whether this witness, being new or emptied, has yet to meet two of a group's servers. Those two, with
+// uninformed reports whether this witness, being new or restarted, has yet to meet two of a group's servers. Those two, with
 // a copy of a third and this witness's earlier disk, may have gone on, and none of the servers that it has met need know.
 func (e *Engine) uninformed(newestFirst ...members) bool {
 	i := slices.IndexFunc(newestFirst, func(m members) bool { return len(m.voters) > 0 })
