@@ -19,7 +19,9 @@ func (n *lifetime) watchDisk(files *diskhealth.FS) {
 		FS: files, Allowance: &n.groups.allowance, FlushWait: n.groups.flushWait, OtherLags: n.otherLags, Awaited: n.groups.savingLedger.Load, Log: n.cfg.Log,
 		Changed: func(health diskhealth.Health) {
 			n.groups.health.Store(&health)
-			n.roster.Announce(func(p *pb.Presence) { p.DiskFull, p.FlushLagMs = health.Full, uint32(health.Lag.Milliseconds()) })
+			n.roster.Announce(func(p *pb.Presence) {
+				p.DiskFull, p.DiskOutgrown, p.FlushLagMs = health.Full, health.Outgrown, uint32(health.Lag.Milliseconds())
+			})
 		},
 	}).Close)
 }

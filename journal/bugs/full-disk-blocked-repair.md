@@ -12,4 +12,15 @@
 
 **Test.** `node.TestAFullDiskCatchesUpWhenItsShardNeedsItForARepair`.
 
-**Left.** A backlog that does not fit in half the reserve still waits for room or for the other server. The status names the full disk and the lack of a leader. Moving replicas off a full disk unasked would narrow that, and was not tried.
+## A backlog that does not fit
+
+A full follower fell behind without bound, and kept its place. So any later death of another server stopped the shard.
+
+**Fix.** Its replicas get stand-ins after 30 s, as a silent server's do, or after 2 s if under three quarters of the reserve are left. History waits as it does for an absent server,
+since to copy it at once would fill disks that are likely to be nearly full too.
+
+**Cost.** Copies of the live state, and again when the disk has room. A second server that dies before the stand-in votes still stops the shard, as two deaths would. Three servers have nowhere to move to.
+
+**Test.** `node.TestAShardIsRepairedThoughItsFullFollowersBacklogExceedsHalfItsReserve`.
+
+A reading also suspected relays, which a full disk takes without a look at its room. But a relay holds only the uncommitted end of a log that the receiver has up to there, and a full disk takes that from a new leader too.

@@ -173,8 +173,8 @@ func (r *Replica) answer(ctx context.Context, sightings *sightings, tokens token
 type sightings map[string]sighting
 
 type sighting struct {
-	heard bool
-	since time.Duration
+	heard, outgrown bool
+	since           time.Duration
 	// history is the last that it reported.
 	history *pb.HistoryReport
 }
@@ -187,8 +187,8 @@ func (s *sightings) survey(m *pb.SiteMap, view *membership.View, now time.Durati
 	note := func(name string) {
 		member, heard := view.Heard[name]
 		seen, known := earlier[name]
-		if !known || seen.heard != heard {
-			seen.heard, seen.since = heard, now
+		if !known || seen.heard != heard || seen.outgrown != member.GetDiskOutgrown() {
+			seen.heard, seen.outgrown, seen.since = heard, member.GetDiskOutgrown(), now
 		}
 		if heard {
 			seen.history = member.GetHistory()
@@ -198,7 +198,7 @@ func (s *sightings) survey(m *pb.SiteMap, view *membership.View, now time.Durati
 			Heard: heard, For: now - seen.since, Address: member.GetPeerAddress(), Rack: member.GetRack(), Room: member.GetRoom(), Far: member.GetFar(),
 			// A slow server's copy is better than none, so it still takes replicas.
 			Unwell:  member.GetDraining() && member.GetStatus().GetSlowness() == "" || member.GetStatus().GetTrouble() != "",
-			Drained: member.GetStatus().GetSafeToStop(), History: seen.history,
+			Drained: member.GetStatus().GetSafeToStop(), History: seen.history, Outgrown: seen.outgrown,
 		}
 	}
 	for _, server := range m.Servers {

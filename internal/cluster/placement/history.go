@@ -25,7 +25,7 @@ func (p planner) replace(group *pb.Placement, from, to uint64) {
 	}
 	group.Formers = slices.DeleteFunc(group.Formers, func(f *pb.Former) bool { return f.Server == to })
 	standIn := uint64(0)
-	if !p.sighting(from).Heard {
+	if !p.sighting(from).Heard || p.sighting(from).Outgrown {
 		standIn = to
 	}
 	for _, former := range group.Formers {
@@ -53,7 +53,7 @@ func (p planner) callOff() bool {
 // returned is also true of a server that was drained for its reboot.
 func (p planner) returned(id uint64) bool {
 	seen := p.sighting(id)
-	return p.welcomes(id) || p.Server(id).State == tesselv1.ServerState_DRAINING && seen.Heard && seen.For >= steadyAfter
+	return p.welcomes(id) || p.Server(id).State == tesselv1.ServerState_DRAINING && seen.Heard && !seen.Outgrown && seen.For >= steadyAfter
 }
 
 func (p planner) history(id uint64, group int) *pb.ShardHistory {

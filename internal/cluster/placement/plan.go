@@ -37,7 +37,9 @@ const (
 // Sighting is what the planner knows of one server.
 type Sighting struct {
 	Heard bool
-	// For is how long it has been heard, or silent.
+	// Outgrown says that its disk is too full for its replicas, which get stand-ins as if it were absent.
+	Outgrown bool
+	// For is how long both of those have been as they are.
 	For           time.Duration
 	Address, Rack string
 	Room          string
@@ -131,7 +133,7 @@ func (p planner) sighting(id uint64) Sighting { return p.survey.Servers[p.Server
 
 // lost reports whether a server's replicas must go elsewhere.
 func (p planner) lost(id uint64) bool {
-	return p.Server(id).State == tesselv1.ServerState_LEAVING || p.sighting(id).gone()
+	return p.Server(id).State == tesselv1.ServerState_LEAVING || p.sighting(id).gone() || p.sighting(id).Outgrown
 }
 
 // welcomes reports whether a server may be given more to do.

@@ -81,6 +81,8 @@ type Presence struct {
 	OnProbation bool `protobuf:"varint,111,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
 	// Its disk is down to the reserve, so it takes no more entries.
 	DiskFull bool `protobuf:"varint,30,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// It is so full, or has been for so long, that it could not catch up if its shards needed it.
+	DiskOutgrown bool `protobuf:"varint,561,opt,name=disk_outgrown,json=diskOutgrown,proto3" json:"disk_outgrown,omitempty"`
 	// Its longest recent flush, roughly. 0 unless that was slow.
 	FlushLagMs uint32 `protobuf:"varint,31,opt,name=flush_lag_ms,json=flushLagMs,proto3" json:"flush_lag_ms,omitempty"`
 	// The folders in which it keeps damaged data.
@@ -370,6 +372,13 @@ func (x *Presence) GetOnProbation() bool {
 func (x *Presence) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *Presence) GetDiskOutgrown() bool {
+	if x != nil {
+		return x.DiskOutgrown
 	}
 	return false
 }
@@ -1541,7 +1550,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xc7\x14\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xf7\x14\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1578,7 +1587,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x06behind\x18X \x01(\bR\x06behind\x12\x18\n" +
 	"\alimping\x18n \x01(\bR\alimping\x12!\n" +
 	"\fon_probation\x18o \x01(\bR\vonProbation\x12\x1b\n" +
-	"\tdisk_full\x18\x1e \x01(\bR\bdiskFull\x12 \n" +
+	"\tdisk_full\x18\x1e \x01(\bR\bdiskFull\x12.\n" +
+	"\rdisk_outgrown\x18\xb1\x04 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\fdiskOutgrown\x12 \n" +
 	"\fflush_lag_ms\x18\x1f \x01(\rR\n" +
 	"flushLagMs\x12\x1b\n" +
 	"\tset_aside\x18  \x03(\tR\bsetAside\x12B\n" +

@@ -48,6 +48,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.Limping = m.Limping
 	r.OnProbation = m.OnProbation
 	r.DiskFull = m.DiskFull
+	r.DiskOutgrown = m.DiskOutgrown
 	r.FlushLagMs = m.FlushLagMs
 	r.Introduced = m.Introduced
 	r.Era = m.Era
@@ -603,6 +604,18 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskOutgrown {
+		i--
+		if m.DiskOutgrown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.Unmet) > 0 {
 		for iNdEx := len(m.Unmet) - 1; iNdEx >= 0; iNdEx-- {
@@ -2548,6 +2561,9 @@ func (m *Presence) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DiskOutgrown {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5078,6 +5094,26 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Unmet = append(m.Unmet, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 561:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskOutgrown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskOutgrown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9875,6 +9911,26 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Unmet = append(m.Unmet, stringValue)
 			iNdEx = postIndex
+		case 561:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskOutgrown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskOutgrown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

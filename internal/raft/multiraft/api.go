@@ -162,7 +162,7 @@ type Config struct {
 	ForcingsHeard func(GroupID) uint64
 	// Thawing, if set, keeps this server from saving as a leader: it was frozen for so long that ForcingsHeard may be out of date, or is halting. The loop calls it in each pass.
 	Thawing func() bool
-	// Met, if set, says that this disk has been told what a server knows of replaced copies of others. It must be cheap.
+	// Met, if set, says that this run has been told what a server knows of replaced copies of others. It must be cheap.
 	Met func(NodeID) bool
 }
 

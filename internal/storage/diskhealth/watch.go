@@ -21,6 +21,8 @@ const (
 	measureEvery = 100 * time.Millisecond
 	// fullAfterRefusal is how long a disk that refused a write counts as full, whatever room it claims.
 	fullAfterRefusal = 2 * time.Second
+	// fullPatience is how long a full disk keeps its replicas, if most of its reserve is left.
+	fullPatience = 30 * time.Second
 
 	probeFile  = "probe"
 	probeEvery = 100 * time.Millisecond
@@ -31,6 +33,8 @@ type Health struct {
 	// Trouble says why the server should give up its work, or is empty.
 	Trouble string
 	Full    bool
+	// Outgrown says that what it has missed may soon not fit in its allowance, so its replicas should go elsewhere.
+	Outgrown bool
 	// Lag is the longest recent flush, roughly, or zero if none was slow.
 	Lag time.Duration
 }
@@ -61,6 +65,10 @@ type Watcher struct {
 	// probing asks for flushes even if the server is idle, and probe numbers the one under way.
 	probing atomic.Bool
 	probe   atomic.Uint64
+
+	outgrown atomic.Bool
+	// fullFor belongs to whoever measures.
+	fullFor time.Duration
 }
 
 // Watch starts a watcher, which has reported a full disk by the time that it returns.
@@ -100,7 +108,7 @@ func (w *Watcher) judge(ctx context.Context) {
 func (w *Watcher) report(judge *stallJudge) {
 	now := Health{Full: w.full.Load(), Lag: judge.lag}
 	if now.Full {
-		now.Trouble = "its disk is full"
+		now.Trouble, now.Outgrown = "its disk is full", w.outgrown.Load()
 	} else if judge.stalled() {
 		now.Trouble = "its disk has stalled, or is far slower than the others"
 	}
@@ -121,15 +129,25 @@ func (w *Watcher) measure(refused bool) {
 	usage, err := w.FS.GetDiskUsage(w.FS.dir)
 	if err != nil || refused { // With no figures, only a refused write can tell.
 		w.Allowance.measure(0, true)
-		w.full.Store(refused)
+		w.setFull(refused, true)
 		return
 	}
 	reserve, wasFull := min(usage.TotalBytes/reserveShare, maxReserve), w.full.Load()
 	w.Allowance.measure(int64(min(usage.AvailBytes, 2*reserve))-int64(reserve/2), wasFull)
+	cramped := usage.AvailBytes < reserve/4*3
 	if wasFull {
 		reserve += reserve / 2
 	}
-	w.full.Store(usage.AvailBytes < reserve)
+	w.setFull(usage.AvailBytes < reserve, cramped)
+}
+
+// setFull follows each measurement. One refused write moves no replica.
+func (w *Watcher) setFull(full, cramped bool) {
+	if w.fullFor += measureEvery; !full {
+		w.fullFor = 0
+	}
+	w.outgrown.Store(w.fullFor > fullPatience || cramped && w.fullFor > fullAfterRefusal)
+	w.full.Store(full)
 }
 
 func (w *Watcher) measureRoom(ctx context.Context) {
