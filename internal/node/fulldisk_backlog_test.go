@@ -10,14 +10,16 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
+const halfTheReserve = 512 << 20
+
 func TestAShardIsRepairedThoughItsFullFollowersBacklogExceedsHalfItsReserve(t *testing.T) {
 	longtest.Only(t)
 	inSickSite(t, 5, func(t *testing.T, s *sickSite) {
-		const halfTheReserve = 512 << 20
 		shard := shardOfPrecious(s.AwaitHealth())
 		s.setFree(halfTheReserve+100<<10, shard.Replicas[0])
 		time.Sleep(3 * time.Second)
@@ -33,5 +35,19 @@ func TestAShardIsRepairedThoughItsFullFollowersBacklogExceedsHalfItsReserve(t *t
 			return len(status.Problems) == 0 && slices.Contains(shardOfPrecious(status).Replicas, shard.Replicas[0])
 		})
 		require.Len(t, nodetest.Events(t, s.Client(), precious), 41)
+	})
+}
+
+func TestASiteOfThreeIsReadThoughItsFullFollowersBacklogExceedsHalfItsReserve(t *testing.T) {
+	longtest.Only(t)
+	knownbug.Expect(t, "it cannot be read")
+	inSickSite(t, 3, func(t *testing.T, s *sickSite) {
+		s.setFree(halfTheReserve+100<<10, "s1")
+		time.Sleep(3 * time.Second)
+		saveBulk(s)
+		s.Kill(shardOfPrecious(awaitProblem(s.Site, "its disk is full")).Leader)
+		time.Sleep(5 * time.Second)
+		_, err := s.Direct("s1").Describe(within(t, 10*time.Second), &tesselv1.DescribeRequest{Subject: precious})
+		require.NoError(t, err, "it cannot be read")
 	})
 }

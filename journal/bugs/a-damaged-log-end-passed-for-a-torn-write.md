@@ -27,3 +27,11 @@ That was a mistake: a damaged `reach` is reported as damage.
 | --- | --- | --- |
 | 4 KiB | 548, 570, 464 | 1,062, 804, 964 |
 | 256 KiB | 1,401, 2,117, 1,121 | 1,958, 3,378, 1,803 |
+
+`tessel bench --local --server-cores 4 --warmup 2s --duration 5s`, likewise, on a quiet machine of 32 cores. No answer was wrong.
+
+| | One flush | Two |
+| --- | --- | --- |
+| One caller: the median, ms | 0.74, 0.74, 0.74 | 1.26, 1.06, 1.26 |
+| Its p99 | 1.6, 1.3, 1.5 | 3.2, 2.5, 4.7 |
+| 16,384 callers: thousands of steps a second | 360, 448, 439 | 398, 417, 391 |

@@ -19,7 +19,7 @@ A full follower fell behind without bound, and kept its place. So any later deat
 **Fix.** Its replicas get stand-ins after 30 s, as a silent server's do, or after 2 s if under three quarters of the reserve are left. History waits as it does for an absent server,
 since to copy it at once would fill disks that are likely to be nearly full too.
 
-**Cost.** Copies of the live state, and again when the disk has room. A second server that dies before the stand-in votes still stops the shard, as two deaths would. Three servers have nowhere to move to.
+**Cost.** Copies of the live state, and again when the disk has room. A second server that dies before the stand-in votes still stops the shard, as two deaths would. Three servers have nowhere to move to, and `node.TestASiteOfThreeIsReadThoughItsFullFollowersBacklogExceedsHalfItsReserve` is expected to fail.
 
 **Test.** `node.TestAShardIsRepairedThoughItsFullFollowersBacklogExceedsHalfItsReserve`.
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestAServerThatWentBackWithItsMemoryLearnsOfItAndLinksNoMore(t *testing.T) {
@@ -18,20 +19,32 @@ func TestAServerThatWentBackWithItsMemoryLearnsOfItAndLinksNoMore(t *testing.T) 
 			for number := range uint64(3) {
 				sleep(time.Second)
 				for _, send := range []func(string, transport.Channel, []byte) bool{n.Send, n.Offer, n.SendNow, n.OfferAnswer} {
-					require.True(t, send(names[1], gated+1, make([]byte, 1<<(9*number))))
+					require.True(s.t, send(names[1], gated+1, make([]byte, 1<<(9*number))))
 				}
 				sleep(time.Duration(number) * 100 * ms)
 				n.Snapshot()()
 			}
 			sleep(time.Second)
-			require.Empty(t, told, "it only lost links and frames")
+			require.Empty(s.t, told, "it only lost links and frames")
 
 			rollBack := n.Snapshot()
 			s.requireDelivery(n, names[1], other)
 			rollBack()
 			sleep(2 * time.Second)
-			require.Len(t, told, 1)
-			require.True(t, other.Silent(names[0]))
+			require.Len(s.t, told, 1)
+			require.True(s.t, other.Silent(names[0]))
 		})
 	}
+}
+
+func TestAServerThatWentBackIsNoticedByOneThatWasAwaySinceTheSnapshot(t *testing.T) {
+	knownbug.Expect(t, "it goes on")
+	linked(t, []string{"a", "b", "c"}, func(s *site, nodes []*node) {
+		rollBack := nodes[0].Snapshot()
+		s.requireDelivery(nodes[0], "b", nodes[1])
+		require.NoError(s.t, nodes[1].Close())
+		rollBack()
+		sleep(2 * time.Second)
+		require.True(s.t, nodes[2].Silent("a"), "it goes on")
+	})
 }

@@ -1,6 +1,6 @@
 // Package wal is a write-ahead log with group flush.
 //
-// Records are gathered into a batch, which costs one write and one fdatasync,
+// Records are gathered into a batch, which costs a write and an fdatasync for itself and for its reach,
 // and survives a crash whole or not at all. A batch is written only after the
 // one before it is flushed, so a bad batch with a later one behind it is
 // damage and not a torn write. So is a bad or missing end that is known to have been flushed (reach.go).
