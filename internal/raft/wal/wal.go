@@ -114,7 +114,7 @@ func (l *Log) End() Position { return l.open.end() }
 // Flushed is the position up to which the log survives a power cut.
 func (l *Log) Flushed() Position { return Position(l.flushed.Load()) }
 
-// Flushes counts the flushes so far, and adds up their times. Any goroutine may call it.
+// Flushes counts the flushes of batches so far, and adds up their times. Any goroutine may call it.
 func (l *Log) Flushes() (uint64, time.Duration) {
 	return l.flushCount.Load(), time.Duration(l.flushTime.Load())
 }
@@ -185,11 +185,11 @@ func (l *Log) flushBatches() error {
 		if err := writeFlushed(file, b.data, s.offset(b.at)); err != nil {
 			return err
 		}
+		l.flushTime.Add(int64(time.Since(began)))
+		l.flushCount.Add(1)
 		if err := l.segments.reach.setFlushed(b.end()); err != nil {
 			return err
 		}
-		l.flushTime.Add(int64(time.Since(began)))
-		l.flushCount.Add(1)
 		l.segments.trim(b.trim)
 		l.flushed.Store(uint64(b.end()))
 		l.config.OnFlush()
