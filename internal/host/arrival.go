@@ -95,7 +95,7 @@ func (t *table) admitSome(batch *arrival, first, count int, kit *kit) {
 
 // deliver leaves a request in its subject's mail, if there is room. onHost is the weight that the host has already.
 func (t *table) deliver(a *incarnation, r *request, placed bool, onHost int64) *tesselv1.Refusal {
-	if t.schedule(a); placed {
+	if t.schedule(a); placed && t.yielding.Load() == 0 {
 		a.mail.invited = t.run.Load()
 	}
 	switch weight := int64(r.weight); {

@@ -66,6 +66,8 @@ func (t *table) hasLeft() bool {
 // way finish and report, after which the caller must fence that run. If ctx ends first, the yield still goes on.
 func (h *Host) Yield(ctx context.Context, shard uint32) (run uint64, err error) {
 	t := h.tables[shard]
+	t.yielding.Add(1)
+	defer t.yielding.Add(-1)
 	// Each subject sees in its next turn that its run is over, and sends its callers on.
 	run = t.run.Swap(rand.Uint64() | 1)
 	// That turn also reports the outcomes that wait for their steps, so no handler may put it off for long.

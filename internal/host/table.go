@@ -25,14 +25,16 @@ type table struct {
 	shard        uint32
 	loads, reads *pool
 	run          atomic.Uint64
-	stepsSaved   atomic.Uint64
-	enrolment    enrolment
-	ending       runEnding
-	listeners    listeners
-	leases       leaseGauge
-	standbys     standbys
-	stash        stash
-	receipts     receipts
+	// yielding counts the yields that the shard has yet to answer. Until then its leader takes this host for the holder, and has not chosen it anew.
+	yielding   atomic.Int32
+	stepsSaved atomic.Uint64
+	enrolment  enrolment
+	ending     runEnding
+	listeners  listeners
+	leases     leaseGauge
+	standbys   standbys
+	stash      stash
+	receipts   receipts
 	// stateReads has a token for each read of a state under way, and stateReaders counts those who wait for one.
 	stateReads   chan struct{}
 	stateReaders atomic.Int32
