@@ -31,6 +31,12 @@ func (t tractor) offline() bool { return t.silent && !t.ashore() }
 
 func (t tractor) onItsOwn() bool { return t.offline() || t.stocking }
 
+func (t tractor) hasToReportDone(id string) bool {
+	return slices.ContainsFunc(t.reports, func(r *tesselv1.Report) bool {
+		return r.Commitment == id && r.GetSettled().GetState() == tesselv1.CommitmentState_FULFILLED
+	})
+}
+
 func (t tractor) mayStart(c *tesselv1.Commitment, now time.Time) bool {
 	if t.ashore() {
 		return !c.Promise.OnBoard && (!t.hadReleases || !now.Before(t.leaseEnd))

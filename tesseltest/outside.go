@@ -137,6 +137,13 @@ func (o *outside) keeps(id string) bool {
 	return slices.ContainsFunc(o.keptCalls(), func(c *tesselv1.Commitment) bool { return c.Id == id })
 }
 
+func (o *outside) isDoneUnreported(id string) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	k := o.calls[id]
+	return k != nil && k.unreported != nil && k.unreported.Ending == kind.Done
+}
+
 func (o *outside) startKept(id string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -70,6 +70,10 @@ func (s *Site) seeToKept() (gaveBack bool) {
 	s.t.Helper()
 	for _, kept := range s.outside.keptCalls() {
 		c, tractor := (&Commitment{s, kept.Subject, kept.Id}).Saved(), s.fleet.of(kept.Subject)
+		if prior := c.Promise.GetAfter(); tractor.hasToReportDone(prior) || s.outside.isDoneUnreported(prior) {
+			c = c.CloneVT()
+			c.PriorFulfilled = true // The tractor has yet to hear that it lost its subject.
+		}
 		if tractor.offline() && (c.CancelRequested || commitment.TooLate(c.Promise, s.Now())) {
 			s.outside.withdraw(kept.Id)
 			gaveBack = true

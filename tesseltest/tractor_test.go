@@ -238,6 +238,22 @@ var silences = map[string]func(play){
 		p.hear()
 		p.want("go, fulfilled", 2)
 	},
+	"a lift follows its drive though a takeover came unheard": func(p play) {
+		p.send(hauler, order{Text: "go", Drive: true, Lift: true}, saved)
+		p.silence()
+		p.takeOver()
+		p.arrive()
+		p.want("go, doubt, doubt", 2)
+	},
+	"a lift starts at its time though its drive ended in a rejected step": func(p play) {
+		p.send(hauler, order{Text: "go", Drive: true, Lift: true, From: 15 * time.Second}, saved)
+		p.silence()
+		p.arrive()
+		p.takeOver()
+		p.want("go, doubt, doubt", 1)
+		p.pass(16 * time.Second)
+		p.want("go, doubt, doubt", 2)
+	},
 	"a lift follows its drive after a silence": func(p play) {
 		p.send(hauler, order{Text: "go", Drive: true, Lift: true}, saved)
 		p.silence()
