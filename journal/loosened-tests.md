@@ -38,6 +38,17 @@ Every line that a test or judge lost was read. Most follow a signature or a form
 | The known issues of a dead crane and of a restore's unread segments | Each has a harder case. | As strict. Each old case is a test that passes. |
 | The shard's tables in memory | They allow a scan within the requests' table. | As strict. The store's model now checks such scans. |
 
+## Changes up to version 5
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| Those of a slow server's actions, and of overdue handlers at a tractor's stop | They raised `MinCalls`. | Looser. Each now runs with the default too. Calls that had not started must then be done once, with no doubt. |
+| `TestASoleSurvivorThatRestartsGoesOnOnlyOnAnOperatorsWord` | It waits for a second abandonment. | As strict. The old demand [could lose steps](bugs/a-halted-history-lived-on-in-removed-servers.md), and every step must still be there. |
+| `TestActionsAreBoundedAndTheRestWaitUnreleased` | It waits two minutes for 1,024 calls, and not a second. | As strict about the bound, since the counts are exact. It no longer asks for them at once, which was given up on purpose. |
+| *A wait ends only with a settlement or at its bound* | It excuses the callers of a process under `SIGTERM`. | As strict. Only calls through that process, and during its stop, are excused. They had got no receipt to judge. |
+| `TestAServerThatIsCutOffInALullIsReplacedAsSoon` | The caller is ready before the cut. | Stricter. The old one slept 200 ms after the cut, and so timed 2 ms and no failover. `TestANewCallerIsNotHeldUpByAServerThatWasCutOffInALull` now times a cold caller: 32 to 40 ms in 60 runs. |
+| `TestRandomDaysGoAlikeInTheRigAndOnATractor` | It has 48 seeds, and not 300. | Looser. The others showed [a fault of the rig](bugs/tesseltest-started-no-lift-after-an-unheard-takeover.md), which now has cases of its own. |
+
 ## Skips
 
 The comparison with PostgreSQL skipped without `micromamba`, which CI needs only if SeaweedFS is missing. In CI it now fails. The other skips are for a flag, a system that is not Linux, a file system without direct writes, or a known issue.

@@ -107,16 +107,16 @@ func (s punctiliousState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Ref
 }
 
 // stopWithLateCalls stops a tractor whose calls end after their deadline, and starts it again.
-func (y *yard) stopWithLateCalls(calls int, takes time.Duration, online bool) (_ *tractor, ids []string) {
+func (y *yard) stopWithLateCalls(calls, minCalls int, takes time.Duration, online bool) (_ *tractor, ids []string) {
 	tr, kinds := y.park("t1"), y.kinds()
 	kinds[0].Kind = punctilious{kinds[0].Kind, takes}
-	// All must be under way before their deadline, and none ends to show that the crane has room.
-	kinds[0].Limits["crane"] = kind.Limits{MinCalls: calls}
+	// None ends to show that the crane has room, so by default some have yet to start at their deadline.
+	kinds[0].Limits["crane"] = kind.Limits{MinCalls: minCalls}
 	y.crane.set(func() { y.crane.slow["job"] = true })
 	deadline := time.Now().Add(10 * time.Second)
 	call := &tesselv1.Call{Target: "crane", Data: []byte("job"), Deadline: timestamppb.New(deadline)}
 	ids = tr.startWith(kinds...).awaitHolding().record(saved, "jobs", slices.Repeat([]*tesselv1.Call{call}, calls)...).Commitments
-	y.await("all have started", func() bool { return y.crane.started("job") == calls })
+	y.await("they have started", func() bool { return y.crane.started("job") >= max(minCalls, 1) })
 	if !online {
 		tr.goOffline()
 	}
@@ -131,13 +131,16 @@ func (y *yard) stopWithLateCalls(calls int, takes time.Duration, online bool) (_
 func TestOverdueHandlersThatATractorsStopHadNoTimeForRunLater(t *testing.T) {
 	longtest.Only(t)
 	for _, c := range []struct {
-		calls  int
-		takes  time.Duration
-		online bool
-	}{{20, 800 * time.Millisecond, false}, {100, 800 * time.Millisecond, false}, {8, 4 * time.Second, false}, {8, 4 * time.Second, true}} {
-		t.Run(fmt.Sprintf("%d of %v, online %v", c.calls, c.takes, c.online), func(t *testing.T) {
+		calls, minCalls int
+		takes           time.Duration
+		online          bool
+	}{
+		{20, 20, 800 * time.Millisecond, false}, {100, 100, 800 * time.Millisecond, false}, {8, 8, 4 * time.Second, false}, {8, 8, 4 * time.Second, true},
+		{20, 0, 800 * time.Millisecond, false}, {100, 0, 800 * time.Millisecond, false}, {8, 0, 4 * time.Second, false}, {8, 0, 4 * time.Second, true},
+	} {
+		t.Run(fmt.Sprintf("%d of %v, min calls %d, online %v", c.calls, c.takes, c.minCalls, c.online), func(t *testing.T) {
 			inYard(t, 1, func(t *testing.T, y *yard) {
-				tr, ids := y.stopWithLateCalls(c.calls, c.takes, c.online)
+				tr, ids := y.stopWithLateCalls(c.calls, c.minCalls, c.takes, c.online)
 				time.Sleep(time.Duration(c.calls)*c.takes + 10*time.Second)
 				tr.awaitHolding().requireNoDoubt()
 				events := tr.events()
@@ -154,7 +157,7 @@ func TestOverdueHandlersThatATractorsStopHadNoTimeForRunLater(t *testing.T) {
 func TestAnOverdueHandlerThatWasPutOffAndHangsDoesNotHoldUpTheOutcome(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		const takes = 70 * time.Second
-		tr, ids := y.stopWithLateCalls(1, takes, false)
+		tr, ids := y.stopWithLateCalls(1, 0, takes, false)
 		time.Sleep(time.Minute)
 		require.Equal(t, []string{"jobs", "settled " + ids[0]}, tr.events())
 		time.Sleep(takes - time.Minute + 10*time.Second)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
@@ -108,6 +109,32 @@ func TestAServerThatIsCutOffInALullIsReplacedAsSoon(t *testing.T) {
 				time.Sleep(15 * time.Second)
 				s.Net.CutBoth(victim, fault.Anyone)
 				away := sendToAll(t, c, 24, "after")
+				t.Log(away)
+				require.Less(t, away, 80*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestANewCallerIsNotHeldUpByAServerThatWasCutOffInALull(t *testing.T) {
+	longtest.Only(t)
+	for _, servers := range []int{3, 7} {
+		t.Run(fmt.Sprint(servers), func(t *testing.T) {
+			inSite(t, servers, func(t *testing.T, s *nodetest.Site) {
+				victim := s.AwaitHealth().Shards[0].Leader
+				time.Sleep(15 * time.Second)
+				s.Net.CutBoth(victim, fault.Anyone)
+				var addresses []string
+				for _, name := range s.Servers() {
+					if name != victim {
+						addresses = append(addresses, name+":2")
+					}
+				}
+				// clientOf would sleep through the failover.
+				c, err := client.New(addresses, client.WithDialer(s.Net.Boot("caller").Dial), client.WithGivenAddressesOnly())
+				require.NoError(t, err)
+				defer c.Close()
+				away := sendToAll(t, c, 24, "e")
 				t.Log(away)
 				require.Less(t, away, 80*time.Millisecond)
 			})

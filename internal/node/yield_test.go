@@ -30,20 +30,27 @@ func pinTo(t *testing.T, c *client.Client, subject, host string) {
 
 func TestASlowServerLeavesItsActionsRunningAndItsSubjectsDoNotWaitForThem(t *testing.T) {
 	const takes = 10 * time.Second
-	for name, dies := range map[string]bool{"and reports on them": false, "and they are in doubt if it dies": true} {
+	for name, test := range map[string]struct {
+		dies     bool
+		minCalls int
+	}{
+		"and reports on them": {false, 1024}, "and they are in doubt if it dies": {true, 1024},
+		"and reports on them by default": {false, 0}, "and they are in doubt by default if it dies": {true, 0},
+	} {
+		dies := test.dies
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				crane := &timedCrane{starts: map[string][]time.Time{}}
 				s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
 				s.Adjust = func(cfg *node.Config) {
-					hosted := builtin.Log(map[string]builtin.Target{"crane": {MinCalls: 1024}}).Hosted()
+					hosted := builtin.Log(map[string]builtin.Target{"crane": {MinCalls: test.minCalls}}).Hosted()
 					hosted.Performers = map[string]kind.Performer{"crane": crane}
 					cfg.Kinds = []kind.Hosted{hosted}
 				}
 				c := s.Found().Client()
 				pinTo(t, c, "s/log/pinned", "s1")
-				var owing []string
+				var owing, calling, waiting []string
 				order := pb.Encode(&tesselv1.Append{Commitments: []*tesselv1.Call{{Target: "crane", Data: []byte(takes.String())}}})
 				for i := range 30 {
 					id := fmt.Sprint("s/log/", i)
@@ -53,7 +60,14 @@ func TestASlowServerLeavesItsActionsRunningAndItsSubjectsDoNotWaitForThem(t *tes
 						owing = append(owing, id)
 					}
 				}
-				require.NotEmpty(t, owing)
+				for _, id := range owing {
+					if test.minCalls > 0 || describe(t, c, id).Owes[0].Release != nil {
+						calling = append(calling, id)
+					} else {
+						waiting = append(waiting, id)
+					}
+				}
+				require.NotEmpty(t, calling)
 				load := startTimedLoad(t, c, 0)
 				s.Net.SetDelay("s1", fault.Anyone, 40*time.Millisecond)
 				time.Sleep(3 * time.Second)
@@ -70,11 +84,7 @@ func TestASlowServerLeavesItsActionsRunningAndItsSubjectsDoNotWaitForThem(t *tes
 					s.Kill("s1")
 				}
 				time.Sleep(takes)
-				for _, id := range owing {
-					if dies {
-						require.Equal(t, tesselv1.CommitmentState_IN_DOUBT, describe(t, c, id).Owes[0].State)
-						continue
-					}
+				requireDone := func(id string) {
 					require.Empty(t, describe(t, c, id).Owes)
 					for _, entry := range entriesOf(t, c, id) {
 						require.Nil(t, entry.HandOver)
@@ -82,6 +92,19 @@ func TestASlowServerLeavesItsActionsRunningAndItsSubjectsDoNotWaitForThem(t *tes
 							require.Empty(t, change.GetDoubt())
 						}
 					}
+				}
+				for _, id := range calling {
+					if dies {
+						require.Equal(t, tesselv1.CommitmentState_IN_DOUBT, describe(t, c, id).Owes[0].State)
+					} else {
+						requireDone(id)
+					}
+				}
+				if len(waiting) > 0 {
+					time.Sleep(30 / 4 * takes) // A host begins with four calls at once.
+				}
+				for _, id := range waiting {
+					requireDone(id)
 				}
 				crane.mu.Lock()
 				defer crane.mu.Unlock()
