@@ -60,7 +60,7 @@ Only [another process](local-trials.md) contains it. Workers are that, for a sit
 | An offline tractor reports an older head than a server did. | A plain read is refused offline, and so is a cursor that the spool lacks. The head is never below the reader's cursor. A reader that asks for provisional entries and names none has told the tractor nothing. |
 | A client with no current revocations trusts a revoked server. | The thief can replay the day before. Only time tells them apart, and a credential's lifetime already bounds that. |
 | Clocks that are wrong after a power cut, or wrong alike, move expiries and timers. | A clock that is behind the log's last stamp is provably wrong, but does not say how long the power was off. Expiring all that waits is then early, and holding it until the clock catches up runs it later still. |
-| A request runs after its time to live, or after `not_found`. | A check after the handler only moves the gap. A lookup that closed the id would also refuse the retry that it invites. A connection's idle time bounds a single call's age, but would refuse every call that follows a pause. |
+| A request runs after its time to live, or after `not_found`. | The TypeScript client now [resets](bugs/a-call-that-was-given-up-went-out-later.md) an attempt that it gives up, but other callers may not. A check after the handler only moves the gap. A lookup that closed the id would also refuse the retry that it invites. A connection's idle time bounds a single call's age, but would refuse every call that follows a pause. |
 
 ## Refusals and doubts already
 

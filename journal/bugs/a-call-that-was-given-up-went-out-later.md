@@ -7,11 +7,11 @@ So a call that a cut had held could reach the crane after its lease, and after a
 
 **Cause.** Closing a socket takes nothing back, unless it is reset.
 
-**Fix.** The built-in kind has its socket reset on any close between a call's first byte and its answer, which covers the death of the process. The TypeScript `post` resets a connection that it leaves unanswered.
+**Fix.** The built-in kind has its socket reset on any close between a call's first byte and its answer, which covers the death of the process. The TypeScript `post` resets a connection that it leaves unanswered. So does the TypeScript client, whose request could otherwise run after its time to live, or after a lookup's `not_found`.
 Node.js cannot reset a TLS socket, so that is now put on a plain one.
 
 **Cost.** Two system calls for each call. A target sees a reset where it saw the end of the stream.
 
 **What is left.** Node.js cannot ask for a reset at its own death. A Go performer's connections are its own. What a network or proxy holds cannot be taken back.
 
-**Tests.** `builtin.TestWhatACutHeldOfACallIsNotSentOnceItIsGivenUp`, and the SDK's *what a cut held of a post is not sent once it is given up*. Both failed without the fix.
+**Tests.** `builtin.TestWhatACutHeldOfACallIsNotSentOnceItIsGivenUp`, and the SDK's *what a cut held of a post is not sent once it is given up*, with its like for the client. Each failed without the fix.

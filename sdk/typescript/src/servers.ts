@@ -1,8 +1,10 @@
 // How a client's call gets to one of a site's servers, and back.
 import http from 'node:http';
 import https from 'node:https';
+import type { Socket } from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { Basis } from './action.js';
+import { reset, resettable } from './delivery.js';
 import { GuardedAgent } from './revocations.js';
 
 export interface ClientOptions {
@@ -72,7 +74,7 @@ export class Servers {
     this.#secure = !!credential;
     this.#urls = addresses.map((address) => new URL(`${credential ? 'https' : 'http'}://${address.trim()}`));
     this.#timeoutMs = timeoutMs;
-    this.#agent = credential ? new GuardedAgent(credential, revocations) : new http.Agent({ keepAlive: true });
+    this.#agent = credential ? resettable(new GuardedAgent(credential, revocations)) : new http.Agent({ keepAlive: true });
   }
 
   /** Tries until it has a final answer or no more time, and gives the last one. */
@@ -115,10 +117,13 @@ export class Servers {
     }, patience / 3);
     if (!waitMs) clearInterval(probes);
     let connected = false;
+    let used: Socket | undefined;
+    aborter.signal.addEventListener('abort', () => used && reset(used)); // Before the request's own listener closes it.
     try {
       const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
         const sent = protocol.request(url, { ...options, method: request ? 'POST' : 'GET' }, resolve);
         sent.on('socket', (socket) => {
+          used = socket;
           connected = !socket.connecting;
           if (!connected)
             socket.once(this.#secure ? 'secureConnect' : 'connect', () => {

@@ -100,3 +100,14 @@ test('an answer that is still arriving is not asked for again', async (t) => {
   );
   assert.equal((await new Client({ servers: [server.address] }).state(sum, 'yard/sum/a'))?.position, 7);
 });
+
+test('what a cut held of an attempt is not sent once it is given up', async (t) => {
+  let ended: Promise<string | undefined> | undefined;
+  const silent = await serve(t, ({ socket }) => {
+    ended = new Promise((resolve) =>
+      socket?.on('end', () => resolve('an orderly end')).on('error', ({ code }: NodeJS.ErrnoException) => resolve(code)),
+    );
+  });
+  await new Client({ servers: [silent.address, (await serve(t, saved)).address] }).send(add, 'yard/sum/a', 1);
+  assert.equal(await ended, 'ECONNRESET');
+});
