@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/shard/consistency"
 )
 
@@ -108,6 +109,7 @@ func (g *groups) otherVoters(shard uint32) (others []string, votes bool) {
 }
 
 func (g *groups) digested(digest *pb.Digest, slice *pb.Slice, lap uint64) {
+	digest = g.asDigestedBy(g.node.cfg.Name, digest) // See Config.SaysVersion.
 	shard := digest.Shard
 	digest.Copied, digest.Outvoted, digest.Dispute = g.copied[shard].Load(), g.outvoted(shard), g.dispute(shard)
 	digest.MajorityAt = g.lastMajority(shard)
@@ -116,9 +118,20 @@ func (g *groups) digested(digest *pb.Digest, slice *pb.Slice, lap uint64) {
 	servers = append(servers, g.otherReplicas(shard)...)
 	slices.Sort(servers)
 	for _, server := range slices.Compact(servers) {
-		g.node.mesh.Send(server, membership.DigestChannel, pb.Encode(digest))
+		g.node.mesh.Send(server, membership.DigestChannel, pb.Encode(g.asDigestedBy(server, digest)))
 	}
 	g.jury.Own(digest, slice, lap)
+}
+
+// asDigestedBy leaves out what a server's release passes over. That could otherwise join a dispute, and never hear it end.
+func (g *groups) asDigestedBy(server string, digest *pb.Digest) *pb.Digest {
+	member, heard := g.node.roster.View().Heard[server]
+	if digest.Narrower == nil || !heard || member.GetCode().GetVersion() >= shard.DigestsWholeKeys {
+		return digest
+	}
+	older := digest.CloneVT()
+	older.Format, older.Sum, older.Narrower = digest.Narrower.Format, digest.Narrower.Sum, nil
+	return older
 }
 
 // rebuildWhenSpared gives up the whole store, once each of its shards has two other sound copies.

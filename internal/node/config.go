@@ -45,7 +45,7 @@ type Config struct {
 	FoundsOnce bool
 	// FoundsAt is for tests: a site that this server founds starts at that format, as if an earlier release had founded it.
 	FoundsAt uint32
-	// SaysVersion is for tests too: the process tells its site that it runs that version.
+	// SaysVersion is for tests too: the process tells its site that it runs that version, and digests keys as that does.
 	SaysVersion uint32
 	// Others are the cluster's other sites, by name.
 	Others map[string]OtherSite

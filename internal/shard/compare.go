@@ -183,7 +183,7 @@ func (d *digester) lookUp(key rowKey) {
 		if decodeNumber(key[1:]) <= d.history.keys.Sealed {
 			return // Likewise.
 		}
-		if len(key) == MaxGroupBytes {
+		if startsGeneration(key) {
 			d.generations = append(d.generations, key)
 			return
 		}

@@ -104,7 +104,7 @@ func (r *Replica) askForVerdict() []byte {
 	if r.Paused(r.shard) || !r.comparison.verdictDue.Swap(false) {
 		return nil
 	}
-	return pb.Encode(&pb.Batch{Format: r.state.Rules(), Compare: cmp.Or(r.Dispute(r.shard).GetSlice(), new(pb.Slice))})
+	return pb.Encode(&pb.Batch{Format: r.state.Rules(), Compare: cmp.Or(r.comparison.asked.Load(), r.Dispute(r.shard).GetSlice(), new(pb.Slice))})
 }
 
 // seekVoucher returns once this replica may lead, or Raft has another leader.
@@ -115,10 +115,13 @@ func (r *Replica) seekVoucher(ctx context.Context) {
 	defer again.Stop()
 	began := time.Now()
 	for unopposedSince, due := began, true; ctx.Err() == nil; {
-		switch status, disputed := r.group.Status(), r.Dispute(r.shard) != nil; {
+		switch status, dispute := r.group.Status(), r.Dispute(r.shard); {
 		case status.Leader != r.Self || status.Term != term || len(status.Voters) < 2:
 			return
-		case disputed:
+		case due && time.Since(began) >= vouchPatience && r.needsOlderVoice(dispute):
+			r.putKeysToOlderVoice(ctx, dispute.Slice)
+			began, unopposedSince = time.Now(), time.Now()
+		case dispute != nil:
 			if unopposedSince = time.Now(); due && time.Since(began) >= vouchPatience {
 				again.Reset(vouchPatience) // It may take an operator.
 			}
@@ -180,10 +183,15 @@ func (r *Replica) compareAfter(index uint64) {
 	c := &r.comparison
 	c.due.CompareAndSwap(nil, new(pb.Slice))
 	r.group.Notify()
-	if len(caughtUpVoters(r.group.Status())) == 0 {
-		return
+	if len(caughtUpVoters(r.group.Status())) > 0 {
+		r.awaitAgreement(r.tasks.Context(), index)
 	}
-	ctx, cancel := context.WithTimeout(r.tasks.Context(), vouchPatience)
+}
+
+// awaitAgreement waits a while for another replica to give the same digest as this one, after an index.
+func (r *Replica) awaitAgreement(ctx context.Context, index uint64) {
+	c := &r.comparison
+	ctx, cancel := context.WithTimeout(ctx, vouchPatience)
 	defer cancel()
 	for next := c.agreed.Next(); c.agreedAt.Load() <= index && ctx.Err() == nil; next = c.agreed.Next() {
 		select {
