@@ -88,7 +88,9 @@ func checkParcels(q queue, parcels []*pb.Parcel) (refused *tesselv1.Refusal) {
 func (m *Machine) takeMessages(q queue, front *pb.Parcels) (count int, full *tesselv1.Refusal) {
 	h, to := m.head(q.to), m.receiverOf(q, front.FromCuts)
 	if m.follows(foundingsStandApart) {
-		forgetOtherRestores(to.marks, foundingOf(front.Parcels[0]))
+		founding := foundingOf(front.Parcels[0])
+		forgetOtherRestores(to.marks, founding)
+		to.lost = ofFounding(to.lost, founding)
 	}
 	if refused := to.shutsOut(front); refused != nil {
 		return 0, refused

@@ -13,6 +13,10 @@ const foundingShift = 32
 
 func foundingOf(parcel *pb.Parcel) uint32 { return uint32(parcel.Leaps >> foundingShift) }
 
+func ofFounding(marks []*pb.Parcel, founding uint32) []*pb.Parcel {
+	return slices.DeleteFunc(marks, func(mark *pb.Parcel) bool { return foundingOf(mark) != founding })
+}
+
 // NameFounding returns a delivery as another site is given it.
 func NameFounding(front *pb.Parcels, founding uint32) *pb.Parcels {
 	front = front.CloneVT()
@@ -29,7 +33,7 @@ func NameFounding(front *pb.Parcels, founding uint32) *pb.Parcels {
 func MarksOfFounding(marks *pb.Marks, founding uint32) *pb.Marks {
 	marks = marks.CloneVT()
 	forgetOtherRestores(marks, founding)
-	marks.Last = slices.DeleteFunc(marks.Last, func(last *pb.Parcel) bool { return foundingOf(last) != founding })
+	marks.Last = ofFounding(marks.Last, founding)
 	for _, last := range marks.Last {
 		last.Leaps &= 1<<foundingShift - 1
 	}

@@ -125,3 +125,17 @@ func TestAnUnsavedCancelThatAnAbandonmentKeepsIsInDoubt(t *testing.T) {
 	knownbug.Expect(t, "it is cancelled")
 	require.Equal(t, inDoubt, afterAnUnsavedCancel(t).commitment("c").State, "it is cancelled")
 }
+
+func TestAnEarlierFoundingsMessagesAreNotTakenForLostOnes(t *testing.T) {
+	const to = "abroad/job/a"
+	earlier, later, receiver := newSurvivor(t), newSurvivor(t), newSurvivor(t)
+	earlier.ok(earlier.begin(job, runA))
+	earlier.ok(earlier.step(job, saying(to, "earlier")))
+	receiver.ok(st.Deliver(shard.NameFounding(earlier.fronts()[0], 1)))
+	later.ok(later.begin(job, runA))
+	later.keepUnproven(later.step(job, saying(to, "later")))
+	later.abandon()
+	receiver.ok(st.Deliver(shard.NameFounding(later.fronts()[0], 2)))
+	require.Empty(t, receiver.parkedCommands())
+	require.Len(t, receiver.inbox(to), 2)
+}
