@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -95,6 +96,23 @@ func TestDamageToTheNewestStepLosesNothing(t *testing.T) {
 		tr.start().record(provisional, "after")
 		tr.heal()
 		require.Equal(t, []string{"first", "newest", "after"}, tr.awaitHolding().events())
+	})
+}
+
+func TestDamageToTheNewestStepLosesNothingThoughASnapshotFollowsIt(t *testing.T) {
+	inYard(t, 10, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.goOffline()
+		const name = "the newest"
+		request := tr.request(name)
+		request.Data = pb.Encode(&tesselv1.Append{Events: []*tesselv1.Event{{Type: name, Data: make([]byte, 300<<10)}}})
+		_, err := tr.Send(y.ctx, request)
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		tr.kill()
+		tr.spoil(tr.segments()[0], name)
+		tr.start().heal()
+		require.Equal(t, []string{name}, tr.awaitHolding().events())
 	})
 }
 

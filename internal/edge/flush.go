@@ -127,6 +127,9 @@ func (l *ledger) flush(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if f.first != 0 {
+			l.spool.KeepSafe()
+		}
 		l.mu.Lock()
 		l.noteFlushed(f.span, written.Offset)
 		l.mu.Unlock()

@@ -75,22 +75,28 @@ func (s *Spool) recover(i int, visit func(Frame) error) error {
 		return err
 	}
 	s.end = s.starts[i]
-	for _, frame := range found.frames {
+	for n, frame := range found.frames {
 		if err := visit(frame); err != nil {
 			return err
 		}
-		s.end = frame.End
-	}
-	if count := len(found.frames); count > 0 && (found.mended || i == len(s.starts)-1) {
-		return s.rewrite(s.starts[i], found.frames[count-1])
+		at, mended := place(s.starts[i], frame.Offset), slices.Contains(found.mended, frame.Offset)
+		switch s.end = frame.End; {
+		case n == len(found.frames)-1 && (mended || i == len(s.starts)-1):
+			err = s.rewrite(s.starts[i], at, withSpares(at, frame))
+		case mended:
+			err = s.rewrite(s.starts[i], at, appendFrame(nil, frame.Offset, frame.Data))
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// segment is what a sound segment holds. mended says that its last frame came from the spare.
+// segment is what a sound segment holds. mended has the offsets of the frames that came from spares.
 type segment struct {
 	frames []Frame
-	mended bool
+	mended []uint64
 }
 
 func (s *Spool) check(i int) (found segment, _ error) {
@@ -110,18 +116,17 @@ func (s *Spool) check(i int) (found segment, _ error) {
 	} else if err := s.checkHeader(start, content); err != nil {
 		return found, err
 	}
-	if !last && end == s.starts[i+1] {
-		return found, nil
-	}
-	spare, spared := findSpare(content, start, end)
-	if spared && spare.Offset > end || last && hasLaterFrame(end, body[end-start:]) {
-		return found, s.damaged(start, end)
-	}
-	if spared {
-		found, end = segment{append(found.frames, spare), true}, spare.End
-	}
-	if !last && end != s.starts[i+1] {
-		return found, s.damaged(start, end)
+	from := func(offset uint64) []byte { return body[min(offset-start, uint64(len(body))):] }
+	for last || end != s.starts[i+1] {
+		switch spare, spared := findSpare(content, start, end); {
+		case spared && spare.Offset == end:
+			found = segment{slices.Concat(found.frames, []Frame{spare}, decodeFrames(spare.End, from(spare.End))), append(found.mended, end)}
+			end = found.frames[len(found.frames)-1].End
+		case spared || !last || hasLaterFrame(end, from(end)):
+			return found, s.damaged(start, end)
+		default:
+			return found, nil
+		}
 	}
 	return found, nil
 }
@@ -153,15 +158,14 @@ func asDamage(err error) error {
 	return err
 }
 
-// rewrite flushes the one frame that may be only in the page cache. If its flush
+// rewrite flushes a frame that was mended, or the one that may be only in the page cache. If its flush
 // failed, Linux has marked the pages clean, and another flush alone would skip them.
-func (s *Spool) rewrite(start uint64, frame Frame) error {
+func (s *Spool) rewrite(start uint64, at int, data []byte) error {
 	file, err := s.fs.OpenReadWrite(s.path(start), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	at := place(start, frame.Offset)
-	_, err = file.WriteAt(withSpare(at, frame), int64(at))
+	_, err = file.WriteAt(data, int64(at))
 	return errors.Join(err, file.Sync(), file.Close())
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,15 +78,19 @@ func (s *Spool) readSalvaged(offset uint64, limit int) ([]Frame, error) {
 // wholeFrames looks for a frame at every byte that is not part of one.
 func wholeFrames(start uint64, content []byte) (whole []Frame) {
 	end := start
+	addSpares := func(before uint64) {
+		for spare, found := findSpare(content, start, end); found && spare.End <= before; spare, found = findSpare(content, start, end) {
+			whole, end = append(whole, spare), spare.End
+		}
+	}
 	for at := segmentHeaderBytes; at < len(content); at++ {
 		if frames := decodeFrames(start+uint64(at-segmentHeaderBytes), content[at:]); len(frames) > 0 {
+			addSpares(frames[0].Offset)
 			whole, end = append(whole, frames...), frames[len(frames)-1].End
 			at = place(start, end) - 1
 		}
 	}
-	if spare, found := findSpare(content, start, end); found {
-		whole = append(whole, spare)
-	}
+	addSpares(math.MaxUint64)
 	return whole
 }
 

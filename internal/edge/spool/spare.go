@@ -3,6 +3,7 @@ package spool
 // Only a later frame shows that one was flushed, so damage to the newest would
 // look like a write that a crash cut short. Each write therefore ends with a spare
 // copy of its frame, in a block of its own, and the next write overwrites that.
+// A frame that is kept safe has its spare written again, after each later one's in its segment.
 
 const (
 	blockBytes = 4096
@@ -12,22 +13,27 @@ const (
 
 func nextBlock(at int) int { return (at + blockBytes - 1) / blockBytes * blockBytes }
 
-// withSpare returns what to write for a frame, at a place in its file.
-func withSpare(at int, frame Frame) []byte {
-	spareAt := nextBlock(at+int(Size(len(frame.Data)))) - at
-	out := make([]byte, 0, spareAt+spareHeaderBytes+int(Size(len(frame.Data))))
-	out = appendFrame(out, frame.Offset, frame.Data)[:spareAt]
-	// The inverted offset keeps it from being taken for a frame.
-	return appendFrame(order.AppendUint64(out, frame.Offset), ^frame.Offset, frame.Data)
+// withSpares returns what to write for a frame, at a place in its file.
+func withSpares(at int, frame Frame, earlier ...Frame) []byte {
+	out := appendFrame(make([]byte, 0, 2*Size(len(frame.Data))+blockBytes+spareHeaderBytes), frame.Offset, frame.Data)
+	for _, spared := range append([]Frame{frame}, earlier...) {
+		out = append(out, make([]byte, nextBlock(at+len(out))-at-len(out))...)
+		// The inverted offset keeps it from being taken for a frame.
+		out = appendFrame(order.AppendUint64(out, spared.Offset), ^spared.Offset, spared.Data)
+	}
+	return out
 }
 
-// findSpare returns the sound spare, in a segment's content, of a frame at or after an offset.
-func findSpare(content []byte, start, from uint64) (_ Frame, found bool) {
+// findSpare returns the earliest frame, at or after an offset, of which a segment's content has a sound spare.
+func findSpare(content []byte, start, from uint64) (spare Frame, found bool) {
 	for at := nextBlock(place(start, from)); at+spareHeaderBytes < len(content); at += blockBytes {
 		offset := order.Uint64(content[at:])
-		if data, ok := decodeFrame(^offset, content[at+spareHeaderBytes:]); ok && offset >= from {
-			return Frame{data, offset, offset + Size(len(data))}, true
+		if data, ok := decodeFrame(^offset, content[at+spareHeaderBytes:]); ok && offset >= from && (!found || offset < spare.Offset) {
+			spare, found = Frame{data, offset, offset + Size(len(data))}, true
 		}
 	}
-	return Frame{}, false
+	return spare, found
 }
+
+// KeepSafe has the newest frame keep its spare while others follow, until this is called again.
+func (s *Spool) KeepSafe() { s.safe = []Frame{s.last} }

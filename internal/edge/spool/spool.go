@@ -28,7 +28,7 @@ type Frame struct {
 	Offset, End uint64
 }
 
-// Spool is safe for one writer, which calls Append, Trim and Salvage, beside any number of readers.
+// Spool is safe for one writer, which calls Append, KeepSafe, Trim and Salvage, beside any number of readers.
 type Spool struct {
 	fs  vfs.FS
 	dir string
@@ -40,6 +40,8 @@ type Spool struct {
 	file   vfs.File
 	// last is the newest frame, which is what a tractor that is online reads.
 	last Frame
+	// safe has the frame of this segment that keeps its spare, if any does.
+	safe []Frame
 	// salvaged is as in Bounds. whole holds the frames of the segment at wholeOf, which lies before it.
 	salvaged, wholeOf uint64
 	whole             []Frame
@@ -61,7 +63,7 @@ func (s *Spool) Append(data []byte) (Frame, error) {
 	}
 	frame := Frame{data, s.end, s.end + Size(len(data))}
 	at := place(s.starts[len(s.starts)-1], s.end)
-	if _, err := s.file.WriteAt(withSpare(at, frame), int64(at)); err != nil {
+	if _, err := s.file.WriteAt(withSpares(at, frame, s.safe...), int64(at)); err != nil {
 		return Frame{}, err
 	}
 	if err := s.file.SyncData(); err != nil {
@@ -91,7 +93,7 @@ func (s *Spool) beginSegment() error {
 	if s.file != nil {
 		err = s.file.Close()
 	}
-	s.file, s.starts = file, slices.Compact(append(s.starts, s.end))
+	s.file, s.starts, s.safe = file, slices.Compact(append(s.starts, s.end)), nil
 	return err
 }
 

@@ -120,6 +120,28 @@ func TestDamageToTheHeaderOrTheLastFrameLosesNothing(t *testing.T) {
 	}
 }
 
+func TestAFrameThatIsKeptSafeOutlastsDamageThoughOthersFollow(t *testing.T) {
+	fs, s, want := filled(t, 1, 20)
+	s.KeepSafe()
+	for _, size := range []int{5, 2 * blockBytes, 7} {
+		frame, err := s.Append(make([]byte, size))
+		require.NoError(t, err)
+		want = append(want, frame)
+	}
+	for at := segmentHeaderBytes; at < place(0, want[0].End); at++ {
+		next, frames, err := reopen(altered(t, fs, s.path(0), flip(at)), 0, 0)
+		require.NoError(t, err, "byte %d", at)
+		require.Equal(t, want, frames)
+		frames, err = next.Read(0, segmentBytes)
+		require.NoError(t, err)
+		require.Equal(t, want, frames)
+	}
+	content, err := s.readSegment(0)
+	require.NoError(t, err)
+	clear(content[:blockBytes])
+	require.Equal(t, []Frame{want[0], want[3]}, wholeFrames(0, content), "a salvage has it too")
+}
+
 func TestAnotherFormatIsNotTakenForDamage(t *testing.T) {
 	fs, s, _ := filled(t, 1, 20)
 	_, _, err := reopen(altered(t, fs, s.path(0), func([]byte) []byte { return []byte(magic + "\x02\x00\x00\x00frames of another kind") }), 0, 0)
