@@ -55,7 +55,7 @@ func (b backend) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answer, 
 		return b.outcome(ctx, q)
 	case q.GetDescribe().GetProvisional():
 		if d := b.ledger.describe(); d != nil {
-			return &pb.Answer{Answer: &pb.Answer_Description{Description: d}}, nil
+			return b.ledger.onceFlushed(ctx, d)
 		}
 	}
 	return b.ask(ctx, q)
@@ -159,6 +159,23 @@ func (l *ledger) describe() *tesselv1.Description {
 		Owes: front(image.Commitments), OwesCount: uint32(len(image.Commitments)), Timers: front(image.Timers),
 		Inbox: front(stock.Items), InboxCount: uint32(len(stock.Items)), ProvisionalCount: l.backlogSteps(), ActionWait: l.actionWait(),
 	}
+}
+
+// onceFlushed shows no step before it is on the tractor's disk.
+func (l *ledger) onceFlushed(ctx context.Context, d *tesselv1.Description) (*pb.Answer, error) {
+	var flushed, full bool
+	l.await(ctx, func() bool {
+		same := l.holds() && l.run == d.Run
+		flushed, full = same && max(l.flushed, l.saved) >= d.Position, l.diskFull
+		return flushed || full || !same
+	})
+	switch {
+	case flushed:
+		return &pb.Answer{Answer: &pb.Answer_Description{Description: d}}, nil
+	case full:
+		return nil, errDiskFull
+	}
+	return nil, refusal.New(refusal.Unavailable, "%s left this tractor as it was described, or the disk is slow", l.Subject)
 }
 
 func front[T any](list []T) []T { return list[:min(len(list), describedItems)] }

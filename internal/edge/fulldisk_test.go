@@ -117,6 +117,47 @@ func TestATractorWithALongLeaseLeavesItsSiteAfterTwoMinutesOfAFullDisk(t *testin
 	})
 }
 
+// catchStep fills the disk of a tractor that has accepted work, and leaves a step waiting for room.
+func (y *yard) catchStep() (tr *tractor, disk *fault.SmallDisk, id, token string) {
+	tr = y.park("t1")
+	cfg, disk := tr.config(), fault.NewSmallDisk(tr.disk)
+	cfg.Env.FS = disk
+	var err error
+	tr.Tractor, err = edge.Start(cfg)
+	require.NoError(y.T, err)
+	id, token = tr.awaitHolding().accepted("to the crane", "")
+	disk.SetFree(0)
+	tr.Track(tr.request("caught"), func(*tesselv1.Receipt) {})
+	time.Sleep(time.Second)
+	return tr, disk, id, token
+}
+
+func TestATractorDescribesNoStepThatItsDiskLacks(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, disk, _, _ := y.catchStep()
+		ask, before := &tesselv1.DescribeRequest{Subject: tr.subject, Provisional: true}, tr.describe().Position
+		_, err := tr.ownAPI().Describe(y.ctx, ask)
+		require.ErrorContains(t, err, "disk is full")
+		disk.SetFree(fault.SmallDiskBytes)
+		y.await("the step is described", func() bool {
+			d, _ := tr.ownAPI().Describe(y.ctx, ask)
+			return d.GetPosition() > before
+		})
+	})
+}
+
+func TestALinkedTractorWithAFullDiskForwardsAReport(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, disk, id, token := y.catchStep()
+		answer, err := tr.ownAPI().ReportCommitment(y.ctx, &tesselv1.ReportCommitmentRequest{Token: token, Outcome: tesselv1.ReportCommitmentRequest_DONE})
+		require.NoError(t, err)
+		require.True(t, answer.Pending)
+		disk.SetFree(fault.SmallDiskBytes)
+		tr.awaitState(id, fulfilled)
+		tr.requireOneCalmCall(id)
+	})
+}
+
 // boundedDisk has room for so many bytes in the tractor's folder.
 type boundedDisk struct {
 	vfs.FS

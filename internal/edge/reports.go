@@ -62,7 +62,7 @@ func takesOnBoard(c *tesselv1.Commitment, report *tesselv1.OutsideReport, format
 func (l *ledger) toHear(report *tesselv1.Report, format uint32) (*tesselv1.Commitment, *tesselv1.Refusal) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.holds() {
+	if !l.holds() || l.diskFull && l.online { // The site's inbox can keep what this disk cannot.
 		return nil, nil
 	}
 	switch c, outside := l.commitment(report.Commitment), report.GetOutside(); {

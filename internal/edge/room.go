@@ -51,6 +51,7 @@ func (l *ledger) setDiskFull(full, forLong bool) {
 	_, flushed := l.spool.Span()
 	if full != l.diskFull {
 		l.stewardDue.Ring()
+		l.changed.Fire()
 	}
 	stranded := forLong && l.synced >= flushed
 	if stranded != l.stranded {
@@ -78,11 +79,13 @@ func (t *Tractor) keepSilentWhileStranded(ctx context.Context) {
 	}
 }
 
+var errDiskFull = refusal.New(refusal.SpoolFull, "this tractor's disk is full, and it records no more until there is room")
+
 // refuseIfFull returns nil if there is room for new work.
 func (l *ledger) refuseIfFull() *tesselv1.Refusal {
 	switch {
 	case l.diskFull:
-		return refusal.New(refusal.SpoolFull, "this tractor's disk is full, and it records no more until there is room")
+		return errDiskFull
 	case l.spoolFull():
 		return refusal.New(refusal.SpoolFull, "this tractor has %d bytes that are not yet synced, which is all that its settings or its disk allow, and records no more until they are", l.backlog())
 	default:
