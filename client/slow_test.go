@@ -130,6 +130,31 @@ func TestTheLargestRequestCrossesASlowLinkOnce(t *testing.T) {
 	})
 }
 
+func TestABurstOfSmallRequestsCrossesASlowLinkOnce(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		const requests = 400
+		var carried atomic.Int64
+		network := c.net.Boot("client")
+		slow, err := client.New(addresses, client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := network.Dial(ctx, address)
+			return slowUplink{conn, &carried}, err
+		}))
+		require.NoError(c, err)
+		time.Sleep(time.Second)
+		answers, counts := make(chan tesselv1.Status, requests), map[tesselv1.Status]int{}
+		for range requests {
+			slow.SendAsync(&tesselv1.SendRequest{Subject: tractor, Command: "c", Data: make([]byte, 2000)}, time.Time{}, func(r *tesselv1.Receipt) { answers <- r.Status })
+		}
+		for range requests {
+			counts[<-answers]++
+		}
+		require.NoError(c, slow.Close())
+		time.Sleep(10 * time.Second)
+		require.Equal(c, map[tesselv1.Status]int{tesselv1.Status_SAVED: requests}, counts)
+		require.Less(c, carried.Load(), int64(requests*2200))
+	})
+}
+
 func TestOtherCallsAnswersDoNotKeepARefusedReadGoing(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		busy := c.connect(addresses[:1], client.WithGivenAddressesOnly())
