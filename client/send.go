@@ -221,7 +221,7 @@ func (c *Client) answered(k *call, receipt *tesselv1.Receipt) {
 		c.resume(k, time.Now())
 		return
 	}
-	if refused = c.rephrase(refused, k.to.site); refused != receipt.Refusal {
+	if refused = c.rephrase(refused, from, k.to.site); refused != receipt.Refusal {
 		k.last = refusal.Receipt(refused)
 	}
 	if receipt.Status != tesselv1.Status_UNKNOWN && !worthRetrying(refused) {

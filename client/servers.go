@@ -34,6 +34,9 @@ type server struct {
 
 func (s *server) given() bool { return s.learnedFrom == nil }
 
+// isTractor is false until it has spoken.
+func (s *server) isTractor() bool { return s.routes.GetSelf() < 0 && len(s.routes.Servers) == 0 }
+
 func (c *Client) addServer(address string, learnedFrom *tesselv1.Routes) {
 	ctx, forget := context.WithCancel(c.ctx)
 	s := &server{address: address, learnedFrom: learnedFrom, forget: forget}
@@ -176,18 +179,21 @@ func (c *Client) leaderOf(to destination) *link {
 	return leaders[to.hash.Shard(len(leaders))]
 }
 
-// pick prefers the shard's leader, then another server of its site, then any. It returns nil if no link is usable.
+// pick prefers the shard's leader, then another server of its site, then a tractor of its site, then any. It returns nil if no link is usable.
 func (c *Client) pick(to destination) *link {
 	if leader := c.leaderOf(to); leader.usable() && leader.server != to.avoid {
 		return leader
 	}
 	from := int(to.hash.Shard(len(c.servers))) + to.attempts
 	atSite := func(l *link) bool { return l.routes.Site == to.site }
-	if l := c.findLink(from, func(l *link) bool { return atSite(l) && l.server != to.avoid }); l != nil {
-		return l
-	}
-	if l := c.findLink(from, atSite); l != nil {
-		return l
+	ashore := func(l *link) bool { return atSite(l) && !l.server.isTractor() }
+	for _, fits := range [...]func(*link) bool{ashore, atSite} {
+		if l := c.findLink(from, func(l *link) bool { return fits(l) && l.server != to.avoid }); l != nil {
+			return l
+		}
+		if l := c.findLink(from, fits); l != nil {
+			return l
+		}
 	}
 	return c.findLink(from, anyLink)
 }
@@ -204,12 +210,21 @@ func (c *Client) findLink(from int, fits func(*link) bool) *link {
 	return nil
 }
 
-// rephrase turns another site's unknown_site into unavailable, if the client may yet reach the site itself.
-func (c *Client) rephrase(refused *tesselv1.Refusal, site string) *tesselv1.Refusal {
-	if refused.Code != string(refusal.UnknownSite) {
+// rephrase turns a refusal to forward, by another site or a tractor, into unavailable if the client may yet reach the site itself.
+func (c *Client) rephrase(refused *tesselv1.Refusal, from *server, site string) *tesselv1.Refusal {
+	var mayServe func(*server) bool
+	ofSite := func(s *server) bool { return !s.isTractor() && s.routes.GetSite() == site }
+	switch code := refusal.Code(refused.Code); {
+	case code == refusal.UnknownSite:
+		mayServe = func(*server) bool { return c.leaders[site] != nil }
+	case code == refusal.Offline && from.isTractor():
+		mayServe = func(s *server) bool { return ofSite(s) && s.link.usable() }
+	case code == refusal.Forbidden && from.isTractor():
+		mayServe = func(s *server) bool { return (ofSite(s) || s.routes == nil) && s.denied == nil }
+	default:
 		return refused
 	}
-	if _, known := c.leaders[site]; known || slices.ContainsFunc(c.servers, func(s *server) bool { return s.given() && !s.tried }) {
+	if slices.ContainsFunc(c.servers, func(s *server) bool { return s.given() && !s.tried || mayServe(s) }) {
 		return refusal.New(refusal.Unavailable, "no server of site %q is in reach", site)
 	}
 	return refused

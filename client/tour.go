@@ -148,7 +148,7 @@ func (t *tour) failed(ctx context.Context, err error) error {
 		refused = refusal.New(refusal.Unavailable, "%s did not answer: %s", t.to.avoid.address, refused.Reason)
 	}
 	t.client.mu.Lock()
-	t.last = t.client.rephrase(refused, t.to.site)
+	t.last = t.client.rephrase(refused, t.to.avoid, t.to.site)
 	t.client.unlock()
 	goesOn := worthRetrying(t.last) || t.following && refusal.Is(t.last, refusal.Offline)
 	if !goesOn || !syncx.Sleep(ctx, backOff(t.to.attempts, t.last)) {
