@@ -3,7 +3,6 @@ package tessel
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -66,8 +65,7 @@ func (d *Decision) Retire() { d.out.Retire = true }
 
 func (d *Decision) setTimer(timer *tesselv1.Timer) {
 	if d.check(subject.CheckName("a timer's name", timer.Name)) {
-		d.out.Timers = slices.DeleteFunc(d.out.Timers, func(t *tesselv1.Timer) bool { return t.Name == timer.Name })
-		d.out.Timers = append(d.out.Timers, timer)
+		d.out.SetTimer(timer)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"unicode/utf8"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -112,7 +111,7 @@ func (k *childKind) read(got *answer, in *input, out *kind.Output) error {
 			}
 			set.When = &tesselv1.TractorPresence{Subject: t.When.Subject, Silent: t.When.Silent}
 		}
-		out.Timers = append(slices.DeleteFunc(out.Timers, func(old *tesselv1.Timer) bool { return old.Name == t.Name }), set)
+		out.SetTimer(set)
 	}
 	return nil
 }
