@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
@@ -99,6 +100,23 @@ func TestAnUploadThatNeedsTheArchiveHoldsUpOnlyItsTractor(t *testing.T) {
 		objects.Set(fault.ArchiveFaults{})
 		require.Equal(t, ids, tr.events())
 		require.Empty(t, tr.rejectedEvents())
+	})
+}
+
+func TestAKeptReportOnArchivedWorkHoldsUpNoSync(t *testing.T) {
+	inArchivedYard(t, func(_ *testing.T, y *yard, objects *fault.Archive) {
+		tr := y.tractor("t1")
+		id := tr.record(saved, "long ago", &tesselv1.Call{Target: "crane"}).Commitments[0]
+		done := tr.awaitState(id, fulfilled)
+		done.ReportWithinMs = 1 // As a long action whose call was answered at once.
+		token := commitment.TokenOf(done)
+		y.archiveHistory(tr.subject)
+		objects.Set(hungArchive)
+		tr.goOffline()
+		y.told(tr.onBoard().ReportDone(y.ctx, token, nil))
+		tr.record(provisional, "offline")
+		tr.syncBacklog()
+		tr.awaitHolding().record(saved, "online")
 	})
 }
 

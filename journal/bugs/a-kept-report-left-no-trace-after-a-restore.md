@@ -6,6 +6,6 @@
 
 **Fix.** The server that relays an upload looks up each report's commitment, and accounts for strays by the same function. Only then does it answer, since the tractor forgets what is answered. That needs no new format.
 
-**Cost.** One query for each commitment that such reports name. If that fails, the link ends and the upload is repeated.
+**Cost.** One query for each commitment that such reports name. If that fails, the link ends and the upload is repeated, which [was a bug](a-kept-report-on-archived-work-stopped-a-sync.md) while the archive was away.
 
 **Test.** `edge.TestAKeptReportOnWhatARestoreLostShowsInTheStatus`.

@@ -2,7 +2,9 @@ package relay
 
 import (
 	"context"
+	"math"
 	"slices"
+	"sync"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
@@ -19,21 +21,35 @@ func (l *link) showStrays(upload *pb.Upload, from caller, answer func(*pb.Down))
 			return
 		}
 		l.tasks.Go(func(ctx context.Context) {
-			ctx, cancel := context.WithTimeout(ctx, queryTime)
-			defer cancel()
+			var lookups sync.WaitGroup
 			for _, report := range reports {
-				ask := &tesselv1.GetCommitmentRequest{Subject: from.subject, Id: report.Commitment}
-				found, err := l.Site.Query(ctx, from.shard, &pb.Query{Query: &pb.Query_Commitment{Commitment: ask}})
-				if err != nil && refusal.From(err).Retryable() {
-					l.end(err) // The tractor uploads them again.
-					break
-				}
-				if err != nil || strays(found, report) {
-					l.StrayReport(from.subject, report)
-				}
+				lookups.Go(func() { l.showIfStray(ctx, from, report) })
 			}
+			lookups.Wait()
 			answer(down)
 		})
+	}
+}
+
+// showIfStray also shows a report whose commitment a working shard cannot read, since the archive may be away for long.
+func (l *link) showIfStray(ctx context.Context, from caller, report *tesselv1.Report) {
+	ask := func(q *pb.Query) (*pb.Answer, error) {
+		ctx, cancel := context.WithTimeout(ctx, queryTime)
+		defer cancel()
+		return l.Site.Query(ctx, from.shard, q)
+	}
+	about := &pb.Query{Query: &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: from.subject, Id: report.Commitment}}}
+	found, err := ask(about)
+	if err != nil && refusal.From(err).Retryable() {
+		standing := &pb.GetStanding{Subject: from.subject, InboxAfter: math.MaxInt64}
+		if _, err := ask(&pb.Query{Query: &pb.Query_Standing{Standing: standing}}); err != nil {
+			l.end(err) // The tractor uploads it again.
+			return
+		}
+		found, err = ask(about)
+	}
+	if err != nil || strays(found, report) {
+		l.StrayReport(from.subject, report)
 	}
 }
 
