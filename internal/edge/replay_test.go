@@ -130,3 +130,26 @@ func TestATractorWhoseReplayWasResumedWorksOfflineWithItsNextBuild(t *testing.T)
 		tr.record(provisional, "offline")
 	})
 }
+
+func TestAReplayGoesOnIfTheLinkReturnsJustAfterItFailed(t *testing.T) {
+	for range 4 { // The pause before a tractor dials again is random.
+		t.Run("", func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				tr.dock()
+				tr.awaitAshore()
+				y.archiveHistory(tr.subject)
+				tr.undock()
+				tr.awaitHolding().record(saved, "on board")
+				tr.cut()
+				var reached atomic.Uint64
+				tr.restartWith(func(k kind.Kind) kind.Kind { return plodding{upgraded{k}, &reached} })
+				_, err := tr.Send(y.ctx, tr.request("needs the state"))
+				require.ErrorContains(t, err, "needs a link")
+				tr.heal()
+				time.Sleep(10 * time.Second)
+				require.NotZero(t, reached.Load())
+			})
+		})
+	}
+}

@@ -58,11 +58,17 @@ func (a *incarnation) wantsView() bool {
 
 func (a *incarnation) halted() bool { return a.before(a.haltedUntil) }
 
+// relinked says that a tractor has the link that its last load lacked. The link's one wake must not be dropped.
+func (a *incarnation) relinked() bool {
+	p := a.table.host.provisional
+	return p != nil && refusal.Is(a.haltedBy, refusal.Offline) && p.Linked()
+}
+
 // reload gets a subject with no view going again, as soon as it may.
 func (a *incarnation) reload() {
 	switch {
 	case a.inFlight.Len() > 0 || !a.wantsView():
-	case a.halted():
+	case a.halted() && !a.relinked():
 		a.refuseAll(a.haltedBy)
 		a.stale, a.woken = false, false
 		if a.wantsView() {
