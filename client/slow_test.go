@@ -112,17 +112,33 @@ func (c slowUplink) Write(p []byte) (written int, err error) {
 	return written, nil
 }
 
+func (c *cluster) connectBySlowUplink() (_ *client.Client, carried *atomic.Int64) {
+	carried, network := new(atomic.Int64), c.net.Boot("client")
+	slow, err := client.New(addresses, client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := network.Dial(ctx, address)
+		return slowUplink{conn, carried}, err
+	}))
+	require.NoError(c, err)
+	time.Sleep(time.Second)
+	return slow, carried
+}
+
+func TestALargeReportCrossesASlowLinkOnce(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		const size = 500_000
+		slow, carried := c.connectBySlowUplink()
+		_, err := slow.ReportDone(c.Context(), "no call's", make([]byte, size))
+		require.NoError(c, slow.Close())
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(c, err, "token is not one that a call gave")
+		require.Less(c, carried.Load(), int64(size*1.1))
+	})
+}
+
 func TestTheLargestRequestCrossesASlowLinkOnce(t *testing.T) {
 	inCluster(t, func(c *cluster) {
-		var carried atomic.Int64
-		network := c.net.Boot("client")
-		slow, err := client.New(addresses, client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := network.Dial(ctx, address)
-			return slowUplink{conn, &carried}, err
-		}))
-		require.NoError(c, err)
-		time.Sleep(time.Second)
-		_, err = slow.Send(c.Context(), &tesselv1.SendRequest{Subject: tractor, Command: "c", Data: make([]byte, limits.RequestBytes)})
+		slow, carried := c.connectBySlowUplink()
+		_, err := slow.Send(c.Context(), &tesselv1.SendRequest{Subject: tractor, Command: "c", Data: make([]byte, limits.RequestBytes)})
 		require.NoError(c, slow.Close())
 		time.Sleep(time.Second)
 		require.NoError(c, err)
@@ -133,14 +149,7 @@ func TestTheLargestRequestCrossesASlowLinkOnce(t *testing.T) {
 func TestABurstOfSmallRequestsCrossesASlowLinkOnce(t *testing.T) {
 	inCluster(t, func(c *cluster) {
 		const requests = 400
-		var carried atomic.Int64
-		network := c.net.Boot("client")
-		slow, err := client.New(addresses, client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := network.Dial(ctx, address)
-			return slowUplink{conn, &carried}, err
-		}))
-		require.NoError(c, err)
-		time.Sleep(time.Second)
+		slow, carried := c.connectBySlowUplink()
 		answers, counts := make(chan tesselv1.Status, requests), map[tesselv1.Status]int{}
 		for range requests {
 			slow.SendAsync(&tesselv1.SendRequest{Subject: tractor, Command: "c", Data: make([]byte, 2000)}, time.Time{}, func(r *tesselv1.Receipt) { answers <- r.Status })

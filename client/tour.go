@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
@@ -28,6 +29,8 @@ type tour struct {
 	following bool
 	// decision is set if the attempts have tokens.
 	decision *decision
+	// crossing is what a large request adds to each attempt's patience.
+	crossing time.Duration
 }
 
 // stay is one attempt. Its context ends when its server breaks or falls silent.
@@ -45,7 +48,7 @@ func (c *Client) newTour(req any) *tour {
 	}
 	if report, ok := req.(*tesselv1.ReportCommitmentRequest); ok {
 		subject, _, _, _ := commitment.ParseToken(report.Token) // The server says what is wrong with it.
-		t.to = destinationOf(subject)
+		t.to, t.crossing = destinationOf(subject), limits.RoundTrip(len(report.Data))
 	}
 	if about, ok := req.(interface{ GetSite() string }); ok {
 		t.to.site = cmp.Or(t.to.site, about.GetSite())
@@ -122,7 +125,7 @@ func (t *tour) outOfTime(ctx context.Context) bool {
 
 // patience grows with each attempt, so that a call that is slow everywhere gets through.
 func (t *tour) patience(first time.Duration) time.Duration {
-	return syncx.Backoff{First: first, Last: longPatience}.After(t.to.attempts)
+	return syncx.Backoff{First: first, Last: longPatience}.After(t.to.attempts) + t.crossing
 }
 
 // within ends the stay if wait takes too long while no large answer is arriving.
