@@ -164,7 +164,7 @@ func (l *commitmentPager) addOpen(row *commitment.Record) bool {
 // addFolded is addTransient where none is open.
 func (l *commitmentPager) addFolded(through uint64) bool {
 	for l.at.position != 0 && l.next <= through {
-		if !l.wantsFolded() {
+		if !l.wantsFolded() || l.at == adrift && l.history.passesOverLost {
 			l.at = adrift
 			break
 		}
@@ -178,7 +178,11 @@ func (l *commitmentPager) addFolded(through uint64) bool {
 			l.next++
 		}
 		if l.at, l.effort.bytes = f.next, l.effort.bytes-f.bytesRead; unread != nil {
-			return l.stopAt(l.nextKey(), unread, l.effort.used || l.at != from)
+			if progressed := l.effort.used || l.at != from; !l.history.passesOverLost || progressed && l.next >= l.listed {
+				return l.stopAt(l.nextKey(), unread, progressed)
+			}
+			l.at = adrift
+			break
 		}
 		if len(f.found) == 0 {
 			l.at = changeAt{} // The token was of another history.

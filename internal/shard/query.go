@@ -29,7 +29,7 @@ func Query(tables Reader, q *pb.Query) (*pb.Answer, error) { return query(tables
 func query(tables Reader, memo *Memo, q *pb.Query) (answer *pb.Answer, err error) {
 	err = guard(func() {
 		v := newView(tables)
-		v.memo, v.history.near = memo, q.GetNear()
+		v.memo, v.history.near, v.history.passesOverLost = memo, q.GetNear(), q.GetPassesOverLost()
 		answer = v.answer(q)
 	})
 	return answer, err
@@ -103,7 +103,11 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 func (v *view) usedKeys(keys []string) *pb.Answer {
 	used := new(pb.IdempotencyKeys)
 	for _, key := range keys {
-		page := v.listCommitments(&tesselv1.ListCommitmentsRequest{Key: key, Limit: 1}).GetCommitments()
+		var page *tesselv1.CommitmentPage
+		// One that cannot be looked up may be used.
+		_ = stopsAtSealed(func() {
+			page = v.listCommitments(&tesselv1.ListCommitmentsRequest{Key: key, Limit: 1}).GetCommitments()
+		})
 		if page == nil || len(page.Commitments) > 0 || page.NextPageToken != "" {
 			used.Keys = append(used.Keys, key)
 		}

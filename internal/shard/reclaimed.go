@@ -6,6 +6,9 @@ import "github.com/tessel-freight/tessel/api/tesselv1"
 
 func reclaimedKey() rowKey { return restoreTable.key().tag('k') }
 
+// ReclaimedInPart is added to the count of forcings if some commitments were in lost history.
+const ReclaimedInPart = 1 << 63
+
 // RecordsReclaiming reports whether a shard that follows these rules takes pb.Command_KeysReclaimed.
 func RecordsReclaiming(rules uint32) bool { return reclaimingIsRecorded.isIn(rules) }
 
@@ -26,7 +29,7 @@ func (rc *recovery) noteReclaimed(forcings uint64) *tesselv1.Refusal {
 	if !rc.follows(reclaimingIsRecorded) {
 		return errUnknownCommand
 	}
-	if forcings == rc.forcings {
+	if forcings&^ReclaimedInPart == rc.forcings {
 		rc.put(reclaimedKey(), encodeNumber(forcings))
 	}
 	return nil

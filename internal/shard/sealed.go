@@ -59,8 +59,8 @@ type history struct {
 	excerpts, lacks []*pb.Excerpt
 	// blindThrough is the last position that the command may not look up.
 	blindThrough uint64
-	// near is the query's.
-	near bool
+	// These are the query's.
+	near, passesOverLost bool
 }
 
 // Segments lists a shard's segments, in the order of its log.

@@ -828,7 +828,7 @@ type Command_KeyStep struct {
 }
 
 type Command_KeysReclaimed struct {
-	// The keys of surviving commitments have all been claimed again, after this many forcings.
+	// The keys of surviving commitments have all been claimed again, after this many forcings. The top bit says that lost history was passed over.
 	KeysReclaimed uint64 `protobuf:"varint,162,opt,name=keys_reclaimed,json=keysReclaimed,proto3,oneof"`
 }
 

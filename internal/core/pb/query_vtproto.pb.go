@@ -33,6 +33,7 @@ func (m *Query) CloneVT() *Query {
 	r.AsksHost = m.AsksHost
 	r.Near = m.Near
 	r.Reader = m.Reader
+	r.PassesOverLost = m.PassesOverLost
 	r.AsksIfStale = m.AsksIfStale
 	if m.Query != nil {
 		r.Query = m.Query.(interface{ CloneVT() isQuery_Query }).CloneVT()
@@ -1397,6 +1398,18 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.PassesOverLost {
+		i--
+		if m.PassesOverLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AsksIfStale {
 		i--
@@ -5071,6 +5084,9 @@ func (m *Query) SizeVT() (n int) {
 	if m.AsksIfStale {
 		n += 3
 	}
+	if m.PassesOverLost {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7899,6 +7915,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AsksIfStale = bool(v != 0)
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassesOverLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PassesOverLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15192,6 +15228,26 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AsksIfStale = bool(v != 0)
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassesOverLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PassesOverLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,19 +22,25 @@ import (
 const reclaimsAtOnce = 64
 
 func (r *Replica) reclaimKeys(ctx context.Context, t *tenure) {
-	if t.vetting.Load() == nil {
+	v, record := t.vetting.Load(), r.forcings()
+	if v == nil {
 		return
 	}
 	for id := range uint32(len(r.claims)) {
-		if !t.courier.sweep(ctx, id) {
+		if whole := t.courier.sweep(ctx, id); ctx.Err() != nil {
 			return
+		} else if !whole {
+			record |= shard.ReclaimedInPart
 		}
 	}
-	t.vetting.Store(nil)
+	// A commitment whose entries are lost may still be found by its key.
+	if v.swept.Store(true); record&shard.ReclaimedInPart == 0 {
+		t.vetting.Store(nil)
+	}
 	r.Log.Info("the keys of the commitments that survived an abandonment are claimed again", "shard", r.shard)
 	for {
 		if shard.RecordsReclaiming(t.format.Load()) {
-			if _, err := t.courier.applyOwn(ctx, &pb.Command{Command: &pb.Command_KeysReclaimed{KeysReclaimed: r.forcings()}}); err == nil {
+			if _, err := t.courier.applyOwn(ctx, &pb.Command{Command: &pb.Command_KeysReclaimed{KeysReclaimed: record}}); err == nil {
 				return
 			}
 		}
@@ -44,28 +50,31 @@ func (r *Replica) reclaimKeys(ctx context.Context, t *tenure) {
 	}
 }
 
-// sweep goes through one shard's commitments. It tries each page until the context ends, and then returns false.
-func (c *courier) sweep(ctx context.Context, id uint32) bool {
+// sweep goes through one shard's commitments. It tries each page until the context ends, and reports whether it passed over none.
+func (c *courier) sweep(ctx context.Context, id uint32) (whole bool) {
+	whole = true
 	for token := ""; ; {
 		next, err := "", context.Canceled
-		c.sweepTurns.take(ctx, c.Clock, func() { next, err = c.sweepPage(ctx, id, token) })
+		c.sweepTurns.take(ctx, c.Clock, func() { next, err = c.sweepPage(ctx, id, token, !whole) })
 		if err != nil {
 			err = fmt.Errorf("the claims of keys in shard %d: %w", id, err)
 		}
 		c.noteResend(resending{site: c.Site, search: true, keys: true}, err)
 		switch {
 		case err == nil && next == "":
-			return true
+			return whole
 		case err == nil:
 			token = next
+		case whole && c.hasLostHistory(id):
+			whole = false
 		case !syncx.Sleep(ctx, gapRetry):
 			return false
 		}
 	}
 }
 
-func (c *courier) sweepPage(ctx context.Context, id uint32, token string) (next string, _ error) {
-	answer, err := c.askShard(ctx, id, &pb.Query{Reader: true, Query: &pb.Query_Commitments{Commitments: &tesselv1.ListCommitmentsRequest{PageToken: token}}})
+func (c *courier) sweepPage(ctx context.Context, id uint32, token string, lost bool) (next string, _ error) {
+	answer, err := c.askShard(ctx, id, &pb.Query{Reader: true, PassesOverLost: lost, Query: &pb.Query_Commitments{Commitments: &tesselv1.ListCommitmentsRequest{PageToken: token}}})
 	if err != nil {
 		return "", err
 	}
@@ -76,7 +85,7 @@ func (c *courier) sweepPage(ctx context.Context, id uint32, token string) (next 
 			work.Go(func() error {
 				contested, err := c.reclaim(ctx, listed)
 				if contested { // The sweep may have yet to come to the unclaim of an earlier holder.
-					return c.reclaimKey(ctx, key)
+					return c.reclaimKey(ctx, key, c.hasLostHistory)
 				}
 				return err
 			})
@@ -86,8 +95,8 @@ func (c *courier) sweepPage(ctx context.Context, id uint32, token string) (next 
 }
 
 // reclaimKey does for one key what the sweep does for all.
-func (c *courier) reclaimKey(ctx context.Context, key string) error {
-	users, err := c.usersOf(ctx, key)
+func (c *courier) reclaimKey(ctx context.Context, key string, lost func(shard uint32) bool) error {
+	users, err := c.usersOf(ctx, key, lost)
 	if err != nil {
 		return err
 	}
@@ -105,14 +114,14 @@ func (c *courier) reclaimKey(ctx context.Context, key string) error {
 }
 
 // usersOf lists the site's commitments under a chosen key.
-func (c *courier) usersOf(ctx context.Context, key string) (users []*tesselv1.Commitment, _ error) {
+func (c *courier) usersOf(ctx context.Context, key string, lost func(shard uint32) bool) (users []*tesselv1.Commitment, _ error) {
 	var mu sync.Mutex
 	var reads errgroup.Group
 	for id := range uint32(len(c.claims)) {
 		reads.Go(func() error {
 			for token := ""; ; {
 				list := &tesselv1.ListCommitmentsRequest{Key: subject.IdempotencyKey(c.Site, "", key), PageToken: token}
-				answer, err := c.askShard(ctx, id, &pb.Query{Query: &pb.Query_Commitments{Commitments: list}})
+				answer, err := c.askShard(ctx, id, &pb.Query{PassesOverLost: lost(id), Query: &pb.Query_Commitments{Commitments: list}})
 				mu.Lock()
 				users = append(users, answer.GetCommitments().GetCommitments()...)
 				mu.Unlock()

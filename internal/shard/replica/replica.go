@@ -26,6 +26,7 @@ type Replica struct {
 	claims     claimBatches
 	sweepTurns turns
 	vetTurns   turns
+	listTurns  turns
 	otherSites []string
 
 	// elected rings when Raft makes this replica the leader, and ready when it

@@ -103,6 +103,7 @@ type Set struct {
 	claims     claimBatches
 	sweepTurns turns
 	vetTurns   turns
+	listTurns  turns
 	saves      saves
 	unreadKeys unreadKeys
 	otherSites []string
@@ -116,7 +117,7 @@ func NewSet(shards int, otherSites []string) *Set {
 		replicas: make([]atomic.Pointer[Replica], shards), readers: newReaders(), claims: make(claimBatches, shards), otherSites: otherSites,
 		feedReads: make(chan struct{}, feedReadsAtOnce), looks: make(chan struct{}, looksAtOnce),
 		hurry: rate.NewLimiter(rate.Every(hurriedEvery), 1), sweepTurns: make(turns, 1), vetTurns: make(turns, 2),
-		rechecks: rate.NewLimiter(recheckRate, 1+recheckPage/listedPerClaim),
+		listTurns: make(turns, usedKeysAtOnce), rechecks: rate.NewLimiter(recheckRate, 1+recheckPage/listedPerClaim),
 	}
 }
 
@@ -132,7 +133,7 @@ func (s *Set) Add(cfg *Config, founders map[uint32][]multiraft.NodeID) error {
 		r := newReplica(cfg, shard, state)
 		r.saves, r.unreadKeys, r.readers, r.otherSites = &s.saves, &s.unreadKeys, s.readers, s.otherSites
 		r.comparison.hurry, r.claims, r.sweepTurns, r.vetTurns = s.hurry, s.claims, s.sweepTurns, s.vetTurns
-		r.rechecks = s.rechecks
+		r.listTurns, r.rechecks = s.listTurns, s.rechecks
 		replicas = append(replicas, r)
 		additions = append(additions, multiraft.Addition{ID: multiraft.GroupID(shard), Founders: founders[shard], Machine: machine{r}})
 	}

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
+	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // A shard vets keysVettedAtOnce keys at a time, and remembers up to mostVettedKeys.
@@ -19,11 +19,11 @@ const (
 	keysVettedAtOnce = 256
 	mostVettedKeys   = 1 << 16
 	gatherKeysFor    = courierRetry / 2
-	// usedKeysAtOnce bounds those for which every shard is asked for its commitments.
-	usedKeysAtOnce = 2
+	// usedKeysAtOnce bounds those of a server for which every shard is asked for its commitments.
+	usedKeysAtOnce = 4
 )
 
-// vetting lets a forced shard decide claims while its sweep goes on, which takes long, and cannot end if some history is lost.
+// vetting lets a forced shard decide claims while its sweep goes on, which takes long, and after it if some history is lost.
 // A claim is put off until every shard has been asked about its key.
 type vetting struct {
 	mu sync.Mutex
@@ -33,6 +33,10 @@ type vetting struct {
 	// waiting has those under way that no shard has been asked about yet.
 	waiting []string
 	due     syncx.Bell
+	// used has those that some shard may have used. They may wait for the archive, and so must not hold up the others.
+	used chan string
+	// swept says that every commitment that can be read has had its turn, so lost digests need hold up no key.
+	swept atomic.Bool
 }
 
 // newVetting returns nil if the shard knows all its keys.
@@ -40,14 +44,17 @@ func (r *Replica) newVetting() *vetting {
 	if r.forcings() == 0 {
 		return nil
 	}
-	if reclaimed, err := r.state.Reclaimed(); err == nil && reclaimed == r.forcings() {
+	reclaimed, _ := r.state.Reclaimed() // A failure has ended the store.
+	if reclaimed == r.forcings() {
 		return nil
 	}
-	return emptyVetting()
+	v := emptyVetting()
+	v.swept.Store(reclaimed == r.forcings()|shard.ReclaimedInPart)
+	return v
 }
 
 func emptyVetting() *vetting {
-	return &vetting{ended: map[string]error{}, underWay: map[string]bool{}, due: syncx.NewBell()}
+	return &vetting{ended: map[string]error{}, underWay: map[string]bool{}, due: syncx.NewBell(), used: make(chan string, keysVettedAtOnce)}
 }
 
 // putOff refuses a command about keys that are not vetted, and begins to vet them. Its courier tries again.
@@ -78,7 +85,7 @@ func (v *vetting) vet(key string) (vetted bool, lastFailure error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	lastFailure, tried := v.ended[key]
-	if vetted = tried && lastFailure == nil; vetted || v.underWay[key] || len(v.underWay) == keysVettedAtOnce {
+	if vetted = tried && lastFailure == nil; vetted || v.underWay[key] || len(v.waiting) == keysVettedAtOnce {
 		return vetted, lastFailure
 	}
 	key = strings.Clone(key)
@@ -89,7 +96,16 @@ func (v *vetting) vet(key string) (vetted bool, lastFailure error) {
 
 // vetKeys asks about the keys that wait together, since each question goes to every shard.
 func (r *Replica) vetKeys(ctx context.Context, t *tenure) {
-	for v := t.vetting.Load(); v != nil; v = t.vetting.Load() {
+	v := t.vetting.Load()
+	if v == nil {
+		return
+	}
+	var listers sync.WaitGroup
+	defer listers.Wait()
+	for range usedKeysAtOnce {
+		listers.Go(func() { v.vetUsed(ctx, t.courier) })
+	}
+	for {
 		select {
 		case <-ctx.Done():
 			return
@@ -110,21 +126,35 @@ func (v *vetting) vetWaiting(ctx context.Context, c *courier) {
 	if len(keys) == 0 {
 		return
 	}
-	used := c.usedAmong(ctx, keys)
+	used := c.usedAmong(ctx, keys, v.swept.Load())
 	for _, key := range keys {
 		if !slices.Contains(used, key) {
 			v.end(key, nil)
+			continue
+		}
+		select {
+		case v.used <- key:
+		default:
+			v.end(key, errManyUsedKeys)
 		}
 	}
-	var work errgroup.Group
-	work.SetLimit(usedKeysAtOnce)
-	for _, key := range used {
-		work.Go(func() error {
-			v.end(key, c.reclaimKey(ctx, key))
-			return nil
-		})
+}
+
+var errManyUsedKeys = refusal.New(refusal.Unavailable, "many used keys wait for that")
+
+func (v *vetting) vetUsed(ctx context.Context, c *courier) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case key := <-v.used:
+			c.listTurns.take(ctx, c.Clock, func() {
+				ctx, cancel := context.WithTimeout(ctx, gapTime)
+				defer cancel()
+				v.end(key, c.reclaimKey(ctx, key, func(uint32) bool { return v.swept.Load() }))
+			})
+		}
 	}
-	_ = work.Wait() // Each key has its own error.
 }
 
 func (v *vetting) end(key string, err error) {
@@ -137,14 +167,14 @@ func (v *vetting) end(key string, err error) {
 }
 
 // usedAmong returns the chosen keys under which the site may have a commitment. That is all of them if a shard does not say, as version 5 does not.
-func (c *courier) usedAmong(ctx context.Context, keys []string) (used []string) {
+func (c *courier) usedAmong(ctx context.Context, keys []string, swept bool) (used []string) {
 	asked := new(pb.IdempotencyKeys)
 	for _, key := range keys {
 		asked.Keys = append(asked.Keys, subject.IdempotencyKey(c.Site, "", key))
 	}
 	var found []string
 	for id := range uint32(len(c.claims)) {
-		answer, err := c.askShard(ctx, id, &pb.Query{Query: &pb.Query_UsedKeys{UsedKeys: asked}})
+		answer, err := c.askShard(ctx, id, &pb.Query{Near: true, PassesOverLost: swept, Query: &pb.Query_UsedKeys{UsedKeys: asked}})
 		if err != nil || answer.GetUsedKeys() == nil {
 			return keys
 		}

@@ -42,7 +42,7 @@ func TestAForcedShardAsksAboutNewKeysTogether(t *testing.T) {
 					used := slices.DeleteFunc(slices.Clone(q.GetUsedKeys().Keys), func(key string) bool { return key != subject.IdempotencyKey("yard", "", "7") })
 					return &pb.Answer{Answer: &pb.Answer_UsedKeys{UsedKeys: &pb.IdempotencyKeys{Keys: used}}}, nil
 				}
-				r := &Replica{Config: &Config{Site: "yard", AskShard: ask, Clock: reachedClock{fault.NewFakeClock()}}, claims: make(claimBatches, shards), vetTurns: make(turns, 1)}
+				r := &Replica{Config: &Config{Site: "yard", AskShard: ask, Clock: reachedClock{fault.NewFakeClock()}}, claims: make(claimBatches, shards), vetTurns: make(turns, 1), listTurns: make(turns, 2)}
 				leader := &tenure{courier: &courier{Replica: r}}
 				leader.vetting.Store(emptyVetting())
 				go r.vetKeys(t.Context(), leader)
@@ -66,3 +66,26 @@ func TestAForcedShardAsksAboutNewKeysTogether(t *testing.T) {
 type reachedClock struct{ env.Clock }
 
 func (c reachedClock) Reached() time.Time { return c.Now() }
+
+func TestUsedKeysThatWaitForTheArchiveHoldUpNoNewOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ask := func(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answer, error) {
+			old := subject.IdempotencyKey("yard", "", "old")
+			if q.GetUsedKeys() == nil || slices.Contains(q.GetUsedKeys().Keys, old) && !q.Near {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return &pb.Answer{Answer: &pb.Answer_UsedKeys{UsedKeys: &pb.IdempotencyKeys{Keys: []string{old}}}}, nil
+		}
+		r := &Replica{Config: &Config{Site: "yard", AskShard: ask, Clock: reachedClock{fault.NewFakeClock()}}, claims: make(claimBatches, 2), vetTurns: make(turns, 1), listTurns: make(turns, 1)}
+		leader := &tenure{courier: &courier{Replica: r}}
+		leader.vetting.Store(emptyVetting())
+		go r.vetKeys(t.Context(), leader)
+		for _, key := range []string{"old", "new"} {
+			command := pb.Encode(&pb.Command{Command: &pb.Command_Claims{Claims: &pb.Claims{Keys: []string{key}}}})
+			leader.putOff(command)
+			time.Sleep(courierRetry)
+			require.Equal(t, key == "new", leader.putOff(command) == nil, key)
+		}
+	})
+}

@@ -56,7 +56,11 @@ func onKeyedSite(t *testing.T, archived bool, test func(*testing.T, *keyedSite))
 }
 
 func (s *keyedSite) claim(key int) (*tesselv1.GetCommitmentRequest, error) {
-	request := nodetest.Append(subject(key), "")
+	return s.claimFor(subject(key), key)
+}
+
+func (s *keyedSite) claimFor(id string, key int) (*tesselv1.GetCommitmentRequest, error) {
+	request := nodetest.Append(id, "")
 	request.Data = pb.Encode(&tesselv1.Append{Commitments: []*tesselv1.Call{{Target: "counter", Key: fmt.Sprint("key-", key)}}})
 	receipt, err := s.client.Send(s.T.Context(), request)
 	if err != nil {

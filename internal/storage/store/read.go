@@ -141,6 +141,9 @@ func (s *Shard) Ask(ctx context.Context, q *pb.Query) *pb.Answer {
 
 // queryInTime has a query do without old entries that are slow to come, if it can.
 func (s *Shard) queryInTime(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	if q.GetPassesOverLost() {
+		ctx = segment.PassingOverLost(ctx)
+	}
 	within := func(patience time.Duration) (*pb.Answer, error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()

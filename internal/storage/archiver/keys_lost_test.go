@@ -1,0 +1,54 @@
+package archiver_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	ids "github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
+)
+
+func TestOneShardsLostHistoryStopsNoOtherShardsKeys(t *testing.T) {
+	longtest.Only(t)
+	onKeyedSite(t, false, func(t *testing.T, s *keyedSite) {
+		adjust := s.Adjust
+		s.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Shards = 2 }
+		s.Found()
+		s.useKeys()
+		s.write(40)
+		time.Sleep(10 * time.Second)
+		s.Kill(s.Servers()...)
+		levels := map[uint32]bool{}
+		for _, info := range s.files("s3", func(info segment.Info) bool { return info.Shard == 0 }) {
+			require.NoError(t, s.Disks["s3"].Remove("/data/segments/"+info.Name()))
+			levels[info.Level] = true
+		}
+		require.GreaterOrEqual(t, len(levels), 3, "entries, keys and digests")
+		s.Start("s3")
+		time.Sleep(3 * time.Second)
+		_, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true})
+		require.NoError(t, err)
+		sound := "s/log/x"
+		for ids.Shard(sound, 2) == 0 {
+			sound += "x"
+		}
+		time.Sleep(10 * time.Second)
+		s.client = s.Client()
+		for first, want := range map[int]tesselv1.CommitmentState{0: cancelled, 1000: fulfilled} {
+			for key, tried := first, 0; tried < 3; key++ {
+				if ids.Shard(fmt.Sprint("key-", key), 2) == 1 {
+					which, err := s.claimFor(sound, key)
+					require.NoError(t, err)
+					require.Equal(t, want, s.await(which), "key %d", key)
+					tried++
+				}
+			}
+		}
+	})
+}
