@@ -8,4 +8,7 @@
 
 **Cost.** 11 bytes in each row. Older rows still need their entries.
 
-**Tests.** `archiver.TestCommitmentsAreListedByAgeWithNoArchive`.
+**Left.** Since format 5 a fulfilled commitment has no row, so one whose entries were dropped is only in the archive. A listing that needs it fails while that is down.
+To list it would take a row for every commitment again. To leave it out would break the promise that a listing has each match or fails. Neither was built.
+
+**Tests.** `archiver.TestCommitmentsAreListedByAgeWithNoArchive` asks for such a commitment, and is expected to fail.
