@@ -12,7 +12,7 @@
 - The machine's caches of heads, lanes, timers and commitments have sums, in every format.
 - A checkpoint first checks each write in its table, deletions too. A row that was saved under another key would never be looked up again.
 
-A mismatch fails the store, and the server is rebuilt.
+A mismatch fails the store, and the server is rebuilt. If another replica is away then, all the shards that they share wait for it, where a dispute stopped only one.
 
 **Old rows** are not rewritten, so the two sorts must be told apart. A sum at the end was ruled out, since a user's data could imitate one and fail every replica.
 No message or text begins with the byte `fe` or `ff`. Numbers may, but their length is even, so a row with a sum is padded to an odd one.
