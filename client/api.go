@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
@@ -46,8 +47,10 @@ func (a api) Send(ctx context.Context, req *tesselv1.SendRequest, _ ...grpc.Call
 type anyServer struct{ client *Client }
 
 func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, options ...grpc.CallOption) error {
+	report, _ := req.(*tesselv1.ReportCommitmentRequest)
+	crossing := limits.RoundTrip(len(report.GetData()))
 	if _, bounded := ctx.Deadline(); !bounded && apiwire.PatienceOf(ctx) == nil {
-		usual := apiwire.WithPatience(ctx, defaultTimeout)
+		usual := apiwire.WithPatience(ctx, defaultTimeout+crossing)
 		defer usual.Close()
 		ctx = usual
 	}
@@ -60,7 +63,7 @@ func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, op
 	}
 	patience := readPatience
 	if decides {
-		patience = decisionPatience
+		patience = decisionPatience + crossing
 		// Only a deadline lets it hold back a last attempt, whose answer would be cut off.
 		if given := apiwire.PatienceOf(ctx); given != nil {
 			var cancel context.CancelFunc

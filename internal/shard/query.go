@@ -50,7 +50,7 @@ func Refused(why *tesselv1.Refusal) *pb.Answer {
 }
 
 func (v *view) answer(q *pb.Query) *pb.Answer {
-	load, asksIfStale := v.load, q.GetAsksIfStale()
+	load, asksIfStale, withoutData := v.load, q.GetAsksIfStale(), q.GetWithoutData()
 	if q.GetReader() {
 		load = v.loadForReader
 	}
@@ -65,6 +65,9 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 		answer := ask(v, q.Commitment, v.getCommitment)
 		if c := answer.GetCommitment(); c != nil && asksIfStale {
 			answer.MayBeStale = new(v.mayBeStale(v.head(c.Subject), c))
+		}
+		if c := answer.GetCommitment(); c != nil && withoutData {
+			answer.Answer = &pb.Answer_Commitment{Commitment: commitment.WithoutData(c)}
 		}
 		return answer
 	case *pb.Query_Load:

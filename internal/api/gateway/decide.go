@@ -14,17 +14,17 @@ import (
 
 // GetCommitment reads one commitment.
 func (s *service) GetCommitment(ctx context.Context, req *tesselv1.GetCommitmentRequest) (*tesselv1.Commitment, error) {
-	seen, err := s.lookAt(ctx, req)
+	seen, err := s.lookAt(ctx, req, false)
 	return seen.GetCommitment(), err
 }
 
 // lookAt also returns the validity for a decision about the commitment as it is now.
-func (s *service) lookAt(ctx context.Context, req *tesselv1.GetCommitmentRequest) (*pb.Answer, error) {
+func (s *service) lookAt(ctx context.Context, req *tesselv1.GetCommitmentRequest, withoutData bool) (*pb.Answer, error) {
 	at, err := s.shardOf(req.Subject, checkName("id", req.Id))
 	if err != nil {
 		return nil, err
 	}
-	return at.query(ctx, &pb.Query{Query: &pb.Query_Commitment{Commitment: req}, WantsValidity: true})
+	return at.query(ctx, &pb.Query{Query: &pb.Query_Commitment{Commitment: req}, WantsValidity: true, WithoutData: withoutData})
 }
 
 // CancelCommitment cancels a commitment unless its action has started.
@@ -96,6 +96,8 @@ func wrongState(c *tesselv1.Commitment, why string) error {
 // decision is something about a commitment that only its subject's holder can apply.
 type decision struct {
 	about *tesselv1.GetCommitmentRequest
+	// withoutData is as in pb.Query.
+	withoutData bool
 	// check may be nil. It has the last word before the item is posted.
 	check func(seen *pb.Answer) error
 	item  func(seen *tesselv1.Commitment) *tesselv1.InboxItem
@@ -105,7 +107,7 @@ type decision struct {
 
 // decide posts a decision unless it is applied already, which makes a retry safe.
 func (s *service) decide(ctx context.Context, d decision) (*tesselv1.Decided, error) {
-	seen, err := s.lookAt(ctx, d.about)
+	seen, err := s.lookAt(ctx, d.about, d.withoutData)
 	if err != nil {
 		return nil, err
 	}
@@ -157,8 +159,8 @@ func (s *service) await(ctx context.Context, d decision, c *tesselv1.Commitment)
 		if decided, err := d.judge(c); err != nil || !decided.Pending || !syncx.Sleep(ctx, pause) {
 			return decided, err
 		}
-		if latest, err := s.GetCommitment(ctx, d.about); err == nil {
-			c = latest
+		if latest, err := s.lookAt(ctx, d.about, d.withoutData); err == nil {
+			c = latest.GetCommitment()
 		}
 	}
 }

@@ -91,10 +91,10 @@ func (s *service) reportAtSite(ctx context.Context, subject string, report *tess
 	strays := func(seen *pb.Answer, err error) bool {
 		return refusal.Is(err, refusal.NotFound) || err == nil && commitment.BearingOf(seen.GetCommitment(), outside, seen.JudgedBy) == commitment.Strays
 	}
-	seen, err := s.lookAt(ctx, about)
+	seen, err := s.lookAt(ctx, about, true)
 	if strays(seen, err) && (err != nil || seen.GetCommitment().Promise.GetStartsOffline()) {
 		if err = s.refuseIfUnsynced(ctx, subject, outside.Token.Release); err == nil {
-			seen, err = s.lookAt(ctx, about) // It may have synced meanwhile.
+			seen, err = s.lookAt(ctx, about, true) // It may have synced meanwhile.
 		}
 	}
 	first, format := seen.GetCommitment(), seen.GetJudgedBy()
@@ -109,7 +109,7 @@ func (s *service) reportAtSite(ctx context.Context, subject string, report *tess
 	if err != nil {
 		return nil, err
 	}
-	decided, err := s.await(ctx, decision{about: about, applied: func(c *tesselv1.Commitment) (bool, error) {
+	decided, err := s.await(ctx, decision{about: about, withoutData: true, applied: func(c *tesselv1.Commitment) (bool, error) {
 		heard, refused := commitment.Heard(first, c, outside, format)
 		if refused != nil {
 			return false, refused

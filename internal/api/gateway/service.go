@@ -133,7 +133,7 @@ func (s shard) query(caller context.Context, q *pb.Query) (*pb.Answer, error) {
 
 // command fails unless the shard accepts it soon.
 func (s shard) command(ctx context.Context, c *pb.Command) (*pb.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout+limits.RoundTrip(c.GetPost().GetItem().GetReport().SizeVT()))
 	defer cancel()
 	result, err := s.backend.Command(ctx, s.id, c)
 	switch {

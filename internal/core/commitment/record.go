@@ -26,6 +26,19 @@ func Copy(c *tesselv1.Commitment) *tesselv1.Commitment {
 	return to
 }
 
+// WithoutData returns a copy that lacks the payload and the answers.
+func WithoutData(c *tesselv1.Commitment) *tesselv1.Commitment {
+	if c = c.CloneVT(); c.Promise != nil {
+		c.Promise.Data = nil
+	}
+	for _, ending := range []*tesselv1.Settlement{c.Settlement, c.Contradiction} {
+		if ending != nil {
+			ending.Data = nil
+		}
+	}
+	return c
+}
+
 // CopyRecord is Copy for a record, into memory that has room for a commitment.
 func CopyRecord(to, r *Record) {
 	to.ByOrigin, to.ChangedAt = r.ByOrigin, r.ChangedAt

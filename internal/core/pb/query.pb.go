@@ -67,6 +67,8 @@ type Query struct {
 	Reader bool `protobuf:"varint,261,opt,name=reader,proto3" json:"reader,omitempty"`
 	// A listing leaves out the commitments whose entries cannot be read, and a search by key those whose digests cannot.
 	PassesOverLost bool `protobuf:"varint,480,opt,name=passes_over_lost,json=passesOverLost,proto3" json:"passes_over_lost,omitempty"`
+	// For a commitment: leave out its payload and answers, which may take long to cross a link.
+	WithoutData bool `protobuf:"varint,670,opt,name=without_data,json=withoutData,proto3" json:"without_data,omitempty"`
 	// For a commitment: asks for Answer.may_be_stale.
 	AsksIfStale   bool `protobuf:"varint,433,opt,name=asks_if_stale,json=asksIfStale,proto3" json:"asks_if_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -362,6 +364,13 @@ func (x *Query) GetReader() bool {
 func (x *Query) GetPassesOverLost() bool {
 	if x != nil {
 		return x.PassesOverLost
+	}
+	return false
+}
+
+func (x *Query) GetWithoutData() bool {
+	if x != nil {
+		return x.WithoutData
 	}
 	return false
 }
@@ -2979,7 +2988,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\xf8\v\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\xa6\f\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -3013,7 +3022,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\tasks_host\x18\xc9\x01 \x01(\bR\basksHost\x12\x13\n" +
 	"\x04near\x18\xf0\x01 \x01(\bR\x04near\x12\x17\n" +
 	"\x06reader\x18\x85\x02 \x01(\bR\x06reader\x12/\n" +
-	"\x10passes_over_lost\x18\xe0\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0epassesOverLost\x12)\n" +
+	"\x10passes_over_lost\x18\xe0\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0epassesOverLost\x12,\n" +
+	"\fwithout_data\x18\x9e\x05 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\vwithoutData\x12)\n" +
 	"\rasks_if_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\vasksIfStaleB\a\n" +
 	"\x05query\"\xab\f\n" +
 	"\x06Answer\x12.\n" +

@@ -34,6 +34,7 @@ func (m *Query) CloneVT() *Query {
 	r.Near = m.Near
 	r.Reader = m.Reader
 	r.PassesOverLost = m.PassesOverLost
+	r.WithoutData = m.WithoutData
 	r.AsksIfStale = m.AsksIfStale
 	if m.Query != nil {
 		r.Query = m.Query.(interface{ CloneVT() isQuery_Query }).CloneVT()
@@ -1398,6 +1399,18 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.WithoutData {
+		i--
+		if m.WithoutData {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.PassesOverLost {
 		i--
@@ -5087,6 +5100,9 @@ func (m *Query) SizeVT() (n int) {
 	if m.PassesOverLost {
 		n += 3
 	}
+	if m.WithoutData {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7935,6 +7951,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PassesOverLost = bool(v != 0)
+		case 670:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithoutData = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15248,6 +15284,26 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PassesOverLost = bool(v != 0)
+		case 670:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutData", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithoutData = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
