@@ -996,9 +996,11 @@ type Ruling struct {
 	// If set, the commitment had this key when the ruling was accepted.
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// As in ResolveCommitmentRequest.
-	ReleasedAt    uint64 `protobuf:"varint,4,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReleasedAt uint64 `protobuf:"varint,4,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
+	// As in ResolveCommitmentRequest. Such a ruling goes in no inbox.
+	DismissContradiction bool `protobuf:"varint,670,opt,name=dismiss_contradiction,json=dismissContradiction,proto3" json:"dismiss_contradiction,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Ruling) Reset() {
@@ -1057,6 +1059,13 @@ func (x *Ruling) GetReleasedAt() uint64 {
 		return x.ReleasedAt
 	}
 	return 0
+}
+
+func (x *Ruling) GetDismissContradiction() bool {
+	if x != nil {
+		return x.DismissContradiction
+	}
+	return false
 }
 
 // CancelWish asks for a commitment to be cancelled, if it has not started.
@@ -1377,7 +1386,7 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
 	"commitment\x12)\n" +
-	"\x11report_by_unix_ms\x18\x02 \x01(\x03R\x0ereportByUnixMs:\x04\xf8\xf3(\x05\"\xa9\x01\n" +
+	"\x11report_by_unix_ms\x18\x02 \x01(\x03R\x0ereportByUnixMs:\x04\xf8\xf3(\x05\"\xe5\x01\n" +
 	"\x06Ruling\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\tR\n" +
@@ -1387,7 +1396,8 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"settlement\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
 	"\vreleased_at\x18\x04 \x01(\x04R\n" +
-	"releasedAt\"T\n" +
+	"releasedAt\x12:\n" +
+	"\x15dismiss_contradiction\x18\x9e\x05 \x01(\bB\x04\xf8\xf3(\x06R\x14dismissContradiction\"T\n" +
 	"\n" +
 	"CancelWish\x12\x1e\n" +
 	"\n" +

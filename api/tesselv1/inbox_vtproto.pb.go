@@ -396,6 +396,7 @@ func (m *Ruling) CloneVT() *Ruling {
 	r.Settlement = m.Settlement.CloneVT()
 	r.IdempotencyKey = m.IdempotencyKey
 	r.ReleasedAt = m.ReleasedAt
+	r.DismissContradiction = m.DismissContradiction
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1496,6 +1497,18 @@ func (m *Ruling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DismissContradiction {
+		i--
+		if m.DismissContradiction {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ReleasedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedAt))
 		i--
@@ -2232,6 +2245,9 @@ func (m *Ruling) SizeVT() (n int) {
 	}
 	if m.ReleasedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedAt))
+	}
+	if m.DismissContradiction {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4589,6 +4605,26 @@ func (m *Ruling) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 670:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DismissContradiction", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DismissContradiction = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7441,6 +7477,26 @@ func (m *Ruling) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 670:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DismissContradiction", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DismissContradiction = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1450,9 +1450,11 @@ type ResolveCommitmentRequest struct {
 	Abandonments *uint64 `protobuf:"varint,9,opt,name=abandonments,proto3,oneof" json:"abandonments,omitempty"`
 	// The commitment's acceptance.report_by when it was looked into, if it had one. CANCELLED is refused once the work has been reported under way since.
 	// If it is not set, it stands for the release's first doubt.
-	ReportBy      *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=report_by,json=reportBy,proto3" json:"report_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReportBy *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=report_by,json=reportBy,proto3" json:"report_by,omitempty"`
+	// Settles nothing, but ends the warning that the commitment's settlement, in this state, was contradicted.
+	DismissContradiction bool `protobuf:"varint,670,opt,name=dismiss_contradiction,json=dismissContradiction,proto3" json:"dismiss_contradiction,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ResolveCommitmentRequest) Reset() {
@@ -1553,6 +1555,13 @@ func (x *ResolveCommitmentRequest) GetReportBy() *timestamppb.Timestamp {
 		return x.ReportBy
 	}
 	return nil
+}
+
+func (x *ResolveCommitmentRequest) GetDismissContradiction() bool {
+	if x != nil {
+		return x.DismissContradiction
+	}
+	return false
 }
 
 type Decided struct {
@@ -2021,7 +2030,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xfa\x02\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xb6\x03\n" +
 	"\x18ResolveCommitmentRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x120\n" +
@@ -2034,7 +2043,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\aecho_ms\x18\b \x01(\x04R\x06echoMs\x12'\n" +
 	"\fabandonments\x18\t \x01(\x04H\x00R\fabandonments\x88\x01\x01\x12=\n" +
 	"\treport_by\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x06R\breportByB\x0f\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x06R\breportBy\x12:\n" +
+	"\x15dismiss_contradiction\x18\x9e\x05 \x01(\bB\x04\xf8\xf3(\x06R\x14dismissContradictionB\x0f\n" +
 	"\r_abandonments\"Z\n" +
 	"\aDecided\x125\n" +
 	"\n" +

@@ -493,6 +493,7 @@ func (m *ResolveCommitmentRequest) CloneVT() *ResolveCommitmentRequest {
 	r.ReleasedAt = m.ReleasedAt
 	r.EchoMs = m.EchoMs
 	r.ReportBy = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.ReportBy).CloneVT())
+	r.DismissContradiction = m.DismissContradiction
 	if rhs := m.Abandonments; rhs != nil {
 		tmpVal := *rhs
 		r.Abandonments = &tmpVal
@@ -1954,6 +1955,18 @@ func (m *ResolveCommitmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DismissContradiction {
+		i--
+		if m.DismissContradiction {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ReportBy != nil {
 		size, err := (*timestamppb1.Timestamp)(m.ReportBy).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2894,6 +2907,9 @@ func (m *ResolveCommitmentRequest) SizeVT() (n int) {
 	if m.ReportBy != nil {
 		l = (*timestamppb1.Timestamp)(m.ReportBy).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DismissContradiction {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6892,6 +6908,26 @@ func (m *ResolveCommitmentRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 670:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DismissContradiction", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DismissContradiction = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11632,6 +11668,26 @@ func (m *ResolveCommitmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 670:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DismissContradiction", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DismissContradiction = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -82,10 +82,12 @@ func resolveCommand() *cobra.Command {
 	releasedAt := cmd.Flags().Uint64("released-at", 0, "the position of the release that you looked into; the ruling is refused if there is a later one (default: that of its first doubt)")
 	echoMS := cmd.Flags().Uint64("echo-ms", 0, "the commitment's echo_ms, to cancel one that a restore or an abandonment put in doubt; the ruling is refused after a later one")
 	abandonments := cmd.Flags().Uint64("abandonments", 0, "the commitment's abandonments when you looked into it; cancelling is refused after a later one (default: those before it was opened)")
+	dismiss := cmd.Flags().Bool("dismiss-contradiction", false, "settle nothing, but end the warning that this settlement was contradicted")
 	reportBy := cmd.Flags().String("report-by", "", "the acceptance's report_by when you looked into it; cancelling is refused after a later report (default: that of its first doubt)")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
 		request := &tesselv1.ResolveCommitmentRequest{Subject: args[0], Id: args[1], State: parseState(args[2]), By: *by, Reason: *reason, IdempotencyKey: *key}
 		request.ReleasedAt, request.EchoMs = *releasedAt, *echoMS
+		request.DismissContradiction = *dismiss
 		if request.ReportBy, err = parseReportBy(*reportBy); err != nil {
 			return err
 		}

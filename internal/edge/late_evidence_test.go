@@ -186,3 +186,29 @@ func TestManyEarlyReportsOnBoardOutlastATakeover(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyADismissalEndsTheWarningOfAContradiction(t *testing.T) {
+	withPuppet(t, func(t *testing.T, job *tractor, id string, p *puppet) {
+		dismiss := func() error {
+			_, err := job.client.API().ResolveCommitment(job.ctx, &tesselv1.ResolveCommitmentRequest{
+				Subject: job.subject, Id: id, State: cancelled, By: "lee", Reason: "corrected", DismissContradiction: true,
+			})
+			return err
+		}
+		warned := func() bool { return strings.Contains(job.warnings(), "contradict") }
+		call := <-p.calls
+		call.answer <- kind.Result{}
+		job.awaitState(id, inDoubt)
+		require.Error(t, dismiss())
+		job.ruleCancelled(id)
+		job.refusalOf(job.client.ReportDone(job.ctx, call.token, nil))
+		job.await("the status warns", warned)
+		job.ruleCancelled(id)
+		time.Sleep(20 * time.Second)
+		require.True(t, warned())
+		require.NoError(t, dismiss())
+		job.await("the warning ends", func() bool { return !warned() })
+		require.NoError(t, dismiss())
+		require.NotNil(t, job.commitment(id).Contradiction)
+	})
+}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -18,6 +19,21 @@ func contradictedAt(unixMS int64) rowKey {
 func (s *commitmentStore) listContradiction(earlier *tesselv1.Settlement, c *tesselv1.Commitment) {
 	if c.Contradiction != nil && earlier == nil && s.follows(contradictionsAreListed) && !s.mirrors {
 		s.out.put(contradictedAt(s.wallUnixMS).text(c.Subject).last(c.Id), nil)
+	}
+}
+
+// unlistContradiction looks twice as far back as they are counted, since that goes by another clock.
+func (s *commitmentStore) unlistContradiction(subject, id string) {
+	var listed rowKey
+	own := rowKey{}.text(subject).last(id)
+	s.rows.scan(contradictedAt(s.wallUnixMS-2*contradictionLife.Milliseconds()), contradictedTable.key().end(), func(key, _ []byte) bool {
+		if bytes.Equal(key[1+numberBytes:], own) {
+			listed = bytes.Clone(key)
+		}
+		return listed == nil
+	})
+	if listed != nil {
+		s.out.remove(listed)
 	}
 }
 

@@ -59,7 +59,9 @@ const (
 	findingsAreKept rule = commitment.KeepsFindings
 	// Word of work is dated in the inbox, and a row says that such word has ended a doubt which only the shard showed.
 	wordOfWorkIsTraced rule = 6
-	// Each contradiction is listed by its time.
+	// The large reports in an inbox have a bound.
+	largeReportsAreBounded rule = 6
+	// Each contradiction is listed by its time, until a ruling dismisses it.
 	contradictionsAreListed rule = 6
 )
 

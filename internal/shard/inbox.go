@@ -138,6 +138,7 @@ func (ib *inboxStore) enqueue(h *head, item *tesselv1.InboxItem) {
 	h.MailBytes += weight.bytes
 	ib.countInboxRequest(h, item, 1)
 	ib.indexReport(h, item)
+	ib.countReport(h, item, 1)
 	ib.noteItemsEcho(h, item)
 	ib.stir(h.subject)
 }
@@ -153,6 +154,7 @@ func (ib *inboxStore) dequeue(h *head, item *tesselv1.InboxItem) {
 	ib.remove(inboxKey(h.subject, item.Sequence))
 	ib.unindexSender(h, item)
 	ib.unindexReport(h, item)
+	ib.countReport(h, item, -1)
 	if t := about(item); t != nil {
 		ib.remove(waitingKey(h.subject, t))
 	}

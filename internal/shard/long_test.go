@@ -1,12 +1,14 @@
 package shard_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/version"
@@ -143,4 +145,28 @@ func TestAnEndingThatWaitsInTheInboxIsNoSilence(t *testing.T) {
 	r.ok(posted(commitment.FromOutside("c", r.outside(fulfilled))))
 	require.Equal(t, 2, r.firedBy(withinMS), "the report and the notice")
 	require.Equal(t, tesselv1.CommitmentState_OPEN, r.commitment("c").State)
+}
+
+func TestLargeReportsHaveBoundedRoomInAnInbox(t *testing.T) {
+	const fit = limits.InboxBytes / limits.RequestBytes
+	r := newRig(t)
+	var opened changes
+	for i := range fit + 1 {
+		release := longRelease()
+		release.Id = fmt.Sprint("c", i)
+		opened = append(opened, plain(release.Id), release)
+	}
+	r.ok(r.begin(job, firstBoot, opened...))
+	done := func(i, size int) *pb.Command {
+		id := fmt.Sprint("c", i)
+		return posted(commitment.FromOutside(id, &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: r.commitment(id).Release}, State: fulfilled, Data: make([]byte, size)}))
+	}
+	for i := range fit {
+		r.ok(done(i, limits.RequestBytes))
+	}
+	r.refused(refusal.InboxFull, done(fit, limits.RequestBytes))
+	r.ok(done(0, limits.RequestBytes))
+	r.ok(r.take(job))
+	r.ok(done(fit, limits.RequestBytes))
+	r.ok(done(0, 100))
 }

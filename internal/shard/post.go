@@ -27,6 +27,14 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	if p.Item.GetEndEcho() != nil && m.follows(echoesAreDated) {
 		return m.postEchoEnding(p)
 	}
+	if refused := m.checkReportRoom(p); refused != nil {
+		return refuse(refused)
+	}
+	return m.postNote(p)
+}
+
+// postNote takes a report, a ruling or a wish to cancel.
+func (m *Machine) postNote(p *pb.Post) *pb.Result {
 	id, refused := m.checkNote(p.Item)
 	if refused = cmp.Or(checkSubject(p.Subject), refused, checkCommitmentID(id), checkSize("the item", p.Item.SizeVT(), limits.EntryBytes)); refused != nil {
 		return refuse(refused)
@@ -46,6 +54,10 @@ func (m *Machine) post(p *pb.Post) *pb.Result {
 	case *tesselv1.InboxItem_Report:
 		news, refused = m.judgeReport(h, row, item)
 	case *tesselv1.InboxItem_Ruling:
+		if item.Ruling.DismissContradiction && m.follows(contradictionsAreListed) {
+			m.commitments.unlistContradiction(h.subject, id)
+			break
+		}
 		item.Ruling.Settlement.Basis = tesselv1.Basis_RULING
 		news, refused = commitment.JudgeRuling(m.withRuling(h, commitment.Shown(row)), item.Ruling, !m.follows(commitmentsAreStrict))
 		if news && item.Ruling.Settlement.State == tesselv1.CommitmentState_CANCELLED && m.follows(reportsAreNotOvertaken) && m.commitments.heldForReport(h, row.Commitment) {

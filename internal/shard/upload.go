@@ -108,8 +108,9 @@ func checkUpload(u *pb.Upload) *tesselv1.Refusal {
 	return checkSubject(u.Subject)
 }
 
+// report needs no room, since its sender has had its answer.
 func (m *Machine) report(subject string, report *tesselv1.Report) {
-	m.post(&pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}})
+	m.postNote(&pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}})
 }
 
 // listable returns nil for an entry that this version cannot read, such as one of a later version.

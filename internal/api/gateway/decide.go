@@ -53,6 +53,9 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 		return nil, refused
 	}
 	settlement := &tesselv1.Settlement{State: req.State, Basis: tesselv1.Basis_RULING, By: req.By, Reason: req.Reason}
+	if req.DismissContradiction {
+		return s.dismiss(ctx, req, settlement)
+	}
 	return s.decide(ctx, decision{
 		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
 		check: func(seen *pb.Answer) error {

@@ -38,6 +38,9 @@ const (
 	// InboxItems and InboxBytes count requests and messages only.
 	InboxItems = 10_000
 	InboxBytes = 16 << 20
+
+	// Reports with more data than SmallReportBytes have as much room again.
+	SmallReportBytes = 4 << 10
 	// QueuedItems and QueuedBytes are the part of those that requests may take. The rest is kept for messages.
 	QueuedItems = InboxItems / 4 * 3
 	QueuedBytes = InboxBytes / 4 * 3
