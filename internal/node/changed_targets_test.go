@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // lossyCrane gets no call until it is mended. Its checks close their keys, but until then their answers are lost.
@@ -94,4 +95,12 @@ func TestAnotherSystemDoesNotRepeatACallThatIsInDoubt(t *testing.T) {
 	}
 	c, _ := changedDuringADoubt(t, builtin.Target{URL: first}, builtin.Target{URL: second, MovedFrom: first})
 	require.Equal(t, tesselv1.CommitmentState_FULFILLED, c.State)
+}
+
+func TestACheckURLOfAnotherSystemRepeatsNoCall(t *testing.T) {
+	knownbug.Expect(t, "it was called again")
+	t.Parallel()
+	const url = "http://first.invalid/lift"
+	_, lifts := changedDuringADoubt(t, builtin.Target{URL: url, CheckURL: "http://first.invalid/check"}, builtin.Target{URL: url, CheckURL: "http://second.invalid/check"})
+	require.Zero(t, lifts, "it was called again")
 }
