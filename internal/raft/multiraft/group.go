@@ -150,6 +150,8 @@ func (g *Group) startLog(founder bool) {
 		g.begunAt = g.applied
 	case !config.Unused || !founder && !seeded:
 		g.log.emptied = true
+	case seeded: // The next run is no longer Unused, and must not take the log for lost.
+		g.engine.store.writeState(g.log, g.log.term, g.log.vote)
 	}
 }
 

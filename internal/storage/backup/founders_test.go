@@ -63,6 +63,12 @@ func TestARestoredServerMayRestartBeforeTheOthersStart(t *testing.T) {
 }
 
 func TestARestoredServerMayLosePowerAsItFirstStarts(t *testing.T) {
+	for restarts := range 3 {
+		t.Run(fmt.Sprint(restarts, " more starts alone"), func(t *testing.T) { losePowerAtFirstStart(t, restarts) })
+	}
+}
+
+func losePowerAtFirstStart(t *testing.T, restarts int) {
 	inYard(t, func(t *testing.T, y *yard) {
 		y.restoreAlone()
 		// The copy is of the moment when the site has its id, and no log.
@@ -83,6 +89,11 @@ func TestARestoredServerMayLosePowerAsItFirstStarts(t *testing.T) {
 		y.Kill("yard1")
 		require.NotNil(t, cut.Load())
 		y.Adjust, y.Disks["yard1"] = adjust, cut.Load()
+		for range restarts {
+			y.Start("yard1")
+			time.Sleep(3 * time.Second)
+			y.Kill("yard1")
+		}
 		y.Start("yard1", "yard2", "yard3")
 		y.AwaitHealth()
 		require.Equal(t, []string{"kept"}, y.notes(named("a")))
