@@ -23,6 +23,17 @@ func TestOnlyARunningReplicaAndBothWitnessesProveThatNothingIsLost(t *testing.T)
 			cl.crash(a, b, c)
 			cl.start(c)
 		}},
+		"a witness has restarted": {options: witnessed, before: func(cl *cluster) {
+			cl.crash(a, b, w)
+			cl.start(w)
+		}},
+		"a witness restarted, and was told since": {options: witnessed, whole: true, before: func(cl *cluster) {
+			cl.crash(w)
+			cl.start(w)
+			time.Sleep(5 * time.Second)
+			cl.write(0, 3, 0)
+			time.Sleep(time.Second)
+		}},
 		"the replica was cut off": {options: witnessed, before: func(cl *cluster) {
 			cl.isolate(c)
 			cl.write(0, 3, 0)
