@@ -17,6 +17,7 @@ The times of backups would be a later bound, but one wrong clock among them woul
 
 **Two abandonments that know nothing of each other** are alike on disk but for their times. So a stored survivor whose clock had been ahead halted the site that was in use.
 Now a side that has had no leader since it started yields to one that has, whatever the times. Halting both was weighed and not built: any stale server could stop the live site.
+The first form took a server of version 5 for one in use, so both sides halted, as a model's run on real processes showed. Against that version the times decide: `topology.TestTheClocksDecideAgainstASurvivorOfVersionFive`.
 
 **Tests.** `backup.TestARecordOfTheLastRestoreOutranksAClockThatWentBack`, `node.TestAStoredSurvivorStopsNoSiteInUseThoughItsClockWasAhead`.
 

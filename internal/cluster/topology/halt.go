@@ -24,6 +24,8 @@ const (
 	tellTime = time.Second
 	// tellsSince is the first version that has the StrangerChannel.
 	tellsSince = 5
+	// saysDormant is the first that has Presence.Dormant. An earlier one goes by the clocks, so the other side must too.
+	saysDormant = 6
 )
 
 const givenUp = " went on after an operator abandoned servers, and this server's disk is of the history that was given up"
@@ -67,12 +69,12 @@ func (k *Keeper) whyGiveWay(m *pb.SiteMap, name string, other *pb.Presence) stri
 
 // whyYield judges two abandonments that know nothing of each other. A clock may be wrong, so no stored disk stops a site that is in use.
 func whyYield(own, other *pb.Presence) string {
-	switch earlier := own.Abandonments.Last() <= other.Abandonments.Last(); {
-	case other.Dormant && !own.Dormant:
-	case earlier && own.Dormant == other.Dormant:
+	byClocks := own.Dormant == other.Dormant || other.GetCode().GetVersion() < saysDormant
+	switch {
+	case byClocks && own.Abandonments.Last() <= other.Abandonments.Last():
 		return givenUp + ", if the wall clocks were right: " + time.UnixMilli(own.Abandonments.Last()).UTC().Format(time.RFC3339) +
 			" at this side's abandonment, and " + time.UnixMilli(other.Abandonments.Last()).UTC().Format(time.RFC3339) + " at the other's"
-	case own.Dormant && !other.Dormant:
+	case !byClocks && own.Dormant:
 		return givenUp
 	}
 	return ""
