@@ -179,13 +179,16 @@ func keepStaleSteps(t *testing.T, format uint32, more ...*st.Change) {
 }
 
 func TestAStaleStepSettlesOnlyWhatNoLostStepCanMakeUntrue(t *testing.T) {
+	onBoard := plain("horn")
+	onBoard.GetOpen().OnBoard = true
 	for name, c := range map[string]struct {
 		changes changes
 		kept    bool
 	}{
-		"unstarted": {changes: changes{st.Settle("c", cancelled, unstarted)}},
-		"refused":   {changes: changes{st.Release("c"), st.Settle("c", cancelled, byReport)}},
-		"done":      {changes: changes{st.Release("c"), st.Settle("c", fulfilled, byReport)}, kept: true},
+		"unstarted":        {changes: changes{st.Settle("c", cancelled, unstarted)}},
+		"refused":          {changes: changes{st.Release("c"), st.Settle("c", cancelled, byReport)}},
+		"refused on board": {changes: changes{onBoard, st.Release("horn"), st.Settle("horn", cancelled, byReport), st.Release("c"), st.Settle("c", fulfilled, byReport)}, kept: true},
+		"done":             {changes: changes{st.Release("c"), st.Settle("c", fulfilled, byReport)}, kept: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newSurvivor(t)

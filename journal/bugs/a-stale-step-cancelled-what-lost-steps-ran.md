@@ -16,7 +16,11 @@ A fulfilment by the tractor's own call, a ruling and an outside report still sta
 
 **Cost.** The tractor's later provisional steps are rejected with it, and listed, even if there was no takeover.
 
-**Before the finish.** Format 5 must keep its verdict. So there the leader first logs the steps before such a one, and a fence of its run, after which every version rejects it. It goes by the entry alone, and so rejects each cancel by a check too.
+**Before the finish.** Format 5 must keep its verdict. So there the leader first logs the steps before such a one, and a fence of its run, after which every version rejects it.
+
+**The first form rejected too much.** In a model's run on real processes, one refused call on board cost the tractor its whole backlog. No server carries such an action out, so it is now spared, unless it has a chosen key.
+
+**Left.** A commitment that a rejected stale step opened has no row, and holds no key. So an undated retry of its request can repeat what lost steps did, where version 5 would have kept the step.
 
 **Tests.** `edge.TestATractorsKeptStepCancelsNothingThatAbandonedStepsCarriedOut`, `shard.TestAStaleStepSettlesOnlyWhatNoLostStepCanMakeUntrue`.
 `shard.TestAStaleTractorsStepsAreKeptAndCountAsEchoes` had such a cancel among its kept changes. It now runs unchanged at format 5, and without that cancel at format 6.

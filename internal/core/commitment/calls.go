@@ -95,12 +95,12 @@ func HasFreedKey(c *tesselv1.Commitment) bool {
 
 // AssumesNoLoss reports whether a change, which has left c as it is, is a settlement that steps which its writer never saw may make untrue.
 func AssumesNoLoss(c *tesselv1.Commitment, change *Change) bool {
-	settled := change.GetSettle()
-	if settled == nil {
+	settled, chosen := change.GetSettle(), c.Promise.GetKey() != ""
+	if settled == nil || !chosen && (c.Promise.GetOnBoard() || c.Promise.GetStartsOffline()) { // No server carries those out.
 		return false
 	}
 	echo, strict := Copy(c), Step{}
 	echo.EchoMs = max(c.EchoMs, 1)
 	byARival := settled.Basis == tesselv1.Basis_LOOKUP && !cancels(settled) && mayBeARivals(echo)
-	return byARival || strict.FreesKey(c, change) || strict.forbidsOfEcho(echo, change) != ""
+	return byARival || chosen && strict.FreesKey(c, change) || strict.forbidsOfEcho(echo, change) != ""
 }

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"slices"
+	"math"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
@@ -22,29 +22,45 @@ func (r *Replica) stopStaleChain(t *tenure, command []byte) (refused *pb.Result)
 		return nil
 	}
 	u := decoded.GetUpload()
-	for i, raw := range u.GetEntries() {
-		entry := new(tesselv1.Entry)
-		if entry.UnmarshalVTUnsafe(raw) != nil || !slices.ContainsFunc(entry.Commitments, mayAssumeNoLoss) {
-			continue
-		}
-		answer := r.state.Query(&pb.Query{Query: &pb.Query_Standing{Standing: &pb.GetStanding{Subject: u.Subject}}})
-		switch standing := answer.GetStanding(); {
-		case standing == nil:
-		case !standing.Authority.Stale:
-			return nil
-		case entry.Position <= standing.Position:
-			continue
-		case u.Anchored && r.fenceAfter(t, u, i, entry.Run): // Any other may have overtaken sound steps.
-			return nil
-		}
-		return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unavailable, unsoundStep)}
+	if _, entry := r.firstUnsound(u, 0); entry == nil { // Most uploads need no query.
+		return nil
 	}
-	return nil
+	standing := r.state.Query(&pb.Query{Query: &pb.Query_Standing{Standing: &pb.GetStanding{Subject: u.Subject, InboxAfter: math.MaxInt64}}}).GetStanding()
+	if standing != nil {
+		if !standing.Authority.Stale {
+			return nil
+		}
+		// One that is not anchored may have overtaken sound steps.
+		if i, entry := r.firstUnsound(u, standing.Position); entry == nil || u.Anchored && r.fenceAfter(t, u, i, entry.Run) {
+			return nil
+		}
+	}
+	return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unavailable, unsoundStep)}
 }
 
-// mayAssumeNoLoss goes by the change alone.
-func mayAssumeNoLoss(change *commitment.Change) bool {
-	return commitment.AssumesNoLoss(&tesselv1.Commitment{Settlement: change.GetSettle()}, change)
+// firstUnsound looks at the entries after a position.
+func (r *Replica) firstUnsound(u *pb.Upload, after uint64) (int, *tesselv1.Entry) {
+	opened := map[string]*tesselv1.Promise{}
+	for i, raw := range u.GetEntries() {
+		entry := new(tesselv1.Entry)
+		if entry.UnmarshalVTUnsafe(raw) != nil || entry.Position <= after {
+			continue
+		}
+		for _, change := range entry.Commitments {
+			if promise := change.GetOpen(); promise != nil {
+				opened[change.Id] = promise
+			}
+			c := &tesselv1.Commitment{Promise: opened[change.Id], Settlement: change.GetSettle()}
+			if c.Promise == nil && (commitment.AssumesNoLoss(c, change) || c.Settlement.GetBasis() == tesselv1.Basis_LOOKUP) {
+				which := &tesselv1.GetCommitmentRequest{Subject: u.Subject, Id: change.Id}
+				c.Promise = r.state.Query(&pb.Query{Near: true, Query: &pb.Query_Commitment{Commitment: which}}).GetCommitment().GetPromise()
+			}
+			if commitment.AssumesNoLoss(c, change) {
+				return i, entry
+			}
+		}
+	}
+	return 0, nil
 }
 
 func (r *Replica) fenceAfter(t *tenure, u *pb.Upload, sound int, run uint64) bool {
