@@ -376,12 +376,14 @@ func TestTheScrubMendsBadSegmentsAndSetsNothingAside(t *testing.T) {
 func TestASegmentThatIsLostEverywhereIsReportedAndStopsNoStep(t *testing.T) {
 	longtest.Only(t)
 	inAgedSite(t, 3, func(t *testing.T, s *nodetest.Site, load *nodetest.Load) {
-		sealed := segmentsOn(t, s, "s1")
+		// The reads below need only the early ones.
+		sealed := slices.DeleteFunc(segmentsOn(t, s, "s1"), func(info segment.Info) bool { return info.After > 10 })
 		lost := path.Join("/data/segments", slices.MaxFunc(sealed, func(a, b segment.Info) int { return int(a.Bytes - b.Bytes) }).Name())
 		saved := readFile(t, s.Disks["s1"], lost)
 		for _, server := range s.Servers() {
 			require.NoError(t, s.Disks[server].Remove(lost))
 		}
+		time.Sleep(2 * time.Second) // A file that was read just now stays open for a second.
 		c, refused := s.Client(), 0
 		for i := range 8 {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
