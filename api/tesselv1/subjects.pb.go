@@ -1453,8 +1453,11 @@ type ResolveCommitmentRequest struct {
 	ReportBy *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=report_by,json=reportBy,proto3" json:"report_by,omitempty"`
 	// Settles nothing, but ends the warning that the commitment's settlement, in this state, was contradicted.
 	DismissContradiction bool `protobuf:"varint,670,opt,name=dismiss_contradiction,json=dismissContradiction,proto3" json:"dismiss_contradiction,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With CANCELLED: the work failed, and the steps that a restore or an abandonment lost may have acted on that. What follows is then in doubt.
+	// A server before version 6 ignores it, so ask one whose site has finished its upgrade.
+	KeepsEcho     bool `protobuf:"varint,433,opt,name=keeps_echo,json=keepsEcho,proto3" json:"keeps_echo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveCommitmentRequest) Reset() {
@@ -1560,6 +1563,13 @@ func (x *ResolveCommitmentRequest) GetReportBy() *timestamppb.Timestamp {
 func (x *ResolveCommitmentRequest) GetDismissContradiction() bool {
 	if x != nil {
 		return x.DismissContradiction
+	}
+	return false
+}
+
+func (x *ResolveCommitmentRequest) GetKeepsEcho() bool {
+	if x != nil {
+		return x.KeepsEcho
 	}
 	return false
 }
@@ -2030,7 +2040,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xb6\x03\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xdc\x03\n" +
 	"\x18ResolveCommitmentRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x120\n" +
@@ -2044,7 +2054,9 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\fabandonments\x18\t \x01(\x04H\x00R\fabandonments\x88\x01\x01\x12=\n" +
 	"\treport_by\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x06R\breportBy\x12:\n" +
-	"\x15dismiss_contradiction\x18\x9e\x05 \x01(\bB\x04\xf8\xf3(\x06R\x14dismissContradictionB\x0f\n" +
+	"\x15dismiss_contradiction\x18\x9e\x05 \x01(\bB\x04\xf8\xf3(\x06R\x14dismissContradiction\x12$\n" +
+	"\n" +
+	"keeps_echo\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\tkeepsEchoB\x0f\n" +
 	"\r_abandonments\"Z\n" +
 	"\aDecided\x125\n" +
 	"\n" +

@@ -494,6 +494,7 @@ func (m *ResolveCommitmentRequest) CloneVT() *ResolveCommitmentRequest {
 	r.EchoMs = m.EchoMs
 	r.ReportBy = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.ReportBy).CloneVT())
 	r.DismissContradiction = m.DismissContradiction
+	r.KeepsEcho = m.KeepsEcho
 	if rhs := m.Abandonments; rhs != nil {
 		tmpVal := *rhs
 		r.Abandonments = &tmpVal
@@ -1967,6 +1968,18 @@ func (m *ResolveCommitmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.KeepsEcho {
+		i--
+		if m.KeepsEcho {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.ReportBy != nil {
 		size, err := (*timestamppb1.Timestamp)(m.ReportBy).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2907,6 +2920,9 @@ func (m *ResolveCommitmentRequest) SizeVT() (n int) {
 	if m.ReportBy != nil {
 		l = (*timestamppb1.Timestamp)(m.ReportBy).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeepsEcho {
+		n += 3
 	}
 	if m.DismissContradiction {
 		n += 3
@@ -6908,6 +6924,26 @@ func (m *ResolveCommitmentRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 433:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsEcho", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsEcho = bool(v != 0)
 		case 670:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DismissContradiction", wireType)
@@ -11668,6 +11704,26 @@ func (m *ResolveCommitmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 433:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsEcho", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsEcho = bool(v != 0)
 		case 670:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DismissContradiction", wireType)

@@ -9,7 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/paging"
 	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 func commitmentCommand() *cobra.Command {
@@ -84,6 +87,7 @@ func resolveCommand() *cobra.Command {
 	abandonments := cmd.Flags().Uint64("abandonments", 0, "the commitment's abandonments when you looked into it; cancelling is refused after a later one (default: those before it was opened)")
 	dismiss := cmd.Flags().Bool("dismiss-contradiction", false, "settle nothing, but end the warning that this settlement was contradicted")
 	reportBy := cmd.Flags().String("report-by", "", "the acceptance's report_by when you looked into it; cancelling is refused after a later report (default: that of its first doubt)")
+	keepEcho := cmd.Flags().Bool("keep-echo", false, "with cancelled: the work failed, and lost steps may have acted on that, so what follows is put in doubt")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
 		request := &tesselv1.ResolveCommitmentRequest{Subject: args[0], Id: args[1], State: parseState(args[2]), By: *by, Reason: *reason, IdempotencyKey: *key}
 		request.ReleasedAt, request.EchoMs = *releasedAt, *echoMS
@@ -94,8 +98,22 @@ func resolveCommand() *cobra.Command {
 		if cmd.Flags().Changed("abandonments") {
 			request.Abandonments = abandonments
 		}
+		if request.KeepsEcho = *keepEcho; request.KeepsEcho {
+			if err := r.checkKeepsEchoes(ctx); err != nil {
+				return err
+			}
+		}
 		return emitAnswer(ctx, r, r.API.ResolveCommitment, request, render.Decided)
 	})
+}
+
+// checkKeepsEchoes fails if an older server might get the ruling, and take it for a plain cancel.
+func (r *remote) checkKeepsEchoes(ctx context.Context) error {
+	status, err := paging.Call(ctx, r.Timeout, r.client.Admin().GetSite, new(tesselv1.GetSiteRequest))
+	if err == nil && status.Upgrade.GetFormat() < commitment.RulingsKeepEchoes {
+		return refusal.AwaitsFinish("--keep-echo", commitment.RulingsKeepEchoes)
+	}
+	return err
 }
 
 func reportCommand() *cobra.Command {

@@ -296,9 +296,9 @@ func (m *Machine) commitEchoEnding(d *draft) {
 }
 
 // EchoOf is the echo of a step that tells a subject of a commitment as a change leaves it. An operator who rules that
-// the work was not done vouches that nothing followed from it, but the ruling behind a handler's retry may be from before the backup.
+// the work was not done may vouch that nothing followed from it, but the ruling behind a handler's retry may be from before the backup.
 func EchoOf(c *tesselv1.Commitment, change *tesselv1.CommitmentChange) Echo {
-	if !change.GetHandlerRetried() && c.State == tesselv1.CommitmentState_CANCELLED && c.Settlement.GetBasis() == tesselv1.Basis_RULING {
+	if !change.GetHandlerRetried() && c.State == tesselv1.CommitmentState_CANCELLED && c.Settlement.GetBasis() == tesselv1.Basis_RULING && !c.Settlement.KeepsEcho {
 		return Echo{}
 	}
 	return EchoIn(c)

@@ -52,7 +52,7 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 	if refused := checkRuling(req); refused != nil {
 		return nil, refused
 	}
-	settlement := &tesselv1.Settlement{State: req.State, Basis: tesselv1.Basis_RULING, By: req.By, Reason: req.Reason}
+	settlement := &tesselv1.Settlement{State: req.State, Basis: tesselv1.Basis_RULING, By: req.By, Reason: req.Reason, KeepsEcho: req.KeepsEcho}
 	if req.DismissContradiction {
 		return s.dismiss(ctx, req, settlement)
 	}

@@ -173,7 +173,11 @@ func settlement(s *tesselv1.Settlement) string {
 	if s == nil {
 		return ""
 	}
-	return because(fmt.Sprintf("%s (%s, by %s)", State(s.State), word(s.Basis), Text(s.By)), s.Reason)
+	basis := word(s.Basis)
+	if s.KeepsEcho {
+		basis += " that keeps the echo"
+	}
+	return because(fmt.Sprintf("%s (%s, by %s)", State(s.State), basis, Text(s.By)), s.Reason)
 }
 
 func because(text, reason string) string {

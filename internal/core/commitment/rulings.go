@@ -10,6 +10,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
+// RulingsKeepEchoes is the first format whose settlements may have KeepsEcho. No earlier log has that field.
+const RulingsKeepEchoes = 6
+
 // ruled reports whether an operator has settled a commitment.
 func ruled(c *tesselv1.Commitment) bool { return c.Settlement.GetBasis() == tesselv1.Basis_RULING }
 
@@ -20,7 +23,7 @@ func takesRuling(c *tesselv1.Commitment) bool {
 }
 
 func sameRuling(a, b *tesselv1.Settlement) bool {
-	return a.State == b.State && a.By == b.By && a.Reason == b.Reason
+	return a.State == b.State && a.By == b.By && a.Reason == b.Reason && a.KeepsEcho == b.KeepsEcho
 }
 
 // contradicts reports whether evidence of an ending is the first against a ruling.
