@@ -13,6 +13,9 @@ Suspicion no longer shortens the wait for a fourth server. Servers lose power so
 **Cost.** With one server down, two others that restart together now wait for it, or for an operator. A witness's restart adds one empty entry to each of its groups.
 A busy rack's loss again costs 100 to 200 ms more: [242 ms against 86](../twenty-servers.md#the-frozen-rack) when that was measured. I did not measure it again.
 
+**What the fix first broke.** A model's test on real processes found two faults. A leader of version 5 names no run, so if it died during another server's turn of an upgrade, its shards waited for it.
+Such a leader is now taken at its word: `multiraft.TestAWitnessIsRefreshedByALeaderThatNamesItsRunOrIsOfVersion5`. And the manual's way out, to restart the rest, works only if all are stopped first, as it now says.
+
 **Left.** If the two late servers restart too, the step is still lost. No design has all three of these:
 
 1. Three of five go on saving, as when a room burns.

@@ -157,3 +157,18 @@ func TestServersOfAnIdleGroupRestartInTurnWhileAReplicaIsAway(t *testing.T) {
 		cl.converge()
 	})
 }
+
+func TestAWitnessIsRefreshedByALeaderThatNamesItsRunOrIsOfVersion5(t *testing.T) {
+	simulate(t, witnessed, func(cl *cluster) {
+		e := cl.node(v).engine
+		for i, nonce := range []uint64{0, e.boot, 1} {
+			group, refreshed := GroupID(10+i), false
+			require.NoError(t, e.call(func() error {
+				e.witness(message{from: a, group: group, kind: kindNote, report: &report{nonce: nonce, term: 2, end: point{2, 5}}})
+				refreshed = e.refreshed[group]
+				return nil
+			}))
+			require.Equal(t, i < 2, refreshed, "case %d", i)
+		}
+	})
+}

@@ -17,6 +17,8 @@ const (
 	positionServers = 4
 	// thinServers must do while two servers are away or late. It allows for one that forgets.
 	thinServers = 3
+	// noRun is in a note to a witness whose run does not count yet.
+	noRun = 1
 )
 
 // flushes is a leader's record of who has flushed how much, ahead of Raft's own.
@@ -228,7 +230,7 @@ func (g *Group) sendNote(newest tail, witnesses ...NodeID) {
 	}
 	for _, id := range witnesses {
 		// The note names the witness's run once that counts, which shows that this leader was not deposed before the run began.
-		if note.nonce = 0; g.leading.witnesses[id].firstHeard < note.end.index {
+		if note.nonce = noRun; g.leading.witnesses[id].firstHeard < note.end.index {
 			note.nonce = g.leading.witnesses[id].boot
 		}
 		if id != g.self {

@@ -96,7 +96,9 @@ func (e *Engine) witness(m message) {
 		t.term = max(t.term, asked.term)
 		t = e.store.writeTestimony(m.group, t, more)
 	}
-	if m.kind == kindNote && asked.nonce == e.boot && t.end != (point{}) {
+	// A leader of version 5 names no run, and is taken at its word.
+	current := asked.nonce == e.boot || asked.nonce == 0 && asked.term == t.term
+	if m.kind == kindNote && current && asked.end != (point{}) {
 		e.refreshed[m.group] = true
 	}
 	if m.kind == kindNote && !t.current && t.end != (point{}) && asked.term >= t.term {
