@@ -26,8 +26,6 @@ type testimony struct {
 	// at is where it was last written, and tailAt where each entry of the tail was.
 	at     wal.Position
 	tailAt []wal.Position
-	// current says that a leader has told this run of its log. Until then the disk may be an old one.
-	current bool
 }
 
 // mayKeep reports whether entries continue the tail, or may take its place. They may not while it vouches for more than end does.
@@ -101,14 +99,10 @@ func (e *Engine) witness(m message) {
 	if m.kind == kindNote && current && asked.end != (point{}) {
 		e.refreshed[m.group] = true
 	}
-	if m.kind == kindNote && !t.current && t.end != (point{}) && asked.term >= t.term {
-		t.current = true
-		e.store.testimonies[m.group] = t
-	}
 	reply := witnessReply{t.at, m.from, m.group, kindNoted, &report{nonce: e.boot, term: t.term, end: t.tail.reach(t.end)}}
 	if m.kind == kindSeal {
 		reply.kind, reply.report.nonce, reply.report.proposed = kindSealed, asked.nonce, []members{t.members}
-		reply.report.tail, reply.report.emptied, reply.report.recovering = t.tail.past(t.end), e.blank(), !t.current
+		reply.report.tail, reply.report.emptied = t.tail.past(t.end), e.blank()
 		reply.report.vouched, reply.report.recovering = e.refreshed[m.group], !e.refreshed[m.group]
 		if g != nil {
 			reply.report.view = g.view
