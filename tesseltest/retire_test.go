@@ -66,11 +66,13 @@ func TestEachHandlerThatRetiresHasItsDecisionSaved(t *testing.T) {
 		Lifts, Timers, Messages int
 		// Once has a handler retire only a job that has not ended.
 		Once bool
+		// LateMessages come after the timers, from another sender.
+		LateMessages int
 	}
-	for i := range 4 * 3 * 2 * 2 {
-		p := plan{Lifts: i % 4, Timers: i / 4 % 3, Messages: i / 12 % 2, Once: i >= 24}
-		handlers := p.Lifts + p.Timers + p.Messages
-		if handlers < 2 {
+	for i := range 4 * 3 * 2 * 2 * 2 {
+		p := plan{Lifts: i % 4, Timers: i / 4 % 3, Messages: i / 12 % 2, Once: i/24%2 == 1, LateMessages: i / 48}
+		handlers := p.Lifts + p.Timers + p.Messages + p.LateMessages
+		if retiresFirst := p.Lifts == 0 && p.LateMessages > 0; handlers < 2 || retiresFirst {
 			continue
 		}
 		kind := tessel.Define[int]("job")
@@ -105,6 +107,10 @@ func TestEachHandlerThatRetiresHasItsDecisionSaved(t *testing.T) {
 					tesseltest.Send(site, callOff, desk, tessel.None{})
 				}
 				site.Advance(2 * time.Second)
+				for range p.LateMessages {
+					tesseltest.Send(site, callOff, "test/job/gate", tessel.None{})
+					site.Advance(2 * time.Second)
+				}
 				for _, c := range site.Commitments(job) {
 					c.Complete(nil)
 				}

@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // A subject retires by its last entry, which is its holder's or, for an operator, the shard's own.
@@ -30,6 +31,11 @@ func CannotRetire(subject, obstacle string) *tesselv1.Refusal {
 // IsCannotRetire reports whether a failure, given as an error's text, is from CannotRetire.
 func IsCannotRetire(subject, failure string) bool {
 	return strings.HasPrefix(failure, CannotRetire(subject, "").Error())
+}
+
+// RetiringAwaitsFinish refuses a retirement under a format that has none.
+func RetiringAwaitsFinish() *tesselv1.Refusal {
+	return refusal.AwaitsFinish("retiring a subject", Retires)
 }
 
 // Obstacle names what a host too can see to stand in the way of a retirement, or returns "".
@@ -52,6 +58,11 @@ const DefersRetirements = 6
 // Handlers that have failed only to retire would wait for each other. So each but the last is saved with RetiresLater.
 const onlyRivals = "other handlers that retire it are still to succeed"
 
+// isRival reports whether a handler has failed only to retire.
+func (h *head) isRival(failure string) bool {
+	return IsCannotRetire(h.subject, failure) || failure == RetiringAwaitsFinish().Error()
+}
+
 // MayRetireLater reports whether a step that was refused its retirement can be saved with RetiresLater.
 func MayRetireLater(subject string, why *tesselv1.Refusal) bool {
 	return why != nil && why.Reason == CannotRetire(subject, onlyRivals).Reason
@@ -63,11 +74,10 @@ func (m *Machine) checkRetirement(d *draft) *tesselv1.Refusal {
 		return nil
 	}
 	subject := d.head.subject
-	isRival := func(failure string) bool { return IsCannotRetire(subject, failure) }
 	switch obstacle := m.obstacle(d, func(string) bool { return false }); {
 	case obstacle == "":
 		return nil
-	case m.follows(retirementsAreDeferred) && m.obstacle(d, isRival) == "":
+	case m.follows(retirementsAreDeferred) && m.obstacle(d, d.head.isRival) == "":
 		return CannotRetire(subject, onlyRivals)
 	default:
 		return CannotRetire(subject, obstacle)
@@ -112,7 +122,7 @@ func (m *Machine) leavesHandlerFailing(d *draft, excused func(string) bool) bool
 	return failing
 }
 
-// leavesParked passes over timers, which stay set while they are parked.
+// leavesParked passes over timers, which stay set while they are parked, and what came after the step's own item, unless that retires too.
 func (m *Machine) leavesParked(d *draft, excused func(string) bool) bool {
 	taken := d.taken.GetParkedId()
 	var passed Sender
@@ -120,7 +130,9 @@ func (m *Machine) leavesParked(d *draft, excused func(string) bool) bool {
 		if row.Failure != nil && excused(row.Failure.Error()) {
 			passed = cmp.Or(SenderOf(row.Item), passed) // So is what waits behind it.
 		}
-		return (passed == "" || SenderOf(row.Item) != passed) && row.Item.GetTimer() == nil && (taken == 0 || row.Id < taken)
+		earlier := taken == 0 || row.Id < taken
+		rival := row.Id != taken && row.Failure != nil && m.follows(retirementsAreDeferred) && d.head.isRival(row.Failure.Error())
+		return (passed == "" || SenderOf(row.Item) != passed) && row.Item.GetTimer() == nil && (earlier || rival)
 	}) != nil
 }
 

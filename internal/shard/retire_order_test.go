@@ -89,6 +89,39 @@ func TestAnOutcomeLeavesTheRetirementToAMessageThatItKeptFromRetiring(t *testing
 	require.Equal(t, []string{"behind"}, r.stranded())
 }
 
+// parkRivals leaves the job with two senders' messages, both due for another try.
+func (r *rig) parkRivals(failure *tesselv1.Refusal) {
+	r.ok(r.begin(job, runA))
+	for _, from := range []string{other, "site/job/3"} {
+		r.mail(from, "abort")
+		r.ok(r.parkFor(failure))
+	}
+	r.awaitTries(time.Minute)
+}
+
+func TestAParkedMessageLeavesTheRetirementToALaterOneThatRetires(t *testing.T) {
+	for name, failure := range map[string]*tesselv1.Refusal{
+		"for an obstacle": cannotRetire,
+		"for an upgrade":  refusal.AwaitsFinish("retiring a subject", shard.Retires),
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.parkRivals(failure)
+			r.retireLater()
+			r.ok(r.lastStep())
+			require.Empty(t, r.parked())
+		})
+	}
+}
+
+func TestALaterParkedMessageBarsNoRetirementUnderTheLastFormat(t *testing.T) {
+	r := newRig(t)
+	r.parkRivals(cannotRetire)
+	batch := st.Batch(r.clock, r.wall, r.lastStep())
+	batch.Format = shard.Retires
+	require.Equal(t, pb.Verdict_ACCEPTED, r.apply(batch)[0].GetVerdict())
+}
+
 func TestNoRetirementIsDeferredUnderTheLastFormat(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA))

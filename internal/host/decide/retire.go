@@ -3,7 +3,6 @@ package decide
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -20,7 +19,7 @@ func (d *Draft) checkRetirement(out *kind.Output) *tesselv1.Refusal {
 		return shard.CannotRetire(d.view.subject, obstacle)
 	}
 	if d.host.Format() < shard.Retires {
-		return refusal.AwaitsFinish("retiring a subject", shard.Retires)
+		return shard.RetiringAwaitsFinish()
 	}
 	if d.defersRetirement() {
 		return nil
