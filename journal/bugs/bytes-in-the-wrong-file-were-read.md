@@ -19,7 +19,10 @@ Claims wait for a repair while only the archive has the digests.
 **The archive, later.** An object that was replaced by another with the same layout still passed. Now a server keeps the sums of the copies that it drops, in up to 32 MiB of memory, and checks each part that it reads from the archive.
 Without them it reads the whole object once. That read outlasts its caller, so a retry gets further on a slow archive.
 This is the design that was turned down above, at its price: after a restart, one old entry costs its whole segment and indexes. A damaged object then gives none of its parts. It was not timed.
-Sums that stayed on the disk would grow without bound. Sums beside each object would leave the existing ones unguarded. Neither was built.
+Sums beside each object would leave the existing ones unguarded, and were not built.
+
+A model's test run then timed it. After a restart, the export of one small journal fetched 470 MiB in place of 212 KiB, and failed twice on a link of 50 Mbit/s.
+So up to 32 MiB of those sums now stay on the disk. Older objects, and those that version 5 or another server dropped, still cost a whole read.
 
 **Tests.** `segment.TestAnotherSegmentsBlockIsNeverRead` and `segment.TestAnotherHistorysFilesFreeNoKey` failed with the checks taken out. `segment.TestWrongSumsAreMadeAgainAndGoWithTheirSegment`.
 `segment.TestAnArchivedObjectThatWasSwappedForItsLikeIsNotRead` failed before. `segment.TestAnArchivedObjectIsReadWholeAtMostOnce`.

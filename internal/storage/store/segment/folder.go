@@ -45,6 +45,7 @@ type Folder struct {
 	drafts, losses atomic.Uint64
 	handles        handles
 	gone           *objectSums
+	evicted        evicted
 }
 
 // OpenFolder makes the folder if need be, and deletes what a crash left unfinished.
@@ -247,12 +248,6 @@ func (f *Folder) removeDamaged(segment Info) error {
 func (f *Folder) Remove(segment Info) error {
 	f.forget(segment)
 	return errors.Join(f.remove(f.path(segment)), f.removeDamaged(segment), f.removeSums(segment))
-}
-
-// Evict is Remove for a copy that the archive stands in for.
-func (f *Folder) Evict(segment Info) error {
-	f.gone.keep(segment, f.loadSums(segment))
-	return f.Remove(segment)
 }
 
 // ReadAt reads a part of the copy.

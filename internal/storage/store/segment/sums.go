@@ -37,7 +37,9 @@ func (f *Folder) KeepSumsIn(dir string) error {
 	f.sumsDir = dir
 	names, err := f.fs.List(dir)
 	for _, name := range names {
-		if segment, _ := ParseName(strings.TrimSuffix(name, sumsSuffix)); !f.Has(segment) {
+		if segment, ok := ParseName(strings.TrimSuffix(name, evictedSuffix)); ok {
+			err = errors.Join(err, f.noteEvicted(segment))
+		} else if segment, _ := ParseName(strings.TrimSuffix(name, sumsSuffix)); !f.Has(segment) {
 			err = errors.Join(err, f.fs.Remove(f.fs.PathJoin(dir, name)))
 		}
 	}
@@ -49,12 +51,12 @@ func (f *Folder) sumsPath(segment Info) string {
 }
 
 // loadSums leaves zeros for those that cannot be read.
-func (f *Folder) loadSums(segment Info) []byte {
+func (f *Folder) loadSums(segment Info, path string) []byte {
 	sums := make([]byte, (segment.Bytes+summedBytes-1)/summedBytes*sumBytes)
 	if f.sumsDir == "" {
 		return sums
 	}
-	if file, err := f.fs.Open(f.sumsPath(segment)); err == nil {
+	if file, err := f.fs.Open(path); err == nil {
 		_, _ = io.ReadFull(file, sums)
 		_ = file.Close()
 	}
@@ -133,7 +135,7 @@ func (c checkedFile) ReadAt(ctx context.Context, segment Info, p []byte, at int6
 	h.summing.Lock()
 	defer h.summing.Unlock()
 	if h.sums.Load() == nil {
-		h.sums.Store(new(c.folder.loadSums(segment)))
+		h.sums.Store(new(c.folder.loadSums(segment, c.folder.sumsPath(segment))))
 	}
 	if found.match(h.sums.Load()) {
 		return nil

@@ -74,7 +74,7 @@ func TestWrongSumsAreMadeAgainAndGoWithTheirSegment(t *testing.T) {
 	overwrite(t, disk, r.Folder.sumsPath(own.Info), []byte("torn"))
 	_, err := readAll(r, own, "gate", 0, 1)
 	require.NoError(t, err)
-	require.Equal(t, appendSums(nil, own.Info, own.Data), r.Folder.loadSums(own.Info))
+	require.Equal(t, appendSums(nil, own.Info, own.Data), r.Folder.loadSums(own.Info, r.Folder.sumsPath(own.Info)))
 	require.NoError(t, r.Folder.Remove(own.Info))
 	left, err := disk.List("sums")
 	require.NoError(t, err)
@@ -147,14 +147,19 @@ func TestAnArchivedObjectIsReadWholeAtMostOnce(t *testing.T) {
 		w.Add(fmt.Append(nil, "gate", 10+n), Entry{shard.Link{Position: 1, Entry: entry}, n + 1})
 	}
 	file, _ := w.Finish()
-	for _, evicted := range []bool{false, true} {
+	for _, past := range []string{"never had it", "evicted", "restarted"} {
 		synctest.Test(t, func(t *testing.T) {
-			r, object := readerOn(t, vfs.NewMem()), slices.Clone(file.Data)
-			r.SetSources(func(Info) []Source { return []Source{slowArchive{archived{object}}} })
-			if evicted {
+			disk := vfs.NewMem()
+			r, object := readerOn(t, disk), slices.Clone(file.Data)
+			if past != "never had it" {
 				require.NoError(t, r.Folder.Keep(file))
 				require.NoError(t, r.Folder.Evict(file.Info))
-			} else {
+			}
+			if past == "restarted" {
+				r = readerOn(t, disk)
+			}
+			r.SetSources(func(Info) []Source { return []Source{slowArchive{archived{object}}} })
+			if past == "never had it" {
 				_, err := readAll(r, file, "gate10", 0, 1)
 				require.ErrorIs(t, err, ErrUnavailable)
 				time.Sleep(time.Minute)

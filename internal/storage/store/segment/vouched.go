@@ -68,7 +68,7 @@ func (v vouched) ReadAt(ctx context.Context, segment Info, p []byte, at int64) e
 	if err := segment.hasBytes(at, len(p)); err != nil {
 		return err
 	}
-	if sums := v.Folder.gone.get(segment); sums != nil {
+	if sums := v.Folder.sumsOfGone(segment); sums != nil {
 		if found, err := readSummed(ctx, v.archive, segment, p, at); err != nil || found.match(&sums) {
 			return err
 		}
