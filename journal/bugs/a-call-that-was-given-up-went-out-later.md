@@ -15,3 +15,6 @@ Node.js cannot reset a TLS socket, so that is now put on a plain one.
 **What is left.** Node.js cannot ask for a reset at its own death. A Go performer's connections are its own. What a network or proxy holds cannot be taken back.
 
 **Tests.** `builtin.TestWhatACutHeldOfACallIsNotSentOnceItIsGivenUp`, and the SDK's *what a cut held of a post is not sent once it is given up*, with its like for the client. Each failed without the fix.
+
+**A crash that the fix brought.** A model's test run found that Node.js 20 died of a segmentation fault when an https `post` was reset from within its handshake's callback, as when a sibling post had failed.
+Only a post that has sent is now reset, and from a later turn of the event loop. The SDK's test "a post that is given up as its handshake ends" covers it.

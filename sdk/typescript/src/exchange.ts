@@ -21,7 +21,7 @@ export class Exchange {
   readonly #request: http.ClientRequest;
   readonly #secure: boolean;
   #socket!: Socket;
-  #answered = false;
+  #unanswered = false;
   #fail!: (why: unknown) => void;
   /** Every wait races this, so none depends on what the target does. */
   readonly #failed = new Promise<never>((_, reject) => {
@@ -53,19 +53,26 @@ export class Exchange {
 
   /** A target may answer before it has read the body. If it refuses, the rest is not needed. If it accepts, that counts only once the rest has reached it. */
   async send(body: Buffer): Promise<Posted> {
+    this.#unanswered = true;
     const [response] = await this.during(once(this.#request.end(body), 'response'));
     const reply = await this.during(read(response));
     if (reply.status >= 200 && reply.status < 300 && body.length > smallBody)
       await this.during(delivered(this.#socket)).catch((cause) => {
         throw new Error(`the target gave HTTP ${reply.status}, and may not have taken the whole request: ${cause.message}`, { cause });
       });
-    this.#answered = true;
+    this.#unanswered = false;
     return reply;
   }
 
   end(why?: unknown): void {
     this.#fail(why);
-    if (!this.#answered) reset(this.#socket);
+    // Node.js crashes if a socket is reset from within its TLS layer's callback.
+    if (this.#unanswered) setImmediate(() => this.#close());
+    else this.#close();
+  }
+
+  #close(): void {
+    if (this.#unanswered) reset(this.#socket);
     this.#request.destroy();
     this.#socket.destroy();
   }

@@ -1,5 +1,7 @@
 import assert from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
 import { once } from 'node:events';
+import https from 'node:https';
 import { type AddressInfo, createServer } from 'node:net';
 import { Readable } from 'node:stream';
 import { test } from 'node:test';
@@ -157,4 +159,16 @@ test('what a cut held of a post is not sent once it is given up', async (t) => {
   );
   assert.equal((await perform((call) => post(call, `http://127.0.0.1:${(crane.address() as AddressInfo).port}`))).ending, 'unknown');
   assert.equal(await ended, 'ECONNRESET');
+});
+
+test('a post that is given up as its handshake ends does not crash its process', async (t) => {
+  const selfSigned = 'req -x509 -newkey ed25519 -nodes -subj /CN=crane -keyout -';
+  const pair = execFileSync('openssl', selfSigned.split(' '), { stdio: 'pipe' });
+  const crane = https.createServer({ key: pair, cert: pair }).listen(0, '127.0.0.1');
+  process.env.NODE_TLS_REJECT_UNAUTHORIZED = '0';
+  t.after(() => crane.close() && delete process.env.NODE_TLS_REJECT_UNAUTHORIZED);
+  await once(crane, 'listening');
+  const url = `https://127.0.0.1:${(crane.address() as AddressInfo).port}`;
+  const checkLease = () => Promise.reject(new Error('the call has ended'));
+  assert.deepEqual(await perform((call) => post({ ...call, checkLease }, url)), { ending: 'notSent', reason: 'the call has ended' });
 });
