@@ -41,7 +41,12 @@ func TestWhichCallsAReportSpeaksFor(t *testing.T) {
 		"restored, chosen key":   {restored(long(after(keyed, "grant", "release"), 7)), renews, settles, settles},
 	} {
 		for state, want := range map[tesselv1.CommitmentState]commitment.Bearing{tesselv1.CommitmentState_OPEN: row.working, fulfilled: row.done, cancelled: row.failed} {
-			assert.Equal(t, want, commitment.BearingOf(row.c, &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: theRelease}, State: state}, commitment.KnowsLongActions), "%s, %v", name, state)
+			report := &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: theRelease}, State: state}
+			assert.Equal(t, want, commitment.BearingOf(row.c, report, commitment.KnowsLongActions), "%s, %v", name, state)
+			if name == "harmless repeat" {
+				want = map[tesselv1.CommitmentState]commitment.Bearing{tesselv1.CommitmentState_OPEN: renews, fulfilled: settles, cancelled: settles}[state]
+			}
+			assert.Equal(t, want, commitment.BearingOf(row.c, report, commitment.HearsEarlierCalls), "%s, %v, in format 6", name, state)
 		}
 	}
 }
