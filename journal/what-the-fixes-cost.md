@@ -11,3 +11,14 @@ Each run is `tessel bench --local --server-cores 4 --warmup 3s --seed 913`, with
 | The p99 through a freeze, ms | `--rate 50000 --duration 8s --freeze-at 3s` | 9.6, 6.7, 7.1 | 7.6, 7.0, 8.5 |
 
 Keyed commitments are about 4% slower, and their tail is longer. That was not traced. The time away after the freeze was cut from the saved output by mistake, so it has no figure here.
+
+## With checksums on rows, and a bound on calls in a hidden queue
+
+The same runs at cf75d46f, which does not yet have the log's second flush. Version 5's own figures varied more on this machine.
+
+| | Version 5 | With the fixes |
+| --- | --- | --- |
+| Commitments, thousands a second | 107, 142, 110 | 79, 99, 95 |
+| Their p99, ms | 391, 303, 352 | 897, 659, 627 |
+| With keys | 59, 69, 71 | 54, 59, 56 |
+| Away after a freeze, ms | 73, 66, 63 | 63, 56, 52 |

@@ -14,21 +14,33 @@ var gains = map[uint32][]string{5: gainsOf5, 6: gainsOf6}
 var gainsOf6 = []string{
 	// Commitments and their handlers.
 	"Nothing overtakes a report that waits at the site. Until then a tractor, a repeat or a ruling can, which may free its key or order the work again.",
-	"Two handlers that both retire a subject no longer wait for each other. Until then a parked request that retires is refused, too.",
-	"A release records how its key was spelt. Until then a change of `quote_key` during a doubt may repeat the action.",
+	"Handlers that each retire a subject all have their decisions saved. Until then they wait for each other, and a parked request that retires is refused.",
+	"A release records its key's spelling and its address. Until then a change of `quote_key` or `url` during a doubt may repeat the action.",
 	"A call's late answer keeps its `Retry-After` or its contradiction, and contradictions show in the status.",
 	"A hung outcome handler has its last try after two minutes, and not after a second.",
+	"A check's finding outlasts a move. Until then `closed` is dropped, and `done` has the basis `REPORT`.",
+	"`WORKING` and `FAILED` count on a harmless action's earlier call. Until then they are strays.",
+	"No ruling without `report_by` lands on a second doubt, and large reports have a bound in an inbox.",
+	"A retired subject's queued request keeps its outcome when it is discarded.",
 
 	// Tractors.
 	"A takeover loses no `DONE` on an action that started offline, and a key that rejected steps closed cancels no halt.",
 	"An old `WORKING` from a tractor ends no doubt. Until then a docked tractor with no link refuses one.",
+	"A takeover loses no finding of a tractor's checks, and no wait that a target asked of it.",
 	"A failed handler stays listed while its tractor is offline.",
 	"An action that starts offline, and is in doubt at its latest start, is given up.",
 
 	// States.
 	"A subject keeps its snapshots when it retires, and the deaths that reading it causes are counted.",
 
+	// Replicas.
+	"Stored rows have checksums, and replicas check their leader's reading of sealed keys.",
+	"Used keys that version 5 left out of a sealed file are put back.",
+	"A shard outlives a room that dies while a replica moves within it.",
+
 	// Recovery.
+	"A ruling can cancel failed work after a loss, and keep what follows from it in doubt.",
+	"A cancel in the unsaved steps that an abandonment keeps frees no key.",
 	"A shard records that it has claimed its keys again after an abandonment. Until then each new leader does so.",
 	"A lost segment that only abandoned servers had holds up no removal or backup.",
 	"Messages are taken from a site that was restored and later founded anew. Until then they wait.",
