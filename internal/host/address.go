@@ -27,9 +27,14 @@ func (a *incarnation) SendsTo(c *tesselv1.Commitment) uint32 {
 }
 
 // sentElsewhere compares no tractor's address with a server's, since they may well reach one system by two.
+// So may two servers, unless one of them has left the address.
 func (a *incarnation) sentElsewhere(c *tesselv1.Commitment, action *action) bool {
 	here := a.sentTo(action.address)
-	return c.SentTo != 0 && c.SentTo&1 == here&1 && c.SentTo != here && c.SentTo != a.sentTo(action.formerAddress)
+	wentTo := func(address uint64) bool { return c.SentTo == a.sentTo(address) }
+	if c.SentTo == 0 || c.SentTo&1 != here&1 || wentTo(action.address) || wentTo(action.formerAddress) {
+		return false
+	}
+	return a.table.host.hasLeft == nil || a.table.host.hasLeft(wentTo)
 }
 
 // weighCheck takes no other system's word that a call never ran.

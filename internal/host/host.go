@@ -50,6 +50,8 @@ type Config struct {
 	HostOfCommand func(kind, command string) string
 	// MayCall says why no performer may be called now, or returns nil. It must be quick, and may be nil.
 	MayCall func() error
+	// HasLeft reports whether a server of the site has changed a target's address from one that matches. If it is nil, any other address counts as left.
+	HasLeft func(matches func(address uint64) bool) bool
 	// Cores may be nil.
 	Cores env.Cores
 	// Build names the program, so that a subject which killed one is tried on another.
@@ -114,6 +116,7 @@ type Host struct {
 	log         *slog.Logger
 	memory      Memory
 	kinds       map[string]*hostedKind
+	hasLeft     func(func(uint64) bool) bool
 	tables      []*table
 	// unreadable has the subjects whose events this code does not know, and stopped those that it fails on.
 	unreadable, stopped refusal.Recent
@@ -206,6 +209,7 @@ func New(config Config) *Host {
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.executor = executor.New(executor.Config{Clock: h.clock, Log: h.log, Go: h.goroutines.Go, OnBoard: h.provisional != nil, Unguarded: config.WithoutBreakers})
+	h.hasLeft = config.HasLeft
 	for _, hosted := range config.Kinds {
 		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted, h.executor, config.MayCall)
 	}

@@ -104,3 +104,34 @@ func TestACheckURLOfAnotherSystemRepeatsNoCall(t *testing.T) {
 	_, lifts := changedDuringADoubt(t, builtin.Target{URL: url, CheckURL: "http://first.invalid/check"}, builtin.Target{URL: url, CheckURL: "http://second.invalid/check"})
 	require.Zero(t, lifts, "it was called again")
 }
+
+func TestServersThatReachOneSystemByTheirOwnURLsEndEachOthersDoubts(t *testing.T) {
+	t.Parallel()
+	crane := &lossyCrane{closed: map[string]bool{}}
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = func(cfg *node.Config) {
+			hosted := builtin.Log(map[string]builtin.Target{"crane": {URL: "http://proxy-of-" + cfg.Name + ".invalid/lift"}}).Hosted()
+			hosted.Performers = map[string]kind.Performer{"crane": crane}
+			cfg.Kinds, cfg.Shards = []kind.Hosted{hosted}, 1
+		}
+		c := s.Found().Client()
+		receipt, err := c.Send(t.Context(), &tesselv1.SendRequest{Subject: "s/log/a", Command: "append", Data: []byte(`{"commitments":[{"target":"crane"}]}`)})
+		require.NoError(t, err)
+		after := func(wait time.Duration) *tesselv1.Commitment {
+			time.Sleep(wait)
+			owed, err := c.API().GetCommitment(t.Context(), &tesselv1.GetCommitmentRequest{Subject: "s/log/a", Id: receipt.Commitments[0]})
+			require.NoError(t, err)
+			return owed
+		}
+		require.Equal(t, tesselv1.CommitmentState_IN_DOUBT, after(10*time.Second).State)
+		described, err := c.API().Describe(t.Context(), &tesselv1.DescribeRequest{Subject: "s/log/a"})
+		require.NoError(t, err)
+		s.Kill(described.Holder.Name)
+		crane.mu.Lock()
+		crane.mended = true
+		crane.mu.Unlock()
+		require.Equal(t, tesselv1.CommitmentState_FULFILLED, after(40*time.Second).State)
+	})
+	require.Equal(t, 1, crane.lifts)
+}

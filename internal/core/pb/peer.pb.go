@@ -109,6 +109,8 @@ type Presence struct {
 	Abandonments *Abandonments `protobuf:"bytes,202,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
 	// It read those from its disk, and has heard of no leader since.
 	Dormant bool `protobuf:"varint,433,opt,name=dormant,proto3" json:"dormant,omitempty"`
+	// The hashes that a server's targets had before, and have no more.
+	LeftTargets []uint64 `protobuf:"fixed64,286,rep,packed,name=left_targets,json=leftTargets,proto3" json:"left_targets,omitempty"`
 	// For each target of the built-in kind, a hash of its address.
 	Targets map[string]uint64 `protobuf:"bytes,275,rep,name=targets,proto3" json:"targets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// From a founder that has no map and no replica: a random id, which is stored on its disk.
@@ -479,6 +481,13 @@ func (x *Presence) GetDormant() bool {
 		return x.Dormant
 	}
 	return false
+}
+
+func (x *Presence) GetLeftTargets() []uint64 {
+	if x != nil {
+		return x.LeftTargets
+	}
+	return nil
 }
 
 func (x *Presence) GetTargets() map[string]uint64 {
@@ -1550,7 +1559,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xf7\x14\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xa5\x15\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1606,7 +1615,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
 	"awaits_map\x18\xc9\x01 \x01(\bR\tawaitsMap\x12A\n" +
 	"\fabandonments\x18\xca\x01 \x01(\v2\x1c.tessel.cluster.AbandonmentsR\fabandonments\x12#\n" +
-	"\adormant\x18\xb1\x03 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\adormant\x12J\n" +
+	"\adormant\x18\xb1\x03 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\adormant\x12,\n" +
+	"\fleft_targets\x18\x9e\x02 \x03(\x06B\b\xf8\xf3(\x06\x80\xf4(\x01R\vleftTargets\x12J\n" +
 	"\atargets\x18\x93\x02 \x03(\v2%.tessel.cluster.Presence.TargetsEntryB\b\xf8\xf3(\x06\x80\xf4(\x01R\atargets\x12\x1f\n" +
 	"\vunused_disk\x18K \x01(\x06R\n" +
 	"unusedDisk\x12\"\n" +

@@ -157,6 +157,11 @@ func (m *Presence) CloneVT() *Presence {
 		copy(tmpContainer, rhs)
 		r.Actions = tmpContainer
 	}
+	if rhs := m.LeftTargets; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LeftTargets = tmpContainer
+	}
 	if rhs := m.Targets; rhs != nil {
 		tmpContainer := make(map[string]uint64, len(rhs))
 		for k, v := range rhs {
@@ -744,6 +749,17 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0xa0
+	}
+	if len(m.LeftTargets) > 0 {
+		for iNdEx := len(m.LeftTargets) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeftTargets[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeftTargets)*8))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xf2
 	}
 	if len(m.Targets) > 0 {
 		for k := range m.Targets {
@@ -2510,6 +2526,9 @@ func (m *Presence) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + 8
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if len(m.LeftTargets) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LeftTargets)*8)) + len(m.LeftTargets)*8
 	}
 	if m.Stopping {
 		n += 3
@@ -4703,6 +4722,58 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Targets[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 286:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LeftTargets = append(m.LeftTargets, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LeftTargets) == 0 {
+					m.LeftTargets = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LeftTargets = append(m.LeftTargets, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftTargets", wireType)
+			}
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
@@ -9512,6 +9583,58 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Targets[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 286:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LeftTargets = append(m.LeftTargets, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LeftTargets) == 0 {
+					m.LeftTargets = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LeftTargets = append(m.LeftTargets, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftTargets", wireType)
+			}
 		case 340:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
