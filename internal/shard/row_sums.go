@@ -89,6 +89,8 @@ func (s *summing) stored(key, value []byte) []byte {
 	switch {
 	case !rowsHaveSums.isIn(*s.rules), table(key[0]) == snapshotTable: // A snapshot has its own, and a damaged one is passed over.
 		return value
+	case table(key[0]) == rulesTable: // An earlier release must read the format, to say why it cannot go on.
+		return value
 	case len(value) > scratchBytes:
 		return appendSummed(nil, key, value)
 	}
