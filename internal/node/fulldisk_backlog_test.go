@@ -51,3 +51,22 @@ func TestASiteOfThreeIsReadThoughItsFullFollowersBacklogExceedsHalfItsReserve(t 
 		require.NoError(t, err, "it cannot be read")
 	})
 }
+
+func TestAFullDisksReplicasGoToNoDiskThatTheyMightFill(t *testing.T) {
+	inSickSite(t, 4, func(t *testing.T, s *sickSite) {
+		replicas := func(status *tesselv1.SiteStatus) (all [][]string) {
+			for _, shard := range status.Shards {
+				all = append(all, slices.Sorted(slices.Values(shard.Replicas)))
+			}
+			return all
+		}
+		s.AwaitHealth()
+		time.Sleep(20 * time.Second)
+		before := replicas(s.AwaitHealth())
+		s.setFree(4*halfTheReserve, "s2", "s3", "s4")
+		time.Sleep(2 * time.Second)
+		s.setFree(halfTheReserve, "s1")
+		time.Sleep(20 * time.Second)
+		require.Equal(t, before, replicas(awaitProblem(s.Site, "its disk is full")))
+	})
+}

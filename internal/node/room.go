@@ -20,7 +20,7 @@ func (n *lifetime) watchDisk(files *diskhealth.FS) {
 		Changed: func(health diskhealth.Health) {
 			n.groups.health.Store(&health)
 			n.roster.Announce(func(p *pb.Presence) {
-				p.DiskFull, p.DiskOutgrown, p.FlushLagMs = health.Full, health.Outgrown, uint32(health.Lag.Milliseconds())
+				p.DiskFull, p.DiskOutgrown, p.DiskHalfFull, p.FlushLagMs = health.Full, health.Outgrown, health.HalfFull, uint32(health.Lag.Milliseconds())
 			})
 		},
 	}).Close)

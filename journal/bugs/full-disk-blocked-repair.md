@@ -19,6 +19,9 @@ A full follower fell behind without bound, and kept its place. So any later deat
 **Fix.** Its replicas get stand-ins after 30 s, as a silent server's do, or after 2 s if under three quarters of the reserve are left. History waits as it does for an absent server,
 since to copy it at once would fill disks that are likely to be nearly full too.
 
+**What failed.** At first any disk that was not yet full took stand-ins. In a model's test run on real processes they filled three nearly full ones, and an idle site stopped saving.
+Now the others must be half free: `node.TestAFullDisksReplicasGoToNoDiskThatTheyMightFill`. A server of version 5 does not say, and passes for that.
+
 **Cost.** Copies of the live state, and again when the disk has room. A second server that dies before the stand-in votes still stops the shard, as two deaths would. Three servers have nowhere to move to, and `node.TestASiteOfThreeIsReadThoughItsFullFollowersBacklogExceedsHalfItsReserve` is expected to fail.
 
 **Test.** `node.TestAShardIsRepairedThoughItsFullFollowersBacklogExceedsHalfItsReserve`.

@@ -184,11 +184,17 @@ func (s *sightings) survey(m *pb.SiteMap, view *membership.View, now time.Durati
 	survey.LedBy, survey.Unfinished = map[int]string{}, view.Format < version.KnowsRooms
 	earlier := *s
 	*s = sightings{}
+	// Equal disks fill at about the same pace, and one's stand-ins must not fill the rest.
+	othersHaveRoom := true
+	for _, member := range view.Heard {
+		othersHaveRoom = othersHaveRoom && (member.GetDiskFull() || !member.GetDiskHalfFull())
+	}
 	note := func(name string) {
 		member, heard := view.Heard[name]
+		outgrown := member.GetDiskOutgrown() && othersHaveRoom
 		seen, known := earlier[name]
-		if !known || seen.heard != heard || seen.outgrown != member.GetDiskOutgrown() {
-			seen.heard, seen.outgrown, seen.since = heard, member.GetDiskOutgrown(), now
+		if !known || seen.heard != heard || seen.outgrown != outgrown {
+			seen.heard, seen.outgrown, seen.since = heard, outgrown, now
 		}
 		if heard {
 			seen.history = member.GetHistory()

@@ -83,6 +83,8 @@ type Presence struct {
 	DiskFull bool `protobuf:"varint,30,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// It is so full, or has been for so long, that it could not catch up if its shards needed it.
 	DiskOutgrown bool `protobuf:"varint,561,opt,name=disk_outgrown,json=diskOutgrown,proto3" json:"disk_outgrown,omitempty"`
+	// Another server's replicas might not fit on it.
+	DiskHalfFull bool `protobuf:"varint,562,opt,name=disk_half_full,json=diskHalfFull,proto3" json:"disk_half_full,omitempty"`
 	// Its longest recent flush, roughly. 0 unless that was slow.
 	FlushLagMs uint32 `protobuf:"varint,31,opt,name=flush_lag_ms,json=flushLagMs,proto3" json:"flush_lag_ms,omitempty"`
 	// The folders in which it keeps damaged data.
@@ -381,6 +383,13 @@ func (x *Presence) GetDiskFull() bool {
 func (x *Presence) GetDiskOutgrown() bool {
 	if x != nil {
 		return x.DiskOutgrown
+	}
+	return false
+}
+
+func (x *Presence) GetDiskHalfFull() bool {
+	if x != nil {
+		return x.DiskHalfFull
 	}
 	return false
 }
@@ -1559,7 +1568,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xa5\x15\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xd6\x15\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1597,7 +1606,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\alimping\x18n \x01(\bR\alimping\x12!\n" +
 	"\fon_probation\x18o \x01(\bR\vonProbation\x12\x1b\n" +
 	"\tdisk_full\x18\x1e \x01(\bR\bdiskFull\x12.\n" +
-	"\rdisk_outgrown\x18\xb1\x04 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\fdiskOutgrown\x12 \n" +
+	"\rdisk_outgrown\x18\xb1\x04 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\fdiskOutgrown\x12/\n" +
+	"\x0edisk_half_full\x18\xb2\x04 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\fdiskHalfFull\x12 \n" +
 	"\fflush_lag_ms\x18\x1f \x01(\rR\n" +
 	"flushLagMs\x12\x1b\n" +
 	"\tset_aside\x18  \x03(\tR\bsetAside\x12B\n" +

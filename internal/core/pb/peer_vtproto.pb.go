@@ -49,6 +49,7 @@ func (m *Presence) CloneVT() *Presence {
 	r.OnProbation = m.OnProbation
 	r.DiskFull = m.DiskFull
 	r.DiskOutgrown = m.DiskOutgrown
+	r.DiskHalfFull = m.DiskHalfFull
 	r.FlushLagMs = m.FlushLagMs
 	r.Introduced = m.Introduced
 	r.Era = m.Era
@@ -609,6 +610,18 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskHalfFull {
+		i--
+		if m.DiskHalfFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.DiskOutgrown {
 		i--
@@ -2582,6 +2595,9 @@ func (m *Presence) SizeVT() (n int) {
 		}
 	}
 	if m.DiskOutgrown {
+		n += 3
+	}
+	if m.DiskHalfFull {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5185,6 +5201,26 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskOutgrown = bool(v != 0)
+		case 562:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskHalfFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskHalfFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10054,6 +10090,26 @@ func (m *Presence) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DiskOutgrown = bool(v != 0)
+		case 562:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskHalfFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskHalfFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

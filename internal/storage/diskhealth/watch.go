@@ -35,6 +35,8 @@ type Health struct {
 	Full    bool
 	// Outgrown says that what it has missed may soon not fit in its allowance, so its replicas should go elsewhere.
 	Outgrown bool
+	// HalfFull says that another server's replicas might not fit.
+	HalfFull bool
 	// Lag is the longest recent flush, roughly, or zero if none was slow.
 	Lag time.Duration
 }
@@ -67,6 +69,7 @@ type Watcher struct {
 	probe   atomic.Uint64
 
 	outgrown atomic.Bool
+	halfFull atomic.Bool
 	// fullFor belongs to whoever measures.
 	fullFor time.Duration
 }
@@ -106,7 +109,7 @@ func (w *Watcher) judge(ctx context.Context) {
 }
 
 func (w *Watcher) report(judge *stallJudge) {
-	now := Health{Full: w.full.Load(), Lag: judge.lag}
+	now := Health{Full: w.full.Load(), HalfFull: w.halfFull.Load(), Lag: judge.lag}
 	if now.Full {
 		now.Trouble, now.Outgrown = "its disk is full", w.outgrown.Load()
 	} else if judge.stalled() {
@@ -134,6 +137,7 @@ func (w *Watcher) measure(refused bool) {
 	}
 	reserve, wasFull := min(usage.TotalBytes/reserveShare, maxReserve), w.full.Load()
 	w.Allowance.measure(int64(min(usage.AvailBytes, 2*reserve))-int64(reserve/2), wasFull)
+	w.halfFull.Store(usage.AvailBytes < usage.TotalBytes/2)
 	cramped := usage.AvailBytes < reserve/4*3
 	if wasFull {
 		reserve += reserve / 2
