@@ -34,6 +34,9 @@ func appendSummed(row, key, value []byte) []byte {
 // valueOf takes a row as it is stored.
 func valueOf(key, row []byte) (value []byte, sound bool) {
 	switch {
+	case len(row) == 8 && table(key[0]) == rulesTable:
+		sum := binary.BigEndian.Uint32(row)
+		return append(make([]byte, 4, 8), row[4:]...), sum == 0 || sum == RowSum(key, row[4:])
 	case len(row)%2 == 0:
 		return row, true
 	case row[0] >= paddedSum:
@@ -89,8 +92,8 @@ func (s *summing) stored(key, value []byte) []byte {
 	switch {
 	case !rowsHaveSums.isIn(*s.rules), table(key[0]) == snapshotTable: // A snapshot has its own, and a damaged one is passed over.
 		return value
-	case table(key[0]) == rulesTable: // An earlier release must read the format, to say why it cannot go on.
-		return value
+	case table(key[0]) == rulesTable: // An earlier release reads the number's low half, to say why it cannot go on.
+		return append(binary.BigEndian.AppendUint32(nil, RowSum(key, value[4:])), value[4:]...)
 	case len(value) > scratchBytes:
 		return appendSummed(nil, key, value)
 	}

@@ -30,4 +30,4 @@ Until the next write-back, a changed lane's digest and position have no sum, and
 Three tests read or forge stored rows, and now strip or add the sum: `TestARetiredSubjectLeavesATombstoneAndTakesNoMoreSteps`, `TestTheTrailShowsAWrongHeadBeforeItIsWritten`, and those that use `unsettledIn`. The test rig's digest of its tables strips it too.
 `store.TestDamageIsNeverServed` chose the tables of heads by their size, which those of rows now reached too. It has a higher bound, and damages the same files as before.
 
-CI's `release.TestTheLastReleaseOnAFinishedSite` found that earlier releases read the summed row of the format as 4127195136. That one row now has no sum.
+CI's `release.TestTheLastReleaseOnAFinishedSite` found that earlier releases read the summed row of the format as 4127195136. That row's sum now lies in the number's high half, which they ignore.
