@@ -23,6 +23,7 @@ One window bounds the calls of all of a target's named destinations, which take 
 
 **Cost.** A cold host is slower to reach full speed at a quick but uneven target. On fake time, 50,000 calls of 20 ms on average take 4.3 s where they took 1.4, and of 1 ms, 1.8 s where they took 0.09.
 Beside 100 destinations that are slow or hang, a sound one mostly does not wait, but can for up to 7 s.
+Both windows also [took slow calls for queued ones](slow-calls-were-taken-for-queued-ones.md), and were changed.
 
 **What remains.** The last row. Hosts tell each other nothing, so their first calls add up.
 

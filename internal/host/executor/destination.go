@@ -87,9 +87,13 @@ func (d *destination) unlock() {
 // unlockOne returns another destination whose turn has come, or nil.
 func (d *destination) unlockOne() *destination {
 	p, load := d.pool, min(d.used, max(d.limit.calls, d.running))
-	p.load, d.load = p.load+load-d.load, load
+	added := load - d.load
+	p.load, d.load = p.load+added, load
+	if d.turn.lane != nil {
+		d.turn.lane.load += added
+	}
 	offer := d.next()
-	next := p.turns.pass(d)
+	next := d.turn.lane.pass(d)
 	d.noteBacklog()
 	if d.queue.Len() > 0 || d.entering != nil {
 		d.watchLater()
@@ -149,7 +153,7 @@ func (d *destination) gathered() int {
 
 // hasRoom reports whether a slot may be taken, besides some that are spoken for.
 func (d *destination) hasRoom(reserved int) bool {
-	return d.hasOwnRoom(reserved) && d.pool.turns.allows(d)
+	return d.hasOwnRoom(reserved) && d.turn.lane.allows(d)
 }
 
 func (d *destination) hasOwnRoom(reserved int) bool {
@@ -240,7 +244,7 @@ func (d *destination) watch() {
 	d.timerAt, d.moved = 0, false
 	d.saving.age()
 	d.noteSlowness()
-	d.pool.turns.widenIfStalled(d.pool.executor.now())
+	d.turn.lane.widenIfStalled(d.pool.executor.now())
 	if d.breaker.open && d.pool.executor.now() >= d.breaker.probeAt {
 		d.admit()
 	}

@@ -163,6 +163,7 @@ func (l *limit) add(c *Call, all *crowd, beside float64) {
 	default:
 		l.calls = min(l.calls, max(fits, l.first))
 	}
+	l.uneven = l.uneven || now < l.laggards.excusedUntil
 	if full := l.laggards.answered(took, now); full && l.quick.quick > l.quick.all/5 { // Fewer quick ones hide nothing.
 		l.calls = max(min(l.calls, int(l.laggards.size)), l.least)
 	}

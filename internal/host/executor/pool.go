@@ -46,7 +46,7 @@ func (p *Pool) serves(action string) bool {
 func (p *Pool) newDestination(name string) *destination {
 	d := &destination{pool: p, name: name, limit: p.newLimit(name != "")}
 	if name != "" && p.limits.Timeout > 0 && p.limits.MinCalls == 0 && !d.limit.fixed && !p.executor.OnBoard {
-		d.turn = noTurn
+		d.turn.lane = &p.turns.other
 	}
 	return d
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/tessel-freight/tessel/internal/platform/fifo"
 )
 
 // A destination's limit misses two queues: one that it shares with many others, and one that only a few of its calls join.
@@ -14,6 +12,8 @@ const (
 	firstTurns, firstLaggards = 32, 2
 	// A call lags once it has lasted lagFactor times as long as quick ones do.
 	lagFactor = 2
+	// Laggards that have shown that they share no queue have no bound for excusedFor timeouts.
+	excusedFor = 6
 )
 
 // window bounds what may be in one queue. It grows while answers take under a quarter of the way from their best time
@@ -25,7 +25,7 @@ type window struct {
 
 // add counts an answer that came while so much of the window was wanted.
 func (w *window) add(took time.Duration, wanted int) {
-	w.best = min(cmp.Or(w.best, took), took)
+	w.best = quicker(w.best, took)
 	switch wait, room := took-w.best, w.timeout-w.best; {
 	case wait < room/32:
 		w.grow(1, wanted)
@@ -35,6 +35,9 @@ func (w *window) add(took time.Duration, wanted int) {
 		w.size = max(min(w.size, float64(wanted))-1, w.least)
 	}
 }
+
+// quicker takes a best time of zero as none yet.
+func quicker(best, took time.Duration) time.Duration { return min(cmp.Or(best, took), took) }
 
 func (w *window) grow(by float64, wanted int) {
 	if 2*float64(wanted) > w.size {
@@ -51,7 +54,12 @@ type laggards struct {
 	quick, slowAt time.Duration
 	// count is as of the last quick answer.
 	count int
+	// inTurn has the slow calls that no later slow one overtook, until all earlier calls have ended.
+	inTurn       []span
+	excusedUntil time.Duration
 }
+
+type span struct{ began, ended time.Duration }
 
 func (l *laggards) join(c *Call) {
 	if l.timeout > 0 {
@@ -71,9 +79,8 @@ func (l *laggards) answered(took, now time.Duration) (full bool) {
 	case l.timeout == 0:
 		return false
 	case took >= slack/2:
-		if l.slowAt = now; l.size == l.least && len(l.began) == 0 {
-			l.best = took // It is slow even alone.
-		}
+		l.slowAt = now
+		l.excuse(took, now)
 		l.add(took, l.count)
 		return false
 	case took > lagFactor*l.quick:
@@ -81,7 +88,21 @@ func (l *laggards) answered(took, now time.Duration) (full bool) {
 	}
 	l.quick += (took - l.quick) / fewestSamples
 	l.count, _ = slices.BinarySearch(l.began, now-lagFactor*max(took, l.quick))
-	return l.count >= int(l.size)
+	return l.count >= int(l.size) && now >= l.excusedUntil
+}
+
+// excuse takes a slow call's time as the best if no queue explains it.
+func (l *laggards) excuse(took, now time.Duration) {
+	began := now - took
+	if i := slices.IndexFunc(l.inTurn, func(s span) bool { return s.began > began }); i < 0 {
+		l.inTurn = append(l.inTurn, span{began, now})
+	} else if now-l.inTurn[i].ended > l.timeout/4 {
+		l.excusedUntil = now + excusedFor*l.timeout // A queue would have held the later call too.
+	}
+	l.inTurn = slices.DeleteFunc(l.inTurn, func(s span) bool { return len(l.began) == 0 || s.began <= l.began[0] })
+	if alone := l.size == l.least && len(l.began) == 0; alone || now < l.excusedUntil {
+		l.best = took
+	}
 }
 
 // untried reports whether laggards half fill a window that no slow answer has tested.
@@ -92,75 +113,4 @@ func (l *laggards) failed(took, now time.Duration) {
 	if took >= slack/2 && l.slowAt < now-took {
 		l.grow(1, l.count)
 	}
-}
-
-// turns bounds how many of a pool's named destinations have calls at once.
-type turns struct {
-	window
-	taken int
-	line  fifo.Queue[*destination]
-	// movedAt is when a call last ended, the line began, or the window was widened for want of either.
-	movedAt time.Duration
-}
-
-// turn is a destination's part in that.
-type turn uint8
-
-const (
-	needsNoTurn turn = iota
-	noTurn
-	awaitsTurn
-	hasTurn
-	// endsTurn takes no more slots.
-	endsTurn
-)
-
-func (t *turns) hasRoom() bool { return t.taken < int(t.size) }
-
-// allows gives a destination a turn, if one is free. That is for one call, unless all the calls leave room in the window.
-func (t *turns) allows(d *destination) bool {
-	if d.turn == noTurn && t.line.Len() == 0 && t.hasRoom() {
-		d.turn, t.taken = hasTurn, t.taken+1
-	}
-	if d.turn == noTurn {
-		if t.line.Len() == 0 {
-			t.movedAt = d.pool.executor.now()
-		}
-		d.turn = awaitsTurn
-		t.line.Push(d)
-	}
-	return d.turn == needsNoTurn || d.turn == hasTurn && (d.used == 0 || t.line.Len() == 0 && d.pool.load < int(t.size))
-}
-
-// ended counts a call. Unless that makes room for another destination, its own gives way.
-func (t *turns) ended(d *destination, answered bool, took, now time.Duration) {
-	if d.turn == needsNoTurn {
-		return
-	}
-	if t.movedAt = now; answered {
-		t.add(took, d.pool.load)
-	}
-	if t.line.Len() > 0 && !t.hasRoom() {
-		d.turn = endsTurn
-	}
-}
-
-// widenIfStalled keeps destinations that hang from holding up the rest. A queue would move.
-func (t *turns) widenIfStalled(now time.Duration) {
-	if t.line.Len() > 0 && now-t.movedAt >= shortestStall {
-		t.size, t.movedAt = t.size+firstTurns, now
-	}
-}
-
-// pass takes back a turn that is not in use, and returns the destination that gets the next, or nil.
-func (t *turns) pass(d *destination) *destination {
-	if d.turn >= hasTurn && d.used+d.offered == 0 {
-		d.turn, t.taken = noTurn, t.taken-1
-	}
-	if t.line.Len() == 0 || !t.hasRoom() {
-		return nil
-	}
-	next := t.line.Pop()
-	next.turn, t.taken = hasTurn, t.taken+1
-	return next
 }
