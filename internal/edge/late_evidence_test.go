@@ -56,12 +56,12 @@ func withPuppet(t *testing.T, test func(t *testing.T, job *tractor, id string, p
 	})
 }
 
-func inPuppetsYard(t *testing.T, test func(*testing.T, *yard, *puppet)) {
+func inPuppetsYard(t *testing.T, test func(*testing.T, *yard, *puppet), prepare ...func(*yard)) {
 	var p *puppet
-	inYard(t, 1, func(t *testing.T, y *yard) { test(t, y, p) }, func(y *yard) {
+	inYard(t, 1, func(t *testing.T, y *yard) { test(t, y, p) }, append(prepare, func(y *yard) {
 		p = &puppet{calls: make(chan question), checks: make(chan question)}
 		y.driver = p
-	})
+	})...)
 }
 
 func (tr *tractor) ruleCancelled(id string) {
@@ -81,6 +81,34 @@ func TestACheckThatDisprovesARulingShowsAfterAMove(t *testing.T) {
 		check.answer <- kind.Result{Ending: kind.Done}
 		job.await("the contradiction shows", func() bool { return job.commitment(id).Contradiction != nil })
 	})
+}
+
+func TestBeforeTheFinishAFindingPassesForAnAnswerOnlyAgainstARuling(t *testing.T) {
+	for name, ruled := range map[string]bool{"in doubt": false, "ruled": true} {
+		t.Run(name, func(t *testing.T) {
+			inPuppetsYard(t, func(t *testing.T, y *yard, p *puppet) {
+				job := y.park("job")
+				id := job.call("owe", &tesselv1.Call{Target: "drive"}).Commitments[0]
+				(<-p.calls).answer <- kind.Result{}
+				check := <-p.checks
+				if ruled {
+					job.ruleCancelled(id)
+				}
+				job.takeOver()
+				job.call("on the next host")
+				time.Sleep(time.Second)
+				check.answer <- kind.Result{Ending: kind.Done}
+				time.Sleep(time.Second)
+				if ruled {
+					require.NotNil(t, job.commitment(id).Contradiction)
+					return
+				}
+				require.Equal(t, inDoubt, job.commitment(id).State)
+				(<-p.checks).answer <- kind.Result{Ending: kind.Done}
+				require.Equal(t, tesselv1.Basis_LOOKUP, job.awaitState(id, fulfilled).Settlement.Basis)
+			}, func(y *yard) { y.UnfinishedAt(5) })
+		})
+	}
 }
 
 func TestACallsAnswerThatContradictsAReportShows(t *testing.T) {

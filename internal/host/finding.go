@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 )
 
@@ -79,11 +80,26 @@ func (h heardOnBoard) record(d *decide.Draft, c *tesselv1.Commitment) { d.Report
 // passOn sends an ending that no step of this host will have to the inbox. e may be nil.
 // Work under way is told again, and so is a report that has had no answer.
 func (a *incarnation) passOn(e evidence) {
-	if found, ended := e.(foundEnded); ended {
-		if report := found.report(a.Format()); report != nil {
-			a.post(report)
-		}
+	found, ended := e.(foundEnded)
+	if !ended {
+		return
 	}
+	if report := found.report(a.Format()); report.GetChecked() != nil {
+		a.post(report)
+	} else if report != nil {
+		a.table.postIfSettled(a.id, report)
+	}
+}
+
+// postIfSettled keeps a finding that passes for an answer from giving a doubt a false basis. The next holder checks that again.
+func (t *table) postIfSettled(subject string, report *tesselv1.Report) {
+	t.host.goroutines.Go(func() {
+		answer, _ := t.query(&pb.Query{Query: &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: subject, Id: report.Commitment}}})
+		if answer.GetCommitment().GetState().Settled() {
+			t.ending.releases.Add(1)
+			t.postReport(subject, report)
+		}
+	})
 }
 
 func (a *incarnation) addFinding(id string, e evidence) {

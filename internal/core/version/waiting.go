@@ -18,7 +18,7 @@ var gainsOf6 = []string{
 	"A release records its key's spelling and its address. Until then a change of `quote_key` or `url` during a doubt may repeat the action.",
 	"A call's late answer keeps its `Retry-After` or its contradiction, and contradictions show in the status.",
 	"A hung outcome handler has its last try after two minutes, and not after a second.",
-	"A check's finding outlasts a move. Until then `closed` is dropped, and `done` has the basis `REPORT`.",
+	"A check's finding outlasts a move. Until then only a `done` that contradicts a ruling does, with the basis `REPORT`.",
 	"`WORKING` and `FAILED` count on a harmless action's earlier call. Until then they are strays.",
 	"No ruling without `report_by` lands on a second doubt, and large reports have a bound in an inbox.",
 	"A retired subject's queued request keeps its outcome when it is discarded.",
