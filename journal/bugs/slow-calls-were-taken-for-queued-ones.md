@@ -25,3 +25,6 @@ Destinations whose own calls vary widely still shrink their window: 200 that too
 A cold host still takes tens of seconds to catch up with a slow tail. With or without this fix, about one cold burst in 15 overran a gateway whose times vary slightly, and every burst overran an unfair one.
 
 **Tests.** `executor.TestASlowTailIsNotTakenForAQueue`, `executor.TestHundredsOfSlowDestinationsDoNotHoldUpOneThatAnswersPromptly`, `executor.TestANewDestinationGoesAheadOfThoseKnownToBeSlow`.
+
+**A chance failure.** With the windows, a cold host in `TestATargetWhoseCallsTakeUnevenTimesKeepsUp` was still behind after its minute in 6 runs of 1,500. Version 5 never was, though it too fell behind as late as the 55th second.
+A window now grows by 1.5 for a prompt answer, where it grew by 1, and none of 3,600 runs was late. That margin is thin. Growing by 2 failed `TestNoShareOfQuickAnswersHidesAQueue`.

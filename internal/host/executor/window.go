@@ -28,7 +28,7 @@ func (w *window) add(took time.Duration, wanted int) {
 	w.best = quicker(w.best, took)
 	switch wait, room := took-w.best, w.timeout-w.best; {
 	case wait < room/32:
-		w.grow(1, wanted)
+		w.grow(1.5, wanted)
 	case wait < room/4:
 		w.grow(0.5, wanted)
 	case wait >= room/2:
