@@ -71,7 +71,8 @@ func upgradeOf(status *tesselv1.SiteStatus) *tesselv1.Upgrade {
 		return status.Upgrade
 	}
 	u := controller.UpgradeByCode(status)
-	if slices.ContainsFunc(status.Code, mayHaveFinished) {
+	// A server that a finished site has shut out hears only itself, and has problems.
+	if len(status.Problems) > 0 || slices.ContainsFunc(status.Code, mayHaveFinished) {
 		u.Blockers = append(u.Blockers, render.OlderAnswer)
 	}
 	return u

@@ -11,8 +11,8 @@ import (
 )
 
 func TestAnOlderServersAnswerPromisesNoWayBack(t *testing.T) {
-	shown := func(otherRuns uint32) string {
-		status := &tesselv1.SiteStatus{Code: []*tesselv1.CodeInUse{
+	shown := func(otherRuns uint32, problems ...string) string {
+		status := &tesselv1.SiteStatus{Problems: problems, Code: []*tesselv1.CodeInUse{
 			{Code: &tesselv1.Code{Version: coreversion.Previous}, Servers: []string{"s1"}},
 			{Code: &tesselv1.Code{Version: otherRuns}, Servers: []string{"s2", "s3"}},
 		}}
@@ -22,4 +22,5 @@ func TestAnOlderServersAnswerPromisesNoWayBack(t *testing.T) {
 	require.Contains(t, shown(coreversion.Previous), "any server can go back")
 	require.NotContains(t, shown(coreversion.Current), "any server can go back")
 	require.NotContains(t, shown(0), "any server can go back")
+	require.NotContains(t, shown(coreversion.Previous, "it has no site map"), "any server can go back")
 }

@@ -4,7 +4,9 @@
 
 **Cause.** The command made up the state of the upgrade from who runs which version, and took what it had not heard for "not begun".
 
-**Fix.** Unless every server is heard to run an older version, it says that it does not know, and whom to ask.
+**Fix.** Unless the site is well and every server is heard to run an older version, it says that it does not know, and whom to ask.
+
+**What failed.** The first fix passed its test and not the case that had shown the bug. A server that the site has shut out lists only itself.
 
 **Cost.** During a rolling upgrade that line depends on the server that is asked.
 
