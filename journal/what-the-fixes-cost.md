@@ -22,3 +22,14 @@ The same runs at cf75d46f, which does not yet have the log's second flush. Versi
 | Their p99, ms | 391, 303, 352 | 897, 659, 627 |
 | With keys | 59, 69, 71 | 54, 59, 56 |
 | Away after a freeze, ms | 73, 66, 63 | 63, 56, 52 |
+
+## With the log's second flush too
+
+The same runs at 6331d0f4. Which fix costs how much was not traced.
+
+| | Version 5 | With the fixes |
+| --- | --- | --- |
+| Commitments, thousands a second | 110, 141, 162 | 79, 87, 84 |
+| Their p99, ms | 442, 268, 244 | 934, 729, 1,204 |
+| With keys | 63, 67, 72 | 53, 58, 59 |
+| Away after a freeze, ms | 66, 53, 61 | 72, 66, 74 |
