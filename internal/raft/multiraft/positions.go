@@ -230,8 +230,9 @@ func (g *Group) sendNote(newest tail, witnesses ...NodeID) {
 	}
 	for _, id := range witnesses {
 		// The note names the witness's run once that counts, which shows that this leader was not deposed before the run began.
-		if note.nonce = noRun; g.leading.witnesses[id].firstHeard < note.end.index {
-			note.nonce = g.leading.witnesses[id].boot
+		w, heard := g.leading.witnesses[id]
+		if note.nonce = noRun; heard && w.firstHeard < note.end.index {
+			note.nonce = w.boot
 		}
 		if id != g.self {
 			g.engine.outbox.addReport(id, g.log.id, kindNote, &note)
