@@ -7,3 +7,6 @@
 - **Left.** The commitment is open for the moment until the shard's alarm fires again. An older tractor ignores the date.
 - **Cost.** One more row is written for each `WORKING` that finds another waiting.
 - **Tests.** `edge.TestWordThatWaitedInTheInboxCountsFromWhenItWasLastGiven`.
+
+**On servers.** Dating the word there too failed seeded day 345 in CI, and 1 of 16 reruns: work was doubted sooner than a span after its acceptance was recorded. So only a tractor now counts from when it was given.
+A server that takes the subject over still gives an old word a whole span.

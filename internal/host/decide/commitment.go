@@ -105,6 +105,9 @@ func (d *Draft) take(change *commitment.Change) {
 		d.change(change)
 		d.releasable = append(d.releasable, change.Id)
 	case *tesselv1.CommitmentChange_Accept:
+		if !d.host.Self().IsTractor() { // A server that was held up gives a whole span, since no later report may have reached it.
+			change.GetAccept().ReportBy = nil
+		}
 		commitment.AwaitReport(d.view.owed.get(change.Id), change.GetAccept(), d.host.SiteTime(d.now))
 		d.change(change)
 	case *tesselv1.CommitmentChange_Release:
