@@ -116,6 +116,7 @@ func (c *Client) takeQueued(l *link, w *batcher, now time.Time) {
 			take(k)
 		}
 	}
+	l.outflow.sent(l.lastTag, size, c.ticks)
 }
 
 // nextInTime takes the oldest call off a queue, which may have left the link. If the oldest is short of time
@@ -159,7 +160,9 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 		l.ready.Ring()
 	}
 	l.sendLimit = batch.SendLimit
+	l.outflow.arrived(batch.Arrived, c.ticks)
 	if batch.Routes != nil {
+		l.outflow.told = batch.Version >= tellsArrivals
 		if err := c.takeRoutes(l, batch.Routes); err != nil {
 			return err
 		}

@@ -29,8 +29,9 @@ type link struct {
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	// heard is set by any byte from the server, so that a large answer on a slow network is not silence.
-	heard  atomic.Bool
-	inflow inflow
+	heard   atomic.Bool
+	inflow  inflow
+	outflow outflow
 	// ready wakes the writer.
 	ready syncx.Bell
 
@@ -73,8 +74,8 @@ type link struct {
 
 func (l *link) usable() bool { return l != nil && l.lively != nil && l.lively.Err() == nil }
 
-// full reports whether its server has asked for no more requests yet.
-func (l *link) full() bool { return l.sendLimit != 0 && l.lastTag >= l.sendLimit }
+// full reports whether its server has asked for no more requests yet, or enough are on their way.
+func (l *link) full() bool { return l.sendLimit != 0 && l.lastTag >= l.sendLimit || l.outflow.full() }
 
 func (l *link) revive() { l.lively, l.silence = context.WithCancel(l.ctx) }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -182,4 +183,75 @@ func TestOtherCallsAnswersDoNotKeepARefusedReadGoing(t *testing.T) {
 		require.Less(c, time.Since(began), 10*time.Second)
 		time.Sleep(time.Minute)
 	})
+}
+
+// bufferedUplink takes all that is written at once, as a proxy may, and passes it on slowly.
+type bufferedUplink struct {
+	net.Conn
+	waiting chan []byte
+}
+
+func (c bufferedUplink) Write(p []byte) (int, error) {
+	c.waiting <- slices.Clone(p)
+	return len(p), nil
+}
+
+func (c *cluster) connectByBufferedUplink() (_ *client.Client, carried *atomic.Int64) {
+	carried, network := new(atomic.Int64), c.net.Boot("client")
+	slow, err := client.New(addresses[:1], client.WithGivenAddressesOnly(), client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := network.Dial(ctx, address)
+		waiting := make(chan []byte, 10_000)
+		go func() {
+			for {
+				select {
+				case p := <-waiting:
+					_, _ = slowUplink{conn, carried}.Write(p) // The reader learns of a failure.
+				case <-c.Context().Done():
+					return
+				}
+			}
+		}()
+		return bufferedUplink{conn, waiting}, err
+	}))
+	require.NoError(c, err)
+	time.Sleep(time.Second)
+	return slow, carried
+}
+
+func TestABurstOfLargeCallsCrossesASlowLinkOnce(t *testing.T) {
+	const calls, size = 14, 100_000
+	for link, connect := range map[string]func(*cluster) (*client.Client, *atomic.Int64){
+		"plain": (*cluster).connectBySlowUplink, "buffered": (*cluster).connectByBufferedUplink,
+	} {
+		for sort, succeeds := range map[string]func(context.Context, *client.Client) bool{
+			"requests": func(ctx context.Context, c *client.Client) bool {
+				_, err := c.Send(ctx, &tesselv1.SendRequest{Subject: tractor, Command: "c", Data: make([]byte, size)})
+				return err == nil
+			},
+			"reports": func(ctx context.Context, c *client.Client) bool {
+				_, err := c.ReportDone(ctx, "no call's", make([]byte, size))
+				return refusal.Is(err, refusal.Invalid)
+			},
+		} {
+			t.Run(link+" "+sort, func(t *testing.T) {
+				inCluster(t, func(c *cluster) {
+					slow, carried := connect(c)
+					var answered atomic.Int64
+					var all sync.WaitGroup
+					for range calls {
+						all.Go(func() {
+							if succeeds(c.Context(), slow) {
+								answered.Add(1)
+							}
+						})
+					}
+					all.Wait()
+					require.NoError(c, slow.Close())
+					time.Sleep(time.Minute)
+					require.EqualValues(c, calls, answered.Load())
+					require.Less(c, carried.Load(), int64(calls*size*1.1))
+				})
+			})
+		}
+	}
 }

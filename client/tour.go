@@ -29,8 +29,8 @@ type tour struct {
 	following bool
 	// decision is set if the attempts have tokens.
 	decision *decision
-	// crossing is what a large request adds to each attempt's patience.
-	crossing time.Duration
+	// dataBytes is the size of a report, which adds to each attempt's patience.
+	dataBytes int
 }
 
 // stay is one attempt. Its context ends when its server breaks or falls silent.
@@ -39,6 +39,8 @@ type stay struct {
 	inflow *inflow
 	ctx    context.Context
 	leave  context.CancelFunc
+	// crossed is set for a large report, and frees its room on the link.
+	crossed func(answered bool, now int)
 }
 
 func (c *Client) newTour(req any) *tour {
@@ -48,7 +50,7 @@ func (c *Client) newTour(req any) *tour {
 	}
 	if report, ok := req.(*tesselv1.ReportCommitmentRequest); ok {
 		subject, _, _, _ := commitment.ParseToken(report.Token) // The server says what is wrong with it.
-		t.to, t.crossing = destinationOf(subject), limits.RoundTrip(len(report.Data))
+		t.to, t.dataBytes = destinationOf(subject), len(report.Data)
 	}
 	if about, ok := req.(interface{ GetSite() string }); ok {
 		t.to.site = cmp.Or(t.to.site, about.GetSite())
@@ -65,6 +67,11 @@ func (t *tour) run(ctx context.Context, patience time.Duration, attempt func(*st
 		}
 		err = s.within(t.patience(patience), func() error { return attempt(s) })
 		s.leave()
+		if s.crossed != nil {
+			t.client.mu.Lock()
+			s.crossed(err == nil, t.client.ticks)
+			t.client.unlock()
+		}
 		if err == nil {
 			return nil
 		}
@@ -109,9 +116,16 @@ func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.R
 	if l == nil || (t.sited && l.routes.Site != t.to.site) {
 		return nil, c.changed, c.denial()
 	}
+	s := &stay{conn: l.conn, inflow: &l.inflow}
+	if t.dataBytes >= smallMessageBytes {
+		var wait <-chan struct{}
+		if s.crossed, wait = l.outflow.admit(t.dataBytes, c.ticks); wait != nil {
+			t.last = cmp.Or(t.last, refusal.New(refusal.Overloaded, "the link had no room for the report in time"))
+			return nil, wait, nil
+		}
+	}
 	t.to.avoid = l.server
 	t.to.attempts++
-	s := &stay{conn: l.conn, inflow: &l.inflow}
 	s.ctx, s.leave = context.WithCancel(ctx)
 	stop := context.AfterFunc(l.lively, s.leave)
 	context.AfterFunc(s.ctx, func() { stop() })
@@ -125,7 +139,7 @@ func (t *tour) outOfTime(ctx context.Context) bool {
 
 // patience grows with each attempt, so that a call that is slow everywhere gets through.
 func (t *tour) patience(first time.Duration) time.Duration {
-	return syncx.Backoff{First: first, Last: longPatience}.After(t.to.attempts) + t.crossing
+	return syncx.Backoff{First: first, Last: longPatience}.After(t.to.attempts) + limits.RoundTrip(t.dataBytes)
 }
 
 // within ends the stay if wait takes too long while no large answer is arriving.

@@ -157,7 +157,9 @@ type ReceiptBatch struct {
 	Version uint32 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	// If not 0, the server is overloaded, and has room for only so many of this stream's requests, counted from its first.
 	// More would wait unread, and run after their callers had given up. This holds until the next batch.
-	SendLimit     uint64 `protobuf:"varint,10,opt,name=send_limit,json=sendLimit,proto3" json:"send_limit,omitempty"`
+	SendLimit uint64 `protobuf:"varint,10,opt,name=send_limit,json=sendLimit,proto3" json:"send_limit,omitempty"`
+	// How many of this stream's requests the server has read. On a slow link, send no more ahead than it carries in a few seconds.
+	Arrived       uint64 `protobuf:"varint,11,opt,name=arrived,proto3" json:"arrived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *ReceiptBatch) GetVersion() uint32 {
 func (x *ReceiptBatch) GetSendLimit() uint64 {
 	if x != nil {
 		return x.SendLimit
+	}
+	return 0
+}
+
+func (x *ReceiptBatch) GetArrived() uint64 {
+	if x != nil {
+		return x.Arrived
 	}
 	return 0
 }
@@ -1917,7 +1926,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\tSendBatch\x122\n" +
 	"\brequests\x18\x01 \x03(\v2\x16.tessel.v1.SendRequestR\brequests\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12\x19\n" +
-	"\bheard_ms\x18\x03 \x01(\x04R\aheardMs\"\xa5\x02\n" +
+	"\bheard_ms\x18\x03 \x01(\x04R\aheardMs\"\xc9\x02\n" +
 	"\fReceiptBatch\x12.\n" +
 	"\breceipts\x18\x01 \x03(\v2\x12.tessel.v1.ReceiptR\breceipts\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\x04R\x04tags\x12)\n" +
@@ -1928,7 +1937,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\aversion\x18\t \x01(\rB\b\xf8\xf3(\x05\x80\xf4(\x01R\aversion\x12'\n" +
 	"\n" +
 	"send_limit\x18\n" +
-	" \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\tsendLimit\"\xe2\x01\n" +
+	" \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\tsendLimit\x12\"\n" +
+	"\aarrived\x18\v \x01(\x04B\b\xf8\xf3(\x06\x80\xf4(\x01R\aarrived\"\xe2\x01\n" +
 	"\x06Routes\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +

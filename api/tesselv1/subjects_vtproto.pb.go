@@ -62,6 +62,7 @@ func (m *ReceiptBatch) CloneVT() *ReceiptBatch {
 	r.Awaiting = m.Awaiting
 	r.Version = m.Version
 	r.SendLimit = m.SendLimit
+	r.Arrived = m.Arrived
 	if rhs := m.Receipts; rhs != nil {
 		tmpContainer := make([]*Receipt, len(rhs))
 		for k, v := range rhs {
@@ -711,6 +712,11 @@ func (m *ReceiptBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Arrived != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Arrived))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.SendLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendLimit))
@@ -2414,6 +2420,9 @@ func (m *ReceiptBatch) SizeVT() (n int) {
 	if m.SendLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendLimit))
 	}
+	if m.Arrived != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Arrived))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3505,6 +3514,25 @@ func (m *ReceiptBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SendLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Arrived", wireType)
+			}
+			m.Arrived = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Arrived |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8169,6 +8197,25 @@ func (m *ReceiptBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SendLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Arrived", wireType)
+			}
+			m.Arrived = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Arrived |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

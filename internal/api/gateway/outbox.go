@@ -24,8 +24,8 @@ type outbox struct {
 	// ready wakes the writer.
 	ready syncx.Bell
 	conn  *conn
-	// sendLimit is as in ReceiptBatch.
-	sendLimit atomic.Uint64
+	// These are as in ReceiptBatch.
+	sendLimit, arrived atomic.Uint64
 
 	mu       sync.Mutex
 	drained  sync.Cond

@@ -53,6 +53,7 @@ func (s *service) readRequests(stream tesselv1.Subjects_SendStreamServer, out *o
 			return refusal.New(refusal.Invalid, "a batch has %d requests and %d tags; it needs one tag for each of at most %d requests",
 				n, len(batch.Tags), apiwire.BatchItems)
 		}
+		out.arrived.Add(uint64(len(batch.Requests)))
 		if err := out.expect(len(batch.Requests)); err != nil {
 			return err
 		}
@@ -83,7 +84,7 @@ func (s *service) writeReceipts(stream tesselv1.Subjects_SendStreamServer, out *
 		if err != nil {
 			return err
 		}
-		batch.SendLimit = out.sendLimit.Load()
+		batch.SendLimit, batch.Arrived = out.sendLimit.Load(), out.arrived.Load()
 		if routes := s.home.Backend.Routes(); routes != told {
 			batch.Routes, batch.Version, told = routes, version.Current, routes
 		}

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"time"
+
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/platform/fifo"
+)
+
+// A proxy may take in far more than its link carries in the time that a request may be on its way.
+// So a link sends only what it has been seen to carry in wayTime, and the rest waits in the client.
+const (
+	wayTime       = 4 * time.Second
+	wayTicks      = int(wayTime / tick)
+	leastWayBytes = limits.SlowestLink * int(wayTime/time.Second)
+)
+
+// tellsArrivals is the first version that sets ReceiptBatch.Arrived.
+const tellsArrivals = 6
+
+// outflow follows what a link has sent, until it arrives.
+type outflow struct {
+	// told says that the server tells what has arrived.
+	told bool
+	// batches are on their way, and take so many bytes of the room.
+	batches     fifo.Queue[sentBatch]
+	bytes, room int
+	// reportBytes is the data of the large reports under way. Only its answer shows that one has arrived.
+	reportBytes int
+	reportEnded chan struct{}
+}
+
+type sentBatch struct {
+	lastTag uint64
+	// withEarlier adds the bytes of those that were still on their way at sentAt, a tick.
+	bytes, withEarlier, sentAt int
+}
+
+func (out *outflow) full() bool { return out.bytes >= max(out.room, leastWayBytes) }
+
+func (out *outflow) sent(lastTag uint64, bytes, now int) {
+	if out.told && bytes > 0 {
+		out.bytes += bytes
+		out.batches.Push(sentBatch{lastTag, bytes, out.bytes, now})
+	}
+}
+
+func (out *outflow) arrived(tag uint64, now int) {
+	for out.batches.Len() > 0 && out.batches.First().lastTag <= tag {
+		batch := out.batches.Pop()
+		out.bytes -= batch.bytes
+		out.carried(batch.withEarlier, now-batch.sentAt)
+	}
+}
+
+// carried sizes the room. A quick crossing shows only the least that the link can carry.
+func (out *outflow) carried(bytes, ticks int) {
+	if carries := bytes * wayTicks / (ticks + 1); ticks >= wayTicks || carries > out.room {
+		out.room = carries
+	}
+}
+
+// admit counts a large report until done is called. If the report must wait, it returns a channel that is closed when another ends.
+func (out *outflow) admit(bytes, now int) (done func(answered bool, now int), wait <-chan struct{}) {
+	if out.reportEnded == nil {
+		out.reportEnded = make(chan struct{})
+	}
+	if out.reportBytes > 0 && out.reportBytes+bytes > max(out.room, leastWayBytes) {
+		return nil, out.reportEnded
+	}
+	out.reportBytes += bytes
+	withEarlier, sentAt := out.reportBytes, now
+	return func(answered bool, now int) {
+		if out.reportBytes -= bytes; answered || now-sentAt >= wayTicks {
+			out.carried(withEarlier, now-sentAt)
+		}
+		close(out.reportEnded)
+		out.reportEnded = make(chan struct{})
+	}, nil
+}
