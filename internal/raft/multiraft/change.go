@@ -98,7 +98,8 @@ func (g *Group) Muster(ctx context.Context, ids []NodeID) error {
 // Remove takes a replica out, after which its server may Drop the group. It
 // leaves at least three voters, so promote the replacement first, and it waits
 // until enough of those that stay are caught up to save. A leader that is asked to
-// remove itself hands over and returns ErrNotLeader: ask its successor.
+// remove itself hands over and returns ErrNotLeader: ask its successor. One that ends a replacement, and keeps
+// the voter that was leaving, steps down and returns that too.
 func (g *Group) Remove(ctx context.Context, id NodeID) error {
 	return g.change(ctx, func() (members, error) {
 		next := g.members.without(id)
@@ -208,6 +209,7 @@ func (g *Group) serveChange(c *change) error {
 	if err != nil {
 		return err
 	}
+	next = g.members.toward(next)
 	next.index = g.log.lastIndex() + 1
 	if steps := g.members.stepsTo(next); len(steps) > 0 {
 		g.leading.changeIndex = next.index

@@ -19,6 +19,7 @@ type history struct {
 	entries map[uint64]string
 	leaders map[uint64]NodeID
 	acked   []string
+	members members
 }
 
 func (h *history) applied(node NodeID, index uint64, data string) {
@@ -28,6 +29,26 @@ func (h *history) applied(node NodeID, index uint64, data string) {
 		h.t.Errorf("node %d applied %.20q at index %d, where %.20q was applied before", node, data, index, earlier)
 	}
 	h.entries[index] = data
+}
+
+// changed fails a change of members that could split the group, whether or not it does. A leader applies each before it proposes the next, so none is skipped.
+func (h *history) changed(next members) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	last := h.members
+	if next.index <= last.index {
+		return
+	}
+	if h.members = next; last.index == 0 || next.index-last.index > indexLeap/2 {
+		return
+	}
+	voters := union(last.voters, next.voters)
+	for set := range 1 << len(voters) {
+		some := slices.DeleteFunc(slices.Clone(voters), func(id NodeID) bool { return set>>slices.Index(voters, id)&1 == 0 })
+		if last.isQuorum(some) && next.isQuorum(except(voters, some...)) {
+			h.t.Errorf("%v are a quorum of %+v, and the others of %+v", some, last, next)
+		}
+	}
 }
 
 func (h *history) led(l Leadership) {
@@ -126,9 +147,11 @@ func (m *listMachine) Apply(entries []Entry, through Mark) error {
 	for index := m.current.Mark.Index + 1; index <= through.Index && through.Index-index < indexLeap/2; index++ {
 		m.history.applied(m.node.id, index, byIndex[index])
 	}
+	applied, malformed := parseMembers(through.Members)
+	m.history.changed(applied)
 	m.current.Mark = through
 	m.applies++
-	return err
+	return errors.Join(err, malformed)
 }
 
 func (m *listMachine) durableState() state {

@@ -68,6 +68,16 @@ func (m members) without(id NodeID) members {
 	return m
 }
 
+// toward returns the next membership on the way to another. A replica may miss the commit of one change, so each quorum before it must
+// meet each after it. The two of a replacement would be a quorum without the voters that stay, so one of those goes only once all are plain voters.
+func (m members) toward(wanted members) members {
+	if m.leaving != 0 && wanted.leaving == 0 && wanted.isVoter(m.leaving) && wanted.isVoter(m.lastVoter()) {
+		m.leaving = 0
+		return m
+	}
+	return wanted
+}
+
 // except returns a new list without some nodes.
 func except(nodes []NodeID, unwanted ...NodeID) []NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n NodeID) bool { return slices.Contains(unwanted, n) })
@@ -180,8 +190,8 @@ func (m members) stepsTo(next members) []*raftpb.ConfChangeSingle {
 	add(raftpb.ConfChangeAddNode, next.voters, m.isVoter)
 	add(raftpb.ConfChangeAddLearnerNode, next.learners, func(id NodeID) bool { return slices.Contains(m.learners, id) })
 	add(raftpb.ConfChangeRemoveNode, m.all(), next.has)
-	if len(steps) == 0 && !slices.Equal(m.witnesses, next.witnesses) {
-		// Raft knows nothing of witnesses, but needs a step. One with no node does nothing.
+	if len(steps) == 0 && (m.leaving != next.leaving || !slices.Equal(m.witnesses, next.witnesses)) {
+		// No replica comes or goes, but Raft needs a step. One with no node does nothing.
 		steps = append(steps, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeUpdateNode.Enum()})
 	}
 	return steps

@@ -143,6 +143,7 @@ func (l *life) acceptLoss(lossy bool) {
 		h.mu.Lock()
 		clear(h.entries)
 		clear(h.leaders)
+		h.members = members{}
 		h.mu.Unlock()
 	}
 	forced := slices.IndexFunc(l.running(), func(n *node) bool {
