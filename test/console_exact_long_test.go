@@ -123,3 +123,22 @@ func TestConsoleDoesNotRoundAnHourAway(t *testing.T) {
 	b.awaitText("#times", "min")
 	require.Equal(t, "59 min, 1 h, 1 h 58 min, 1 d 23 h", b.text("#times"))
 }
+
+func TestConsoleDoesNotSayThatASetbackDidNothing(t *testing.T) {
+	s, b := startSite(t), startBrowser(t)
+	b.open(s.Servers[0].API, "")
+	b.eval(`import('./console/entry.js').then(({ entryLines }) => {
+		document.body.append(Object.assign(entryLines({ commitments: [{ id: 'lift', setback: true, failure: 'timed out' }] })[0], { id: 'setback' }));
+	})`)
+	b.awaitText("#setback", "had a call or check that decided nothing", "timed out")
+}
+
+func TestConsoleOffersTheSitesThoughItsFirstCallForThemFailed(t *testing.T) {
+	s, b := startSite(t), startBrowser(t)
+	proxy := startMeddler(t, s.Servers[0].API)
+	proxy.hidesSite.Store(true)
+	b.open(proxy.address, "fleet")
+	b.awaitText("main", "the shard has no leader")
+	proxy.hidesSite.Store(false)
+	b.awaitText("#site", "yard")
+}

@@ -27,6 +27,8 @@ import (
 type meddler struct {
 	address string
 	posts   atomic.Pointer[func(w http.ResponseWriter, pass func(http.ResponseWriter))]
+	// hidesSite refuses the calls that describe the site.
+	hidesSite atomic.Bool
 }
 
 func startMeddler(t *testing.T, api string) *meddler {
@@ -36,6 +38,10 @@ func startMeddler(t *testing.T, api string) *meddler {
 		ErrorLog: log.New(io.Discard, "", 0),
 	}
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if m.hidesSite.Load() && r.URL.Path == "/v1/site" {
+			refuseAsUnavailable(w, nil)
+			return
+		}
 		if meddle := m.posts.Load(); meddle != nil && r.Method == http.MethodPost {
 			(*meddle)(w, func(w http.ResponseWriter) { forward.ServeHTTP(w, r) })
 			return
