@@ -9,4 +9,4 @@ A reading of the code added that the list of sites never came if its first call 
 
 **Cost.** A search by part of a name does more work for each name, which was not timed.
 
-**Tests.** `test.TestConsoleDoesNotRoundAnHourAway`, `shard.TestASearchByNameIgnoresCaseAndCompositionInAnyScript`. The wording and the retry have none.
+**Tests.** `test.TestConsoleDoesNotRoundAnHourAway`, `shard.TestASearchByNameIgnoresCaseAndCompositionInAnyScript`, `test.TestConsoleDoesNotSayThatASetbackDidNothing`, `test.TestConsoleOffersTheSitesThoughItsFirstCallForThemFailed`.
