@@ -1,6 +1,7 @@
 import { createHash } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { Session } from 'node:inspector';
+import { createRequire } from 'node:module';
 import { pathToFileURL } from 'node:url';
 import { Kind } from './kind.js';
 
@@ -11,12 +12,12 @@ export async function load(path: string): Promise<{ build: string; kinds: Kind<o
   const files = new Set<string>();
   const session = new Session();
   session.connect();
-  session.on(
-    'Debugger.scriptParsed',
-    ({ params: { url } }) => url.startsWith('file:') && !url.includes('/node_modules/') && files.add(url),
-  );
+  const note = (url: string) => url.startsWith('file:') && !url.includes('/node_modules/') && files.add(url);
+  session.on('Debugger.scriptParsed', ({ params: { url } }) => note(url));
   session.post('Debugger.enable');
   const exported = await import(pathToFileURL(path).href).finally(() => session.disconnect());
+  // JSON and addons are no scripts. Node keeps them here, whether they were imported or required.
+  for (const file of Object.keys(createRequire(import.meta.url).cache)) note(pathToFileURL(file).href);
 
   const kinds = [...new Set(Object.values(exported).flat())].filter((value) => value instanceof Kind);
   if (kinds.length === 0) throw new Error(`${path} exports no Kind, or its package.json lacks "type": "module"`);
