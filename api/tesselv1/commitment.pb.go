@@ -359,6 +359,10 @@ type Commitment struct {
 	AwaitingKey bool `protobuf:"varint,7,opt,name=awaiting_key,json=awaitingKey,proto3" json:"awaiting_key,omitempty"`
 	// It was opened by an echo, so the action may have run under another id and key.
 	Reopened bool `protobuf:"varint,41,opt,name=reopened,proto3" json:"reopened,omitempty"`
+	// Its overdue handler was skipped or cut short for no fault of its own, as by a stop. It runs before the outcome handler.
+	OverduePutOff bool `protobuf:"varint,16,opt,name=overdue_put_off,json=overduePutOff,proto3" json:"overdue_put_off,omitempty"`
+	// It has left a doubt under its present key, since that release was proved never to have started.
+	HandedBack bool `protobuf:"varint,24,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
 	// If not 0, its release is of a long action: the outside system may accept the work, and must then report at least this often.
 	ReportWithinMs uint32 `protobuf:"varint,60,opt,name=report_within_ms,json=reportWithinMs,proto3" json:"report_within_ms,omitempty"`
 	// Absent while the commitment waits.
@@ -378,10 +382,8 @@ type Commitment struct {
 	HandlerFailure string `protobuf:"bytes,14,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
 	// How many times in a row.
 	HandlerFailures uint32 `protobuf:"varint,15,opt,name=handler_failures,json=handlerFailures,proto3" json:"handler_failures,omitempty"`
-	// Its overdue handler was skipped or cut short for no fault of its own, as by a stop. It runs before the outcome handler.
-	OverduePutOff bool `protobuf:"varint,16,opt,name=overdue_put_off,json=overduePutOff,proto3" json:"overdue_put_off,omitempty"`
-	// It has left a doubt under its present key, since that release was proved never to have started.
-	HandedBack bool `protobuf:"varint,24,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
+	// While fresh_keys is below this, a tractor may have closed the key in steps that were rejected. It is in no journal.
+	SuspectKeys uint32 `protobuf:"varint,70,opt,name=suspect_keys,json=suspectKeys,proto3" json:"suspect_keys,omitempty"`
 	// How many times it has gone on under a fresh key.
 	FreshKeys uint32 `protobuf:"varint,20,opt,name=fresh_keys,json=freshKeys,proto3" json:"fresh_keys,omitempty"`
 	// How many times it was released under its present key although it may have run. See Repeat.
@@ -391,10 +393,8 @@ type Commitment struct {
 	// If not 0, the action may have run in steps that a restore or an abandonment lost, so only a harmless one is started. See Entry.
 	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	EchoUntilUnixMs int64  `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
-	// For a target: a hash of the address that got the first call that may have run, which is odd if a tractor made it. 0 if that is not known.
-	SentTo uint32 `protobuf:"fixed32,76,opt,name=sent_to,json=sentTo,proto3" json:"sent_to,omitempty"`
-	// While fresh_keys is below this, a tractor may have closed the key in steps that were rejected. It is in no journal.
-	SuspectKeys uint32 `protobuf:"varint,70,opt,name=suspect_keys,json=suspectKeys,proto3" json:"suspect_keys,omitempty"`
+	// For a target: hashes of its url and check_url at the first call that may have run. It is odd if a tractor made that call. 0 if that is not known.
+	SentTo uint64 `protobuf:"fixed64,76,opt,name=sent_to,json=sentTo,proto3" json:"sent_to,omitempty"`
 	// While it is in doubt: how often its shard has gone on without abandoned servers. It is in no journal.
 	Abandonments uint64 `protobuf:"varint,42,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
 	// A ruling that is saved, and waits for the subject's holder to apply it.
@@ -504,6 +504,20 @@ func (x *Commitment) GetReopened() bool {
 	return false
 }
 
+func (x *Commitment) GetOverduePutOff() bool {
+	if x != nil {
+		return x.OverduePutOff
+	}
+	return false
+}
+
+func (x *Commitment) GetHandedBack() bool {
+	if x != nil {
+		return x.HandedBack
+	}
+	return false
+}
+
 func (x *Commitment) GetReportWithinMs() uint32 {
 	if x != nil {
 		return x.ReportWithinMs
@@ -581,18 +595,11 @@ func (x *Commitment) GetHandlerFailures() uint32 {
 	return 0
 }
 
-func (x *Commitment) GetOverduePutOff() bool {
+func (x *Commitment) GetSuspectKeys() uint32 {
 	if x != nil {
-		return x.OverduePutOff
+		return x.SuspectKeys
 	}
-	return false
-}
-
-func (x *Commitment) GetHandedBack() bool {
-	if x != nil {
-		return x.HandedBack
-	}
-	return false
+	return 0
 }
 
 func (x *Commitment) GetFreshKeys() uint32 {
@@ -630,16 +637,9 @@ func (x *Commitment) GetEchoUntilUnixMs() int64 {
 	return 0
 }
 
-func (x *Commitment) GetSentTo() uint32 {
+func (x *Commitment) GetSentTo() uint64 {
 	if x != nil {
 		return x.SentTo
-	}
-	return 0
-}
-
-func (x *Commitment) GetSuspectKeys() uint32 {
-	if x != nil {
-		return x.SuspectKeys
 	}
 	return 0
 }
@@ -1315,7 +1315,7 @@ type CommitmentChange struct {
 	// With release: as in Commitment.
 	KeySpelling uint32 `protobuf:"varint,75,opt,name=key_spelling,json=keySpelling,proto3" json:"key_spelling,omitempty"`
 	// With release: as in Commitment.
-	SentTo uint32 `protobuf:"fixed32,76,opt,name=sent_to,json=sentTo,proto3" json:"sent_to,omitempty"`
+	SentTo uint64 `protobuf:"fixed64,76,opt,name=sent_to,json=sentTo,proto3" json:"sent_to,omitempty"`
 	// With cancel_requested: as in Commitment.
 	Unmet Term `protobuf:"varint,17,opt,name=unmet,proto3,enum=tessel.v1.Term" json:"unmet,omitempty"`
 	// Set if the subject's handler for this settlement or missed deadline failed,
@@ -1533,7 +1533,7 @@ func (x *CommitmentChange) GetKeySpelling() uint32 {
 	return 0
 }
 
-func (x *CommitmentChange) GetSentTo() uint32 {
+func (x *CommitmentChange) GetSentTo() uint64 {
 	if x != nil {
 		return x.SentTo
 	}
@@ -1769,7 +1769,10 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
 	"\topened_at\x18\x06 \x01(\x04R\bopenedAt\x12!\n" +
 	"\fawaiting_key\x18\a \x01(\bR\vawaitingKey\x12\x1a\n" +
-	"\breopened\x18) \x01(\bR\breopened\x12.\n" +
+	"\breopened\x18) \x01(\bR\breopened\x12&\n" +
+	"\x0foverdue_put_off\x18\x10 \x01(\bR\roverduePutOff\x12\x1f\n" +
+	"\vhanded_back\x18\x18 \x01(\bR\n" +
+	"handedBack\x12.\n" +
 	"\x10report_within_ms\x18< \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x12,\n" +
 	"\arelease\x18\b \x01(\v2\x12.tessel.v1.ReleaseR\arelease\x12\x14\n" +
 	"\x05doubt\x18\t \x01(\tR\x05doubt\x12)\n" +
@@ -1783,18 +1786,15 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"settlement\x12;\n" +
 	"\rcontradiction\x18\r \x01(\v2\x15.tessel.v1.SettlementR\rcontradiction\x12'\n" +
 	"\x0fhandler_failure\x18\x0e \x01(\tR\x0ehandlerFailure\x12)\n" +
-	"\x10handler_failures\x18\x0f \x01(\rR\x0fhandlerFailures\x12&\n" +
-	"\x0foverdue_put_off\x18\x10 \x01(\bR\roverduePutOff\x12\x1f\n" +
-	"\vhanded_back\x18\x18 \x01(\bR\n" +
-	"handedBack\x12\x1d\n" +
+	"\x10handler_failures\x18\x0f \x01(\rR\x0fhandlerFailures\x12+\n" +
+	"\fsuspect_keys\x18F \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vsuspectKeys\x12\x1d\n" +
 	"\n" +
 	"fresh_keys\x18\x14 \x01(\rR\tfreshKeys\x12\x18\n" +
 	"\arepeats\x18\x15 \x01(\rR\arepeats\x12#\n" +
 	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12!\n" +
-	"\asent_to\x18L \x01(\aB\b\xf8\xf3(\x06\x80\xf4(\x01R\x06sentTo\x12+\n" +
-	"\fsuspect_keys\x18F \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vsuspectKeys\x12\"\n" +
+	"\asent_to\x18L \x01(\x06B\b\xf8\xf3(\x06\x80\xf4(\x01R\x06sentTo\x12\"\n" +
 	"\fabandonments\x18* \x01(\x04R\fabandonments\x12<\n" +
 	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\x129\n" +
 	"\n" +
@@ -1895,7 +1895,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05token\x18\x12 \x01(\v2\x10.tessel.v1.TokenB\x04\xf8\xf3(\x05R\x05token\x12.\n" +
 	"\x10report_within_ms\x18\x13 \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x12+\n" +
 	"\fkey_spelling\x18K \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vkeySpelling\x12!\n" +
-	"\asent_to\x18L \x01(\aB\b\xf8\xf3(\x06\x80\xf4(\x01R\x06sentTo\x12+\n" +
+	"\asent_to\x18L \x01(\x06B\b\xf8\xf3(\x06\x80\xf4(\x01R\x06sentTo\x12+\n" +
 	"\x05unmet\x18\x11 \x01(\x0e2\x0f.tessel.v1.TermB\x04\xf8\xf3(\x05R\x05unmet\x12'\n" +
 	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12&\n" +
 	"\x0foverdue_put_off\x18\x0f \x01(\bR\roverduePutOff\x12\x0e\n" +

@@ -37,6 +37,8 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.OpenedAt = m.OpenedAt
 	r.AwaitingKey = m.AwaitingKey
 	r.Reopened = m.Reopened
+	r.OverduePutOff = m.OverduePutOff
+	r.HandedBack = m.HandedBack
 	r.ReportWithinMs = m.ReportWithinMs
 	r.Release = m.Release.CloneVT()
 	r.Doubt = m.Doubt
@@ -48,15 +50,13 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.Contradiction = m.Contradiction.CloneVT()
 	r.HandlerFailure = m.HandlerFailure
 	r.HandlerFailures = m.HandlerFailures
-	r.OverduePutOff = m.OverduePutOff
-	r.HandedBack = m.HandedBack
+	r.SuspectKeys = m.SuspectKeys
 	r.FreshKeys = m.FreshKeys
 	r.Repeats = m.Repeats
 	r.Wait = m.Wait.CloneVT()
 	r.EchoMs = m.EchoMs
 	r.EchoUntilUnixMs = m.EchoUntilUnixMs
 	r.SentTo = m.SentTo
-	r.SuspectKeys = m.SuspectKeys
 	r.Abandonments = m.Abandonments
 	r.PendingRuling = m.PendingRuling.CloneVT()
 	r.NotBefore = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.NotBefore).CloneVT())
@@ -463,12 +463,12 @@ func (m *Commitment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x80
 	}
 	if m.SentTo != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SentTo))
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SentTo))
 		i--
 		dAtA[i] = 0x4
 		i--
-		dAtA[i] = 0xe5
+		dAtA[i] = 0xe1
 	}
 	if m.KeySpelling != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySpelling))
@@ -1332,12 +1332,12 @@ func (m *CommitmentChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 	}
 	if m.SentTo != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.SentTo))
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SentTo))
 		i--
 		dAtA[i] = 0x4
 		i--
-		dAtA[i] = 0xe5
+		dAtA[i] = 0xe1
 	}
 	if m.KeySpelling != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySpelling))
@@ -1909,7 +1909,7 @@ func (m *Commitment) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeySpelling))
 	}
 	if m.SentTo != 0 {
-		n += 6
+		n += 10
 	}
 	if m.EchoUntilUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoUntilUnixMs))
@@ -2177,7 +2177,7 @@ func (m *CommitmentChange) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeySpelling))
 	}
 	if m.SentTo != 0 {
-		n += 6
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3269,15 +3269,15 @@ func (m *Commitment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 76:
-			if wireType != 5 {
+			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentTo", wireType)
 			}
 			m.SentTo = 0
-			if (iNdEx + 4) > l {
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SentTo = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
+			m.SentTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
@@ -5518,15 +5518,15 @@ func (m *CommitmentChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 76:
-			if wireType != 5 {
+			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentTo", wireType)
 			}
 			m.SentTo = 0
-			if (iNdEx + 4) > l {
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SentTo = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
+			m.SentTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6634,15 +6634,15 @@ func (m *Commitment) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 76:
-			if wireType != 5 {
+			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentTo", wireType)
 			}
 			m.SentTo = 0
-			if (iNdEx + 4) > l {
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SentTo = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
+			m.SentTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 240:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EchoUntilUnixMs", wireType)
@@ -8946,15 +8946,15 @@ func (m *CommitmentChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 76:
-			if wireType != 5 {
+			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SentTo", wireType)
 			}
 			m.SentTo = 0
-			if (iNdEx + 4) > l {
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SentTo = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
+			m.SentTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

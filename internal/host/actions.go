@@ -41,8 +41,8 @@ type action struct {
 	reportWithin  time.Duration
 	calls, checks *executor.Pool
 	mayCall       func() error
-	// address and formerAddress are as in kind.Hosted.
-	address, formerAddress uint64
+	// These are as in kind.Hosted.
+	address, checkAddress, formerAddress uint64
 }
 
 func (action *action) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
@@ -80,6 +80,7 @@ func newHostedKind(hosted kind.Hosted, e *executor.Executor, mayCall func() erro
 		within := hosted.ReportWithin[name]
 		k.actions[name] = &action{Performer: performer, names: []string{name}, repeat: hosted.Repeats[name], canCheck: kind.CanCheck(performer), reportWithin: within, calls: calls, checks: checks, mayCall: mayCall}
 		k.actions[name].address, k.actions[name].formerAddress = hosted.Addresses[name], hosted.FormerAddresses[name]
+		k.actions[name].checkAddress = hosted.Addresses[kind.CheckOf(name)]
 		k.hasLongActions = k.hasLongActions || within > 0
 	}
 	for alias, name := range hosted.Aliases {

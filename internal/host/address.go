@@ -6,40 +6,53 @@ import (
 )
 
 // A target's address may be changed to another system's during a doubt. That one has never seen the key, so it
-// would call the key closed, or carry a repeat out. So a release records where its call goes.
+// would call the key closed, or carry a repeat out. So a release records where its call goes, and where it would be checked.
 
-const notWhereItWasSent = "the key is closed at this host's url, but the call went to another; if that is the same system, name it in the target's moved_from"
+const notWhereItWasSent = "the key is closed at this host's check_url, but the target had another url or check_url for the call; if the system is the same, name that in the target's moved_from"
 
-// sentTo is an address as a release on this host records it.
-func (a *incarnation) sentTo(address uint64) uint32 {
-	if a.onBoard() {
-		return uint32(address) | 1
+// markOf is an address as a release on this host records it, or 0 for none.
+func (a *incarnation) markOf(address uint64) uint32 {
+	switch {
+	case address == 0:
+		return 0
+	case a.onBoard():
+		return uint32(address>>32) | 1
 	}
-	return uint32(address) &^ 1
+	return uint32(address>>32) &^ 1
 }
 
 // SendsTo implements decide.Host.
-func (a *incarnation) SendsTo(c *tesselv1.Commitment) uint32 {
-	if address := a.kind.actions[c.Promise.Action].address; address != 0 && c.Promise.Repeat != tesselv1.Repeat_HARMLESS {
-		return a.sentTo(address)
+func (a *incarnation) SendsTo(c *tesselv1.Commitment) uint64 {
+	if c.Promise.Repeat == tesselv1.Repeat_HARMLESS {
+		return 0
 	}
-	return 0
+	action := a.kind.actions[c.Promise.Action]
+	return uint64(a.markOf(action.checkAddress))<<32 | uint64(a.markOf(action.address))
 }
 
-// sentElsewhere compares no tractor's address with a server's, since they may well reach one system by two.
-// So may two servers, unless one of them has left the address.
-func (a *incarnation) sentElsewhere(c *tesselv1.Commitment, action *action) bool {
-	here := a.sentTo(action.address)
-	wentTo := func(address uint64) bool { return c.SentTo == a.sentTo(address) }
-	if c.SentTo == 0 || c.SentTo&1 != here&1 || wentTo(action.address) || wentTo(action.formerAddress) {
+// differs compares no tractor's address with a server's, since they may well reach one system by two.
+// So may two servers, unless the site knows better.
+func (a *incarnation) differs(then uint32, address, former uint64) bool {
+	now, unlike := a.markOf(address), a.table.host.targetDiffers
+	if then == 0 || (then&1 == 1) != a.onBoard() || then == now || then == a.markOf(former) {
 		return false
 	}
-	return a.table.host.hasLeft == nil || a.table.host.hasLeft(wentTo)
+	return unlike == nil || unlike(func(other uint64) bool { return a.markOf(other) == then || a.markOf(other) == now })
+}
+
+func (a *incarnation) sentElsewhere(c *tesselv1.Commitment, action *action) bool {
+	return a.differs(uint32(c.SentTo), action.address, action.formerAddress)
+}
+
+// checkedElsewhere takes it that a system which has moved has taken its check along.
+func (a *incarnation) checkedElsewhere(c *tesselv1.Commitment, action *action) bool {
+	moved := uint32(c.SentTo) == a.markOf(action.formerAddress) && action.formerAddress != action.address
+	return a.sentElsewhere(c, action) || !moved && a.differs(uint32(c.SentTo>>32), action.checkAddress, action.formerAddress)
 }
 
 // weighCheck takes no other system's word that a call never ran.
 func (a *incarnation) weighCheck(c *tesselv1.Commitment, action *action, result kind.Result) *kind.Result {
-	if result.Ending == kind.Failed && a.sentElsewhere(c, action) {
+	if result.Ending == kind.Failed && a.checkedElsewhere(c, action) {
 		return &kind.Result{Reason: notWhereItWasSent}
 	}
 	return &result

@@ -50,8 +50,8 @@ type Config struct {
 	HostOfCommand func(kind, command string) string
 	// MayCall says why no performer may be called now, or returns nil. It must be quick, and may be nil.
 	MayCall func() error
-	// HasLeft reports whether a server of the site has changed a target's address from one that matches. If it is nil, any other address counts as left.
-	HasLeft func(matches func(address uint64) bool) bool
+	// TargetDiffers reports whether an address that matches may be another system than the site's other hosts mean by its target. If it is nil, any may.
+	TargetDiffers func(matches func(address uint64) bool) bool
 	// Cores may be nil.
 	Cores env.Cores
 	// Build names the program, so that a subject which killed one is tried on another.
@@ -111,13 +111,13 @@ type Host struct {
 	awaitsDates   func() int64
 	hostOfCommand func(kind, command string) string
 	// provisional is nil unless the cluster is one.
-	provisional Provisional
-	clock       env.Clock
-	log         *slog.Logger
-	memory      Memory
-	kinds       map[string]*hostedKind
-	hasLeft     func(func(uint64) bool) bool
-	tables      []*table
+	provisional   Provisional
+	clock         env.Clock
+	log           *slog.Logger
+	memory        Memory
+	kinds         map[string]*hostedKind
+	targetDiffers func(func(uint64) bool) bool
+	tables        []*table
 	// unreadable has the subjects whose events this code does not know, and stopped those that it fails on.
 	unreadable, stopped refusal.Recent
 	// lacksEvent says that a subject was unreadable for no action's sake.
@@ -209,7 +209,7 @@ func New(config Config) *Host {
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.executor = executor.New(executor.Config{Clock: h.clock, Log: h.log, Go: h.goroutines.Go, OnBoard: h.provisional != nil, Unguarded: config.WithoutBreakers})
-	h.hasLeft = config.HasLeft
+	h.targetDiffers = config.TargetDiffers
 	for _, hosted := range config.Kinds {
 		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted, h.executor, config.MayCall)
 	}

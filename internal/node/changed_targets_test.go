@@ -98,11 +98,120 @@ func TestAnotherSystemDoesNotRepeatACallThatIsInDoubt(t *testing.T) {
 }
 
 func TestACheckURLOfAnotherSystemRepeatsNoCall(t *testing.T) {
+	t.Parallel()
+	const url, first, second = "http://first.invalid/lift", "http://first.invalid/check", "http://second.invalid/check"
+	_, lifts := changedDuringADoubt(t, builtin.Target{URL: url, CheckURL: first}, builtin.Target{URL: url, CheckURL: second})
+	require.Zero(t, lifts, "it was called again")
+}
+
+func TestASystemThatDiffersByItsQueryOrUserRepeatsNoCall(t *testing.T) {
+	t.Parallel()
+	for first, second := range map[string]string{
+		"http://cranes.invalid/lift?yard=1":  "http://cranes.invalid/lift?yard=2",
+		"http://north:p@cranes.invalid/lift": "http://south:p@cranes.invalid/lift",
+	} {
+		for _, repeat := range []tesselv1.Repeat{tesselv1.Repeat_NEVER, tesselv1.Repeat_DEDUPLICATED} {
+			c, lifts := changedDuringADoubt(t, builtin.Target{URL: first, Repeat: repeat}, builtin.Target{URL: second, Repeat: repeat})
+			require.Zero(t, lifts, "it was called again")
+			require.Contains(t, c.LastFailure, "moved_from")
+		}
+	}
+}
+
+func TestADoubtIsEndedAtTheSameSystemUnderOtherURLs(t *testing.T) {
+	t.Parallel()
+	const url, check = "http://first.invalid/lift", "http://first.invalid/check"
+	const deduplicated = tesselv1.Repeat_DEDUPLICATED
+	for name, targets := range map[string][2]builtin.Target{
+		"a check is added":        {{URL: url}, {URL: url, CheckURL: check}},
+		"a check is corrected":    {{URL: url, CheckURL: check + "s"}, {URL: url, CheckURL: check, MovedFrom: check + "s"}},
+		"a repeat needs no check": {{URL: url, CheckURL: check + "s", Repeat: deduplicated}, {URL: url, CheckURL: check, Repeat: deduplicated}},
+		"a token is rotated":      {{URL: url + "?t=1", CheckURL: check + "?t=1"}, {URL: url + "?t=2", CheckURL: check + "?t=2", MovedFrom: url + "?t=1"}},
+		"a password is rotated":   {{URL: "http://u:1@first.invalid?a=1&b=2"}, {URL: "http://u:2@first.invalid?b=2&a=1"}},
+	} {
+		c, lifts := changedDuringADoubt(t, targets[0], targets[1])
+		require.Equal(t, tesselv1.CommitmentState_FULFILLED, c.State, name)
+		require.Equal(t, 1, lifts, name)
+	}
+}
+
+// oneSystem loses its answers, and closes the keys that it has not seen.
+type oneSystem struct{ lifted sync.Map }
+
+func (s *oneSystem) Do(_ context.Context, owed *tesselv1.Commitment) kind.Result {
+	s.lifted.Store(owed.IdempotencyKey, true)
+	return kind.Result{}
+}
+
+func (s *oneSystem) Check(_ context.Context, owed *tesselv1.Commitment) (result kind.Result) {
+	if _, seen := s.lifted.Load(owed.IdempotencyKey); !seen {
+		result.Ending = kind.Failed
+	}
+	return result
+}
+
+func (s *oneSystem) lifts() (n int) {
+	for range s.lifted.Range {
+		n++
+	}
+	return n
+}
+
+func (s *oneSystem) at(url string) []kind.Hosted {
+	hosted := builtin.Log(map[string]builtin.Target{"crane": {URL: url}}).Hosted()
+	hosted.Performers = map[string]kind.Performer{"crane": s}
+	return []kind.Hosted{hosted}
+}
+
+func TestAPerformerThatCallsAnotherSystemAfterADeployRepeatsNoCall(t *testing.T) {
 	knownbug.Expect(t, "it was called again")
 	t.Parallel()
-	const url = "http://first.invalid/lift"
-	_, lifts := changedDuringADoubt(t, builtin.Target{URL: url, CheckURL: "http://first.invalid/check"}, builtin.Target{URL: url, CheckURL: "http://second.invalid/check"})
-	require.Zero(t, lifts, "it was called again")
+	first, second := new(oneSystem), new(oneSystem)
+	synctest.Test(t, func(t *testing.T) {
+		s, system := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), first
+		s.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = system.at(""), 1 }
+		_, err := s.Found().Client().Send(t.Context(), &tesselv1.SendRequest{Subject: "s/log/a", Command: "append", Data: []byte(`{"commitments":[{"target":"crane"}]}`)})
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		s.Kill("s1", "s2", "s3")
+		system = second
+		s.Start("s1", "s2", "s3")
+		time.Sleep(40 * time.Second)
+	})
+	require.Equal(t, 1, first.lifts())
+	require.Zero(t, second.lifts(), "it was called again")
+}
+
+func TestAServerThatHasYetToChangeItsURLRepeatsNoCallOfOneThatHas(t *testing.T) {
+	t.Parallel()
+	first, second := new(oneSystem), new(oneSystem)
+	synctest.Test(t, func(t *testing.T) {
+		s, changed := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), ""
+		s.Adjust = func(cfg *node.Config) {
+			if cfg.Kinds, cfg.Shards = first.at("http://first.invalid"), 1; cfg.Name == changed {
+				cfg.Kinds = second.at("http://second.invalid")
+			}
+		}
+		c := s.Found().Client()
+		time.Sleep(5 * time.Second)
+		s.Kill("s1")
+		changed = "s1"
+		s.Start("s1")
+		s.AwaitHealth()
+		send := func(data string) {
+			_, err := c.Send(t.Context(), &tesselv1.SendRequest{Subject: "s/log/a", Command: "append", Data: []byte(data)})
+			require.NoError(t, err)
+		}
+		send(`{"events":[{"type":"began"}]}`)
+		_, err := c.Admin().MoveSubject(t.Context(), &tesselv1.MoveSubjectRequest{Subject: "s/log/a", To: "s1"})
+		require.NoError(t, err)
+		send(`{"commitments":[{"target":"crane"}]}`)
+		time.Sleep(5 * time.Second)
+		s.Kill("s1")
+		time.Sleep(40 * time.Second)
+		require.Equal(t, 1, second.lifts())
+		require.Zero(t, first.lifts(), "it was called again")
+	})
 }
 
 func TestServersThatReachOneSystemByTheirOwnURLsEndEachOthersDoubts(t *testing.T) {

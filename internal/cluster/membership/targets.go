@@ -1,19 +1,39 @@
 package membership
 
 import (
+	"maps"
 	"slices"
 
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
-// HasLeft reports whether some server has changed a target's address from one that matches.
-func (v *View) HasLeft(matches func(address uint64) bool) bool {
-	for _, member := range v.Heard {
-		if slices.ContainsFunc(member.GetLeftTargets(), matches) {
-			return true
+// lastTargets outlasts a server's silence, since that is when others take up its doubts.
+func lastTargets(old *View, heard map[string]Member) map[string]*pb.Presence {
+	last := map[string]*pb.Presence{}
+	maps.Copy(last, old.targets)
+	for name, member := range heard {
+		if len(member.GetTargets())+len(member.GetLeftTargets()) > 0 {
+			last[name] = member.Presence
 		}
 	}
-	return false
+	return last
+}
+
+// TargetDiffers reports whether some server has changed a target's address from one that matches, or only guests have one that does.
+func (v *View) TargetDiffers(matches func(address uint64) bool) bool {
+	own := map[uint64]bool{}
+	for _, server := range v.targets {
+		if slices.ContainsFunc(server.LeftTargets, matches) {
+			return true
+		}
+		for _, address := range server.Targets {
+			if matches(address) {
+				own[address] = own[address] || !server.Guest
+			}
+		}
+	}
+	return slices.Contains(slices.Collect(maps.Values(own)), false)
 }
 
 // callsElsewhere reports whether a guest means another system by some target than the site's own hosts do.
@@ -26,7 +46,7 @@ func (v *View) callsElsewhere(guest Member, kind string) bool {
 		known, alike := false, false
 		for _, member := range v.Heard {
 			if own, has := member.GetTargets()[target]; has && !member.Guest {
-				known, alike = true, alike || own == address
+				known, alike = true, alike || uint32(own) == uint32(address) // See kind.Hosted.Addresses.
 			}
 		}
 		if known && !alike {

@@ -18,3 +18,15 @@ func TestAGuestWhoseTargetIsAnotherSystemTakesNoLog(t *testing.T) {
 	require.True(t, view.Takes("north.s1", "log"))
 	require.False(t, view.Takes("yard.s1", "log"))
 }
+
+func TestAGuestWhoseTargetDiffersByItsQueryTakesLogsButEndsNoDoubtOfTheSite(t *testing.T) {
+	const own, guests = 1<<32 | 7, 2<<32 | 7
+	view := &View{Heard: map[string]Member{}}
+	for name, address := range map[string]uint64{"s1": own, "north.s1": own, "yard.s1": guests} {
+		view.Heard[name] = Member{Presence: &pb.Presence{Kinds: []string{"log"}, Targets: map[string]uint64{"crane": address}, Guest: name != "s1"}}
+	}
+	view.targets = lastTargets(view, view.Heard)
+	require.True(t, view.Takes("yard.s1", "log"))
+	require.True(t, view.TargetDiffers(func(address uint64) bool { return address == guests }))
+	require.False(t, view.TargetDiffers(func(address uint64) bool { return address == own }))
+}

@@ -73,6 +73,8 @@ type View struct {
 	// suspicions counts the servers that suspect each host.
 	suspicions map[string]int
 	lost       []loss
+	// targets has what each server with any has last announced.
+	targets map[string]*pb.Presence
 
 	mixedKinds func() map[string]bool
 }

@@ -9,12 +9,10 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"net/url"
 	"time"
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
@@ -52,7 +50,7 @@ type logKind struct {
 }
 
 func (l *logKind) Hosted() kind.Hosted {
-	present, former := l.addresses(func(t Target) string { return t.URL }), l.addresses(func(t Target) string { return t.MovedFrom })
+	present, former := l.addresses()
 	return kind.Hosted{Addresses: present, FormerAddresses: former, Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, TargetsIn: targetsIn, Show: show}
 }
 
@@ -88,17 +86,4 @@ func (s *logState) Snapshot() (uint32, []byte, error) {
 
 func show(snapshot []byte) []byte {
 	return fmt.Appendf(nil, `{"events":%d,"last_event_at":%d}`, binary.BigEndian.Uint64(snapshot), binary.BigEndian.Uint64(snapshot[8:]))
-}
-
-// addresses leaves out users and queries, which may hold each site's own secret.
-func (l *logKind) addresses(of func(Target) string) map[string]uint64 {
-	hashes := map[string]uint64{}
-	for name, performer := range l.targets {
-		if c, calls := performer.(*caller); calls && of(c.target) != "" {
-			if to, err := url.Parse(of(c.target)); err == nil {
-				hashes[name] = chain.Digest(to.Host, to.Path, nil)
-			}
-		}
-	}
-	return hashes
 }

@@ -26,7 +26,7 @@ type Host interface {
 	// ReportWithin is 0 for a commitment that it has let be released, unless its action is long.
 	ReportWithin(c *tesselv1.Commitment) time.Duration
 	// SendsTo is the sent_to of such a commitment, if it is released now.
-	SendsTo(c *tesselv1.Commitment) uint32
+	SendsTo(c *tesselv1.Commitment) uint64
 	// KeySpelling is how the performer of such a commitment writes keys now.
 	KeySpelling(c *tesselv1.Commitment) uint32
 	// Format is the newest that a step may have.
