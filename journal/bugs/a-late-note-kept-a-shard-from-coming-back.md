@@ -9,4 +9,5 @@ A leader of version 6 that had not yet heard a witness also named none. If its n
 
 **Cost.** None.
 
-**Test.** It has none of its own. In a build whose leaders forgot their witnesses' greetings, one seed failed 51 times of 420 in the same way, and none with the fix.
+**Test.** `multiraft.TestALateNoteToAWitnessThatWasNeverHeardDoesNotHideAPowerCut` came later, and failed 20 times of 20 without the fix.
+In a build whose leaders forgot their witnesses' greetings, one seed failed 51 times of 420 in the same way, and none with the fix.

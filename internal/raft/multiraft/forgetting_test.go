@@ -172,3 +172,25 @@ func TestAWitnessIsRefreshedByALeaderThatNamesItsRunOrIsOfVersion5(t *testing.T)
 		}
 	})
 }
+
+func TestALateNoteToAWitnessThatWasNeverHeardDoesNotHideAPowerCut(t *testing.T) {
+	simulate(t, witnessed, func(cl *cluster) {
+		var late []byte
+		cl.only(func(to NodeID, m message) bool {
+			if m.from == b && to == v && m.kind == kindNote {
+				late = appendBytes(appendNumbers(nil, wireVersion, 0, kindNote), m.report.appendTo(nil))
+			}
+			return m.from != v || to != b
+		})
+		cl.handOver(b)
+		cl.write(0, 1, 0)
+		time.Sleep(tickInterval)
+		cl.crash(cl.runningIDs()...)
+		cl.heal()
+		cl.start(v, w)
+		require.NotNil(t, late)
+		cl.node(v).engine.Receive(b, late)
+		cl.start(a, c)
+		cl.converge()
+	})
+}
