@@ -83,7 +83,7 @@ func (g *Group) startCopy(to NodeID, term uint64) {
 			}
 			p.copying = false
 			if status == raft.SnapshotFailure {
-				p.copyFrom = 0
+				p.copyFrom, p.copyUrgent = 0, false
 			}
 			g.raft().ReportSnapshot(uint64(to), status)
 		})

@@ -14,13 +14,13 @@ const (
 	longestYield = 2 * time.Second
 )
 
-// needsToSave reports whether a voter's copy is urgent. It counts on those that have an urgent one already, so a group
-// of three has one at a time. It does not ask who is caught up, since a new leader does not know that yet.
+// needsToSave reports whether a voter's copy is urgent. It counts on those that have or had an urgent one in this term, so a group
+// of three has only one. It does not ask who is caught up, since a new leader does not know that yet.
 func (g *Group) needsToSave(to NodeID, term uint64) bool {
 	able := []NodeID{g.self}
 	for _, id := range except(g.members.voters, g.self, to) {
 		p := g.peer(id)
-		if g.live(id) && (p.copying && p.copyUrgent && p.copyTerm == term || !p.copying && !p.recovering) {
+		if g.live(id) && (p.copyUrgent && p.copyTerm == term || !p.copying && !p.recovering) {
 			able = append(able, id)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -49,6 +50,27 @@ func TestGroupsThatCannotSaveGetASecondCopyAtFullSpeedAndAThirdAtTheCopyRate(t *
 		require.Equal(t, groups, cl.imports(b)+cl.imports(c))
 		cl.await("the third copies", func() bool { return cl.imports(b)+cl.imports(c) == 2*groups })
 		require.Greater(t, time.Since(began), groups*2*time.Second)
+		cl.converge()
+	})
+}
+
+func TestAThirdCopyKeepsToTheRateThoughTheSecondHasOnlyJustEnded(t *testing.T) {
+	simulate(t, options{budget: smallBudget, copyRate: slowCopyRate}, func(cl *cluster) {
+		cl.leaveOnlyA()
+		cl.start(c)
+		second := cl.node(c).machine(0)
+		cl.only(func(_ NodeID, m message) bool {
+			if second.importCount() == 0 {
+				return m.from != b || m.raft.GetType() != raftpb.MsgAppResp
+			}
+			return m.from != c
+		})
+		cl.start(b)
+		cl.await("the second copy", func() bool { return cl.imports(c) == 1 })
+		time.Sleep(electionTimeout / 2)
+		require.Zero(t, cl.imports(b))
+		require.Len(t, cl.node(b).engine.importTurns, 1)
+		cl.heal()
 		cl.converge()
 	})
 }
