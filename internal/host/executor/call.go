@@ -28,6 +28,8 @@ type Call struct {
 	// given means that its slot is given back, and kept that this was offered to its own subject.
 	given, kept bool
 	heldBack    bool
+	// amongFew means that its pool had few calls under way as it began.
+	amongFew bool
 	// queued means that it waits for room on board.
 	queued bool
 	// urgent means that it is a halt's, which has not failed here. ahead means that it was released before its terms were met.
@@ -58,11 +60,13 @@ func (c *Call) Begin() bool {
 func (d *destination) join(c *Call) {
 	c.beganAt = d.pool.executor.now()
 	d.crowd.begun++
+	d.pool.turns.calls++
+	c.amongFew = d.pool.turns.calls <= fewCalls
 	d.limit.laggards.join(c)
-	d.limit.begunAt, c.number = c.beganAt, d.crowd.begun
-	if c.crowdBefore = d.crowd.add(1, c.beganAt); d.crowd.calls == 1 {
+	if c.crowdBefore = d.crowd.add(1, c.beganAt); d.crowd.calls == 1 || d.limit.resting() {
 		d.limit.heardAt = c.beganAt
 	}
+	d.limit.begunAt, c.number = c.beganAt, d.crowd.begun
 }
 
 // Leave undoes Begin or Enter.
@@ -79,6 +83,7 @@ func (d *destination) part(c *Call, now time.Duration) (beside float64) {
 		d.running--
 		d.admit()
 	}
+	d.pool.turns.calls--
 	d.limit.laggards.part(c)
 	return max(float64(d.crowd.add(-1, now)-c.crowdBefore)/float64(max(now-c.beganAt, 1)), 1)
 }
@@ -134,7 +139,7 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {
 		d.unlock()
 		return
 	}
-	d.pool.turns.ended(d, answered(result), now-c.beganAt, now)
+	d.pool.turns.ended(c, answered(result), now)
 	before := d.breaker
 	d.give(c)
 	d.catchUp.saves.Add(c.saveTook, d.catchUp.on && !d.breaker.open)

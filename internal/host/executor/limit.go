@@ -127,7 +127,7 @@ func (l *limit) add(c *Call, all *crowd, beside float64) {
 	if l.changed(beside) {
 		l.learned, l.shared.best = learned{spentUntil: all.total - took}, 0
 	}
-	l.quick.add(c.number, took, now)
+	l.quick.add(c.number, all.begun, took, now)
 	l.shared.heardAt, l.shared.newest = now, max(l.shared.newest, began)
 	if l.samples++; l.samples > 1 {
 		change := (took - l.last).Seconds()
@@ -207,9 +207,12 @@ func (l *limit) changed(beside float64) bool {
 	return beside <= float64(l.first)+0.5 && l.pace() > mostExcess*max(slack, 2*l.usual, 2*l.doubted)
 }
 
+// resting reports whether all that is under way is the slow tail of calls that were mostly quick. Its silence says nothing of a new call.
+func (l *limit) resting() bool { return l.quick.most && l.begunAt < l.quick.at }
+
 // heedSilence adds no calls to those that have stopped ending.
 func (l *limit) heedSilence(running int, now time.Duration) {
-	if now-l.heardAt > max(slack, 2*l.recent) && l.widenedAt < l.heardAt {
+	if now-l.heardAt > max(slack, 2*l.recent) && l.widenedAt < l.heardAt && !l.resting() {
 		l.calls = min(l.calls, running)
 	}
 }
@@ -251,13 +254,15 @@ type quickShare struct {
 	at         time.Duration
 }
 
-const quickSamples = 256
+// Quick answers have ceased only if slowInARow calls have begun since the last. Otherwise slow ones that filled
+// the limit would shrink it, and so keep out the calls that could show better.
+const quickSamples, slowInARow = 256, 4
 
-func (q *quickShare) add(number uint64, took, now time.Duration) {
+func (q *quickShare) add(number, latest uint64, took, now time.Duration) {
 	if took < slack/2 {
 		begun := float64(max(number, q.through) - q.through)
 		fade := quickSamples / (quickSamples + begun)
 		q.quick, q.all, q.through, q.at = (q.quick+1)*fade, (q.all+begun)*fade, max(number, q.through), now
 	}
-	q.most = now-q.at < 2*slack && q.quick > q.all*2/3
+	q.most = (now-q.at < 2*slack || latest-q.through < slowInARow) && q.quick > q.all*2/3
 }

@@ -24,6 +24,8 @@ type target struct {
 	workers chan struct{}
 	takes   func() time.Duration
 	unfair  bool
+	// drops loses its answers.
+	drops   bool
 	transit time.Duration
 
 	mu                   sync.Mutex
@@ -50,7 +52,7 @@ func (to *target) do(context.Context, *tesselv1.Commitment) kind.Result {
 	to.mu.Lock()
 	defer to.mu.Unlock()
 	to.underWay, to.done, to.longest = to.underWay-1, to.done+1, max(to.longest, time.Since(began))
-	if takes == hangs {
+	if takes == hangs || to.drops {
 		return kind.Result{}
 	}
 	return kind.Result{Ending: kind.Done}

@@ -7,8 +7,14 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/fifo"
 )
 
-// While both wait, destinations that have had calls get one turn in triedEvery, and new ones the rest.
-const triedEvery = 4
+const (
+	// While both wait, destinations that are known to be slow or have just had a turn get one in triedEvery, and newcomers the rest.
+	triedEvery = 4
+	// So few calls make no queue worth the name.
+	fewCalls = 8
+	// mostSpare bounds the turns beyond a window.
+	mostSpare = 4
+)
 
 // turns bounds the calls of a pool's named destinations. Those whose last call was answered promptly have a lane
 // of their own, so that slow ones do not hold them up.
@@ -17,6 +23,9 @@ type turns struct {
 	// best is the quickest answer of any destination, and slowBest of any that has also answered slowly.
 	// One that is always prompt says nothing of how long the others need.
 	best, slowBest time.Duration
+	// unloaded is the average time of the last calls that began among few. Quicker answers were luck, or refusals.
+	unloaded time.Duration
+	calls    int
 }
 
 // lane bounds how many of its destinations have calls at once.
@@ -24,11 +33,13 @@ type lane struct {
 	window
 	// load adds up its destinations' own.
 	taken, load int
-	// tried and untried wait for a turn, and passed counts those that got one so.
-	tried, untried fifo.Queue[*destination]
-	passed         uint
+	// tried and newcomers wait for a turn, and passed counts those that got one so.
+	tried, newcomers fifo.Queue[*destination]
+	passed           uint
 	// movedAt is when a call last ended, the line began, or the window was widened for want of either. givenAt is when a turn was last given.
 	movedAt, givenAt time.Duration
+	// latestWaits says that the last newcomer to come has had no turn. spare offers it one beyond the window, since the line stands still.
+	latestWaits, spare bool
 }
 
 // turn is a destination's part in that. One with no lane needs no turn.
@@ -37,6 +48,8 @@ type turn struct {
 	lane, next *lane
 	state      turnState
 	best       time.Duration
+	// again says that it had more to do when its last turn ended.
+	again bool
 }
 
 type turnState uint8
@@ -51,7 +64,7 @@ const (
 
 func (l *lane) hasRoom() bool { return l.taken < int(l.size) }
 
-func (l *lane) hasLine() bool { return l.tried.Len()+l.untried.Len() > 0 }
+func (l *lane) hasLine() bool { return l.tried.Len()+l.newcomers.Len() > 0 }
 
 func (l *lane) give(d *destination) {
 	d.turn.state, l.taken, l.givenAt = hasTurn, l.taken+1, d.pool.executor.now()
@@ -69,8 +82,9 @@ func (l *lane) allows(d *destination) bool {
 		if !l.hasLine() {
 			l.movedAt = d.pool.executor.now()
 		}
-		if d.turn.state = awaitsTurn; d.turn.next == nil {
-			l.untried.Push(d)
+		if d.turn.state = awaitsTurn; d.turn.next == nil || l == &d.pool.turns.prompt && !d.turn.again {
+			l.newcomers.Push(d)
+			l.latestWaits = true
 		} else {
 			l.tried.Push(d)
 		}
@@ -79,7 +93,8 @@ func (l *lane) allows(d *destination) bool {
 }
 
 // ended counts a call. Unless that makes room for another destination, its own gives way.
-func (t *turns) ended(d *destination, answered bool, took, now time.Duration) {
+func (t *turns) ended(c *Call, answered bool, now time.Duration) {
+	d, took := c.seat.at, now-c.beganAt
 	own := d.turn.lane
 	if own == nil {
 		return
@@ -89,7 +104,13 @@ func (t *turns) ended(d *destination, answered bool, took, now time.Duration) {
 			l.movedAt = now
 		}
 	}
-	if d.turn.next = &t.other; answered {
+	if d.turn.next = &t.other; took < own.timeout/4 {
+		d.turn.next = &t.prompt
+	}
+	if answered && c.amongFew {
+		t.unloaded += (took - t.unloaded) / (fewCalls / 2)
+	}
+	if answered {
 		t.answered(&d.turn, took)
 	}
 	if own.hasLine() && !own.hasRoom() {
@@ -101,23 +122,27 @@ func (t *turns) answered(of *turn, took time.Duration) {
 	l, first := of.lane, of.best == 0
 	t.best, of.best = quicker(t.best, took), quicker(of.best, took)
 	if took < l.timeout/4 {
-		l.best, of.next = t.best, &t.prompt
+		l.best = min(t.best, slack) // A longer one may hold a wait behind other hosts' calls.
 		l.add(took, l.load)
 		return
 	}
 	t.slowBest = quicker(t.slowBest, of.best)
-	l.best = t.slowBest
-	before := l.size
-	if l.add(took, l.load); first && took-t.best >= (l.timeout-t.best)/4 {
+	l.best = max(t.slowBest, t.unloaded)
+	before, best := l.size, max(t.best, t.unloaded)
+	if l.add(took, l.load); first && took-best >= (l.timeout-best)/4 {
 		l.size = min(l.size, before) // It may be slow or have queued.
 	}
 }
 
 // widenIfStalled keeps destinations that hang from holding up the rest. A queue would move.
 func (l *lane) widenIfStalled(now time.Duration) {
-	if l != nil && l.hasLine() && now-l.movedAt >= shortestStall {
-		l.size, l.movedAt = l.size+firstTurns, now
+	if l == nil || !l.hasLine() {
+		return
 	}
+	if now-l.movedAt >= shortestStall {
+		l.size, l.lent, l.movedAt = l.size+firstTurns, l.lent+firstTurns, now
+	}
+	l.spare = l.latestWaits && now-l.givenAt >= slack/2
 }
 
 // pass takes back a turn that is not in use, and returns the destination that gets the next, or nil.
@@ -127,15 +152,26 @@ func (l *lane) pass(d *destination) *destination {
 	}
 	if d.turn.state >= hasTurn && d.used+d.offered == 0 {
 		d.turn.state, d.turn.lane, l.taken = noTurn, cmp.Or(d.turn.next, l), l.taken-1
+		d.turn.again = d.queue.Len() > 0
 	}
-	if !l.hasLine() || !l.hasRoom() {
+	if !l.hasLine() || !l.hasRoom() && (!l.spare || l.taken >= int(l.size)+mostSpare) {
 		return nil
 	}
-	line := &l.untried
-	if l.passed++; line.Len() == 0 || l.tried.Len() > 0 && l.passed%triedEvery == 0 {
-		line = &l.tried
-	}
-	next := line.Pop()
+	next := l.pop()
 	l.give(next)
 	return next
+}
+
+// pop lets the latest newcomer go first, or it would wait for a call to each of a crowd that came before it.
+// It gets every other turn at most, so the crowd moves too.
+func (l *lane) pop() *destination {
+	switch l.passed++; {
+	case l.spare, l.latestWaits && l.passed%2 == 1:
+		l.spare, l.latestWaits = false, false
+		return l.newcomers.PopNewest()
+	case l.newcomers.Len() == 0, l.tried.Len() > 0 && l.passed%triedEvery == 0:
+		return l.tried.Pop()
+	}
+	l.latestWaits = l.latestWaits && l.newcomers.Len() > 1
+	return l.newcomers.Pop()
 }

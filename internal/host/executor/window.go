@@ -21,6 +21,8 @@ const (
 type window struct {
 	size, least   float64
 	best, timeout time.Duration
+	// lent is the part of size that no answer has earned. Growth pays that off first.
+	lent float64
 }
 
 // add counts an answer that came while so much of the window was wanted.
@@ -33,6 +35,7 @@ func (w *window) add(took time.Duration, wanted int) {
 		w.grow(0.5, wanted)
 	case wait >= room/2:
 		w.size = max(min(w.size, float64(wanted))-1, w.least)
+		w.lent = min(w.lent, w.size-w.least)
 	}
 }
 
@@ -41,7 +44,8 @@ func quicker(best, took time.Duration) time.Duration { return min(cmp.Or(best, t
 
 func (w *window) grow(by float64, wanted int) {
 	if 2*float64(wanted) > w.size {
-		w.size += by
+		paid := min(by, w.lent)
+		w.size, w.lent = w.size+by-paid, w.lent-paid
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
@@ -95,10 +96,79 @@ func TestANewDestinationGoesAheadOfThoseKnownToBeSlow(t *testing.T) {
 }
 
 func TestAFirstCallDoesNotWaitForThoseOfHundredsOfSlowDestinations(t *testing.T) {
-	knownbug.Expect(t, "it waits for their turns")
 	var took time.Duration
 	besideSlowOnes(t, func(_ *testing.T, timeCalls func(int, int) time.Duration) { took = timeCalls(1, 1) })
 	require.Less(t, took, time.Second, "it waits for their turns")
+}
+
+// timeCall times one call to a destination of its own.
+func (h *host) timeCall(to *target) time.Duration {
+	own, began := &host{pool: h.pool, to: to, destinations: 5000, subjects: 4000}, time.Now()
+	own.owe(1, 1)
+	own.owed.Wait()
+	return time.Since(began)
+}
+
+func TestDestinationsThatTurnSlowTogetherDoNotHoldUpOneThatStaysPrompt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sound := newTarget(5000, always(50*time.Millisecond))
+		h := newHost(t, sound, timed)
+		for h.destinations = 500; h.subjects < 500; h.owed.Wait() {
+			h.owe(1, 1)
+		}
+		h.timeCall(sound)
+		h.to = newTarget(5000, always(7*time.Second))
+		h.owe(500, 2)
+		defer h.owed.Wait()
+		for range 40 {
+			require.Less(t, h.timeCall(sound), time.Second)
+			time.Sleep(300 * time.Millisecond)
+		}
+	})
+}
+
+func TestADestinationThatFailedOnceDoesNotWaitBehindSlowOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, sound := newHost(t, newTarget(5000, always(7*time.Second)), timed), newTarget(1, always(time.Millisecond))
+		sound.drops = true
+		h.timeCall(sound)
+		sound.drops, h.destinations = false, 500
+		h.owe(500, 3)
+		defer h.owed.Wait()
+		require.Less(t, h.timeCall(sound), time.Second)
+	})
+}
+
+// behindAt400 owes 20 calls a second to 400 destinations that have no queue, and returns the most that waited after the first 30 s.
+// Before that, one of them answers at once and then as usual.
+func behindAt400(t *testing.T, low, high time.Duration) (behind int) {
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 2))
+		to := newTarget(5000, func() time.Duration { return between(random, low, high) })
+		h := newHost(t, to, timed)
+		h.timeCall(newTarget(1, always(time.Millisecond)))
+		h.timeCall(newTarget(1, always(high)))
+		h.destinations = 400
+		for i := range 4 * 90 {
+			h.owe(5, 1)
+			time.Sleep(time.Second / 4)
+			if to.mu.Lock(); i >= 4*30 {
+				behind = max(behind, 5*(i+1)-to.done-to.underWay)
+			}
+			to.mu.Unlock()
+		}
+		h.owed.Wait()
+	})
+	t.Logf("%d behind", behind)
+	return behind
+}
+
+func TestQuickAnswersDoNotThrottleDestinationsThatAreSlowByNature(t *testing.T) {
+	for _, ms := range [][2]time.Duration{{3500, 4500}, {5500, 6500}, {1000, 8000}} {
+		t.Run(fmt.Sprint(int(ms[0])), func(t *testing.T) {
+			require.Less(t, behindAt400(t, ms[0]*time.Millisecond, ms[1]*time.Millisecond), 100, "calls had not started within 5 s")
+		})
+	}
 }
 
 func TestQuickAnswersDoNotHideAnUnfairQueue(t *testing.T) {
@@ -117,4 +187,102 @@ func TestQuickAnswersDoNotHideAnUnfairQueue(t *testing.T) {
 		longest = to.longest
 	})
 	require.Less(t, longest, timed.Timeout, "calls time out in the queue")
+}
+
+func TestAFirstCallAmidThoseOfHundredsOfSlowDestinationsDoesNotWait(t *testing.T) {
+	knownbug.Expect(t, "it waits for their turns")
+	var took time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		h := newHost(t, newTarget(5000, always(7*time.Second)), timed)
+		h.destinations = 500
+		h.owe(250, 1)
+		time.AfterFunc(time.Millisecond, func() { h.owe(250, 1) })
+		took = h.timeCall(newTarget(1, always(time.Millisecond)))
+		h.owed.Wait()
+	})
+	require.Less(t, took, time.Second, "it waits for their turns")
+}
+
+// burstInTurn gives three hosts a burst for 200 destinations, one after another, and returns the longest call.
+func burstInTurn(t *testing.T, apart time.Duration, gateway func() *target) (longest time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		to := gateway()
+		hosts := []*host{newHost(t, to, timed), newHost(t, to, timed), newHost(t, to, timed)}
+		for _, h := range hosts {
+			h.destinations = 200
+			h.owe(200, 2)
+			time.Sleep(apart)
+		}
+		for _, h := range hosts {
+			h.owed.Wait()
+		}
+		t.Logf("%d at once, and the longest call took %v", to.most, to.longest)
+		longest = to.longest
+	})
+	return longest
+}
+
+func TestHostsThatBeginBehindEachOthersCallsStayWithinAGatewaysTimeout(t *testing.T) {
+	knownbug.Expect(t, "calls time out in the gateway")
+	longest := burstInTurn(t, 10*time.Millisecond, func() *target { return newTarget(1, always(60*time.Millisecond)) })
+	require.Less(t, longest, timed.Timeout, "calls time out in the gateway")
+}
+
+func TestDestinationsBehindAnUnfairGatewayStayWithinItsTimeout(t *testing.T) {
+	knownbug.Expect(t, "calls time out in the gateway")
+	random := rand.New(rand.NewPCG(1, 2))
+	longest := burstInTurn(t, 0, func() *target {
+		to := newTarget(1, func() time.Duration { return between(random, 22*time.Millisecond, 28*time.Millisecond) })
+		to.unfair = true
+		return to
+	})
+	require.Less(t, longest, timed.Timeout, "calls time out in the gateway")
+}
+
+// lastBehind owes 50 calls a second, of which a tenth take 8 s, and returns the last second in which a second's worth waited.
+func lastBehind(t *testing.T) (last int) {
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 0))
+		to := newTarget(5000, func() time.Duration {
+			if random.IntN(10) == 0 {
+				return 8 * time.Second
+			}
+			return 20 * time.Millisecond
+		})
+		h := newHost(t, to, timed)
+		for second := range 30 {
+			h.owe(10, 5)
+			time.Sleep(time.Second)
+			if to.mu.Lock(); 50*second >= to.done+to.underWay {
+				last = second
+			}
+			to.mu.Unlock()
+		}
+		h.owed.Wait()
+	})
+	return last
+}
+
+func TestAColdHostSoonKeepsUpWithASlowTail(t *testing.T) {
+	knownbug.Expect(t, "calls wait for a target that has room")
+	require.Less(t, lastBehind(t), 10, "calls wait for a target that has room")
+}
+
+func TestASlowTailThatIsAllThatIsUnderWayKeepsOutNoQuickCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		quick, slow := newTarget(5000, always(20*time.Millisecond)), newTarget(5000, always(8*time.Second))
+		h := newHost(t, quick, kind.Limits{})
+		tail := &host{pool: h.pool, to: slow}
+		h.owe(100, 20)
+		h.owed.Wait()
+		tail.owe(20, 1)
+		defer tail.owed.Wait()
+		for range 3 {
+			began := time.Now()
+			h.owe(10, 5)
+			h.owed.Wait()
+			require.Less(t, time.Since(began), 100*time.Millisecond)
+			time.Sleep(600 * time.Millisecond)
+		}
+	})
 }
