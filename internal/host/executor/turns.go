@@ -139,8 +139,8 @@ func (l *lane) widenIfStalled(now time.Duration) {
 	if l == nil || !l.hasLine() {
 		return
 	}
-	if now-l.movedAt >= slack {
-		l.size, l.lent, l.movedAt = l.size+actionCalls, l.lent+actionCalls, now
+	if now-l.movedAt >= shortestStall {
+		l.size, l.lent, l.movedAt = l.size+firstTurns, l.lent+firstTurns, now
 	}
 	l.spare = l.latestWaits && now-l.givenAt >= slack/2
 }
