@@ -4,13 +4,15 @@
 
 **How it showed.** A target was pointed at another system by its query alone, or only its `check_url` was. That system called a key in doubt closed, and the box was lifted again.
 
-**Cause.** A release recorded only the host and path of `url`. A reading found two more holes. In a rolling change, a server that still had the old address checked calls made to the new one, which nobody had left.
+**Cause.** A release recorded only the host and path of `url`. A reading, and a test run on real processes, found two more holes. In a rolling change, a server that still had the old address checked calls made to the new one, which nobody had left.
 And an address did not count as left while another target kept it.
 
 **Fix.** A release records a hash of each of the two URLs, with its query, user and target's name. Two addresses differ if a server has left either, or only guests have either. A process remembers that of servers which fall silent.
 `moved_from` may name the old `check_url`.
 
 A query may hold a secret. It passes through 100,000 rounds of PBKDF2, and 32 bits of the result are kept, so a guess is costly and a long secret cannot be found.
+
+**What failed.** On real processes a rolling change still repeated a call: its server was restarted before it had stored its first address. Each process now also compares what another announces with what it did before.
 
 **Not taken.** Leaving out parameters with names such as `token` would spare rotations, but a token may itself choose the account.
 
@@ -20,4 +22,4 @@ A query may hold a secret. It passes through 100,000 rounds of PBKDF2, and 32 bi
 `node.TestAPerformerThatCallsAnotherSystemAfterADeployRepeatsNoCall`. Taking every new build for another system would leave each deploy's doubts to a person, with no setting to say otherwise.
 
 **Tests.** `node.TestASystemThatDiffersByItsQueryOrUserRepeatsNoCall`, `node.TestACheckURLOfAnotherSystemRepeatsNoCall`, `node.TestAServerThatHasYetToChangeItsURLRepeatsNoCallOfOneThatHas`,
-`node.TestADoubtIsEndedAtTheSameSystemUnderOtherURLs`, `membership.TestAGuestWhoseTargetDiffersByItsQueryTakesLogsButEndsNoDoubtOfTheSite`.
+`membership.TestAChangeOfTargetIsKnownThoughItsServerForgotItAndFellSilent`, `node.TestADoubtIsEndedAtTheSameSystemUnderOtherURLs`, `membership.TestAGuestWhoseTargetDiffersByItsQueryTakesLogsButEndsNoDoubtOfTheSite`.

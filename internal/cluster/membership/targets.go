@@ -14,10 +14,22 @@ func lastTargets(old *View, heard map[string]Member) map[string]*pb.Presence {
 	maps.Copy(last, old.targets)
 	for name, member := range heard {
 		if len(member.GetTargets())+len(member.GetLeftTargets()) > 0 {
-			last[name] = member.Presence
+			last[name] = targetsAfter(last[name], member.Presence)
 		}
 	}
 	return last
+}
+
+// targetsAfter sees for itself what a server has left, since that one's disk may be new, or may not have stored it yet.
+func targetsAfter(last, now *pb.Presence) *pb.Presence {
+	if last != nil && maps.Equal(last.Targets, now.Targets) {
+		return last
+	}
+	present := slices.Collect(maps.Values(now.Targets))
+	left := slices.AppendSeq(slices.Concat(last.GetLeftTargets(), now.LeftTargets), maps.Values(last.GetTargets()))
+	slices.Sort(left)
+	left = slices.DeleteFunc(slices.Compact(left), func(address uint64) bool { return slices.Contains(present, address) })
+	return &pb.Presence{Guest: now.Guest, Targets: now.Targets, LeftTargets: left}
 }
 
 // TargetDiffers reports whether some server has changed a target's address from one that matches, or only guests have one that does.

@@ -73,7 +73,7 @@ type View struct {
 	// suspicions counts the servers that suspect each host.
 	suspicions map[string]int
 	lost       []loss
-	// targets has what each server with any has last announced.
+	// targets has the present and former targets of each server that has been heard.
 	targets map[string]*pb.Presence
 
 	mixedKinds func() map[string]bool
