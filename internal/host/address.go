@@ -31,13 +31,14 @@ func (a *incarnation) SendsTo(c *tesselv1.Commitment) uint64 {
 }
 
 // differs compares no tractor's address with a server's, since they may well reach one system by two.
-// So may two servers, unless the site knows better.
+// So may two servers, while the site is known to keep both.
 func (a *incarnation) differs(then uint32, address, former uint64) bool {
-	now, unlike := a.markOf(address), a.table.host.targetDiffers
+	now, keeps := a.markOf(address), a.table.host.keepsTarget
 	if then == 0 || (then&1 == 1) != a.onBoard() || then == now || then == a.markOf(former) {
 		return false
 	}
-	return unlike == nil || unlike(func(other uint64) bool { return a.markOf(other) == then || a.markOf(other) == now })
+	kept := func(mark uint32) bool { return keeps(func(other uint64) bool { return a.markOf(other) == mark }) }
+	return keeps == nil || !kept(then) || !kept(now)
 }
 
 func (a *incarnation) sentElsewhere(c *tesselv1.Commitment, action *action) bool {

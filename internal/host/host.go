@@ -50,8 +50,8 @@ type Config struct {
 	HostOfCommand func(kind, command string) string
 	// MayCall says why no performer may be called now, or returns nil. It must be quick, and may be nil.
 	MayCall func() error
-	// TargetDiffers reports whether an address that matches may be another system than the site's other hosts mean by its target. If it is nil, any may.
-	TargetDiffers func(matches func(address uint64) bool) bool
+	// KeepsTarget reports whether the site's servers are known to have an address that matches, and none to have left it. It may be nil.
+	KeepsTarget func(matches func(address uint64) bool) bool
 	// Cores may be nil.
 	Cores env.Cores
 	// Build names the program, so that a subject which killed one is tried on another.
@@ -111,13 +111,13 @@ type Host struct {
 	awaitsDates   func() int64
 	hostOfCommand func(kind, command string) string
 	// provisional is nil unless the cluster is one.
-	provisional   Provisional
-	clock         env.Clock
-	log           *slog.Logger
-	memory        Memory
-	kinds         map[string]*hostedKind
-	targetDiffers func(func(uint64) bool) bool
-	tables        []*table
+	provisional Provisional
+	clock       env.Clock
+	log         *slog.Logger
+	memory      Memory
+	kinds       map[string]*hostedKind
+	keepsTarget func(func(uint64) bool) bool
+	tables      []*table
 	// unreadable has the subjects whose events this code does not know, and stopped those that it fails on.
 	unreadable, stopped refusal.Recent
 	// lacksEvent says that a subject was unreadable for no action's sake.
@@ -209,7 +209,7 @@ func New(config Config) *Host {
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.executor = executor.New(executor.Config{Clock: h.clock, Log: h.log, Go: h.goroutines.Go, OnBoard: h.provisional != nil, Unguarded: config.WithoutBreakers})
-	h.targetDiffers = config.TargetDiffers
+	h.keepsTarget = config.KeepsTarget
 	for _, hosted := range config.Kinds {
 		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted, h.executor, config.MayCall)
 	}

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -243,4 +244,26 @@ func TestServersThatReachOneSystemByTheirOwnURLsEndEachOthersDoubts(t *testing.T
 		require.Equal(t, tesselv1.CommitmentState_FULFILLED, after(40*time.Second).State)
 	})
 	require.Equal(t, 1, crane.lifts)
+}
+
+// A restored site has no record of the addresses that were left either.
+func TestAChangeOfURLThatNoServerRecallsRepeatsNoCall(t *testing.T) {
+	t.Parallel()
+	first, second := new(oneSystem), new(oneSystem)
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = first.at("http://first.invalid"), 1 }
+		_, err := s.Found().Client().Send(t.Context(), &tesselv1.SendRequest{Subject: "s/log/a", Command: "append", Data: []byte(`{"commitments":[{"target":"crane"}]}`)})
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		s.Kill("s1", "s2", "s3")
+		s.Adjust = func(cfg *node.Config) {
+			cfg.Kinds, cfg.Shards = second.at("http://second.invalid"), 1
+			require.NoError(t, cfg.Env.FS.Remove(filepath.Join(cfg.DataDir, "targets")))
+		}
+		s.Start("s1", "s2", "s3")
+		time.Sleep(40 * time.Second)
+	})
+	require.Equal(t, 1, first.lifts())
+	require.Zero(t, second.lifts(), "it was called again")
 }

@@ -32,20 +32,17 @@ func targetsAfter(last, now *pb.Presence) *pb.Presence {
 	return &pb.Presence{Guest: now.Guest, Targets: now.Targets, LeftTargets: left}
 }
 
-// TargetDiffers reports whether some server has changed a target's address from one that matches, or only guests have one that does.
-func (v *View) TargetDiffers(matches func(address uint64) bool) bool {
-	own := map[uint64]bool{}
+// KeepsTarget reports whether one of the site's own servers has an address that matches, and no server has left it.
+func (v *View) KeepsTarget(matches func(address uint64) bool) (kept bool) {
 	for _, server := range v.targets {
 		if slices.ContainsFunc(server.LeftTargets, matches) {
-			return true
+			return false
 		}
 		for _, address := range server.Targets {
-			if matches(address) {
-				own[address] = own[address] || !server.Guest
-			}
+			kept = kept || !server.Guest && matches(address)
 		}
 	}
-	return slices.Contains(slices.Collect(maps.Values(own)), false)
+	return kept
 }
 
 // callsElsewhere reports whether a guest means another system by some target than the site's own hosts do.

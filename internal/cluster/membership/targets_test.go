@@ -27,17 +27,16 @@ func TestAGuestWhoseTargetDiffersByItsQueryTakesLogsButEndsNoDoubtOfTheSite(t *t
 	}
 	view.targets = lastTargets(view, view.Heard)
 	require.True(t, view.Takes("yard.s1", "log"))
-	require.True(t, view.TargetDiffers(func(address uint64) bool { return address == guests }))
-	require.False(t, view.TargetDiffers(func(address uint64) bool { return address == own }))
+	require.False(t, view.KeepsTarget(func(address uint64) bool { return address == guests }))
+	require.True(t, view.KeepsTarget(func(address uint64) bool { return address == own }))
 }
 
 func TestAChangeOfTargetIsKnownThoughItsServerForgotItAndFellSilent(t *testing.T) {
 	view := new(View)
 	for _, address := range []uint64{1, 2} {
-		require.False(t, view.TargetDiffers(func(uint64) bool { return true }))
 		view.targets = lastTargets(view, map[string]Member{"s1": {Presence: &pb.Presence{Targets: map[string]uint64{"crane": address}}}})
 	}
 	view.targets = lastTargets(view, nil)
-	require.True(t, view.TargetDiffers(func(address uint64) bool { return address == 1 }))
-	require.False(t, view.TargetDiffers(func(address uint64) bool { return address == 2 }))
+	require.False(t, view.KeepsTarget(func(address uint64) bool { return address == 1 }))
+	require.True(t, view.KeepsTarget(func(address uint64) bool { return address == 2 }))
 }
