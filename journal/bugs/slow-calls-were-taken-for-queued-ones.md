@@ -20,11 +20,11 @@ Destinations that last answered promptly take turns in a lane of their own. A sl
 **Cost.** Two lanes put more calls into a shared gateway. With 3 hosts and 100 destinations, the longest call is usually 6.2 s where it was 3.9, or 7.7 s if all had been prompt.
 A hidden queue that is served out of order now loses its bound: its longest call takes 50 to 75 s, where it took 21 to 29. Both are far past the timeout of 10 s.
 
-**What remains.** That unfair queue. A host's first call to a destination waits behind other first calls, since nothing tells them apart. Prompt destinations that turn slow together hold their lane for a call each.
+**What remained,** until [the next fix](a-crowd-of-slow-destinations-held-up-others.md). That unfair queue. A host's first call to a destination waits behind other first calls, since nothing tells them apart. Prompt destinations that turn slow together hold their lane for a call each.
 Destinations whose own calls vary widely still shrink their window: 200 that took 1 to 8 s got about 90 calls at once.
 A cold host still takes tens of seconds to catch up with a slow tail. With or without this fix, about one cold burst in 15 overran a gateway whose times vary slightly, and every burst overran an unfair one.
 
 **Tests.** `executor.TestASlowTailIsNotTakenForAQueue`, `executor.TestHundredsOfSlowDestinationsDoNotHoldUpOneThatAnswersPromptly`, `executor.TestANewDestinationGoesAheadOfThoseKnownToBeSlow`.
 
 **A chance failure.** With the windows, a cold host in `TestATargetWhoseCallsTakeUnevenTimesKeepsUp` was still behind after its minute in 6 runs of 1,500. Version 5 never was, though it too fell behind as late as the 55th second.
-A window now grows by 1.5 for a prompt answer, where it grew by 1, and none of 3,600 runs was late. That margin is thin. Growing by 2 failed `TestNoShareOfQuickAnswersHidesAQueue`.
+A window now grows by 1.5 for a prompt answer, where it grew by 1, and none of 3,600 runs was late. That margin was thin, and [the cause lay elsewhere](a-slow-tail-shrank-its-own-limit.md). Growing by 2 failed `TestNoShareOfQuickAnswersHidesAQueue`.
