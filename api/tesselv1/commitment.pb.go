@@ -377,6 +377,7 @@ type Commitment struct {
 	Unmet      Term        `protobuf:"varint,51,opt,name=unmet,proto3,enum=tessel.v1.Term" json:"unmet,omitempty"`
 	Settlement *Settlement `protobuf:"bytes,12,opt,name=settlement,proto3" json:"settlement,omitempty"`
 	// The first call's answer, check or report that came after the settlement, and disagrees with it.
+	// Until one does: a pending ruling that it overtook, or word of work that its ruling overtook, which has the state OPEN.
 	Contradiction *Settlement `protobuf:"bytes,13,opt,name=contradiction,proto3" json:"contradiction,omitempty"`
 	// Why the subject's handler for its settlement or missed deadline last failed. It runs again until it succeeds, which clears both fields.
 	HandlerFailure string `protobuf:"bytes,14,opt,name=handler_failure,json=handlerFailure,proto3" json:"handler_failure,omitempty"`
@@ -1201,7 +1202,7 @@ func (x *Release) GetPosition() uint64 {
 // Settlement ends a commitment.
 type Settlement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// FULFILLED or CANCELLED, except in a receipt whose wait ran out.
+	// FULFILLED or CANCELLED, except in a receipt whose wait ran out, or a contradiction.
 	State CommitmentState `protobuf:"varint,1,opt,name=state,proto3,enum=tessel.v1.CommitmentState" json:"state,omitempty"`
 	Basis Basis           `protobuf:"varint,2,opt,name=basis,proto3,enum=tessel.v1.Basis" json:"basis,omitempty"`
 	// The host or the operator.

@@ -61,6 +61,7 @@ func (s *commitmentStore) borrow(h *head, id string, room *recordRoom) *commitme
 func (s *commitmentStore) commit(d *draft) {
 	h, floorLeft := d.head, false
 	for _, e := range d.commitments.list {
+		s.noteCrossedRuling(h, e)
 		if s.folds() {
 			s.classify(h, e.before, e.after)
 		}

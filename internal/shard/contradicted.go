@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 )
 
@@ -17,9 +18,39 @@ func contradictedAt(unixMS int64) rowKey {
 
 // listContradiction follows each change to a commitment. earlier is the one that it had before, or nil.
 func (s *commitmentStore) listContradiction(earlier *tesselv1.Settlement, c *tesselv1.Commitment) {
-	if c.Contradiction != nil && earlier == nil && s.follows(contradictionsAreListed) && !s.mirrors {
-		s.out.put(contradictedAt(s.wallUnixMS).text(c.Subject).last(c.Id), nil)
+	news := earlier == nil && c.Contradiction != nil || !commitment.Disproves(earlier) && commitment.Disproves(c.Contradiction)
+	if !news || !s.follows(contradictionsAreListed) || s.mirrors {
+		return
 	}
+	if earlier != nil {
+		s.unlistContradiction(c.Subject, c.Id)
+	}
+	s.out.put(contradictedAt(s.wallUnixMS).text(c.Subject).last(c.Id), nil)
+}
+
+// noteCrossedRuling comes before a step's record is stored, and after its item has left the inbox.
+func (s *commitmentStore) noteCrossedRuling(h *head, e *edit[commitment.Record]) {
+	if !isUnsettled(e.before) || !s.follows(crossedRulingsShow) || s.mirrors {
+		return
+	}
+	if c := e.after.Commitment; c.State.Settled() && c.Contradiction == nil {
+		c.Contradiction, e.after.OutranRuling = commitment.CrossedRuling(e.after, s.pendingRuling(h, e.before)), false
+	} else if c.Acceptance != nil && commitment.ReportBy(c) != commitment.ReportBy(e.before.Commitment) {
+		e.after.OutranRuling = s.pendingRuling(h, e.before) != nil
+	}
+}
+
+// pendingRuling reads nothing for a transient record, which was never in doubt.
+func (s *commitmentStore) pendingRuling(h *head, row *commitment.Record) *tesselv1.Settlement {
+	if h.InboxItems == 0 || isTransient(row) {
+		return nil
+	}
+	sequence, found := s.rows.get(waitingKey(h.subject, aboutRuling(row.Commitment.Id)))
+	if !found {
+		return nil
+	}
+	item, _ := s.rows.get(inboxKey(h.subject, decodeNumber(sequence)))
+	return decode[tesselv1.InboxItem](item).GetRuling().GetSettlement().CloneVT()
 }
 
 // unlistContradiction looks twice as far back as they are counted, since that goes by another clock.

@@ -63,6 +63,8 @@ const (
 	largeReportsAreBounded rule = 6
 	// Each contradiction is listed by its time, until a ruling dismisses it.
 	contradictionsAreListed rule = 6
+	// A ruling that lapses, or that cancels work which was reported meanwhile, leaves a contradiction.
+	crossedRulingsShow rule = 6
 )
 
 // Requests, inboxes and parked work.

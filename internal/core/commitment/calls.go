@@ -90,7 +90,7 @@ func (s Step) FreesKey(c *tesselv1.Commitment, change *Change) bool {
 
 // HasFreedKey tells that of a commitment that was settled earlier. Evidence against the settlement keeps the key.
 func HasFreedKey(c *tesselv1.Commitment) bool {
-	return c.Contradiction == nil && Step{}.FreesKey(c, &Change{Change: &tesselv1.CommitmentChange_Settle{Settle: c.Settlement}})
+	return !Disproves(c.Contradiction) && Step{}.FreesKey(c, &Change{Change: &tesselv1.CommitmentChange_Settle{Settle: c.Settlement}})
 }
 
 // AssumesNoLoss reports whether a change, which has left c as it is, is a settlement that steps which its writer never saw may make untrue.

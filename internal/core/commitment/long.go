@@ -115,7 +115,7 @@ func OnOutsideReport(c *tesselv1.Commitment, report *tesselv1.OutsideReport, for
 		}
 	case bearing == Settles:
 		change = settling(c.Id, ending)
-	case bearing == Disagrees && c.Contradiction == nil:
+	case bearing == Disagrees && !Disproves(c.Contradiction):
 		change = contradicting(c, ending)
 	default:
 		return nil

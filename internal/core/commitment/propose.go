@@ -60,7 +60,7 @@ func settling(id string, s *tesselv1.Settlement) *Change {
 
 // contradicting keeps only the first evidence against a settlement.
 func contradicting(c *tesselv1.Commitment, evidence *tesselv1.Settlement) *Change {
-	if c.Contradiction != nil {
+	if Disproves(c.Contradiction) {
 		return nil
 	}
 	return &Change{Id: c.Id, Change: &tesselv1.CommitmentChange_Contradict{Contradict: evidence}}

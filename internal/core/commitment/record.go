@@ -44,7 +44,7 @@ func CopyRecord(to, r *Record) {
 	to.ByOrigin, to.ChangedAt = r.ByOrigin, r.ChangedAt
 	to.Ordinal, to.Orphaned, to.RetryUnixMs = r.Ordinal, r.Orphaned, r.RetryUnixMs
 	to.PassedRelease, to.OpenedUnixNs, to.FoldBefore = r.PassedRelease, r.OpenedUnixNs, r.FoldBefore
-	to.OpeningIndex, to.HeardUnixMs, to.Reassured = r.OpeningIndex, r.HeardUnixMs, r.Reassured
+	to.OpeningIndex, to.HeardUnixMs, to.Reassured, to.OutranRuling = r.OpeningIndex, r.HeardUnixMs, r.Reassured, r.OutranRuling
 	copyTo(to.Commitment, r.Commitment)
 }
 

@@ -28,7 +28,28 @@ func sameRuling(a, b *tesselv1.Settlement) bool {
 
 // contradicts reports whether evidence of an ending is the first against a ruling.
 func contradicts(c *tesselv1.Commitment, ending tesselv1.CommitmentState) bool {
-	return ruled(c) && c.Contradiction == nil && ending != c.State
+	return ruled(c) && !Disproves(c.Contradiction) && ending != c.State
+}
+
+// Disproves reports whether a contradiction, or nil, is evidence of another ending. One that is not gives way to such evidence.
+func Disproves(contradiction *tesselv1.Settlement) bool {
+	return contradiction.GetState().Settled() && contradiction.Basis != tesselv1.Basis_RULING
+}
+
+// CrossedRuling returns the contradiction of a record that has just been settled, if a ruling crossed what its holder knew, or else nil.
+// pending is the ruling that still waits, or nil. Only the shard knows both sides, so this is in no journal.
+func CrossedRuling(r *Record, pending *tesselv1.Settlement) *tesselv1.Settlement {
+	switch c := r.Commitment; {
+	case pending != nil && pending.State != c.State:
+		return pending
+	case r.OutranRuling && ruled(c) && cancels(c.Settlement) && c.Acceptance != nil:
+		return &tesselv1.Settlement{
+			State: tesselv1.CommitmentState_OPEN, Basis: tesselv1.Basis_OUTSIDE_REPORT, By: c.Acceptance.By,
+			Reason: "the work was reported under way, which the site did not know when it took the ruling",
+		}
+	default:
+		return nil
+	}
 }
 
 // CheckFirstRuling refuses a ruling on a commitment that has another, applied or pending. A repeat passes.

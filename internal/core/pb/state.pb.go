@@ -850,7 +850,9 @@ type CommitmentRow struct {
 	// When the outside system last said that it is at work. Its holder may not have heard.
 	HeardUnixMs int64 `protobuf:"varint,60,opt,name=heard_unix_ms,json=heardUnixMs,proto3" json:"heard_unix_ms,omitempty"`
 	// Word of its work has ended a doubt of this release that no journal may have.
-	Reassured     bool `protobuf:"varint,61,opt,name=reassured,proto3" json:"reassured,omitempty"`
+	Reassured bool `protobuf:"varint,61,opt,name=reassured,proto3" json:"reassured,omitempty"`
+	// A step recorded word of work while a ruling waited.
+	OutranRuling  bool `protobuf:"varint,62,opt,name=outran_ruling,json=outranRuling,proto3" json:"outran_ruling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +967,13 @@ func (x *CommitmentRow) GetHeardUnixMs() int64 {
 func (x *CommitmentRow) GetReassured() bool {
 	if x != nil {
 		return x.Reassured
+	}
+	return false
+}
+
+func (x *CommitmentRow) GetOutranRuling() bool {
+	if x != nil {
+		return x.OutranRuling
 	}
 	return false
 }
@@ -1498,7 +1507,7 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	" \x01(\x04R\x0fextendedUntilMs\x12\x18\n" +
 	"\ayielded\x18n \x01(\bR\ayielded\x12\x1d\n" +
 	"\n" +
-	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xd7\x03\n" +
+	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\x82\x04\n" +
 	"\rCommitmentRow\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
@@ -1515,7 +1524,8 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"\n" +
 	"changed_at\x18\b \x01(\x04B\x04\xf8\xf3(\x05R\tchangedAt\x12(\n" +
 	"\rheard_unix_ms\x18< \x01(\x03B\x04\xf8\xf3(\x05R\vheardUnixMs\x12\"\n" +
-	"\treassured\x18= \x01(\bB\x04\xf8\xf3(\x06R\treassured\"\x86\x01\n" +
+	"\treassured\x18= \x01(\bB\x04\xf8\xf3(\x06R\treassured\x12)\n" +
+	"\routran_ruling\x18> \x01(\bB\x04\xf8\xf3(\x06R\foutranRuling\"\x86\x01\n" +
 	"\aShedRow\x12\x1b\n" +
 	"\topened_at\x18\x01 \x01(\x04R\bopenedAt\x12\x18\n" +
 	"\aordinal\x18\x02 \x01(\x04R\aordinal\x12\x1c\n" +

@@ -242,6 +242,7 @@ func (m *CommitmentRow) CloneVT() *CommitmentRow {
 	r.ChangedAt = m.ChangedAt
 	r.HeardUnixMs = m.HeardUnixMs
 	r.Reassured = m.Reassured
+	r.OutranRuling = m.OutranRuling
 	if rhs := m.Commitment; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Commitment }); ok {
 			r.Commitment = vtpb.CloneVT()
@@ -1166,6 +1167,18 @@ func (m *CommitmentRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.OutranRuling {
+		i--
+		if m.OutranRuling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Reassured {
 		i--
 		if m.Reassured {
@@ -1986,6 +1999,9 @@ func (m *CommitmentRow) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardUnixMs))
 	}
 	if m.Reassured {
+		n += 3
+	}
+	if m.OutranRuling {
 		n += 3
 	}
 	if m.PassedRelease != 0 {
@@ -4224,6 +4240,26 @@ func (m *CommitmentRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reassured = bool(v != 0)
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutranRuling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutranRuling = bool(v != 0)
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassedRelease", wireType)
@@ -7285,6 +7321,26 @@ func (m *CommitmentRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reassured = bool(v != 0)
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutranRuling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutranRuling = bool(v != 0)
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassedRelease", wireType)

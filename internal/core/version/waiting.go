@@ -17,6 +17,7 @@ var gainsOf6 = []string{
 	"Handlers that each retire a subject all have their decisions saved. Until then they wait for each other, and a parked request that retires is refused.",
 	"A release records its key's spelling and its address. Until then a change of `quote_key` or `url` during a doubt may repeat the action.",
 	"A call's late answer keeps its `Retry-After` or its contradiction, and contradictions show in the status.",
+	"A pending ruling that lapses, or cancels work that was reported on board, shows as a contradiction.",
 	"A hung outcome handler has its last try after two minutes, and not after a second.",
 	"A check's finding outlasts a move. Until then only a `done` that contradicts a ruling does, with the basis `REPORT`.",
 	"`WORKING` and `FAILED` count on a harmless action's earlier call. Until then they are strays.",
