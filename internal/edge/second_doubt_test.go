@@ -41,6 +41,18 @@ func TestWordThatWaitedInTheInboxCountsFromWhenItWasLastGiven(t *testing.T) {
 	}
 }
 
+func TestAServerGivesWordThatWaitedInTheInboxAWholeSpan(t *testing.T) {
+	inALaneAtWork(t, func(t *testing.T, tr *tractor, id, token string) {
+		tr.told(tr.client.ReportWorking(tr.ctx, token, "half way"))
+		time.Sleep(briefSpan / 2)
+		takenOver := time.Now()
+		tr.takeOver()
+		tr.await("a server records it", func() bool { return tr.commitment(id).Acceptance.Reason == "half way" })
+		tr.awaitState(id, inDoubt)
+		require.GreaterOrEqual(t, time.Since(takenOver), briefSpan)
+	})
+}
+
 func TestAnUnnamedRulingIsRefusedThoughOnlyTheShardKnewOfTheFirstDoubt(t *testing.T) {
 	for _, where := range []string{"on board", "at a server"} {
 		t.Run(where, func(t *testing.T) {
