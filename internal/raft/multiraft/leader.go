@@ -41,6 +41,7 @@ type leading struct {
 	// remindAt is when the heir is next told to campaign.
 	remindAt time.Duration
 	catchUp  catchUp
+	race     flushRace
 }
 
 type proposal struct {
@@ -188,32 +189,9 @@ func (g *Group) pollHandover(tick bool) {
 		return
 	}
 	g.continueTransfer()
+	g.timeFollowers()
 	if g.engine.disk.stalled() && (tick || g.engine.disk.waited == stallTimeout) {
 		g.escapeStall()
-	}
-}
-
-// escapeStall hands leadership to a follower that has flushed what this node
-// cannot, and so has shown that its disk is better. Raft's own transfer would
-// wait for acknowledgements that are being held back.
-func (g *Group) escapeStall() {
-	if keeps := g.engine.config.KeepsLeading; keeps != nil && keeps(g.log.id) {
-		return
-	}
-	if g.flushed.index == g.log.lastIndex() {
-		_ = g.raft().Propose(nil) // gives followers something to flush; dropped only during a transfer
-		return
-	}
-	var best *raftpb.Message
-	for _, ack := range g.leading.heldAcks {
-		from := NodeID(ack.GetFrom())
-		if ack.GetIndex() > max(best.GetIndex(), g.flushed.index) && g.members.isVoter(from) && !g.peer(from).recovering && !g.engine.silent(from) {
-			best = ack
-		}
-	}
-	if best != nil {
-		g.logger.Warn("handing leadership over because a flush has stalled", "to", best.GetFrom())
-		g.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: best.To, To: best.From, Term: best.Term})
 	}
 }
 
