@@ -183,3 +183,20 @@ func bytesIn(t *testing.T, disk vfs.FS, path string) (count int) {
 	require.NoError(t, errors.Join(err, file.Close()))
 	return len(data) - bytes.Count(data, []byte{0})
 }
+
+func TestAWitnessThatRestartedWithAFullDiskLetsAReplicaRestartBesideADeadOne(t *testing.T) {
+	inSickSite(t, 5, func(t *testing.T, s *sickSite) {
+		time.Sleep(20 * time.Second)
+		replicas := shardOfPrecious(s.AwaitHealth()).Replicas
+		witness := slices.DeleteFunc(s.Servers(), func(name string) bool { return slices.Contains(replicas, name) })[0]
+		s.setFree(justFull, witness)
+		time.Sleep(time.Second)
+		s.Kill(witness)
+		s.Start(witness)
+		time.Sleep(3 * time.Second)
+		s.Kill(replicas[0], replicas[1])
+		s.Start(replicas[1])
+		_, err := trySend(t, s.Client(), precious, "e", 10*time.Second)
+		require.NoError(t, err)
+	})
+}

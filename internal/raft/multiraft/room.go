@@ -22,7 +22,7 @@ func (e *Engine) spend(bytes int64) {
 // hasRoomToNote is hasRoomFor for a witness. To the leader, one that takes no note is away.
 func (e *Engine) hasRoomToNote(m message, t testimony) bool {
 	note := m.report
-	vital := note.term > t.term || note.end.term > t.end.term || note.view.index > t.members.index
+	vital := note.term > t.term || note.end.term > t.end.term || note.view.index > t.members.index || !e.refreshed[m.group] && e.refreshes(note, t)
 	return !e.full(m.group) || vital && len(note.tail.entries) == 0
 }
 

@@ -79,8 +79,14 @@ func (e *Engine) witness(m message) {
 		return
 	}
 	asked := m.report
-	if m.kind == kindNote && (e.uninformed(asked.view, t.members) || !e.hasRoomToNote(m, t)) {
+	if m.kind == kindNote && e.uninformed(asked.view, t.members) {
 		return
+	}
+	if m.kind == kindNote && !e.hasRoomToNote(m, t) {
+		if e.refreshed[m.group] || len(asked.tail.entries) > 0 {
+			return
+		}
+		asked = &report{} // It stores nothing, but says which run it is, so that the leader can name that.
 	}
 	advances := m.kind == kindNote && asked.term >= t.term && t.end.before(asked.end)
 	if advances {
@@ -94,9 +100,7 @@ func (e *Engine) witness(m message) {
 		t.term = max(t.term, asked.term)
 		t = e.store.writeTestimony(m.group, t, more)
 	}
-	// A leader of version 5 names no run, and is taken at its word.
-	current := asked.nonce == e.boot || asked.nonce == 0 && asked.term == t.term
-	if m.kind == kindNote && current && asked.end != (point{}) {
+	if m.kind == kindNote && e.refreshes(asked, t) {
 		e.refreshed[m.group] = true
 	}
 	reply := witnessReply{t.at, m.from, m.group, kindNoted, &report{nonce: e.boot, term: t.term, end: t.tail.reach(t.end)}}
@@ -109,6 +113,11 @@ func (e *Engine) witness(m message) {
 		}
 	}
 	e.witnessReplies = append(e.witnessReplies, reply)
+}
+
+// refreshes reports whether a note makes up for all that a restart may have forgotten. A leader of version 5 names no run, and is taken at its word.
+func (e *Engine) refreshes(note *report, t testimony) bool {
+	return note.end != (point{}) && (note.nonce == e.boot || note.nonce == 0 && note.term == t.term)
 }
 
 // check tells a leader the term. It waits for no flush, since a seal counts only after one.
