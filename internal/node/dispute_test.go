@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -300,5 +301,23 @@ func TestAServerRemembersEveryShardInWhichItWasOutvoted(t *testing.T) {
 			}
 		}
 		require.ElementsMatch(t, []uint32{0, subject.Shard(other, nodetest.Shards)}, refused)
+	})
+}
+
+// Only a leader that has joined a dispute, and so has stopped answering, has its slice compared again.
+func TestALeaderSoonJoinsADisputeWhoseSliceItMissed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3).Found()
+		for range 3 {
+			time.Sleep(5 * time.Second)
+			leader := s.AwaitHealth().Shards[0].Leader
+			followers := slices.DeleteFunc(s.Servers(), func(name string) bool { return name == leader })
+			follower := s.Running[followers[0]]
+			follower.BeginDispute(0, &pb.Dispute{Slice: &pb.Slice{Keys: [][]byte{[]byte("k")}}, Rivals: followers[1:], Index: follower.Applied(0)})
+			time.Sleep(500 * time.Millisecond)
+			require.False(t, follower.InDispute(0))
+			saveInShardZero(t, s)
+		}
 	})
 }

@@ -1,6 +1,9 @@
 package node
 
-import "github.com/tessel-freight/tessel/internal/routing/route"
+import (
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/routing/route"
+)
 
 // Applied is the index of the last entry that a server has applied of a shard's log.
 func (p *Process) Applied(shard uint32) uint64 {
@@ -20,3 +23,13 @@ func (p *Process) Router() *route.Router { return p.life.Load().router }
 func (p *Process) Voters(shard uint32) int {
 	return len(p.life.Load().groups.Raft(shard).Status().Voters)
 }
+
+// BeginDispute puts this server's replica in one, as a comparison would that the other replicas have missed.
+func (p *Process) BeginDispute(shard uint32, dispute *pb.Dispute) {
+	g := p.life.Load().groups
+	g.setDispute(shard, dispute)
+	g.jury.Resume(shard, dispute)
+}
+
+// InDispute reports whether this server's replica is in one.
+func (p *Process) InDispute(shard uint32) bool { return p.life.Load().groups.dispute(shard) != nil }

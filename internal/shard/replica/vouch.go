@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/shard"
+	"github.com/tessel-freight/tessel/internal/shard/consistency"
 )
 
 // Only a leader answers. So a replica whose state comes from its disk or from a copy, or that differed when it was last compared, has
@@ -57,6 +58,30 @@ func (r *Replica) returners(view *membership.View) map[multiraft.NodeID]uint64 {
 		}
 	}
 	return boots
+}
+
+// joinDisputes has the trails compared if a voter is in a dispute and this leader is not, as when it missed the slice. The voter's digest then tells of it.
+func (r *Replica) joinDisputes(ctx context.Context, _ *tenure) {
+	c := &r.comparison
+	for ctx.Err() == nil {
+		if _, changed := r.Roster.Watch(); !slices.ContainsFunc(r.group.Status().Voters, r.disputes) {
+			select {
+			case <-ctx.Done():
+			case <-changed:
+			}
+			continue
+		}
+		// This replica's own digest may be about to decide it. A voter that is behind would give none.
+		if syncx.Sleep(ctx, vouchAskEvery) && len(c.busy) == 0 && slices.ContainsFunc(caughtUpVoters(r.group.Status()), r.disputes) {
+			c.due.CompareAndSwap(nil, new(pb.Slice))
+			r.group.Notify()
+			syncx.Sleep(ctx, vouchPatience)
+		}
+	}
+}
+
+func (r *Replica) disputes(voter multiraft.NodeID) bool {
+	return consistency.IsDispute(r.Roster.View().Heard[r.Map().Server(uint64(voter)).GetName()].GetFindings()[r.shard])
 }
 
 // Weighed says whether the other replicas vouch for this server's latest digest.
