@@ -245,3 +245,30 @@ func TestRoomsWaitForTheFinishOfAnUpgrade(t *testing.T) {
 		s.awaitSafety()
 	})
 }
+
+// The far server may be on an old disk, and may have saved steps with the dead room while the other was late.
+func TestAFarServerThatRestartsWaitsForARoomThatDiedMeanwhileAndSaysSo(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newRoomedSite(t, "aaabbbz")
+		s.Found()
+		s.awaitSafety()
+		time.Sleep(time.Second)
+		old := s.Copy("s7")
+		s.around("b", s.Net.CutBoth)
+		time.Sleep(3 * time.Second)
+		receipt, err := trySend(t, s.Client(), precious, "e", time.Minute)
+		require.NoError(t, err)
+		s.Kill("s7")
+		s.Kill(s.in("a")...)
+		s.around("b", s.Net.HealBoth)
+		s.Disks["s7"] = old
+		s.Start("s7")
+		time.Sleep(5 * time.Second)
+		s.awaitWarning("shards 0-5 cannot save until the room a returns or is abandoned, since replicas have restarted without it")
+		s.Start(s.in("a")...)
+		next, err := trySend(t, s.Client(), precious, "e", time.Minute)
+		require.NoError(t, err)
+		require.Greater(t, next.Position, receipt.Position)
+	})
+}

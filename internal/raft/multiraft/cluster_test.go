@@ -54,6 +54,8 @@ type cluster struct {
 	cuts   map[link]time.Time
 	// blind turns the failure detector off.
 	blind bool
+	// suspected are so to every node, though they are heard.
+	suspected []NodeID
 	// rough loses, repeats and reorders frames.
 	rough bool
 	// filter sees every message, and drops the frame of one that it refuses.

@@ -153,7 +153,10 @@ func (n *node) Dial(_ context.Context, to NodeID) (io.ReadWriteCloser, error) {
 	return ours, nil
 }
 
-func (n *node) Suspect(peer NodeID) bool { return n.Silent(peer) }
+func (n *node) Suspect(peer NodeID) (suspected bool) {
+	n.cluster.set(func() { suspected = slices.Contains(n.cluster.suspected, peer) })
+	return suspected || n.Silent(peer)
+}
 
 func (*node) Reassure(NodeID) {}
 

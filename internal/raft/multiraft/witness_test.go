@@ -76,15 +76,20 @@ func TestPowerCutUnderLoadWithAnyOneServerMissing(t *testing.T) {
 }
 
 func TestSurvivorsDoNotWaitForWhatOnlyTheLeaderHad(t *testing.T) {
-	simulate(t, witnessed, func(cl *cluster) {
-		cl.only(func(_ NodeID, m message) bool { return len(m.raft.GetEntries()) == 0 })
-		cl.node(a).propose(0, "uncommitted")
-		time.Sleep(3 * tickInterval)
-		cl.crash(a, b, c, v, w)
-		cl.heal()
-		cl.start(b, c, v, w)
-		cl.converge()
-	})
+	for _, restarted := range [][]NodeID{{b}, {b, c}, {b, c, v, w}} {
+		simulate(t, witnessed, func(cl *cluster) {
+			cl.only(func(_ NodeID, m message) bool { return len(m.raft.GetEntries()) == 0 })
+			cl.node(a).propose(0, "uncommitted")
+			time.Sleep(3 * tickInterval)
+			cl.crash(append(restarted, a)...)
+			cl.heal()
+			cl.start(restarted...)
+			if len(restarted) == 2 { // a, b and c may have saved it, with both witnesses late
+				cl.giveUpWithNoLoss(a)
+			}
+			cl.converge()
+		})
+	}
 }
 
 func TestForgetfulSurvivorRecoversFromTheOther(t *testing.T) {
@@ -278,6 +283,25 @@ func TestOneLateServerCostsNoWaitAndTwoCostOne(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAFourthServerIsAwaitedForOneToTwoTicksThoughTwoAreSuspected(t *testing.T) {
+	for _, suspected := range [][]NodeID{nil, {v}, {v, w}} {
+		for _, flush := range []time.Duration{pollInterval / 3, 4 * pollInterval, time.Second} {
+			for phase := time.Duration(0); phase < tickInterval; phase += 3 * pollInterval {
+				simulate(t, witnessed, func(cl *cluster) {
+					cl.write(0, 3, 0)
+					cl.set(func() { cl.suspected = suspected })
+					time.Sleep(5*tickInterval + phase)
+					cl.node(v).slow("sync", flush)
+					cl.node(w).slow("sync", flush)
+					took := cl.timeOfWrite(0)
+					require.GreaterOrEqual(t, took, min(flush, tickInterval), "on fake time, %v", suspected)
+					require.Less(t, took, 2*tickInterval+pollInterval, "on fake time, %v", suspected)
+				})
+			}
+		}
 	}
 }
 

@@ -52,3 +52,24 @@ func TestAnAbandonmentLeavesKeysAsTheirSurvivingCommitmentsDid(t *testing.T) {
 		})
 	}
 }
+
+func TestAUsedKeyIsRefusedBeforeTheSweepComesToItsCommitment(t *testing.T) {
+	inYardOfFour(t, func(y, _ *yard) {
+		holder, used := besideVoice(named("holder"), false), besideVoice("used", true)
+		for i := range 300 {
+			y.send(holder, order{Job: "earlier", Key: besideVoice(fmt.Sprint("earlier", i, "-"), true)})
+		}
+		y.abandonVoice(func() {
+			y.send(holder, order{Job: "done", Key: used})
+			y.awaitState("done", fulfilled)
+			time.Sleep(5 * time.Second)
+			for _, from := range y.Servers() { // The sweep then takes seconds to claim the earlier keys again.
+				for _, to := range y.Servers() {
+					y.Net.SetDelay(from, to, 50*time.Millisecond)
+				}
+			}
+		})
+		y.send(named("voice"), order{Job: "repeat", Key: used})
+		y.awaitState("repeat", cancelled)
+	})
+}

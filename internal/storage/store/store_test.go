@@ -285,6 +285,42 @@ func TestDamageIsNeverServed(t *testing.T) {
 	}
 }
 
+func TestDamageToASmallerTableIsNeverServedEither(t *testing.T) {
+	spoiled := 0
+	fs := damaged(t, ".", ".sst", func(fs vfs.FS, path string) {
+		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		if info, _ := file.Stat(); info.Size() > 40_000 && info.Size() <= 100_000 {
+			_, err = file.WriteAt([]byte("damage"), 40_000)
+			spoiled++
+		}
+		require.NoError(t, errors.Join(err, file.Close()))
+	})
+	require.NotZero(t, spoiled)
+	export := func() error {
+		store, err := Open(Config{FS: fs, Dir: dir, Site: "site", Fatal: func(error) {}})
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		replica, err := store.Shard(shardID)
+		if err != nil {
+			return err
+		}
+		for i := range 3000 {
+			if answer := replica.Query(st.Load(fmt.Sprint("site/job/", i))); answer.GetRefusal() == nil {
+				require.Equal(t, strings.Repeat("x", 100), string(answer.GetImage().Tail[0].Entry.Events[0].Data))
+			}
+		}
+		_, stream, err := replica.Export()
+		if err == nil {
+			_, err = io.ReadAll(stream)
+		}
+		return err
+	}
+	require.ErrorContains(t, export(), "checksum")
+}
+
 func TestAStoreWithoutItsWholeTapeIsRefused(t *testing.T) {
 	for _, spoil := range []func(vfs.FS, string){
 		func(fs vfs.FS, path string) { require.NoError(t, fs.Remove(path)) },
