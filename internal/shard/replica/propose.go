@@ -69,6 +69,7 @@ func (r *Replica) enqueue(commands [][]byte, done func([]*pb.Result)) bool {
 		return true
 	}
 	r.addFindings(&s)
+	r.holdGrants(t, &s)
 	return r.queueUp(t, s)
 }
 
