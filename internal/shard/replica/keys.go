@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,37 +47,6 @@ func (r *Replica) addFindings(s *submission) {
 			f.Command, s.findings = uint32(i), append(s.findings, f)
 		}
 	}
-}
-
-// holdGrants keeps back results that grant a key until another replica has the same trail, since this one may have misread its sealed keys.
-func (r *Replica) holdGrants(t *tenure, s *submission) {
-	if r.state.KeyGenerations().Sealed == 0 || !shard.ChecksReadings(t.format.Load()) {
-		return
-	}
-	done := s.done
-	s.done = func(results []*pb.Result) {
-		if !slices.ContainsFunc(results, grantsAKey) || len(r.group.Status().Voters) < 2 {
-			done(results)
-			return
-		}
-		results = slices.Clone(results)
-		r.tasks.Go(func(context.Context) {
-			index := r.state.Mark().Index
-			if r.compareAfter(index); r.comparison.agreedAt.Load() <= index {
-				results = nil
-			}
-			done(results)
-		})
-	}
-}
-
-func grantsAKey(result *pb.Result) bool {
-	for _, verdict := range result.GetDelivered().GetVerdicts() {
-		if verdict.Granted {
-			return true
-		}
-	}
-	return slices.Contains(result.GetGranted(), true)
 }
 
 // unreadKeysLife is longer than a courier's pause between two tries.

@@ -69,7 +69,6 @@ func (r *Replica) enqueue(commands [][]byte, done func([]*pb.Result)) bool {
 		return true
 	}
 	r.addFindings(&s)
-	r.holdGrants(t, &s)
 	return r.queueUp(t, s)
 }
 
