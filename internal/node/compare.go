@@ -21,6 +21,9 @@ const rebuildSpread = 3 * time.Second
 // rebuildNotice comes first, so that the status can say why the server is about to restart.
 const rebuildNotice = time.Second
 
+// stopsForDisputes is the first version whose leaders do. A replica in one campaigns against an older leader every deposeEvery.
+const stopsForDisputes, deposeEvery = 5, 200 * time.Millisecond
+
 // dissentFile lists the shards in which this server was outvoted. It is there until the store has been set aside.
 const dissentFile = "outvoted"
 
@@ -47,6 +50,7 @@ func (g *groups) compareReplicas() {
 		Agreed: g.shards.Agreed, Weighed: g.shards.Weighed, Unconfirmed: g.shards.Hurry,
 	})
 	g.rememberCopies()
+	n.spawn(g.deposeHeedlessLeaders)
 	for _, shard := range g.rememberVerdicts() {
 		dissent(shard)
 	}
@@ -181,4 +185,30 @@ func (g *groups) spared() bool {
 		}
 	}
 	return true
+}
+
+// deposeHeedlessLeaders takes each disputed shard from a leader whose release would go on with it.
+func (g *groups) deposeHeedlessLeaders(ctx context.Context) {
+	for syncx.Sleep(ctx, deposeEvery) {
+		view, changed := g.node.roster.Watch()
+		disputes := false
+		for shard := range uint32(len(g.disputes)) {
+			if g.dispute(shard) == nil {
+				continue
+			}
+			disputes = true
+			if group := g.Raft(shard); group != nil {
+				leader := group.Status().Leader
+				if member, heard := view.Heard[g.transport().name(leader)]; heard && member.GetCode().GetVersion() < stopsForDisputes {
+					group.Depose(leader)
+				}
+			}
+		}
+		if !disputes {
+			select {
+			case <-ctx.Done():
+			case <-changed:
+			}
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard/consistency"
 )
 
@@ -277,4 +278,13 @@ func TestADisputedReplicaTakesACopyThoughOneOfThoseThatDecidedWasCopiedSince(t *
 		c.Theirs("b", &pb.Digest{Sum: 1, Index: 20, Copied: true, MajorityAt: 19})
 		require.Equal(t, want.taken, c.Copying(0, 21), name)
 	}
+}
+
+func TestADisputedReplicaTakesACopyThoughTheVoiceThatIsLeftRunsVersion5(t *testing.T) {
+	knownbug.Expect(t, "it refuses the copy")
+	c := newCourt()
+	c.Resume(0, &pb.Dispute{Slice: rows, Rivals: []string{"a"}, Index: 7})
+	c.Theirs("a", &pb.Digest{Sum: 1, Index: 20})
+	c.Theirs("b", &pb.Digest{Sum: 1, Index: 20, Copied: true})
+	require.True(t, c.Copying(0, 21), "it refuses the copy")
 }

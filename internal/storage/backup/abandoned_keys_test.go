@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 // besideVoice returns the first numbered name that is in the voice's shard, or the first that is not.
@@ -54,6 +55,7 @@ func TestAnAbandonmentLeavesKeysAsTheirSurvivingCommitmentsDid(t *testing.T) {
 }
 
 func TestAUsedKeyIsRefusedBeforeTheSweepComesToItsCommitment(t *testing.T) {
+	longtest.Only(t)
 	inYardOfFour(t, func(y, _ *yard) {
 		holder, used := besideVoice(named("holder"), false), besideVoice("used", true)
 		for i := range 300 {

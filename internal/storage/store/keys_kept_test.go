@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
@@ -99,4 +100,17 @@ func TestTheTrailsShowALeaderThatMisreadItsSealedKeys(t *testing.T) {
 		_, sound := follower.Trail()
 		require.NotEqual(t, sound, wrong, "alone: %v", alone)
 	}
+}
+
+func TestALeaderThatMisreadsItsSealedKeysTwiceGrantsNoUsedOne(t *testing.T) {
+	knownbug.Expect(t, "granted twice")
+	s := keySealer{open(t, vfs.NewMem())}
+	s.supplied(claimAlone(1, "first"))
+	s.sealAll()
+	again := st.Batch(0, 0, st.Claims(claimOf(1, "second")))
+	again.Findings = []*pb.Finding{{CutId: s.KeyGenerations().SealedID}}
+	for _, file := range s.Segments() { // So it does not find the key as it applies either.
+		require.NoError(t, s.store.Segments().Remove(file))
+	}
+	require.NotContains(t, s.Do(again, false).Granted, true, "granted twice")
 }
