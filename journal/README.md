@@ -189,5 +189,6 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Libraries](library-duties.md): what Raft, Pebble and gRPC ask of their users.
 - [The design](newcomer-and-design.md): a review, and a newcomer's walk through the manual.
 - [Loosened tests](loosened-tests.md): each compared with what it replaced.
+- [Tests changed for the restart rule](tests-changed-for-the-restart-rule.md): seven more, and what each demands now.
 - [Narrowed promises](narrowed-promises.md): those that the manual had made weaker.
 - [Limits](limits-looked-at-again.md): a second search for fixes to those that were called unavoidable.

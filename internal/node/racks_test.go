@@ -59,6 +59,6 @@ func TestABusyRackThatIsCutOffCostsOneWaitForAFourthServer(t *testing.T) {
 		time.Sleep(400 * time.Millisecond)
 		away := load.Verify()
 		t.Log(away)
-		require.Less(t, away, 300*time.Millisecond, "100 ms for a failover, and 200 for the fourth server")
+		require.Less(t, away, 250*time.Millisecond, "two ticks for the fourth server, with the failover in the first")
 	})
 }

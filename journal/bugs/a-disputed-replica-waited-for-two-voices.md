@@ -11,5 +11,7 @@
 **Cost.** A small write for each shard that goes down to one voice.
 
 **Left.** If that voice runs version 5, or restarts before it has saved the index, the server's folder must still be emptied.
+The digests are then just those of a wrong rival that never heard of the dispute, and of its copy. To take that copy would discard the only sound replica, so I see no fix.
+`consistency.TestADisputedReplicaTakesACopyThoughTheVoiceThatIsLeftRunsVersion5` is expected to fail.
 
 **Tests.** `consistency.TestADisputedReplicaTakesACopyThoughOneOfThoseThatDecidedWasCopiedSince` failed without the fix.

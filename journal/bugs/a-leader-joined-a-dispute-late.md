@@ -1,6 +1,6 @@
 # A leader joined a dispute up to 15 s late
 
-**Found by** a model's reading of the code. It was not shown on real processes.
+**Found by** a model, which left no script. It was not shown on real processes.
 
 **How it showed.** Two followers were in a dispute, and the status said that the shard was stopped. Its leader went on answering until the next slice.
 

@@ -13,5 +13,6 @@ Two simpler designs were weighed, and not built. With the sweep alone, claims wa
 **Cost.** Each forced shard reads all commitments of the site, and begins again with each new leader until the end is recorded. Meanwhile its claims take up to a second longer, and need every shard. A sweep that fails counts as a stuck queue. It was not timed on a large history.
 
 **Tests.** `backup.TestAnAbandonmentLeavesKeysAsTheirSurvivingCommitmentsDid`, which failed without the fix.
+That one passes with the vetting taken out, since its sweep ends first. `backup.TestAUsedKeyIsRefusedBeforeTheSweepComesToItsCommitment` slows the sweep, and then fails.
 
 **What is left.** A key that only lost steps claimed is still free.

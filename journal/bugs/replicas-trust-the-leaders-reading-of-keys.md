@@ -12,4 +12,4 @@
 
 **Left.** A bug in the leader, or a fault after those checks. Only a second replica that reads the files before it votes would catch that. That was not built, since it stops claims whenever two replicas lack a file.
 
-**Tests.** `bloom.TestNoChangedBitMakesAGuardedFilterDenyAHash`, and `segment.TestAPageOfKeysThatChangedInMemoryIsReadAgain`, which failed without the fix. `store.TestALeaderThatMisreadsItsSealedKeysGrantsNoUsedOne` is expected to fail.
+**Tests.** `bloom.TestNoChangedBitMakesAGuardedFilterDenyAHash`, and `segment.TestAPageOfKeysThatChangedInMemoryIsReadAgain`, which failed without the fix. Replicas [now check the reading](replicas-trusted-the-leaders-reading-of-keys.md) too.
