@@ -283,19 +283,13 @@ func (j *Jury) setDispute(shard uint32, dispute *pb.Dispute) {
 	}
 }
 
-// disputeFinding begins such a finding since version 5. Other servers go by it.
-const disputeFinding = "its replica is in dispute with that on "
-
-// IsDispute reports whether a server's finding says that its replica is in one.
-func IsDispute(finding string) bool { return strings.HasPrefix(finding, disputeFinding) }
-
 func (d *docket) finding() string {
 	switch {
 	case d == nil:
 		return ""
 	case d.dispute != nil:
 		rivals := cmp.Or(strings.Join(d.dispute.Rivals, " and "), "another server")
-		return disputeFinding + rivals + ": they differ and no majority says which is right, so the shard is stopped"
+		return pb.DisputeFinding + rivals + ": they differ and no majority says which is right, so the shard is stopped"
 	}
 	return d.broken
 }

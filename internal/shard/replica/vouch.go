@@ -13,7 +13,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 	"github.com/tessel-freight/tessel/internal/shard"
-	"github.com/tessel-freight/tessel/internal/shard/consistency"
 )
 
 // Only a leader answers. So a replica whose state comes from its disk or from a copy, or that differed when it was last compared, has
@@ -81,7 +80,7 @@ func (r *Replica) joinDisputes(ctx context.Context, _ *tenure) {
 }
 
 func (r *Replica) disputes(voter multiraft.NodeID) bool {
-	return consistency.IsDispute(r.Roster.View().Heard[r.Map().Server(uint64(voter)).GetName()].GetFindings()[r.shard])
+	return r.Roster.View().Heard[r.Map().Server(uint64(voter)).GetName()].InDispute(r.shard)
 }
 
 // Weighed says whether the other replicas vouch for this server's latest digest.
