@@ -6,7 +6,7 @@
 
 **Cause.** The build is a hash of the scripts that the debugger lists, and JSON is no script. The first fix was tried only with `.ts` apps, whose loader makes a script of it.
 
-**Fix.** The build also covers Node's cache of modules, which has JSON and addons.
+**Fix.** The build also covers Node's cache of modules, which has JSON and addons. An app that is itself installed under `node_modules` had none of its files counted, and now has those of its own package.
 
 **Left.** A file that an app reads with `fs` is an input like the environment or the clock, which `apply` must not use. The manual says to raise the version then.
 

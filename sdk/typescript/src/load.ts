@@ -1,5 +1,5 @@
 import { createHash } from 'node:crypto';
-import { readFileSync } from 'node:fs';
+import { readFileSync, realpathSync } from 'node:fs';
 import { Session } from 'node:inspector';
 import { createRequire } from 'node:module';
 import { pathToFileURL } from 'node:url';
@@ -12,7 +12,9 @@ export async function load(path: string): Promise<{ build: string; kinds: Kind<o
   const files = new Set<string>();
   const session = new Session();
   session.connect();
-  const note = (url: string) => url.startsWith('file:') && !url.includes('/node_modules/') && files.add(url);
+  // An app may itself be installed as a package.
+  const own = /^.*\/node_modules\/(@[^/]+\/)?[^/]+\//.exec(pathToFileURL(realpathSync(path)).href)?.[0] ?? 'file:';
+  const note = (url: string) => url.startsWith(own) && !url.includes('/node_modules/', own.length - 1) && files.add(url);
   session.on('Debugger.scriptParsed', ({ params: { url } }) => note(url));
   session.post('Debugger.enable');
   const exported = await import(pathToFileURL(path).href).finally(() => session.disconnect());

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
-import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
+import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { test } from 'node:test';
@@ -13,9 +13,11 @@ for (const [way, line] of Object.entries({
   requires: `(await import('node:module')).createRequire(import.meta.url)('./tariff.json');`,
 })) {
   test(`a build covers the JSON that its app ${way}`, (t) => {
-    const build = (tariff: string) => {
-      const folder = mkdtempSync(join(tmpdir(), 'app'));
-      t.after(() => rmSync(folder, { recursive: true }));
+    const build = (tariff: string, under = '') => {
+      const root = mkdtempSync(join(tmpdir(), 'app'));
+      t.after(() => rmSync(root, { recursive: true }));
+      const folder = join(root, under);
+      mkdirSync(folder, { recursive: true });
       writeFileSync(join(folder, 'tariff.json'), tariff);
       writeFileSync(
         join(folder, 'app.mjs'),
@@ -27,5 +29,6 @@ for (const [way, line] of Object.entries({
     };
     assert.equal(build('1'), build('1'));
     assert.notEqual(build('1'), build('10'));
+    assert.notEqual(build('1', 'node_modules/@port/yard'), build('10', 'node_modules/@port/yard'));
   });
 }
