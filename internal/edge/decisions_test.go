@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
@@ -121,5 +122,42 @@ func TestNobodyCanVouchThatATractorHasStoppedWhileItIsHeard(t *testing.T) {
 		tr.kill()
 		_, err = y.client.Admin().TakeOverSubject(y.ctx, stopped)
 		require.NoError(t, err, "it was switched off only just now")
+	})
+}
+
+func TestNorCanASecondTakeoverVouchForATractorThatIsHeard(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		_, finish := tr.underWay("job")
+		defer finish()
+		tr.takeOver()
+		y.await("it has heard of that", func() bool { return !tr.describe().Tractor.Holds })
+		require.NotNil(t, tr.describe().ActionWait)
+		stopped := &tesselv1.TakeOverSubjectRequest{Subject: tr.subject, Stopped: true}
+		_, err := y.client.Admin().TakeOverSubject(y.ctx, stopped)
+		require.ErrorContains(t, err, "t1 is still heard")
+
+		tr.kill()
+		_, err = y.client.Admin().TakeOverSubject(y.ctx, stopped)
+		require.NoError(t, err)
+	})
+}
+
+func TestADockedTractorsSubjectIsNotIdleAfterAPowerCut(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, other := y.dockedTractor(), y.park("other")
+		_, err := y.client.Send(y.ctx, other.request("ashore"))
+		require.NoError(t, err)
+		tr.kill()
+		servers := y.Servers()
+		y.Kill(servers...)
+		y.Start(servers...)
+		time.Sleep(20 * time.Second)
+		retire := func(subject string) error {
+			_, err := y.client.Admin().RetireSubject(y.ctx, &tesselv1.RetireSubjectRequest{Subject: subject, By: "lee", Reason: "idle", IdleSince: timestamppb.Now()})
+			return err
+		}
+		require.ErrorContains(t, retire(tr.subject), "it belongs to the tractor t1")
+		require.NoError(t, retire(other.subject))
 	})
 }

@@ -6,7 +6,7 @@
 
 **Fix.** `--kind` needs `--idle`. The server counts no subject as idle while it knows of a tractor for it, so callers of the API get that guard too. Naming a subject without `--idle` still retires it.
 
-The shard's own rows do not say that a docked subject has a tractor, so the guard goes by the servers' list of tractors. If all servers restart while a docked tractor is off, that list lacks it until it links again. Its subject must then also have been idle.
+The shard's own rows do not say that a docked subject has a tractor, so the guard goes by the servers' list of tractors. If all servers restart while a docked tractor is off, that list [knows it only by name](idle-retired-a-docked-tractor-after-a-power-cut.md).
 
 **Cost.** A script that gave no `--idle` must add one. Each subject takes one more query.
 

@@ -39,7 +39,7 @@ func stillActing(ctx context.Context, at *Site, now *tesselv1.Description) strin
 	}
 	heard := func(h *tesselv1.HostStatus) bool { return h.Heard && h.Name == now.Holder.GetName() }
 	switch t := now.Tractor; {
-	case t.GetServer() != "" && (t.Holds || now.Holder.IsTractor()) && t.ActionsWaitUntil == nil:
+	case t.GetServer() != "" && (t.Holds || now.Holder.IsTractor() || now.ActionWait != nil) && t.ActionsWaitUntil == nil:
 		return t.Name
 	case t == nil && now.ActionWait == nil && slices.ContainsFunc(now.Owes, released) && slices.ContainsFunc(status(ctx, at, 1).Hosts, heard):
 		return now.Holder.Name
