@@ -162,7 +162,7 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 	l.sendLimit = batch.SendLimit
 	l.outflow.arrived(batch.Arrived, c.ticks)
 	if batch.Routes != nil {
-		l.outflow.told = batch.Version >= tellsArrivals
+		l.version, l.outflow.told = batch.Version, batch.Version >= tellsArrivals
 		if err := c.takeRoutes(l, batch.Routes); err != nil {
 			return err
 		}

@@ -37,6 +37,8 @@ type link struct {
 
 	// routes is nil until the server has spoken.
 	routes *tesselv1.Routes
+	// version is its server's, or 0 before version 5.
+	version uint32
 	// era is the latest that any link has told for the same site. A survivor of an earlier site may still answer.
 	era uint64
 	// lively is nil before that, and ends when the server falls silent.

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -29,6 +31,8 @@ type tour struct {
 	following bool
 	// decision is set if the attempts have tokens.
 	decision *decision
+	// newer names a field of the request that a server of the previous version would ignore.
+	newer protoreflect.FullName
 	// dataBytes is the size of a report, which adds to each attempt's patience.
 	dataBytes int
 }
@@ -44,7 +48,7 @@ type stay struct {
 }
 
 func (c *Client) newTour(req any) *tour {
-	t := &tour{client: c}
+	t := &tour{client: c, newer: newerField(req)}
 	if about, ok := req.(interface{ GetSubject() string }); ok {
 		t.to = destinationOf(about.GetSubject())
 	}
@@ -115,6 +119,9 @@ func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.R
 	l := c.pick(t.to)
 	if l == nil || (t.sited && l.routes.Site != t.to.site) {
 		return nil, c.changed, c.denial()
+	}
+	if t.newer != "" && l.version < version.Current {
+		return nil, nil, refusal.AwaitsFinish(string(t.newer.Name()), version.Current)
 	}
 	s := &stay{conn: l.conn, inflow: &l.inflow}
 	if t.dataBytes >= smallMessageBytes {

@@ -2,16 +2,40 @@ package client
 
 import (
 	"strings"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/core/schema"
+	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 var errTooOld = status.Error(codes.Unimplemented,
 	"the server runs version 3 of Tessel or an earlier one, and this program needs 4 or later; upgrade the server, and use its own release until then")
+
+// screens has a *schema.Screen for each type of request that has been made.
+var screens sync.Map
+
+func newerField(req any) protoreflect.FullName {
+	message, ok := req.(proto.Message)
+	if !ok {
+		return ""
+	}
+	screen, made := screens.Load(proto.MessageName(message))
+	if !made {
+		screen, _ = screens.LoadOrStore(proto.MessageName(message), schema.ForHost(message, version.Previous))
+	}
+	if screen := screen.(*schema.Screen); screen != nil {
+		encoded, _ := proto.Marshal(message) // If that fails, so does the call.
+		return screen.Newer(encoded)
+	}
+	return ""
+}
 
 // checkVersion is given a link's first batch. An old server ignores the fields that it does not know,
 // such as a listing's filters or the doubt that a ruling is about, and so would do something else than it is asked.

@@ -9,10 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/api/paging"
 	"github.com/tessel-freight/tessel/internal/cli/render"
-	"github.com/tessel-freight/tessel/internal/core/commitment"
-	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 func commitmentCommand() *cobra.Command {
@@ -91,29 +88,15 @@ func resolveCommand() *cobra.Command {
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) (err error) {
 		request := &tesselv1.ResolveCommitmentRequest{Subject: args[0], Id: args[1], State: parseState(args[2]), By: *by, Reason: *reason, IdempotencyKey: *key}
 		request.ReleasedAt, request.EchoMs = *releasedAt, *echoMS
-		request.DismissContradiction = *dismiss
+		request.DismissContradiction, request.KeepsEcho = *dismiss, *keepEcho
 		if request.ReportBy, err = parseReportBy(*reportBy); err != nil {
 			return err
 		}
 		if cmd.Flags().Changed("abandonments") {
 			request.Abandonments = abandonments
 		}
-		if request.KeepsEcho = *keepEcho; request.KeepsEcho {
-			if err := r.checkKeepsEchoes(ctx); err != nil {
-				return err
-			}
-		}
 		return emitAnswer(ctx, r, r.API.ResolveCommitment, request, render.Decided)
 	})
-}
-
-// checkKeepsEchoes fails if an older server might get the ruling, and take it for a plain cancel.
-func (r *remote) checkKeepsEchoes(ctx context.Context) error {
-	status, err := paging.Call(ctx, r.Timeout, r.client.Admin().GetSite, new(tesselv1.GetSiteRequest))
-	if err == nil && status.Upgrade.GetFormat() < commitment.RulingsKeepEchoes {
-		return refusal.AwaitsFinish("--keep-echo", commitment.RulingsKeepEchoes)
-	}
-	return err
 }
 
 func reportCommand() *cobra.Command {

@@ -272,7 +272,9 @@ func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
 			}
 			request := &tesselv1.ResolveCommitmentRequest{Subject: next.commitment.Subject, Id: next.commitment.Id, State: next.state, By: by, Reason: next.reason}
 			request.IdempotencyKey, request.ReleasedAt, request.EchoMs = next.key, next.releasedAt, next.echoMS
-			request.Abandonments, request.ReportBy = next.abandonments, next.reportBy
+			if request.Abandonments = next.abandonments; next.state == tesselv1.CommitmentState_CANCELLED {
+				request.ReportBy = next.reportBy // It guards only a cancel, and needs a server of version 6.
+			}
 			switch decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request); {
 			case err != nil:
 				next.fail(err)

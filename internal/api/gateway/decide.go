@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/schema"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -59,6 +60,9 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 	return s.decide(ctx, decision{
 		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
 		check: func(seen *pb.Answer) error {
+			if err := checkKnown(seen, &tesselv1.Ruling{Settlement: settlement}); err != nil {
+				return err
+			}
 			if err := s.checkUnnamedHistory(seen, req); err != nil {
 				return err
 			}
@@ -90,6 +94,16 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 			return c.State == req.State, nil
 		},
 	})
+}
+
+var newerRuling = schema.Each(schema.ForLog, new(tesselv1.Ruling))
+
+// checkKnown refuses what the shard's format lacks. An older leader would log it unread, and later replicas would then differ.
+func checkKnown(seen *pb.Answer, ruling *tesselv1.Ruling) error {
+	if newer := newerRuling.Of(seen.JudgedBy).Newer(pb.Encode(ruling)); newer != "" {
+		return refusal.AwaitsFinish(string(newer.Name()), schema.Since(newer))
+	}
+	return nil
 }
 
 func wrongState(c *tesselv1.Commitment, why string) error {

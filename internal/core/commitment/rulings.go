@@ -10,9 +10,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
-// RulingsKeepEchoes is the first format whose settlements may have KeepsEcho. No earlier log has that field.
-const RulingsKeepEchoes = 6
-
 // ruled reports whether an operator has settled a commitment.
 func ruled(c *tesselv1.Commitment) bool { return c.Settlement.GetBasis() == tesselv1.Basis_RULING }
 

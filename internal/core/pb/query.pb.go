@@ -567,7 +567,7 @@ type Answer struct {
 	HandBacksUnnoted bool `protobuf:"varint,14,opt,name=hand_backs_unnoted,json=handBacksUnnoted,proto3" json:"hand_backs_unnoted,omitempty"`
 	// With a commitment: as in its row.
 	Reassured bool `protobuf:"varint,671,opt,name=reassured,proto3" json:"reassured,omitempty"`
-	// With a long action: the format by which its shard would judge a report. Servers before version 6 leave it out.
+	// With a commitment that may take a report or a ruling: the format by which its shard would judge that. Servers before version 6 leave it out.
 	JudgedBy uint32 `protobuf:"varint,670,opt,name=judged_by,json=judgedBy,proto3" json:"judged_by,omitempty"`
 	// With a commitment: it may have been settled in a step that an abandonment kept, and that lost steps never saw. Version 5 does not say.
 	MayBeStale *bool `protobuf:"varint,433,opt,name=may_be_stale,json=mayBeStale,proto3,oneof" json:"may_be_stale,omitempty"`

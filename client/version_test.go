@@ -1,0 +1,85 @@
+package client_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// fifthServer takes any ruling, as version 5 does those whose fields it does not know.
+type fifthServer struct {
+	tesselv1.UnimplementedSubjectsServer
+	rulings atomic.Int64
+}
+
+func (*fifthServer) SendStream(stream tesselv1.Subjects_SendStreamServer) (err error) {
+	for ; err == nil; time.Sleep(apiwire.Heartbeat) {
+		err = stream.Send(&tesselv1.ReceiptBatch{Routes: &tesselv1.Routes{Site: "yard", Self: -1}, Version: 5})
+	}
+	return err
+}
+
+func (s *fifthServer) ResolveCommitment(context.Context, *tesselv1.ResolveCommitmentRequest) (*tesselv1.Decided, error) {
+	s.rulings.Add(1)
+	return new(tesselv1.Decided), nil
+}
+
+func TestAnOlderServerGetsNoDecisionThatItWouldMisread(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		listener, err := c.net.Boot("old").Listen("old:1")
+		require.NoError(c, err)
+		old, server := new(fifthServer), grpc.NewServer()
+		tesselv1.RegisterSubjectsServer(server, old)
+		go func() { _ = server.Serve(listener) }()
+		defer time.Sleep(time.Second)
+		defer server.Stop()
+
+		api := c.connect([]string{"old:1"}).API()
+		for _, newer := range []*tesselv1.ResolveCommitmentRequest{{DismissContradiction: true}, {KeepsEcho: true}, {ReportBy: timestamppb.Now()}} {
+			newer.Subject = tractor
+			_, err := api.ResolveCommitment(c.Context(), newer)
+			require.ErrorContains(c, err, "needs version 6")
+		}
+		_, err = api.ResolveCommitment(c.Context(), &tesselv1.ResolveCommitmentRequest{Subject: tractor})
+		require.NoError(c, err)
+		require.EqualValues(c, 1, old.rulings.Load())
+	})
+}
+
+func TestAnOlderShardGetsNoRulingThatItWouldMisread(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		var commands atomic.Int64
+		var state atomic.Int32
+		for _, server := range c.servers {
+			server.OnQuery(func(context.Context, uint32, *pb.Query) (*pb.Answer, error) {
+				found := &tesselv1.Commitment{Id: "1", State: tesselv1.CommitmentState(state.Load()), Contradiction: new(tesselv1.Settlement)}
+				return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: found}}, nil
+			})
+			server.OnCommand(func(*pb.Command) (*pb.Result, error) {
+				commands.Add(1)
+				return &pb.Result{Verdict: pb.Verdict_ACCEPTED}, nil
+			})
+		}
+		api := c.connect(addresses).API()
+		for is, ruling := range map[tesselv1.CommitmentState]*tesselv1.ResolveCommitmentRequest{
+			tesselv1.CommitmentState_IN_DOUBT: {KeepsEcho: true}, tesselv1.CommitmentState_CANCELLED: {DismissContradiction: true},
+		} {
+			state.Store(int32(is))
+			ruling.Subject, ruling.Id, ruling.State, ruling.By, ruling.Reason = tractor, "1", tesselv1.CommitmentState_CANCELLED, "lee", "failed"
+			_, err := api.ResolveCommitment(c.Context(), ruling)
+			requireCode(c, refusal.WrongState, err)
+			require.ErrorContains(c, err, "needs version 6")
+		}
+		require.Zero(c, commands.Load())
+	})
+}

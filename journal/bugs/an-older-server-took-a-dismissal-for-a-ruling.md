@@ -1,0 +1,15 @@
+# An older server took a dismissal for a ruling
+
+**Found by** a model's reading of the code, and then shown on real processes.
+
+**How it showed.** On a half-upgraded site, `resolve --dismiss-contradiction` named a commitment in doubt. A server of version 5 cancelled it for good. It ignored `--report-by` likewise.
+
+**Cause.** gRPC drops a field that its reader does not know. Only `--keep-echo` had a guard, in the command, and that asked the wrong site.
+
+**Fix.** The Go client, which every command uses, sends an older server no call with a field that the schema marks as newer and not advisory. The command's own guard is gone.
+
+**Left.** A client that is generated from the schema has no such guard.
+
+**Cost.** Such a call is refused if the server that it would go to is not upgraded. So `resolve-many` cancels no accepted long action there.
+
+**Test.** `client.TestAnOlderServerGetsNoDecisionThatItWouldMisread` failed without the fix.
