@@ -126,6 +126,19 @@ func TestADeadlyJournalKillsTheSharedChildOnce(t *testing.T) {
 	}
 }
 
+func TestASoundJournalWhoseChildrenWereKilledIsSoonTriedAgain(t *testing.T) {
+	app := startFake(t, "kills")
+	replay := func() error {
+		s := app.Kinds()[0].Kind.New()
+		assert.NoError(t, s.Apply(0, &tesselv1.Event{Type: "e", Version: 1, Data: []byte("unlucky")}))
+		_, _, err := s.Snapshot()
+		return err
+	}
+	require.ErrorContains(t, replay(), "was killed")
+	require.NoError(t, os.Remove(filepath.Join(app.DataDir, "kills")))
+	require.Eventually(t, func() bool { return replay() == nil }, 40*time.Second, 50*time.Millisecond)
+}
+
 func TestAJournalThatAwaitsItsTryAloneIsAlreadySuspected(t *testing.T) {
 	app := startFake(t)
 	var readers sync.WaitGroup

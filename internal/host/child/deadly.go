@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// A rebuild that has failed alone is not run for verdictStands. A host remembers mostDeadly.
-const verdictStands, mostDeadly = time.Minute, 4096
+const (
+	// A rebuild that has failed alone rests. Its children may have been killed from outside, so the first rest is short.
+	firstRest, restGrowth, longestRest = time.Second, 8, time.Minute
+	// A host remembers mostDeadly.
+	mostDeadly = 4096
+)
 
 // deadlyRebuilds has the replays that have killed a child. Every reader and load of their subjects asks for them again.
 type deadlyRebuilds struct {
@@ -19,6 +23,7 @@ type deadlyRebuilds struct {
 type verdict struct {
 	why   string
 	until time.Time
+	rest  time.Duration
 }
 
 // rebuildKey is a hash of all that a request's state is built from.

@@ -37,6 +37,10 @@ func playApp() {
 		switch how {
 		case "exit":
 			os.Exit(3)
+		case "unlucky":
+			if _, err := os.Stat("kills"); err == nil {
+				_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+			}
 		case "hang":
 			time.Sleep(time.Hour)
 		case "rubbish":

@@ -29,14 +29,19 @@ func (a *App) ask(r *request) (*answer, *tesselv1.Refusal) {
 		return a.askOnce(r, noRebuild)
 	}
 	key := keyOf(r)
-	if last, _ := a.deadly.get(key); time.Now().Before(last.until) {
+	last, _ := a.deadly.get(key)
+	if time.Now().Before(last.until) {
 		return &answer{Stopped: last.why}, nil
 	}
 	got, refused := a.askInTurns(r, key)
 	if refused == nil {
 		a.deadly.forget(key)
 	} else if !refused.Retryable() && r.Op != opDecide { // A decision's death may be its handler's doing.
-		a.deadly.put(key, verdict{refused.Error(), time.Now().Add(verdictStands)})
+		rest := min(max(last.rest*restGrowth, firstRest), longestRest)
+		if refusal.Is(refused, refusal.HandlerHung) {
+			rest = longestRest // Each try keeps others from running alone.
+		}
+		a.deadly.put(key, verdict{refused.Error(), time.Now().Add(rest), rest})
 	}
 	return got, refused
 }
