@@ -13,6 +13,7 @@ before it starts its host. And three of the five sorts of input, a request, a ch
 **Cost.** A subject that is deadly, and that nobody mends, kills a process again after 1 minute, 10 minutes, 100 minutes, 17 hours and 7 days: four more in its first day.
 
 **What stays.** Four such kills still cost a minute. A worker has no disk, so they leave just what a deadly handler does: `host.TestKillsFromOutsideSetNoSoundSubjectAside` and
-`host.TestASubjectThatKeepsKillingItsHostIsSetAside` begin with the same four deaths. Only a shorter first rest could pass the former. That tells nothing apart, and costs a process more, so it was not built.
+`host.TestASubjectThatKeepsKillingItsHostIsSetAside` begin with the same four deaths. Only a shorter first rest could pass the former. One of 6 s was tried, and did. But it tells nothing apart: five tests of deadly handlers and performers then failed, so it was not kept.
+Discounting a death that other hosts shared was rejected by reading, since two deadly subjects, or one with standbys, would excuse each other's.
 
 **Test.** `host.TestASubjectThatIsSetAsideIsTriedAgainAtGrowingGaps`.

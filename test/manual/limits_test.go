@@ -167,7 +167,7 @@ var limitSources = map[string]string{
 	"A call that runs alone":             "host/child.aloneTries host/child.mostAlone",
 	"Calls that the handlers' child has": "host/child.mostAsked host/child.mostAskedIfSlow host/child.slowAnswer",
 	"A call's wait for a child":          "host/child.childWait",
-	"Replays that have failed alone, and are `subject_stopped` without a try": "host/child.mostDeadly host/child.verdictStands",
+	"Replays that have failed alone, and are `subject_stopped` without a try": "host/child.mostDeadly host/child.firstRest host/child.longestRest",
 	"Events since a snapshot, times the state's size":                         "host.maxCopiedBytes",
 	"A line from a child": "host/child.maxLineBytes",
 
