@@ -19,6 +19,7 @@ On real processes none of those 5,006 calls waited much over a second.
 
 **What failed.** With only that, a host whose first calls stood behind another's in a gateway made calls of over 10 s. It widened for the silence, and again for the answers, whose wait it took for their best time.
 So answers now first pay off what silence lent, and prompt ones are judged against 0.5 s at most. Three hosts that begin 10 ms apart at a gateway of 25 ms went from 12.2 s to 9.3.
+At first the 4 spare turns were given again as each ended. A reading showed that a stream of newcomers could then take every turn at a slow gateway: `executor.TestAStreamOfNewDestinationsDoesNotShutOutThoseThatWait`.
 
 **Cost.** Destinations that take 1 to 2.5 s gain half as many calls again in each round, where they gained 1.5 times. A host with few calls may take others' queue for the natural time.
 

@@ -12,7 +12,7 @@ const (
 	triedEvery = 4
 	// So few calls make no queue worth the name.
 	fewCalls = 8
-	// mostSpare bounds the turns beyond a window.
+	// mostSpare bounds the turns beyond a window that may pass those who have waited longer.
 	mostSpare = 4
 )
 
@@ -40,6 +40,7 @@ type lane struct {
 	movedAt, givenAt time.Duration
 	// latestWaits says that the last newcomer to come has had no turn. spare offers it one beyond the window, since the line stands still.
 	latestWaits, spare bool
+	spared             int
 }
 
 // turn is a destination's part in that. One with no lane needs no turn.
@@ -142,7 +143,7 @@ func (l *lane) widenIfStalled(now time.Duration) {
 	if now-l.movedAt >= shortestStall {
 		l.size, l.lent, l.movedAt = l.size+firstTurns, l.lent+firstTurns, now
 	}
-	l.spare = l.latestWaits && now-l.givenAt >= slack/2
+	l.spare = l.latestWaits && l.spared < mostSpare && now-l.givenAt >= slack/2
 }
 
 // pass takes back a turn that is not in use, and returns the destination that gets the next, or nil.
@@ -154,7 +155,7 @@ func (l *lane) pass(d *destination) *destination {
 		d.turn.state, d.turn.lane, l.taken = noTurn, cmp.Or(d.turn.next, l), l.taken-1
 		d.turn.again = d.queue.Len() > 0
 	}
-	if !l.hasLine() || !l.hasRoom() && (!l.spare || l.taken >= int(l.size)+mostSpare) {
+	if !l.hasLine() || !l.hasRoom() && !l.spare {
 		return nil
 	}
 	next := l.pop()
@@ -163,13 +164,18 @@ func (l *lane) pass(d *destination) *destination {
 }
 
 // pop lets the latest newcomer go first, or it would wait for a call to each of a crowd that came before it.
-// It gets every other turn at most, so the crowd moves too.
+// It gets at most every other turn within the window, so the crowd moves too.
 func (l *lane) pop() *destination {
-	switch l.passed++; {
-	case l.spare, l.latestWaits && l.passed%2 == 1:
+	if l.spare {
+		l.spared++
+	} else {
+		l.passed++
+	}
+	if l.spare || l.latestWaits && l.passed%2 == 1 {
 		l.spare, l.latestWaits = false, false
 		return l.newcomers.PopNewest()
-	case l.newcomers.Len() == 0, l.tried.Len() > 0 && l.passed%triedEvery == 0:
+	}
+	if l.spared = 0; l.newcomers.Len() == 0 || l.tried.Len() > 0 && l.passed%triedEvery == 0 {
 		return l.tried.Pop()
 	}
 	l.latestWaits = l.latestWaits && l.newcomers.Len() > 1

@@ -286,3 +286,23 @@ func TestASlowTailThatIsAllThatIsUnderWayKeepsOutNoQuickCall(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamOfNewDestinationsDoesNotShutOutThoseThatWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := newTarget(1, always(400*time.Millisecond))
+		h := newHost(t, gateway, kind.Limits{Timeout: 20 * time.Second})
+		h.destinations = 1000
+		crowd := &host{pool: h.pool, to: &target{workers: gateway.workers, takes: gateway.takes}, destinations: 2000, subjects: 1000}
+		crowd.owe(100, 1)
+		for range 600 {
+			h.owe(1, 1)
+			time.Sleep(400 * time.Millisecond)
+		}
+		crowd.to.mu.Lock()
+		done := crowd.to.done
+		crowd.to.mu.Unlock()
+		crowd.owed.Wait()
+		h.owed.Wait()
+		require.Equal(t, 100, done)
+	})
+}
