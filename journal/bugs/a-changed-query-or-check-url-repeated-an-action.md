@@ -23,4 +23,4 @@ Where each server has its own address, so does the doubt of one that the others 
 `node.TestAPerformerThatCallsAnotherSystemAfterADeployRepeatsNoCall`. Taking every new build for another system would leave each deploy's doubts to a person, with no setting to say otherwise.
 
 **Tests.** `node.TestASystemThatDiffersByItsQueryOrUserRepeatsNoCall`, `node.TestACheckURLOfAnotherSystemRepeatsNoCall`, `node.TestAServerThatHasYetToChangeItsURLRepeatsNoCallOfOneThatHas`,
-`membership.TestAChangeOfTargetIsKnownThoughItsServerForgotItAndFellSilent`, `node.TestAChangeOfURLThatNoServerRecallsRepeatsNoCall`, `node.TestADoubtIsEndedAtTheSameSystemUnderOtherURLs`, `membership.TestAGuestWhoseTargetDiffersByItsQueryTakesLogsButEndsNoDoubtOfTheSite`.
+`membership.TestAChangeOfTargetIsKnownThoughItsServerForgotItAndFellSilent`, `node.TestAChangeOfURLThatNoServerRecallsRepeatsNoCall`, `builtin.TestATargetDoesNotKeepAnAddressThatAnotherHasLeft`, `node.TestADoubtIsEndedAtTheSameSystemUnderOtherURLs`, `membership.TestAGuestWhoseTargetDiffersByItsQueryTakesLogsButEndsNoDoubtOfTheSite`.
