@@ -155,7 +155,7 @@ func (t *Tractor) start(site string) (err error) {
 	}
 	t.parts.Add(t.data.Close)
 	keys.Recall(t.data)
-	if t.ledger, err = openLedger(cfg, t.self, t.data, t.failed.Report); err != nil {
+	if t.ledger, err = openLedger(cfg, t.self, t.data, t.keepTime(), t.failed.Report); err != nil {
 		return err
 	}
 	t.parts.Add(t.ledger.close)
@@ -163,7 +163,6 @@ func (t *Tractor) start(site string) (err error) {
 	cfg.Build = cmp.Or(cfg.Build, t.code.described.Build)
 	t.deaths = openDeaths(cfg, t.data, cfg.Build)
 	t.parts.Add(t.deaths.close)
-	t.keepTime()
 	waits := openWaits(t.data, t.ledger.clock, cfg.Log)
 	t.parts.Add(waits.close)
 	t.uplink = uplink.Start(uplink.Config{

@@ -162,3 +162,27 @@ func TestNoTimerIsSetByATimeThatALongStopLeavesInDoubt(t *testing.T) {
 		require.EqualValues(t, 1, y.callsHeardBy("yard/radio/x"))
 	}, withTLS, withRadios)
 }
+
+func TestATractorsWrongClockDatesNoBeginning(t *testing.T) {
+	inYard(t, 6, func(t *testing.T, y *yard) {
+		tr, began := y.park("t1"), time.Now()
+		for _, boot := range []string{"linked", "in a lane"} {
+			cfg := tr.config()
+			clock := &jumpingClock{Clock: cfg.Env.Clock}
+			clock.ahead.Store(int64(48 * time.Hour))
+			cfg.Env.Clock, cfg.Env.Machine = clock, boot
+			tr.run(cfg)
+			time.Sleep(time.Second)
+			tr.heal()
+			tr.awaitHolding()
+			time.Sleep(5 * time.Second)
+			tr.goOffline()
+			tr.kill()
+		}
+		entries := tr.journal()
+		require.GreaterOrEqual(t, len(entries), 2)
+		for _, entry := range entries {
+			require.WithinRange(t, entry.Time.AsTime(), began.Add(-time.Second), time.Now(), "entry %d", entry.Position)
+		}
+	})
+}

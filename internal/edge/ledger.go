@@ -254,7 +254,7 @@ func (l *ledger) applyLoss(loss *pb.Loss) {
 func (l *ledger) begin(earlier *pb.Run) error {
 	position, hash := l.mirror.Head()
 	entry := &tesselv1.Entry{
-		Position: position + 1, Epoch: l.mirror.Epoch() + 1, Run: l.run, Time: timestamppb.New(l.Env.Clock.Now()),
+		Position: position + 1, Epoch: l.mirror.Epoch() + 1, Run: l.run, Time: timestamppb.New(l.clock.Now()),
 		Begin: &tesselv1.Begin{Host: l.self, Unvouched: earlier != nil && !l.vouchesFor(earlier.Host)},
 	}
 	step := &pb.SpooledStep{Position: entry.Position, PreviousHash: hash[:], Entry: pb.Encode(entry)}

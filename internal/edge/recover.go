@@ -14,9 +14,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
-func openLedger(cfg *Config, self *tesselv1.Host, data *datadir.Folder, fatal func(error)) (*ledger, error) {
+func openLedger(cfg *Config, self *tesselv1.Host, data *datadir.Folder, clock *siteClock, fatal func(error)) (*ledger, error) {
 	l := &ledger{
-		Config: cfg, self: self, data: data, clock: newSiteClock(cfg.Env.Clock), run: self.Boot, tasks: syncx.NewGroup(),
+		Config: cfg, self: self, data: data, clock: clock, run: self.Boot, tasks: syncx.NewGroup(),
 		flushDue: syncx.NewBell(), uploadDue: syncx.NewBell(), stewardDue: syncx.NewBell(), learnDue: syncx.NewBell(), strandedDue: syncx.NewBell(),
 		archive: archive{pinned: map[requestKey]int{}}, queued: queuedIDs{},
 	}

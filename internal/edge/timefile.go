@@ -134,9 +134,9 @@ func (c *siteClock) flushGap(flushedAt time.Duration) time.Duration {
 	return gap - writeTimeEvery
 }
 
-// keepTime sets the clock by what the last process knew, and keeps the time for the next.
-func (t *Tractor) keepTime() {
-	warned := false
+// keepTime returns a clock that is set by what the last process knew, and keeps the time for the next.
+func (t *Tractor) keepTime() *siteClock {
+	clock, warned := newSiteClock(t.cfg.Env.Clock), false
 	warn := func(err error) {
 		if err != nil && !warned {
 			warned = true
@@ -144,14 +144,15 @@ func (t *Tractor) keepTime() {
 		}
 	}
 	file, kept, err := openTimeFile(t.cfg.Env, t.data)
-	t.ledger.clock.earlier = kept
+	clock.earlier = kept
 	kept.Latest = env.Unbounded.Latest
-	t.ledger.clock.last.Store(&kept)
+	clock.last.Store(&kept)
 	if warn(err); file != nil {
-		t.ledger.clock.earlierSkew = file.skew
+		clock.earlierSkew = file.skew
 		keeper := syncx.NewGroup()
 		t.parts.Add(file.Close)
 		t.parts.AddStop(keeper.Stop)
-		keeper.Go(func(ctx context.Context) { t.ledger.clock.keep(ctx, file, warn) })
+		keeper.Go(func(ctx context.Context) { clock.keep(ctx, file, warn) })
 	}
+	return clock
 }
