@@ -27,7 +27,20 @@ func (l *ledger) era() uint64 { return l.epochFloor + lane.FirstEra }
 
 // mayHaveLost is the answer to an id that the tractor does not know, if a restore or an abandonment may be why. Otherwise it is nil.
 func (l *ledger) mayHaveLost(req *tesselv1.SendRequest) *tesselv1.Receipt {
-	return cmp.Or(lane.Forgotten(l.era(), req.RequestId, req.FirstSentUnixMs), lane.Abandoned(l.abandonedUnixMS, l.era(), req.RequestId, req.FirstSentUnixMs))
+	sent := req.FirstSentUnixMs
+	if l.rejectedWhileStale(req.RequestId, req.Sequence) {
+		sent = lane.Date(l.era(), 0)
+	}
+	return cmp.Or(lane.Forgotten(l.era(), req.RequestId, req.FirstSentUnixMs), lane.Abandoned(l.abandonedUnixMS, l.era(), req.RequestId, sent))
+}
+
+// rejectedWhileStale reports whether a request had a rejected step in a chain from before the last abandonment, whose time later epochs are above.
+func (l *ledger) rejectedWhileStale(name string, sequence uint64) bool {
+	if l.abandonedUnixMS == 0 {
+		return false
+	}
+	known := l.requests.get(name, sequence)
+	return known.GetReceipt().GetStatus() == tesselv1.Status_REJECTED && known.Id.Sequence == sequence && known.Receipt.Epoch < uint64(l.abandonedUnixMS)
 }
 
 // mayBeLeft reports whether the site may have the step of a request which the base after an abandonment did not bring back.

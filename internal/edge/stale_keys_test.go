@@ -122,3 +122,71 @@ func TestAKeyThatAStaleStepLeftUsedOutlastsTheNextAbandonment(t *testing.T) {
 		}
 	}
 }
+
+func TestTheUndatedRetryOfARejectedStaleStepIsRefused(t *testing.T) {
+	for _, where := range []string{"on board", "through a server", "ashore"} {
+		t.Run(where, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				tr.goOffline()
+				tr.record(tesselv1.Status_PROVISIONAL, "order", &tesselv1.Call{Target: "crane", Data: []byte("box"), Key: "box"})
+				order := tr.request("order", &tesselv1.Call{Target: "crane", Data: []byte("box"), Key: "box"})
+				tr.takeOver()
+				y.loseWhatFollows(func() {
+					_, err := y.client.Send(y.ctx, order.CloneVT())
+					require.NoError(t, err)
+					y.await("a server has lifted", func() bool { return y.crane.started("box") == 1 })
+				})
+				tr.heal()
+				y.await("its step is rejected", func() bool { return tr.describe().RejectedCount > 0 && tr.Status().Backlog == 0 })
+				to := y.apiOf("yard3")
+				if where != "ashore" {
+					tr.undock()
+					tr.awaitHolding()
+				}
+				if where == "on board" {
+					to = tr.ownAPI()
+				}
+				_, err := to.Send(y.ctx, order)
+				time.Sleep(time.Minute)
+				require.Equal(t, 1, y.crane.started("box"))
+				require.ErrorContains(t, err, "it may have run")
+			})
+		})
+	}
+}
+
+func TestARequestThatIsFirstSentAfterAnAbandonmentRunsAfterItsRejection(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		y.loseWhatFollows(func() { tr.record(saved, "lost") })
+		time.Sleep(10 * time.Second)
+		tr.awaitHolding().goOffline()
+		tr.recordMany(tesselv1.Status_PROVISIONAL, "new", 2)
+		tr.takeOver()
+		tr.heal()
+		y.await("its steps are rejected", func() bool { return tr.describe().RejectedCount > 1 && tr.Status().Backlog == 0 })
+		require.Equal(t, saved, tr.call("new0").Status)
+		tr.undock()
+		tr.awaitHolding().record(saved, "new1")
+	})
+}
+
+func TestAStaleCheckFulfilsNoChosenKey(t *testing.T) {
+	for _, format := range []uint32{5, shard.BatchFormat} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			inPuppetsYard(t, func(t *testing.T, y *yard, p *puppet) {
+				tr := y.tractor("t1")
+				id := tr.call("owe", &tesselv1.Call{Target: "drive", Key: "box"}).Commitments[0]
+				(<-p.calls).answer <- kind.Result{}
+				check := <-p.checks
+				tr.awaitHolding().cut()
+				check.answer <- kind.Result{Ending: kind.Done}
+				y.loseWhatFollows(tr.takeOver)
+				tr.heal()
+				y.await("its step is rejected", func() bool { return tr.describe().RejectedCount > 0 })
+				require.Equal(t, inDoubt, tr.awaitHolding().commitment(id).State)
+			}, func(y *yard) { y.UnfinishedAt(format) })
+		})
+	}
+}

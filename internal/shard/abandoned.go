@@ -161,7 +161,17 @@ func (rc *recovery) echoOfDelivery(q queue, front *pb.Parcels, parcel *pb.Parcel
 	return rc.echoOfAbandonment().echo
 }
 
+// staleRequestKey marks the request of a rejected stale step. That dates it, since lost steps may have run it after a takeover.
+func staleRequestKey(h *head, id *tesselv1.RequestID) rowKey {
+	return waitingKey(h.subject, topic{'Q'}.number(id.Sequence).last(id.Name))
+}
+
 // mayHaveLost answers a request that the shard has no record of, if it was first sent before steps were lost. Otherwise it returns nil.
-func (rq *requestStore) mayHaveLost(id *tesselv1.RequestID, firstSentUnixMS int64) *tesselv1.Receipt {
+func (rq *requestStore) mayHaveLost(h *head, id *tesselv1.RequestID, firstSentUnixMS int64) *tesselv1.Receipt {
+	if h.RejectedSteps > 0 && rq.abandonment() != nil {
+		if _, found := rq.get(staleRequestKey(h, id)); found {
+			firstSentUnixMS = ids.Date(rq.era(), 0)
+		}
+	}
 	return ids.Abandoned(rq.abandonment().GetUnixMs(), rq.era(), id.Name, firstSentUnixMS)
 }

@@ -181,6 +181,8 @@ const (
 	reclaimingIsRecorded rule = 6
 	// A stale step is rejected if it settles a commitment in a way that the lost steps may have made untrue.
 	staleStepsSettleSoundly rule = 6
+	// The request of a rejected stale step counts as first sent before the abandonment.
+	staleRequestsAreDated rule = 6
 	// An abandonment also cuts the unproven steps of format 4, and makes echoes of that format's undated parcels.
 	abandonmentsCoverFormatFour rule = 6
 	// The keys that unproven steps gave up stay used.

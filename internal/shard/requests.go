@@ -178,7 +178,7 @@ func (rq *requestStore) draftRequest(d *draft) *pb.Result {
 		return nil
 	}
 	if !d.request.any() {
-		if receipt := rq.mayHaveLost(handled.Id, d.firstSentUnixMS); receipt != nil {
+		if receipt := rq.mayHaveLost(d.head, handled.Id, d.firstSentUnixMS); receipt != nil {
 			return &pb.Result{Verdict: pb.Verdict_DUPLICATE, Refusal: receipt.Refusal, Receipt: receipt}
 		}
 		return nil
@@ -272,7 +272,7 @@ func (m *Machine) queueRequest(p *pb.Post) (*tesselv1.Receipt, *tesselv1.Refusal
 		}
 		return m.requests.repeat(h, request.Id, digest, known)
 	}
-	if receipt := m.requests.mayHaveLost(request.Id, p.FirstSentUnixMs); receipt != nil {
+	if receipt := m.requests.mayHaveLost(h, request.Id, p.FirstSentUnixMs); receipt != nil {
 		return receipt, receipt.Refusal
 	}
 	if refused := cmp.Or(h.checkAlive(), m.checkInTime(p)); refused != nil {

@@ -137,6 +137,9 @@ func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason stri
 		}
 		m.write(key, &tesselv1.RejectedStep{Entry: entry, Hash: hash[:], Reason: m.recovery.whyRejected(entry, reason)})
 		h.RejectedSteps++
+		if id := entry.Request.GetId(); id.GetName() != "" && m.follows(staleRequestsAreDated) && m.recovery.wasStale(h, entry) {
+			m.put(staleRequestKey(h, id), nil)
+		}
 		for _, change := range entry.Commitments {
 			if finding := m.salvage(h, entry, change); finding != nil {
 				findings = append(findings, finding)

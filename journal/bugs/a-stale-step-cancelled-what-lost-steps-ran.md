@@ -20,7 +20,7 @@ A fulfilment by the tractor's own call, a ruling and an outside report still sta
 
 **The first form rejected too much.** In a model's run on real processes, one refused call on board cost the tractor its whole backlog. No server carries such an action out, so it is now spared, unless it has a chosen key.
 
-**Left.** A commitment that a rejected stale step opened has no row, and holds no key. So an undated retry of its request can repeat what lost steps did, where version 5 would have kept the step.
+**Left.** A commitment that a rejected stale step opened has no row, and holds no key. Its request is [refused](a-rejected-stale-request-ran-again.md) instead.
 
 **Tests.** `edge.TestATractorsKeptStepCancelsNothingThatAbandonedStepsCarriedOut`, `shard.TestAStaleStepSettlesOnlyWhatNoLostStepCanMakeUntrue`.
 `shard.TestAStaleTractorsStepsAreKeptAndCountAsEchoes` had such a cancel among its kept changes. It now runs unchanged at format 5, and without that cancel at format 6.

@@ -41,6 +41,7 @@ var gainsOf6 = []string{
 
 	// Recovery.
 	"A ruling can cancel failed work after a loss, and keep what follows from it in doubt.",
+	"After an abandonment, a server refuses the undated retry of a tractor's rejected request. Until then only the tractor does.",
 	"A cancel in the unsaved steps that an abandonment keeps frees no key.",
 	"A shard records that it has claimed its keys again after an abandonment. Until then each new leader does so.",
 	"A lost segment that only abandoned servers had holds up no removal or backup.",
