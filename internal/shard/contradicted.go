@@ -40,6 +40,17 @@ func (s *commitmentStore) noteCrossedRuling(h *head, e *edit[commitment.Record])
 	}
 }
 
+// keepDroppedAnswer records the contradiction in an answer that an older tractor has taken for no news.
+func (s *commitmentStore) keepDroppedAnswer(d *draft) {
+	report := d.taken.GetReport()
+	if !d.byTractor || report.GetSettled() == nil || d.commitments.find(report.Commitment) != nil || !s.follows(lateAnswersAreKept) || s.mirrors {
+		return
+	}
+	if row := s.find(d.head.subject, report.Commitment); commitment.Settled.Has(row.GetCommitment()) {
+		s.takeLateNote(row, d.taken)
+	}
+}
+
 // pendingRuling reads nothing for a transient record, which was never in doubt.
 func (s *commitmentStore) pendingRuling(h *head, row *commitment.Record) *tesselv1.Settlement {
 	if h.InboxItems == 0 || isTransient(row) {

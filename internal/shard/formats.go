@@ -52,7 +52,7 @@ const (
 	// The outside system may accept an action's work, and report on it.
 	actionsMayBeLong rule = commitment.KnowsLongActions
 	// A call's late answer keeps its wait, and may contradict any settlement.
-	_ rule = commitment.KeepsLateAnswers
+	lateAnswersAreKept rule = commitment.KeepsLateAnswers
 	// Any report may speak for an earlier call of a harmless action.
 	_ rule = commitment.HearsEarlierCalls
 	// A check's finding may come as a report. It is taken out of a rejected step, and so is a wait.

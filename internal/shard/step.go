@@ -179,6 +179,7 @@ func (m *Machine) commit(d *draft, link Link) {
 		m.parking.commitTake(d)
 	}
 	m.commitments.commit(d)
+	m.commitments.keepDroppedAnswer(d)
 	m.noteStepsEcho(d)
 	m.commitEchoEnding(d)
 	m.schedule.commitTimers(d)
