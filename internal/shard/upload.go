@@ -127,6 +127,7 @@ func (a *applying) listable(raw []byte) *tesselv1.Entry {
 func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason string) (findings []*tesselv1.Report) {
 	for _, raw := range entries {
 		entry := m.listable(raw)
+		previous := hash
 		hash = chain.Next(hash, raw)
 		if run := m.run(entry.Run); !run.GetEnded() && (run == nil || run.Host.IsTractor()) {
 			m.runs.endRun(entry.Run, &pb.RunRow{Host: run.GetHost(), Ended: true}, "its steps were rejected")
@@ -140,6 +141,7 @@ func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason stri
 		if id := entry.Request.GetId(); id.GetName() != "" && m.follows(staleRequestsAreDated) && m.recovery.wasStale(h, entry) {
 			m.put(staleRequestKey(h, id), nil)
 		}
+		m.noteGap(h, entry, previous)
 		for _, change := range entry.Commitments {
 			if finding := m.salvage(h, entry, change); finding != nil {
 				findings = append(findings, finding)
@@ -148,6 +150,23 @@ func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason stri
 	}
 	m.save(h)
 	return findings
+}
+
+// noteGap takes a run's releases for passed if a rejected entry follows one that a damaged spool has lost, which may have released them again.
+func (m *Machine) noteGap(h *head, entry *tesselv1.Entry, previous chain.Hash) {
+	if !m.follows(rejectedStepsLeaveEvidence) || entry.Position <= h.position+1 {
+		return
+	}
+	if _, listed := m.get(rejectedKey(h.subject, &tesselv1.Entry{Epoch: entry.Epoch, Position: entry.Position - 1}, previous)); listed {
+		return
+	}
+	m.commitments.amendUnsettled(h, func(row *commitment.Record) bool {
+		own := row.Commitment.Release.GetRun() == entry.Run
+		if own {
+			row.PassedRelease = row.Commitment.Release.Position
+		}
+		return own
+	})
 }
 
 func rejectedKey(subject string, entry *tesselv1.Entry, hash chain.Hash) rowKey {

@@ -14,3 +14,7 @@ and the journal would still say that a call which was sent never started.
 **Cost.** One number on a row, in this case only.
 
 **Test.** `shard.TestARejectedHandBackCountsOnlyForTheReleaseThatItIsAbout`.
+
+**After damage.** A model's reading of the code found that a damaged spool can lose the step with the later release. From format 6, a gap before a rejected step marks all of its run's releases as passed, so they stay in doubt:
+`shard.TestAHandBackThatFollowsADamagedStepProvesNothing`. The shard sees no gap at positions that a successor has used, since only the journal says where the run's saved steps end, and replicas differ in how much of it they can read.
+`shard.TestAHandBackThatFollowsADamagedStepProvesNothingAfterATakeover` is expected to fail.
