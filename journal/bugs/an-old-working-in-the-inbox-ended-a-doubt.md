@@ -11,4 +11,4 @@
 **On servers.** Dating the word there too failed seeded day 345 in CI, and 1 of 16 reruns: work was doubted sooner than a span after its acceptance was recorded. So only a tractor now counts from when it was given.
 A server that takes the subject over still gives an old word a whole span.
 That cause was at first only inferred. With the change undone and each wait logged, the day failed 16 runs of 48. In all 16, word of the doubted work had waited 1.1 to 5.4 s for its server, against a span of 2 s.
-`edge.TestAServerGivesWordThatWaitedInTheInboxAWholeSpan` fails without it.
+With the change it passed all 48. `edge.TestAServerGivesWordThatWaitedInTheInboxAWholeSpan` fails without it.
