@@ -22,3 +22,9 @@ Every test of the package now checks that the quorums of each change meet. Witho
 
 **Tests.** `multiraft.TestAGroupDoesNotSplitWhenAVoterThatWasToStayIsRemoved` needs only a cut, and failed 5 times of 5 without the fix.
 `multiraft.TestAVoterThatWasToStayIsRemovedThoughItIsDead` shows that the removal still ends. `spec/changes.pml` runs one change after another, and finds this bug as `BUG_JOINT_LEFT_AT_ONCE`.
+
+**The search for more.** With the fix, the four random tests passed about 8,800 seeds each. A sharper variant, which was not kept, split the servers a few messages after each change or election, and then restarted them or put disks back.
+It found this bug once in 600 seeds without the new check, and nothing in 40,000 with the fix.
+
+A plain test with three groups had also once waited in vain, and its name was lost. None of the six that fit failed again, in 469 to 4,425 runs each. The likeliest is `multiraft.TestSlowDisksStillElectAndCommit`, whose leaders kept handing over to each other.
+With 40 ms of jitter in its flushes it took 25 to 75 s, and failed that way once in 200. Since an heir must show a better disk (`stall.go`), it takes under 15 s in 500 of 500.
