@@ -57,9 +57,10 @@ type folder struct {
 	found     []folded
 	unsettled map[string]*commitment.Record
 	// So many of the first need no card, or have had it looked for.
-	carded    int
-	bytesRead int
-	decoder   entryDecoder
+	carded     int
+	unreadCard *SealedError
+	bytesRead  int
+	decoder    entryDecoder
 }
 
 type folded struct {
@@ -87,10 +88,22 @@ func (f *folder) fold() *SealedError {
 	for i, one := range f.found {
 		if id := one.record.Commitment.Id; f.unsettled[id] != nil {
 			f.found, f.next = f.found[:i], one.opening
-			return cmp.Or(unread, &SealedError{Cause: fmt.Errorf("no settlement of %s follows soon on entry %d of %s", id, f.next.position, f.of.subject)})
+			return f.whyUnsettled(id, unread)
 		}
 	}
 	return unread
+}
+
+// whyUnsettled calls a settlement lost only if neither its entry nor its card may yet be read.
+func (f *folder) whyUnsettled(id string, unread *SealedError) *SealedError {
+	if unread != nil && !unread.isLost() {
+		return unread
+	}
+	cause := fmt.Errorf("no settlement of %s follows soon on entry %d of %s", id, f.next.position, f.of.subject)
+	if f.history.passesOverLost { // Its card's digests were left out.
+		cause = ErrLost
+	}
+	return cmp.Or(f.unreadCard, unread, &SealedError{Cause: cause})
 }
 
 // A commitment that took over slowSpan may have its entries in many segments, so its card is the quicker way.
@@ -107,12 +120,15 @@ func (f *folder) takeCards(overdue func(*commitment.Record) bool) {
 		if one.opening.position > f.shed.GetOpenedAt() || !overdue(one.record) {
 			return
 		}
-		_ = stopsAtSealed(func() {
+		unread := stopsAtSealed(func() {
 			if card := f.card(f.of.subject, id); card != nil {
 				one.record = card
 				delete(f.unsettled, id)
 			}
 		})
+		if unread != nil && (f.unreadCard == nil || !unread.isLost()) {
+			f.unreadCard = unread
+		}
 	}
 }
 

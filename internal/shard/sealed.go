@@ -43,6 +43,16 @@ func (e *SealedError) Error() string {
 	return "old entries cannot be read now: " + e.Cause.Error()
 }
 
+// ErrLost says that every server that may have a segment, and the archive, has answered that it has no sound copy.
+var ErrLost = errors.New("no copy is left")
+
+func (e *SealedError) isLost() bool { return e != nil && errors.Is(e.Cause, ErrLost) }
+
+// MetLostHistory reports whether a listing of commitments was refused for what pb.Query.PassesOverLost would leave out.
+func MetLostHistory(err error) bool {
+	return err != nil && strings.Contains(err.Error(), ErrLost.Error())
+}
+
 // history is what a machine knows of its shard's segments. A view that only answers queries has none.
 type history struct {
 	// segments counts those of entries and their indexes, and files those of keys too.

@@ -65,7 +65,7 @@ type Query struct {
 	Near bool `protobuf:"varint,240,opt,name=near,proto3" json:"near,omitempty"`
 	// A caller of the API asks. Its pages are built in turn, and may be refused as overloaded.
 	Reader bool `protobuf:"varint,261,opt,name=reader,proto3" json:"reader,omitempty"`
-	// A listing leaves out the commitments whose entries cannot be read, and a search by key those whose digests cannot.
+	// A listing leaves out the commitments whose entries are lost, and a search by key those whose digests are.
 	PassesOverLost bool `protobuf:"varint,480,opt,name=passes_over_lost,json=passesOverLost,proto3" json:"passes_over_lost,omitempty"`
 	// For a commitment: leave out its payload and answers, which may take long to cross a link.
 	WithoutData bool `protobuf:"varint,670,opt,name=without_data,json=withoutData,proto3" json:"without_data,omitempty"`

@@ -35,16 +35,20 @@ func (r *Replica) recheckKeys(ctx context.Context, t *tenure) {
 	if err != nil || progress.Done {
 		return
 	}
-	c := t.courier
+	c, wentAhead := t.courier, false
 	for savedAt := r.Clock.Uptime(); !progress.Done && ctx.Err() == nil; {
-		next, err := c.recheckPage(ctx, progress)
+		next, err := c.recheckPage(ctx, progress, false)
 		if now := r.Clock.Uptime(); err == nil && (next.Done || now-savedAt >= recheckSavedEvery) {
 			savedAt = now
 			_, err = c.applyOwn(ctx, &pb.Command{Command: &pb.Command_KeyStep{KeyStep: &pb.KeyStep{Step: &pb.KeyStep_Recheck{Recheck: next}}}})
 		}
-		if c.noteResend(resending{site: c.Site, recheck: true}, err); err == nil {
+		switch c.noteResend(resending{site: c.Site, recheck: true}, err); {
+		case err == nil:
 			progress = next
-		} else {
+		case shard.MetLostHistory(err) && !wentAhead:
+			c.recheckPastLosses(ctx, progress)
+			wentAhead = true
+		default:
 			syncx.Sleep(ctx, gapRetry)
 		}
 	}
@@ -53,9 +57,20 @@ func (r *Replica) recheckKeys(ctx context.Context, t *tenure) {
 	}
 }
 
-func (c *courier) recheckPage(ctx context.Context, from *pb.KeyRecheck) (*pb.KeyRecheck, error) {
+// recheckPastLosses records no progress, since a lost segment may be put back.
+func (c *courier) recheckPastLosses(ctx context.Context, at *pb.KeyRecheck) {
+	for !at.Done {
+		if next, err := c.recheckPage(ctx, at, true); err == nil {
+			at = next
+		} else if !syncx.Sleep(ctx, gapRetry) {
+			return
+		}
+	}
+}
+
+func (c *courier) recheckPage(ctx context.Context, from *pb.KeyRecheck, passOverLost bool) (*pb.KeyRecheck, error) {
 	list := &tesselv1.ListCommitmentsRequest{PageToken: from.PageToken, Limit: recheckPage}
-	answer, err := c.askShard(ctx, c.shard, &pb.Query{Reader: true, Query: &pb.Query_Commitments{Commitments: list}})
+	answer, err := c.askShard(ctx, c.shard, &pb.Query{Reader: true, PassesOverLost: passOverLost, Query: &pb.Query_Commitments{Commitments: list}})
 	if err != nil {
 		return nil, err
 	}

@@ -65,7 +65,7 @@ func (c *courier) sweep(ctx context.Context, id uint32) (whole bool) {
 			return whole
 		case err == nil:
 			token = next
-		case whole && c.hasLostHistory(id):
+		case whole && shard.MetLostHistory(err):
 			whole = false
 		case !syncx.Sleep(ctx, gapRetry):
 			return false
@@ -85,7 +85,7 @@ func (c *courier) sweepPage(ctx context.Context, id uint32, token string, lost b
 			work.Go(func() error {
 				contested, err := c.reclaim(ctx, listed)
 				if contested { // The sweep may have yet to come to the unclaim of an earlier holder.
-					return c.reclaimKey(ctx, key, c.hasLostHistory)
+					return c.reclaimKey(ctx, key, true)
 				}
 				return err
 			})
@@ -95,8 +95,8 @@ func (c *courier) sweepPage(ctx context.Context, id uint32, token string, lost b
 }
 
 // reclaimKey does for one key what the sweep does for all.
-func (c *courier) reclaimKey(ctx context.Context, key string, lost func(shard uint32) bool) error {
-	users, err := c.usersOf(ctx, key, lost)
+func (c *courier) reclaimKey(ctx context.Context, key string, passOverLost bool) error {
+	users, err := c.usersOf(ctx, key, passOverLost)
 	if err != nil {
 		return err
 	}
@@ -114,14 +114,17 @@ func (c *courier) reclaimKey(ctx context.Context, key string, lost func(shard ui
 }
 
 // usersOf lists the site's commitments under a chosen key.
-func (c *courier) usersOf(ctx context.Context, key string, lost func(shard uint32) bool) (users []*tesselv1.Commitment, _ error) {
+func (c *courier) usersOf(ctx context.Context, key string, passOverLost bool) (users []*tesselv1.Commitment, _ error) {
 	var mu sync.Mutex
 	var reads errgroup.Group
 	for id := range uint32(len(c.claims)) {
 		reads.Go(func() error {
 			for token := ""; ; {
 				list := &tesselv1.ListCommitmentsRequest{Key: subject.IdempotencyKey(c.Site, "", key), PageToken: token}
-				answer, err := c.askShard(ctx, id, &pb.Query{PassesOverLost: lost(id), Query: &pb.Query_Commitments{Commitments: list}})
+				answer, err := c.askShard(ctx, id, &pb.Query{Query: &pb.Query_Commitments{Commitments: list}})
+				if passOverLost && shard.MetLostHistory(err) {
+					answer, err = c.askShard(ctx, id, &pb.Query{PassesOverLost: true, Query: &pb.Query_Commitments{Commitments: list}})
+				}
 				mu.Lock()
 				users = append(users, answer.GetCommitments().GetCommitments()...)
 				mu.Unlock()

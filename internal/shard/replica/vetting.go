@@ -151,7 +151,7 @@ func (v *vetting) vetUsed(ctx context.Context, c *courier) {
 			c.listTurns.take(ctx, c.Clock, func() {
 				ctx, cancel := context.WithTimeout(ctx, gapTime)
 				defer cancel()
-				v.end(key, c.reclaimKey(ctx, key, func(uint32) bool { return v.swept.Load() }))
+				v.end(key, c.reclaimKey(ctx, key, v.swept.Load()))
 			})
 		}
 	}

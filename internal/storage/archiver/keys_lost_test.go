@@ -1,7 +1,9 @@
 package archiver_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	ids "github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
@@ -50,5 +53,37 @@ func TestOneShardsLostHistoryStopsNoOtherShardsKeys(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// The first segment is lost. The files that show a key to be used are only out of reach, in the archive.
+func TestASweepPassesOverNothingThatTheArchiveHas(t *testing.T) {
+	onKeyedSite(t, false, func(t *testing.T, s *keyedSite) {
+		s.client = s.Found().Client()
+		s.useKeyAndSeal("s/log/a", 0)
+		s.useKeyAndSeal("s/log/b", 1)
+		s.forgetKeys()
+		for _, info := range s.files("s3", func(info segment.Info) bool { return info.Level == 0 }) {
+			path := "/data/segments/" + info.Name()
+			file, err := s.Disks["s3"].Open(path)
+			require.NoError(t, err)
+			if !isFirst(info) {
+				require.NoError(t, s.archive.Put(t.Context(), folder+"/"+info.Name(), io.NewSectionReader(file, 0, info.Bytes)))
+			}
+			require.NoError(t, errors.Join(file.Close(), s.Disks["s3"].Remove(path)))
+		}
+		s.archived = true
+		s.archive.Set(fault.ArchiveFaults{Fail: 1})
+		s.Start("s3")
+		time.Sleep(3 * time.Second)
+		_, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true})
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		s.archive.Set(fault.ArchiveFaults{})
+		time.Sleep(30 * time.Second)
+		s.client = s.Client()
+		which, err := s.claimFor("s/log/c", 1)
+		require.NoError(t, err)
+		require.Equal(t, cancelled, s.await(which))
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/shard/shardtest"
@@ -32,21 +33,61 @@ func (s *keyedSite) sealWithoutRows(server string) {
 	require.NoError(s.T, s.Disks[server].Remove("/data/store/manifest-seal"))
 }
 
+// forgetKeys stops the servers, and returns them.
+func (s *keyedSite) forgetKeys() []string {
+	servers := s.Servers()
+	for _, server := range servers {
+		s.Net.PowerOff(server)
+	}
+	for _, server := range servers {
+		require.NoError(s.T, s.Running[server].Close())
+		delete(s.Running, server)
+		s.sealWithoutRows(server)
+	}
+	return servers
+}
+
+// useKeyAndSeal has a subject use a key, and then fills some segments.
+func (s *keyedSite) useKeyAndSeal(id string, key int) {
+	which, err := s.claimFor(id, key)
+	require.NoError(s.T, err)
+	require.Equal(s.T, fulfilled, s.await(which))
+	s.write(30)
+	time.Sleep(10 * time.Second)
+}
+
+func isFirst(info segment.Info) bool { return info.Level == 0 && info.After == 0 }
+
+func TestKeysArePutBackPastALostSegment(t *testing.T) {
+	onKeyedSite(t, false, func(t *testing.T, s *keyedSite) {
+		s.client = s.UnfinishedAt(5).Found().Client()
+		s.useKeyAndSeal("s/log/a", 0)
+		s.useKeyAndSeal("s/log/b", 1)
+		lost := "/data/segments/" + s.files("s1", isFirst)[0].Name()
+		servers := s.forgetKeys()
+		for _, server := range servers {
+			require.NoError(t, s.Disks[server].Rename(lost, "/data/aside"))
+		}
+		s.Start(servers...)
+		time.Sleep(10 * time.Second)
+		s.client = s.Client()
+		_, err := s.client.Admin().FinishUpgrade(t.Context(), new(tesselv1.FinishUpgradeRequest))
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		s.requireClaims(1, 2, cancelled)
+
+		require.NoError(t, s.Disks["s1"].Rename("/data/aside", lost))
+		time.Sleep(2 * time.Minute)
+		s.requireClaims(0, 1, cancelled)
+	})
+}
+
 func TestTheFinishPutsBackKeysThatVersionFiveLeftOut(t *testing.T) {
 	onKeyedSite(t, true, func(t *testing.T, s *keyedSite) {
 		s.client = s.UnfinishedAt(5).Found().Client()
 		s.requireClaims(0, 3, fulfilled)
 		time.Sleep(5 * time.Second)
-		servers := s.Servers()
-		for _, server := range servers {
-			s.Net.PowerOff(server)
-		}
-		for _, server := range servers {
-			require.NoError(t, s.Running[server].Close())
-			delete(s.Running, server)
-			s.sealWithoutRows(server)
-		}
-		s.Start(servers...)
+		s.Start(s.forgetKeys()...)
 		s.AwaitHealth()
 		s.client = s.Client()
 		s.requireClaims(0, 1, fulfilled) // So the keys are forgotten.

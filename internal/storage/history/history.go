@@ -32,6 +32,8 @@ type Archive interface {
 	Evicts(segment.Info) bool
 	// StandsIn reads its copy back, and reports whether a server's may go for it.
 	StandsIn(context.Context, segment.Info) bool
+	// Check reads its copy back.
+	Check(context.Context, segment.Info) error
 	// Spoiled rises when a copy is found bad. But for those, it evicts each level's oldest segments.
 	Spoiled() uint64
 }
@@ -65,6 +67,8 @@ type Keeper struct {
 	folder *segment.Folder
 	tasks  *syncx.Group
 	peers  peers
+	// lostAt has the uptime at which each segment was last found to have no copy.
+	lostAt sync.Map
 
 	sealing, fetching, sending throttle
 
@@ -92,6 +96,7 @@ func Start(cfg Config) *Keeper {
 		t.bound(min(leastRepairRate, most), most)
 	}
 	cfg.Store.SetSources(func(info segment.Info) []segment.Source { return k.sources(info, nil) })
+	cfg.Store.SetLost(k.isLost)
 	cfg.Store.SetRemnants(k.remnantsElsewhere)
 	k.tasks.Go(k.seal)
 	k.tasks.Go(k.sealKeys)

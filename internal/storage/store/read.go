@@ -141,8 +141,8 @@ func (s *Shard) Ask(ctx context.Context, q *pb.Query) *pb.Answer {
 
 // queryInTime has a query do without old entries that are slow to come, if it can.
 func (s *Shard) queryInTime(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
-	if q.GetPassesOverLost() {
-		ctx = segment.PassingOverLost(ctx)
+	if q.GetPassesOverLost() || q.GetCommitments() != nil {
+		ctx = segment.TellingLosses(ctx, q.PassesOverLost)
 	}
 	within := func(patience time.Duration) (*pb.Answer, error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)

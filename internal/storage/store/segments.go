@@ -29,6 +29,9 @@ func (s *Store) SetSources(others func(segment.Info) []segment.Source) { s.seale
 // SetRemnants says how to list the remnants that other servers have.
 func (s *Store) SetRemnants(elsewhere func() []segment.Remnant) { s.sealed.SetRemnants(elsewhere) }
 
+// SetLost is as in segment.Reader.
+func (s *Store) SetLost(isLost func(context.Context, segment.Info) bool) { s.sealed.SetLost(isLost) }
+
 // Fetch returns a segment, checked, from this server or from its sources.
 func (s *Store) Fetch(ctx context.Context, info segment.Info) (segment.File, error) {
 	return s.sealed.File(ctx, info)

@@ -97,13 +97,6 @@ type KeysReader struct {
 	keys   Keys
 }
 
-type passOverKey struct{}
-
-// PassingOverLost has a KeysReader leave out the digests that it cannot read. No claim may be decided so.
-func PassingOverLost(ctx context.Context) context.Context {
-	return context.WithValue(ctx, passOverKey{}, true)
-}
-
 // Keys reads sealed keys from this server's copies, and until the context ends from other sources.
 func (r *Reader) Keys(ctx context.Context, keys Keys) KeysReader { return KeysReader{r, ctx, keys} }
 
@@ -157,7 +150,7 @@ func (k KeysReader) eachGeneration(key []byte, visit func(rows Info) (more bool,
 		if err := k.reader.try(k.ctx, f.Info, partTime, func(ctx context.Context, from Source) (err error) {
 			generations, err = f.find(ctx, from, stem)
 			return err
-		}); err != nil && k.ctx.Value(passOverKey{}) == nil {
+		}); err != nil && !passesOver(k.ctx, err) {
 			return err
 		}
 		for _, generation := range slices.Backward(generations) {

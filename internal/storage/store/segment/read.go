@@ -32,6 +32,7 @@ type Reader struct {
 	Ended             context.Context
 	others            atomic.Pointer[func(Info) []Source]
 	remnantsElsewhere atomic.Pointer[func() []Remnant]
+	isLost            atomic.Pointer[func(context.Context, Info) bool]
 
 	mu      sync.Mutex
 	footers map[Hash][]fence
@@ -97,7 +98,7 @@ func (r *Reader) try(ctx context.Context, segment Info, patience time.Duration, 
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%v: %w: %s", segment, ErrUnavailable, err.Error())
+		return r.unavailable(ctx, segment, err)
 	}
 	return nil
 }
@@ -216,11 +217,11 @@ func (j *journal) search(segments []Info) (failed error) {
 		switch found := records[i]; {
 		case unread[i] != nil && segments[i].Level > 0:
 			// An index only saves looking at each of its segments.
-			failed = cmp.Or(failed, j.search(j.list.Below(segments[i])))
+			failed = mayPass(failed, j.search(j.list.Below(segments[i])))
 		case unread[i] != nil:
-			failed = cmp.Or(failed, unread[i])
+			failed = mayPass(failed, unread[i])
 		case found != nil && found.after <= j.after:
-			failed = cmp.Or(failed, j.read(segments[i], found))
+			failed = mayPass(failed, j.read(segments[i], found))
 		}
 	}
 	return failed

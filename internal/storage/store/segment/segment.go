@@ -15,8 +15,8 @@ import (
 // ErrUnavailable says that no sound copy of a segment can be reached now. A later try may succeed.
 var ErrUnavailable = errors.New("no copy can be read now")
 
-// ErrLost says that every server that may have a segment, and the archive, has answered that it has no sound copy.
-var ErrLost = errors.New("no copy is left")
+// ErrLost is shard.ErrLost.
+var ErrLost = shard.ErrLost
 
 // ErrDamaged says that one copy of a segment is wrong. It blames nothing else on its disk.
 var ErrDamaged = errors.New("the copy is damaged")

@@ -1,0 +1,39 @@
+package segment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// SetLost says how to find out whether a segment has no copy left. With a context that has ended it must not wait.
+func (r *Reader) SetLost(isLost func(context.Context, Info) bool) { r.isLost.Store(&isLost) }
+
+type lossKey struct{}
+
+// TellingLosses adds ErrLost to the error of a read whose segment has no copy left.
+// With passOver, a KeysReader leaves such digests out. No claim may be decided so.
+func TellingLosses(ctx context.Context, passOver bool) context.Context {
+	return context.WithValue(ctx, lossKey{}, passOver)
+}
+
+func passesOver(ctx context.Context, err error) bool {
+	passOver, _ := ctx.Value(lossKey{}).(bool)
+	return passOver && errors.Is(err, ErrLost)
+}
+
+func (r *Reader) unavailable(ctx context.Context, segment Info, why error) error {
+	err := fmt.Errorf("%v: %w: %s", segment, ErrUnavailable, why.Error())
+	if isLost := r.isLost.Load(); isLost != nil && ctx.Value(lossKey{}) != nil && (*isLost)(ctx, segment) {
+		return fmt.Errorf("%w: %w", ErrLost, err)
+	}
+	return err
+}
+
+// mayPass returns the first of two errors, unless only the second may pass. Either segment could have what is wanted.
+func mayPass(first, second error) error {
+	if first == nil || second != nil && errors.Is(first, ErrLost) && !errors.Is(second, ErrLost) {
+		return second
+	}
+	return first
+}
