@@ -19,6 +19,26 @@ func (s *Shard) noteUnfiled(before, next *state) {
 	}
 }
 
+// findUnfiled is for a start. It goes back over the sealed generations whose rows are still on the disk, and counts the files that each makes.
+func (s *Shard) findUnfiled(tables shard.Reader, at keyMark) (unfiled *keyMark, _ error) {
+	for at.generations > 0 {
+		var files uint64
+		var rows, bytes int
+		if err := shard.ScanCut(tables, at.generations, func(key, value []byte) bool {
+			if files == 0 || fillsAFile(rows, bytes) {
+				files, rows, bytes = files+1, 0, 0
+			}
+			rows, bytes = rows+1, bytes+len(key)+len(value)
+			return true
+		}); err != nil || files == 0 {
+			return unfiled, err
+		}
+		at = keyMark{at.generations - 1, at.files - min(files, at.files)}
+		unfiled = &at
+	}
+	return unfiled, nil
+}
+
 // HasUnfiledKeys says that the next checkpoint will make some files of keys.
 func (s *Shard) HasUnfiledKeys() bool { return s.state.Load().unfiled != nil }
 

@@ -116,14 +116,19 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 	machine, err := shard.Open(d)
 	count, _, failed := d.lastOrder()
 	segments, unlisted := shard.Segments(d)
+	history := withSegments(segment.List{}, s.id, segments)
+	var unfiled *keyMark
+	if err == nil {
+		unfiled, err = s.findUnfiled(d, keyMark{machine.KeyGenerations().Sealed, history.Through(shard.KeysLevel)})
+	}
 	if err = errors.Join(err, failed, unlisted, d.close(), s.measure()); err != nil {
 		return err
 	}
 	s.machine, s.saved, s.unsaved = machine, saved, false
 	s.durable.Store(saved.mark.Index)
 	next.active, next.tape, next.slips, next.beforeActive = memtable.New(&s.store.pool).View(), t, slips, count
-	next.runs, next.small, next.unfiled = d.runs, d.small, nil
-	next.front, next.history = saved.front, withSegments(segment.List{}, s.id, segments)
+	next.runs, next.small, next.unfiled = d.runs, d.small, unfiled
+	next.front, next.history = saved.front, history
 	next.keys = next.keys.In(next.history)
 	s.summarize(next, saved.mark)
 	return nil
