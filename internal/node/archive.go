@@ -86,13 +86,6 @@ func (g *groups) readSegment(ctx context.Context, info segment.Info) ([]byte, er
 	return file.Data, err
 }
 
-func (g *groups) uploaded(shard uint32) uint64 {
-	if g.archiver == nil {
-		return 0
-	}
-	return g.archiver.Uploaded(shard)
-}
-
 // keepArchive sets the archive's work going, if there is one.
 func (n *lifetime) keepArchive() {
 	g := n.groups

@@ -62,9 +62,7 @@ type Archiver struct {
 	surveys []atomic.Pointer[survey]
 	spoiled atomic.Uint64
 	// own has what this server has itself read back from the archive, which a shard's log may not count yet.
-	own []atomic.Pointer[prefix]
-	// passed has the same, but goes on past segments that are lost. No log counts those, so nothing is given up for them.
-	passed   []atomic.Pointer[prefix]
+	own      []atomic.Pointer[prefix]
 	underWay *semaphore.Weighted
 
 	mu sync.Mutex
@@ -95,7 +93,7 @@ type failure struct {
 func New(cfg Config) *Archiver {
 	a := &Archiver{
 		Config: cfg, surveys: make([]atomic.Pointer[survey], cfg.Shards), own: make([]atomic.Pointer[prefix], cfg.Shards),
-		passed: make([]atomic.Pointer[prefix], cfg.Shards), underWay: semaphore.NewWeighted(bytesAtOnce), bad: map[segment.Info]error{},
+		underWay: semaphore.NewWeighted(bytesAtOnce), bad: map[segment.Info]error{},
 	}
 	a.marked = &marked{Store: cfg.Store, owner: a}
 	a.Store = a.marked

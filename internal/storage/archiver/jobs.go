@@ -62,26 +62,8 @@ func (a *Archiver) upload(ctx context.Context) error {
 			// A shard that cannot save is no fault of the archive's, and the status says so already.
 			_ = a.Record(ctx, shard, uint64(count))
 		}
-		if errors.Is(err, segment.ErrLost) {
-			return cmp.Or(a.uploadPast(ctx, shard, s.all, count), err)
-		}
 		return err
 	})
-}
-
-// uploadPast goes on behind a lost segment, so that backups can.
-func (a *Archiver) uploadPast(ctx context.Context, shard uint32, all []segment.Info, lost int) error {
-	first := max(lost, a.passed[shard].Load().within(all))
-	done, err := a.leading(ctx, all[first:], func(ctx context.Context, info segment.Info) error {
-		if err := a.put(ctx, info); !errors.Is(err, segment.ErrLost) {
-			return err
-		}
-		return nil
-	})
-	if len(done) > 0 {
-		a.passed[shard].Store(&prefix{first + len(done), done[len(done)-1]})
-	}
-	return err
 }
 
 // leading works on a turn's segments at once, so that a slow archive is not waited for once for each.
@@ -111,14 +93,32 @@ func (a *Archiver) put(ctx context.Context, info segment.Info) error {
 	if err != nil && a.replaced(info) {
 		return nil
 	}
+	// It counts as an object that the archive has lost, so that later ones can be dropped and backed up. A copy that turns up mends it.
+	if errors.Is(err, segment.ErrLost) {
+		return a.judge(info, fmt.Errorf("%s: %w: %w", a.Name(info), archive.ErrMissing, segment.ErrLost))
+	}
 	if err != nil {
 		return fmt.Errorf("%v has yet to be archived: %w", info, err)
 	}
 	return a.Put(ctx, info, data)
 }
 
-// drop goes from each shard's oldest copy on, and stops at the first that the archive cannot stand in for.
 func (a *Archiver) drop(ctx context.Context) error {
+	return cmp.Or(a.dropSound(ctx), a.dropDamaged(ctx))
+}
+
+// dropDamaged checks the archive's copy too, since a damaged one may be all that is left.
+func (a *Archiver) dropDamaged(ctx context.Context) (err error) {
+	for _, info := range a.Local.Damaged() {
+		if int(info.Shard) < a.Shards && a.Evicts(info) && a.StandsIn(ctx, info) {
+			err = errors.Join(err, a.Local.Remove(info))
+		}
+	}
+	return err
+}
+
+// dropSound goes from each shard's oldest copy on, and stops at the first that the archive cannot stand in for.
+func (a *Archiver) dropSound(ctx context.Context) error {
 	return a.eachShard(func(shard uint32, s *survey) error {
 		if s.evicted+s.evictedKeys == 0 || a.marked.unconfirmed.Load() || s.dropped.Load() == int64(a.Local.Count(shard)) {
 			return nil

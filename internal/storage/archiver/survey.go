@@ -42,14 +42,6 @@ func (p *prefix) within(all []segment.Info) int {
 	return 0
 }
 
-// Uploaded counts the first of a shard's segments that this server has found to be either in the archive or lost. It is 0 unless one is lost.
-func (a *Archiver) Uploaded(shard uint32) uint64 {
-	if s := a.surveys[shard].Load(); s != nil {
-		return uint64(a.passed[shard].Load().within(s.all))
-	}
-	return 0
-}
-
 func (a *Archiver) surveyAll() {
 	var replicas int64
 	states := make([]*store.Shard, a.Shards)

@@ -30,7 +30,6 @@ const followerTime = 2 * time.Second
 // source is one server's end of a stream from one that takes a backup. Each order and report is a section.
 type source struct {
 	replicas   *replica.Set
-	uploaded   func(shard uint32) uint64
 	in         *frameReader
 	out        *frameWriter
 	compressor *zstd.Encoder
@@ -49,7 +48,7 @@ func (s *Service) Serve(conn io.ReadWriteCloser) {
 func (s *Service) serve(ctx context.Context, conn io.ReadWriteCloser) {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
-	src := &source{replicas: s.Replicas, uploaded: s.Uploaded, in: newFrameReader(conn), out: newFrameWriter(conn), compressor: newCompressor()}
+	src := &source{replicas: s.Replicas, in: newFrameReader(conn), out: newFrameWriter(conn), compressor: newCompressor()}
 	defer func() {
 		cancel()
 		_ = src.resume(ctx) // Nobody asks whether the holds lasted.
@@ -149,7 +148,7 @@ func (src *source) describe(ctx context.Context, shards []uint32, replicas []*re
 			index, trail := state.Trail()
 			all := state.Segments()
 			report.Shards[i] = &pb.ShardReport{
-				Index: index, Entries: state.Count(), Segments: uint64(len(all)), Archived: max(state.Archived(), src.uploaded(shards[i])),
+				Index: index, Entries: state.Count(), Segments: uint64(len(all)), Archived: state.Archived(),
 				LastSegment: lastOf(all, uint64(len(all))), Trail: trail,
 			}
 			return nil

@@ -48,10 +48,8 @@ type Config struct {
 	ReadSegment func(context.Context, segment.Info) ([]byte, error)
 	// Archive is nil if the site has none.
 	Archive archive.Store
-	// Uploaded counts the first of a shard's segments that are in the archive or lost, if a lost one keeps its log from counting them.
-	Uploaded func(shard uint32) uint64
-	Clock    env.Clock
-	Log      *slog.Logger
+	Clock   env.Clock
+	Log     *slog.Logger
 }
 
 // Service takes backups, and gives this server's shards to those that others take.

@@ -236,7 +236,7 @@ func (k *Keeper) discard() {
 		return
 	}
 	for _, info := range k.folder.Damaged() {
-		if info.Shard < shards(m) && (!m.Groups[info.Shard].Keeps(self) && k.MayErase(m, info.Shard) || k.evicted(info) || k.superseded(info)) {
+		if info.Shard < shards(m) && (!m.Groups[info.Shard].Keeps(self) && k.MayErase(m, info.Shard) || k.superseded(info)) {
 			k.remove(info)
 		}
 	}

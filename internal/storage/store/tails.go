@@ -40,7 +40,11 @@ func (s *Shard) DropSegment(ctx context.Context, doomed segment.Info) error {
 		if len(next) == 0 {
 			return fmt.Errorf("store: %v is no longer sealed", doomed)
 		}
-		file, err := s.store.Fetch(ctx, next[0])
+		file, err := s.store.Fetch(segment.TellingLosses(ctx, false), next[0])
+		// One that this replica can still make from its tape is not lost.
+		if errors.Is(err, segment.ErrLost) && file.After < now.front.freed {
+			file.Data, err = nil, nil
+		}
 		if err == nil {
 			err = s.keepTails(file)
 		}
@@ -54,12 +58,14 @@ func (s *Shard) DropSegment(ctx context.Context, doomed segment.Info) error {
 	return s.store.Segments().Evict(doomed)
 }
 
-// keepTails does nothing if the shard has changed meanwhile, and the caller looks again.
+// keepTails does nothing if the shard has changed meanwhile, and the caller looks again. A lost file has no data, and no tails to keep.
 func (s *Shard) keepTails(file segment.File) error {
 	var edition uint64
 	rows := s.store.newDraft()
 	if err := s.readLive(func(tables shard.Reader, d *disk) error {
-		edition = d.tape.Edition
+		if edition = d.tape.Edition; file.Data == nil {
+			return nil
+		}
 		return d.draftTails(tables, file, rows)
 	}); err != nil {
 		return errors.Join(err, rows.abandon())
