@@ -15,6 +15,5 @@ Before a copy is installed, the replica makes or fetches the files of the genera
 **Cost.** A replica that catches up builds files that it might have fetched, and a copy waits for up to three generations' files. Neither was timed.
 
 **Left.** A copy still goes ahead if a file cannot be had, and keeps no remnant of it. Claims then wait, so no key is taken for free. Rows from before the first cut are secured only as far as those three generations have them.
-A restart forgets files that could not be written.
 
 **Tests.** `store.TestAReplicaThatReplaysSealsMakesTheirFilesBeforeItDropsTheRows`, `store.TestACopyReplacesKeysOnlyOnceTheirFileIsHere`. Both failed without the fix.

@@ -81,14 +81,14 @@ func (s *Shard) save(last *state) (saved checkpoint, slips indexdelta.Stack, err
 	if err := last.active.Table.Check(); err != nil {
 		return checkpoint{}, nil, err
 	}
-	saved, discarded := s.saved, last.active.Table.Discarded()
+	saved = s.saved
 	if filed, err := s.fileKeys(last); err != nil {
 		return checkpoint{}, nil, err
 	} else if !filed {
-		discarded = nil // A later discard covers these too.
+		last.active.Table.KeepDiscarded() // A later discard covers these too.
 	}
 	w := &saver{shard: s.id, old: s.store.diskOf(last), tape: last.tape.Extend(saved.tape.end), draft: s.store.newDraft()}
-	runs := w.runs(last.runs, last.active.Table, discarded)
+	runs := w.runs(last.runs, last.active.Table, last.active.Table.Discarded())
 	slips, saved.slips, err = s.keepAmendments(w, last, w.journals(last.active))
 	if err == nil {
 		w.order(last.beforeActive, saved.tape.end)

@@ -30,11 +30,13 @@ func (s *Shard) findUnfiled(tables shard.Reader, at keyMark) (unfiled *keyMark, 
 			}
 			rows, bytes = rows+1, bytes+len(key)+len(value)
 			return true
-		}); err != nil || files == 0 {
-			return unfiled, err
+		}); err != nil {
+			return nil, err
 		}
-		at = keyMark{at.generations - 1, at.files - min(files, at.files)}
-		unfiled = &at
+		// One with no rows made a file too.
+		if at = (keyMark{at.generations - 1, at.files - max(files, 1)}); files > 0 {
+			unfiled = new(at)
+		}
 	}
 	return unfiled, nil
 }

@@ -160,6 +160,9 @@ func (t *Table) Discard(from, to []byte) {
 	t.discarded = append(t.discarded, Span{bytes.Clone(from), bytes.Clone(to)})
 }
 
+// KeepDiscarded takes back every Discard. It is for whoever drains the table.
+func (t *Table) KeepDiscarded() { t.discarded = nil }
+
 // Append extends a subject's journal.
 func (t *Table) Append(subject string, link shard.Link) {
 	_, room := add(t, t.entries, subject, hashmap.OfString(subject), entryOffset+len(link.Entry))
