@@ -32,4 +32,3 @@ http:
     - {selector: tessel.v1.Admin.BeginDecision, post: /v1/decisions, body: "*"}
     - {selector: tessel.v1.Admin.FinishUpgrade, post: /v1/upgrade/finish, body: "*"}
     - {selector: tessel.v1.Admin.SetRoomRule, post: /v1/rooms/rule, body: "*"}
-    - {selector: tessel.v1.Admin.PromoteSite, post: /v1/site/promote, body: "*"}

@@ -191,43 +191,7 @@ func (x Breaker_Trouble) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Breaker_Trouble.Descriptor instead.
 func (Breaker_Trouble) EnumDescriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{15, 0}
-}
-
-type PromoteSiteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PromoteSiteRequest) Reset() {
-	*x = PromoteSiteRequest{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PromoteSiteRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PromoteSiteRequest) ProtoMessage() {}
-
-func (x *PromoteSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PromoteSiteRequest.ProtoReflect.Descriptor instead.
-func (*PromoteSiteRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type GetSiteRequest struct {
@@ -242,7 +206,7 @@ type GetSiteRequest struct {
 
 func (x *GetSiteRequest) Reset() {
 	*x = GetSiteRequest{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[1]
+	mi := &file_tessel_v1_admin_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +218,7 @@ func (x *GetSiteRequest) String() string {
 func (*GetSiteRequest) ProtoMessage() {}
 
 func (x *GetSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[1]
+	mi := &file_tessel_v1_admin_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +231,7 @@ func (x *GetSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSiteRequest.ProtoReflect.Descriptor instead.
 func (*GetSiteRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *GetSiteRequest) GetSite() string {
@@ -296,7 +260,7 @@ type ServerRequest struct {
 
 func (x *ServerRequest) Reset() {
 	*x = ServerRequest{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[2]
+	mi := &file_tessel_v1_admin_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +272,7 @@ func (x *ServerRequest) String() string {
 func (*ServerRequest) ProtoMessage() {}
 
 func (x *ServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[2]
+	mi := &file_tessel_v1_admin_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +285,7 @@ func (x *ServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerRequest.ProtoReflect.Descriptor instead.
 func (*ServerRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ServerRequest) GetSite() string {
@@ -365,7 +329,7 @@ type AbandonRequest struct {
 
 func (x *AbandonRequest) Reset() {
 	*x = AbandonRequest{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[3]
+	mi := &file_tessel_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +341,7 @@ func (x *AbandonRequest) String() string {
 func (*AbandonRequest) ProtoMessage() {}
 
 func (x *AbandonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[3]
+	mi := &file_tessel_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +354,7 @@ func (x *AbandonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonRequest.ProtoReflect.Descriptor instead.
 func (*AbandonRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AbandonRequest) GetSite() string {
@@ -454,7 +418,7 @@ type Abandonment struct {
 
 func (x *Abandonment) Reset() {
 	*x = Abandonment{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[4]
+	mi := &file_tessel_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +430,7 @@ func (x *Abandonment) String() string {
 func (*Abandonment) ProtoMessage() {}
 
 func (x *Abandonment) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[4]
+	mi := &file_tessel_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +443,7 @@ func (x *Abandonment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonment.ProtoReflect.Descriptor instead.
 func (*Abandonment) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Abandonment) GetShards() []*ShardLoss {
@@ -520,7 +484,7 @@ type ShardLoss struct {
 
 func (x *ShardLoss) Reset() {
 	*x = ShardLoss{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[5]
+	mi := &file_tessel_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +496,7 @@ func (x *ShardLoss) String() string {
 func (*ShardLoss) ProtoMessage() {}
 
 func (x *ShardLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[5]
+	mi := &file_tessel_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +509,7 @@ func (x *ShardLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoss.ProtoReflect.Descriptor instead.
 func (*ShardLoss) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardLoss) GetShard() uint32 {
@@ -627,7 +591,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[6]
+	mi := &file_tessel_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +603,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[6]
+	mi := &file_tessel_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +616,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupRequest) GetMibPerSecond() uint32 {
@@ -702,7 +666,7 @@ type BackupPiece struct {
 
 func (x *BackupPiece) Reset() {
 	*x = BackupPiece{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[7]
+	mi := &file_tessel_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +678,7 @@ func (x *BackupPiece) String() string {
 func (*BackupPiece) ProtoMessage() {}
 
 func (x *BackupPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[7]
+	mi := &file_tessel_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +691,7 @@ func (x *BackupPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPiece.ProtoReflect.Descriptor instead.
 func (*BackupPiece) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupPiece) GetData() []byte {
@@ -795,7 +759,7 @@ type MoveSubjectRequest struct {
 
 func (x *MoveSubjectRequest) Reset() {
 	*x = MoveSubjectRequest{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[8]
+	mi := &file_tessel_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +771,7 @@ func (x *MoveSubjectRequest) String() string {
 func (*MoveSubjectRequest) ProtoMessage() {}
 
 func (x *MoveSubjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[8]
+	mi := &file_tessel_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +784,7 @@ func (x *MoveSubjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveSubjectRequest.ProtoReflect.Descriptor instead.
 func (*MoveSubjectRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MoveSubjectRequest) GetSubject() string {
@@ -879,7 +843,7 @@ type TakeOverSubjectRequest struct {
 
 func (x *TakeOverSubjectRequest) Reset() {
 	*x = TakeOverSubjectRequest{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[9]
+	mi := &file_tessel_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +855,7 @@ func (x *TakeOverSubjectRequest) String() string {
 func (*TakeOverSubjectRequest) ProtoMessage() {}
 
 func (x *TakeOverSubjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[9]
+	mi := &file_tessel_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +868,7 @@ func (x *TakeOverSubjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverSubjectRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverSubjectRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TakeOverSubjectRequest) GetSubject() string {
@@ -971,7 +935,7 @@ type BeginDecisionRequest struct {
 
 func (x *BeginDecisionRequest) Reset() {
 	*x = BeginDecisionRequest{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[10]
+	mi := &file_tessel_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +947,7 @@ func (x *BeginDecisionRequest) String() string {
 func (*BeginDecisionRequest) ProtoMessage() {}
 
 func (x *BeginDecisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[10]
+	mi := &file_tessel_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +960,7 @@ func (x *BeginDecisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginDecisionRequest.ProtoReflect.Descriptor instead.
 func (*BeginDecisionRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BeginDecisionRequest) GetSite() string {
@@ -1039,7 +1003,7 @@ type DecisionToken struct {
 
 func (x *DecisionToken) Reset() {
 	*x = DecisionToken{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[11]
+	mi := &file_tessel_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1015,7 @@ func (x *DecisionToken) String() string {
 func (*DecisionToken) ProtoMessage() {}
 
 func (x *DecisionToken) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[11]
+	mi := &file_tessel_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1028,7 @@ func (x *DecisionToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionToken.ProtoReflect.Descriptor instead.
 func (*DecisionToken) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DecisionToken) GetToken() uint64 {
@@ -1118,7 +1082,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[12]
+	mi := &file_tessel_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1094,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[12]
+	mi := &file_tessel_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1107,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteStatus) GetSite() string {
@@ -1304,7 +1268,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[13]
+	mi := &file_tessel_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1280,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[13]
+	mi := &file_tessel_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1293,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostStatus) GetName() string {
@@ -1509,7 +1473,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[14]
+	mi := &file_tessel_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1485,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[14]
+	mi := &file_tessel_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1498,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Repair) GetSegments() uint32 {
@@ -1598,7 +1562,7 @@ type Breaker struct {
 
 func (x *Breaker) Reset() {
 	*x = Breaker{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[15]
+	mi := &file_tessel_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1574,7 @@ func (x *Breaker) String() string {
 func (*Breaker) ProtoMessage() {}
 
 func (x *Breaker) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[15]
+	mi := &file_tessel_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1587,7 @@ func (x *Breaker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Breaker.ProtoReflect.Descriptor instead.
 func (*Breaker) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Breaker) GetKind() string {
@@ -1730,7 +1694,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[16]
+	mi := &file_tessel_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1706,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[16]
+	mi := &file_tessel_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1719,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1854,7 +1818,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[17]
+	mi := &file_tessel_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1830,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[17]
+	mi := &file_tessel_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1843,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ArchiveStatus) GetAddress() string {
@@ -1967,7 +1931,7 @@ type RetireSubjectRequest struct {
 
 func (x *RetireSubjectRequest) Reset() {
 	*x = RetireSubjectRequest{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[18]
+	mi := &file_tessel_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +1943,7 @@ func (x *RetireSubjectRequest) String() string {
 func (*RetireSubjectRequest) ProtoMessage() {}
 
 func (x *RetireSubjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[18]
+	mi := &file_tessel_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +1956,7 @@ func (x *RetireSubjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSubjectRequest.ProtoReflect.Descriptor instead.
 func (*RetireSubjectRequest) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetireSubjectRequest) GetSubject() string {
@@ -2041,7 +2005,7 @@ type RetireSubjectResponse struct {
 
 func (x *RetireSubjectResponse) Reset() {
 	*x = RetireSubjectResponse{}
-	mi := &file_tessel_v1_admin_proto_msgTypes[19]
+	mi := &file_tessel_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2017,7 @@ func (x *RetireSubjectResponse) String() string {
 func (*RetireSubjectResponse) ProtoMessage() {}
 
 func (x *RetireSubjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_admin_proto_msgTypes[19]
+	mi := &file_tessel_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2030,7 @@ func (x *RetireSubjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSubjectResponse.ProtoReflect.Descriptor instead.
 func (*RetireSubjectResponse) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_tessel_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetireSubjectResponse) GetSubject() string {
@@ -2087,8 +2051,7 @@ var File_tessel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\x1a\x17tessel/v1/upgrade.proto\"\x1a\n" +
-	"\x12PromoteSiteRequest:\x04\xf8\xf3(\x06\"E\n" +
+	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\x1a\x17tessel/v1/upgrade.proto\"E\n" +
 	"\x0eGetSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -2283,7 +2246,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x01\x12\f\n" +
 	"\bDRAINING\x10\x02\x12\v\n" +
 	"\aLEAVING\x10\x03\x12\v\n" +
-	"\aREMOVED\x10\x042\x91\a\n" +
+	"\aREMOVED\x10\x042\xcc\x06\n" +
 	"\x05Admin\x12;\n" +
 	"\aGetSite\x12\x19.tessel.v1.GetSiteRequest\x1a\x15.tessel.v1.SiteStatus\x12>\n" +
 	"\vDrainServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12@\n" +
@@ -2296,8 +2259,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\rRetireSubject\x12\x1f.tessel.v1.RetireSubjectRequest\x1a .tessel.v1.RetireSubjectResponse\x12J\n" +
 	"\rBeginDecision\x12\x1f.tessel.v1.BeginDecisionRequest\x1a\x18.tessel.v1.DecisionToken\x12G\n" +
 	"\rFinishUpgrade\x12\x1f.tessel.v1.FinishUpgradeRequest\x1a\x15.tessel.v1.SiteStatus\x12C\n" +
-	"\vSetRoomRule\x12\x1d.tessel.v1.SetRoomRuleRequest\x1a\x15.tessel.v1.SiteStatus\x12C\n" +
-	"\vPromoteSite\x12\x1d.tessel.v1.PromoteSiteRequest\x1a\x15.tessel.v1.SiteStatusB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\vSetRoomRule\x12\x1d.tessel.v1.SetRoomRuleRequest\x1a\x15.tessel.v1.SiteStatusB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_admin_proto_rawDescOnce sync.Once
@@ -2312,94 +2274,91 @@ func file_tessel_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tessel_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tessel_v1_admin_proto_goTypes = []any{
 	(PendingWork)(0),               // 0: tessel.v1.PendingWork
 	(ServerState)(0),               // 1: tessel.v1.ServerState
 	(Breaker_Trouble)(0),           // 2: tessel.v1.Breaker.Trouble
-	(*PromoteSiteRequest)(nil),     // 3: tessel.v1.PromoteSiteRequest
-	(*GetSiteRequest)(nil),         // 4: tessel.v1.GetSiteRequest
-	(*ServerRequest)(nil),          // 5: tessel.v1.ServerRequest
-	(*AbandonRequest)(nil),         // 6: tessel.v1.AbandonRequest
-	(*Abandonment)(nil),            // 7: tessel.v1.Abandonment
-	(*ShardLoss)(nil),              // 8: tessel.v1.ShardLoss
-	(*BackupRequest)(nil),          // 9: tessel.v1.BackupRequest
-	(*BackupPiece)(nil),            // 10: tessel.v1.BackupPiece
-	(*MoveSubjectRequest)(nil),     // 11: tessel.v1.MoveSubjectRequest
-	(*TakeOverSubjectRequest)(nil), // 12: tessel.v1.TakeOverSubjectRequest
-	(*BeginDecisionRequest)(nil),   // 13: tessel.v1.BeginDecisionRequest
-	(*DecisionToken)(nil),          // 14: tessel.v1.DecisionToken
-	(*SiteStatus)(nil),             // 15: tessel.v1.SiteStatus
-	(*HostStatus)(nil),             // 16: tessel.v1.HostStatus
-	(*Repair)(nil),                 // 17: tessel.v1.Repair
-	(*Breaker)(nil),                // 18: tessel.v1.Breaker
-	(*ShardStatus)(nil),            // 19: tessel.v1.ShardStatus
-	(*ArchiveStatus)(nil),          // 20: tessel.v1.ArchiveStatus
-	(*RetireSubjectRequest)(nil),   // 21: tessel.v1.RetireSubjectRequest
-	(*RetireSubjectResponse)(nil),  // 22: tessel.v1.RetireSubjectResponse
-	(*timestamppb.Timestamp)(nil),  // 23: google.protobuf.Timestamp
-	(*TractorStatus)(nil),          // 24: tessel.v1.TractorStatus
-	(*Stalled)(nil),                // 25: tessel.v1.Stalled
-	(*CodeInUse)(nil),              // 26: tessel.v1.CodeInUse
-	(*Upgrade)(nil),                // 27: tessel.v1.Upgrade
-	(*RoomStatus)(nil),             // 28: tessel.v1.RoomStatus
-	(HostClass)(0),                 // 29: tessel.v1.HostClass
-	(*FinishUpgradeRequest)(nil),   // 30: tessel.v1.FinishUpgradeRequest
-	(*SetRoomRuleRequest)(nil),     // 31: tessel.v1.SetRoomRuleRequest
-	(*Description)(nil),            // 32: tessel.v1.Description
+	(*GetSiteRequest)(nil),         // 3: tessel.v1.GetSiteRequest
+	(*ServerRequest)(nil),          // 4: tessel.v1.ServerRequest
+	(*AbandonRequest)(nil),         // 5: tessel.v1.AbandonRequest
+	(*Abandonment)(nil),            // 6: tessel.v1.Abandonment
+	(*ShardLoss)(nil),              // 7: tessel.v1.ShardLoss
+	(*BackupRequest)(nil),          // 8: tessel.v1.BackupRequest
+	(*BackupPiece)(nil),            // 9: tessel.v1.BackupPiece
+	(*MoveSubjectRequest)(nil),     // 10: tessel.v1.MoveSubjectRequest
+	(*TakeOverSubjectRequest)(nil), // 11: tessel.v1.TakeOverSubjectRequest
+	(*BeginDecisionRequest)(nil),   // 12: tessel.v1.BeginDecisionRequest
+	(*DecisionToken)(nil),          // 13: tessel.v1.DecisionToken
+	(*SiteStatus)(nil),             // 14: tessel.v1.SiteStatus
+	(*HostStatus)(nil),             // 15: tessel.v1.HostStatus
+	(*Repair)(nil),                 // 16: tessel.v1.Repair
+	(*Breaker)(nil),                // 17: tessel.v1.Breaker
+	(*ShardStatus)(nil),            // 18: tessel.v1.ShardStatus
+	(*ArchiveStatus)(nil),          // 19: tessel.v1.ArchiveStatus
+	(*RetireSubjectRequest)(nil),   // 20: tessel.v1.RetireSubjectRequest
+	(*RetireSubjectResponse)(nil),  // 21: tessel.v1.RetireSubjectResponse
+	(*timestamppb.Timestamp)(nil),  // 22: google.protobuf.Timestamp
+	(*TractorStatus)(nil),          // 23: tessel.v1.TractorStatus
+	(*Stalled)(nil),                // 24: tessel.v1.Stalled
+	(*CodeInUse)(nil),              // 25: tessel.v1.CodeInUse
+	(*Upgrade)(nil),                // 26: tessel.v1.Upgrade
+	(*RoomStatus)(nil),             // 27: tessel.v1.RoomStatus
+	(HostClass)(0),                 // 28: tessel.v1.HostClass
+	(*FinishUpgradeRequest)(nil),   // 29: tessel.v1.FinishUpgradeRequest
+	(*SetRoomRuleRequest)(nil),     // 30: tessel.v1.SetRoomRuleRequest
+	(*Description)(nil),            // 31: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
-	8,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
+	7,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
 	0,  // 1: tessel.v1.ShardLoss.pending_work:type_name -> tessel.v1.PendingWork
-	23, // 2: tessel.v1.BackupPiece.taken:type_name -> google.protobuf.Timestamp
-	16, // 3: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
-	19, // 4: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
-	19, // 5: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
-	24, // 6: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
-	25, // 7: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
-	26, // 8: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
-	20, // 9: tessel.v1.SiteStatus.archive:type_name -> tessel.v1.ArchiveStatus
-	27, // 10: tessel.v1.SiteStatus.upgrade:type_name -> tessel.v1.Upgrade
-	28, // 11: tessel.v1.SiteStatus.rooms:type_name -> tessel.v1.RoomStatus
-	29, // 12: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
+	22, // 2: tessel.v1.BackupPiece.taken:type_name -> google.protobuf.Timestamp
+	15, // 3: tessel.v1.SiteStatus.hosts:type_name -> tessel.v1.HostStatus
+	18, // 4: tessel.v1.SiteStatus.shards:type_name -> tessel.v1.ShardStatus
+	18, // 5: tessel.v1.SiteStatus.control:type_name -> tessel.v1.ShardStatus
+	23, // 6: tessel.v1.SiteStatus.tractors:type_name -> tessel.v1.TractorStatus
+	24, // 7: tessel.v1.SiteStatus.stalled:type_name -> tessel.v1.Stalled
+	25, // 8: tessel.v1.SiteStatus.code:type_name -> tessel.v1.CodeInUse
+	19, // 9: tessel.v1.SiteStatus.archive:type_name -> tessel.v1.ArchiveStatus
+	26, // 10: tessel.v1.SiteStatus.upgrade:type_name -> tessel.v1.Upgrade
+	27, // 11: tessel.v1.SiteStatus.rooms:type_name -> tessel.v1.RoomStatus
+	28, // 12: tessel.v1.HostStatus.class:type_name -> tessel.v1.HostClass
 	1,  // 13: tessel.v1.HostStatus.state:type_name -> tessel.v1.ServerState
-	23, // 14: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
-	23, // 15: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
-	18, // 16: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
-	17, // 17: tessel.v1.HostStatus.repair:type_name -> tessel.v1.Repair
-	25, // 18: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
-	23, // 19: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
+	22, // 14: tessel.v1.HostStatus.started_at:type_name -> google.protobuf.Timestamp
+	22, // 15: tessel.v1.HostStatus.silent_since:type_name -> google.protobuf.Timestamp
+	17, // 16: tessel.v1.HostStatus.breakers:type_name -> tessel.v1.Breaker
+	16, // 17: tessel.v1.HostStatus.repair:type_name -> tessel.v1.Repair
+	24, // 18: tessel.v1.HostStatus.stalled:type_name -> tessel.v1.Stalled
+	22, // 19: tessel.v1.Breaker.since:type_name -> google.protobuf.Timestamp
 	2,  // 20: tessel.v1.Breaker.trouble:type_name -> tessel.v1.Breaker.Trouble
-	23, // 21: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
-	23, // 22: tessel.v1.RetireSubjectRequest.idle_since:type_name -> google.protobuf.Timestamp
-	4,  // 23: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
-	5,  // 24: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
-	5,  // 25: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
-	5,  // 26: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
-	6,  // 27: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	9,  // 28: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
-	11, // 29: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	12, // 30: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	21, // 31: tessel.v1.Admin.RetireSubject:input_type -> tessel.v1.RetireSubjectRequest
-	13, // 32: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
-	30, // 33: tessel.v1.Admin.FinishUpgrade:input_type -> tessel.v1.FinishUpgradeRequest
-	31, // 34: tessel.v1.Admin.SetRoomRule:input_type -> tessel.v1.SetRoomRuleRequest
-	3,  // 35: tessel.v1.Admin.PromoteSite:input_type -> tessel.v1.PromoteSiteRequest
-	15, // 36: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	15, // 37: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	15, // 38: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	15, // 39: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	7,  // 40: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	10, // 41: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	32, // 42: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	32, // 43: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	22, // 44: tessel.v1.Admin.RetireSubject:output_type -> tessel.v1.RetireSubjectResponse
-	14, // 45: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
-	15, // 46: tessel.v1.Admin.FinishUpgrade:output_type -> tessel.v1.SiteStatus
-	15, // 47: tessel.v1.Admin.SetRoomRule:output_type -> tessel.v1.SiteStatus
-	15, // 48: tessel.v1.Admin.PromoteSite:output_type -> tessel.v1.SiteStatus
-	36, // [36:49] is the sub-list for method output_type
-	23, // [23:36] is the sub-list for method input_type
+	22, // 21: tessel.v1.ArchiveStatus.backed_up:type_name -> google.protobuf.Timestamp
+	22, // 22: tessel.v1.RetireSubjectRequest.idle_since:type_name -> google.protobuf.Timestamp
+	3,  // 23: tessel.v1.Admin.GetSite:input_type -> tessel.v1.GetSiteRequest
+	4,  // 24: tessel.v1.Admin.DrainServer:input_type -> tessel.v1.ServerRequest
+	4,  // 25: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
+	4,  // 26: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
+	5,  // 27: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
+	8,  // 28: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	10, // 29: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	11, // 30: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	20, // 31: tessel.v1.Admin.RetireSubject:input_type -> tessel.v1.RetireSubjectRequest
+	12, // 32: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
+	29, // 33: tessel.v1.Admin.FinishUpgrade:input_type -> tessel.v1.FinishUpgradeRequest
+	30, // 34: tessel.v1.Admin.SetRoomRule:input_type -> tessel.v1.SetRoomRuleRequest
+	14, // 35: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	14, // 36: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	14, // 37: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	14, // 38: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	6,  // 39: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	9,  // 40: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	31, // 41: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	31, // 42: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	21, // 43: tessel.v1.Admin.RetireSubject:output_type -> tessel.v1.RetireSubjectResponse
+	13, // 44: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
+	14, // 45: tessel.v1.Admin.FinishUpgrade:output_type -> tessel.v1.SiteStatus
+	14, // 46: tessel.v1.Admin.SetRoomRule:output_type -> tessel.v1.SiteStatus
+	35, // [35:47] is the sub-list for method output_type
+	23, // [23:35] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -2424,7 +2383,7 @@ func file_tessel_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_admin_proto_rawDesc), len(file_tessel_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

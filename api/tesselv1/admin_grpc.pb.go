@@ -31,7 +31,6 @@ const (
 	Admin_BeginDecision_FullMethodName   = "/tessel.v1.Admin/BeginDecision"
 	Admin_FinishUpgrade_FullMethodName   = "/tessel.v1.Admin/FinishUpgrade"
 	Admin_SetRoomRule_FullMethodName     = "/tessel.v1.Admin/SetRoomRule"
-	Admin_PromoteSite_FullMethodName     = "/tessel.v1.Admin/PromoteSite"
 )
 
 // AdminClient is the client API for Admin service.
@@ -68,8 +67,6 @@ type AdminClient interface {
 	FinishUpgrade(ctx context.Context, in *FinishUpgradeRequest, opts ...grpc.CallOption) (*SiteStatus, error)
 	// SetRoomRule relaxes or enforces the rule that each replica of a shard has a server room of its own.
 	SetRoomRule(ctx context.Context, in *SetRoomRuleRequest, opts ...grpc.CallOption) (*SiteStatus, error)
-	// PromoteSite says that a site which was restored as a drill replaces the earlier one, so that it may call outside systems.
-	PromoteSite(ctx context.Context, in *PromoteSiteRequest, opts ...grpc.CallOption) (*SiteStatus, error)
 }
 
 type adminClient struct {
@@ -209,16 +206,6 @@ func (c *adminClient) SetRoomRule(ctx context.Context, in *SetRoomRuleRequest, o
 	return out, nil
 }
 
-func (c *adminClient) PromoteSite(ctx context.Context, in *PromoteSiteRequest, opts ...grpc.CallOption) (*SiteStatus, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(SiteStatus)
-	err := c.cc.Invoke(ctx, Admin_PromoteSite_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -253,8 +240,6 @@ type AdminServer interface {
 	FinishUpgrade(context.Context, *FinishUpgradeRequest) (*SiteStatus, error)
 	// SetRoomRule relaxes or enforces the rule that each replica of a shard has a server room of its own.
 	SetRoomRule(context.Context, *SetRoomRuleRequest) (*SiteStatus, error)
-	// PromoteSite says that a site which was restored as a drill replaces the earlier one, so that it may call outside systems.
-	PromoteSite(context.Context, *PromoteSiteRequest) (*SiteStatus, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -300,9 +285,6 @@ func (UnimplementedAdminServer) FinishUpgrade(context.Context, *FinishUpgradeReq
 }
 func (UnimplementedAdminServer) SetRoomRule(context.Context, *SetRoomRuleRequest) (*SiteStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRoomRule not implemented")
-}
-func (UnimplementedAdminServer) PromoteSite(context.Context, *PromoteSiteRequest) (*SiteStatus, error) {
-	return nil, status.Error(codes.Unimplemented, "method PromoteSite not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -534,24 +516,6 @@ func _Admin_SetRoomRule_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Admin_PromoteSite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(PromoteSiteRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminServer).PromoteSite(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Admin_PromoteSite_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).PromoteSite(ctx, req.(*PromoteSiteRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -602,10 +566,6 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetRoomRule",
 			Handler:    _Admin_SetRoomRule_Handler,
-		},
-		{
-			MethodName: "PromoteSite",
-			Handler:    _Admin_PromoteSite_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -13,7 +13,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cli/render"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
@@ -30,7 +29,7 @@ import (
 
 func backupCommand() *cobra.Command {
 	return group("backup", "Back up a running site, check a backup, or restore one",
-		takeCommand(), verifyBackupCommand(), restoreCommand(), promoteCommand(), listBackupsCommand(), deleteBackupCommand())
+		takeCommand(), verifyBackupCommand(), restoreCommand(), listBackupsCommand(), deleteBackupCommand())
 }
 
 func takeCommand() *cobra.Command {
@@ -204,14 +203,15 @@ func restoreCommand() *cobra.Command {
 			return err
 		}
 		err = node.Restore(ctx, node.Config{
-			Cluster: s.Cluster, Site: s.Site, Name: s.Name, Servers: launch.Members(s.Servers), Shards: s.Shards, DataDir: s.DataDir, Archive: own, Env: env.Real(),
+			Cluster: s.Cluster, Site: s.Site, Name: s.Name, Servers: launch.Members(s.Servers), Contacts: launch.Members(s.Contacts),
+			Shards: s.Shards, DataDir: s.DataDir, Archive: own, Env: env.Real(),
 		}, from, *fromCluster, *replace)
 		if err == nil {
 			cmd.PrintErrln(foundersAwaited(s.Servers, from.Removed))
 		}
 		if err == nil && from.Summary.Drill {
 			cmd.PrintErrln("This site is a DRILL: it will call no outside system, reach no other site and keep no continuous backup.\n" +
-				"If it replaces the earlier site, start it and run: tessel backup promote --yes")
+				"If it is to replace the earlier site, empty its data folder and restore again with --replace.")
 		}
 		if unread := from.Summary.UnreadSegments; err == nil && unread > 0 && backup.CheckReplay(from.Summary) == nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The data folder is restored, so the site can start now. Checking its %d segments in the archive; an interrupt ends only that.\n", unread)
@@ -231,20 +231,4 @@ func foundersAwaited(founders []config.Member, removed []string) string {
 	}
 	return "The site will wait for the founders that the setting servers lists: " + strings.Join(names, ", ") + ". It can do without one.\n" +
 		"If more will not start, as when they were removed, list the servers that will in every server's settings, empty this folder and restore again."
-}
-
-func promoteCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "promote --yes", Short: "Let a site that was restored as a drill replace the earlier one", Args: cobra.NoArgs}
-	yes := cmd.Flags().Bool("yes", false, "the earlier site is gone for good")
-	cmd.PreRunE = func(*cobra.Command, []string) error {
-		if !*yes {
-			return errors.New("if the earlier site still runs, this one will cancel its work and shut out its messages; stop it for good, and give --yes")
-		}
-		return nil
-	}
-	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
-		return emitAnswer(ctx, r, r.client.Admin().PromoteSite, new(tesselv1.PromoteSiteRequest), func(s *tesselv1.SiteStatus) string {
-			return "The site " + s.Site + " is no drill, and calls outside systems.\n"
-		})
-	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/controller"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/storage/backup"
 	"github.com/tessel-freight/tessel/internal/storage/datadir"
 	"github.com/tessel-freight/tessel/internal/storage/diskhealth"
@@ -47,6 +48,9 @@ func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster s
 		return fmt.Errorf("%s is not among the founders %v; restore to one of those", cfg.Name, cfg.founders())
 	}
 	from.Summary.Drill = !replaces && !cfg.takesPlace(from.Place)
+	if from.Summary.Drill && len(cfg.Contacts) > 0 {
+		return errors.New("a drill would reach the live site through the setting contacts; take that out of the settings of all the drill's servers and workers, or give --replace if the earlier site is gone for good")
+	}
 	// A server that waited for a site only assumed its layout.
 	owner := cfg.owner()
 	owner.Layout = cmp.Or(datadir.StoredLayout(cfg.Env.FS, cfg.DataDir), owner.Layout)
@@ -81,6 +85,9 @@ func (c *Config) fill(ctx context.Context, data *datadir.Folder, from *backup.Re
 	}
 	// It gets a new id, under which it believes no process of the earlier site.
 	site := placement.Restored(founders, c.Shards+1, c.Name)
+	if from.Summary.Drill { // Earlier versions know of no drills, and would call outside systems.
+		site.StartAt(version.Current)
+	}
 	files, err := diskhealth.GuardManifest(c.Env.FS, data.Path(storeFolder))
 	if err != nil {
 		return err

@@ -17,7 +17,7 @@ import (
 
 var (
 	errDrill = errors.New("the site was restored as a drill, so it calls no outside system, reaches no other site and keeps no continuous backup; " +
-		"if the earlier site is gone for good, run tessel backup promote --yes")
+		"if the earlier site is gone for good, restore it again with --replace, from a backup of its own to keep what it has saved")
 	errSiteUnknown = errors.New("this process does not know its site yet")
 )
 

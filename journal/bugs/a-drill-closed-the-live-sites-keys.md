@@ -4,7 +4,7 @@
 
 **Cause.** A restore could not tell a drill from a replacement, and only the manual warned. A drill's messages would likewise shut the live site's out of other sites, and [its continuous backup](a-drill-became-the-default-backup.md) could pass for the live one's.
 
-**Fix.** A restored site's map marks it as a drill, unless `restore` has `--replace`. Its hosts call no performer, its guests dial no other site, and it keeps no continuous backup. `tessel backup promote --yes` ends that.
+**Fix.** A restored site's map marks it as a drill, unless `restore` has `--replace`. Its hosts call no performer, its guests dial no other site, and it keeps no continuous backup. A command that ended that [was removed](a-drill-was-not-kept-apart.md).
 A backup has a hash of its taker's boot, host name and address. A founder in that very place cannot run beside the earlier site, so it needs no flag.
 
 Three other ways were weighed, and not built:
@@ -13,8 +13,8 @@ Three other ways were weighed, and not built:
 - Asking the earlier servers proves nothing by silence: the live site may be restarting, or behind a firewall.
 - The same addresses alone prove nothing either, on loopback or in another namespace.
 
-**Left.** A tractor whose `uplinks` name a drill acts as usual. Version 5 does not know the mark.
+**Left.** A tractor whose `uplinks` name a drill acts as usual.
 
-**Cost.** A real restore takes one more flag. Without it, calls and messages wait for the promotion, and the status says so.
+**Cost.** A real restore takes one more flag. Without it, calls and messages wait, and the status says so.
 
-**Tests.** `backup.TestADrillTouchesNothingOutsideUntilItIsPromoted`, `backup.TestADrillLeavesNoBackupForALaterRestoreToTake`, `backup.TestARestoreInTheEarlierSitesVeryPlaceIsNoDrill`.
+**Tests.** `backup.TestADrillTouchesNothingOutsideUntilItReplacesTheSite`, `backup.TestADrillLeavesNoBackupForALaterRestoreToTake`, `backup.TestARestoreInTheEarlierSitesVeryPlaceIsNoDrill`.

@@ -74,7 +74,6 @@ var access = map[string]pki.Role{
 	tesselv1.Admin_RemoveServer_FullMethodName:         pki.Operate,
 	tesselv1.Admin_AbandonServers_FullMethodName:       pki.Operate,
 	tesselv1.Admin_Backup_FullMethodName:               pki.Operate,
-	tesselv1.Admin_PromoteSite_FullMethodName:          pki.Operate,
 	tesselv1.Admin_SetRoomRule_FullMethodName:          pki.Operate,
 	tesselv1.Admin_FinishUpgrade_FullMethodName:        pki.Operate,
 	tesselv1.Admin_BeginDecision_FullMethodName:        pki.Operate,

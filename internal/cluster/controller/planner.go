@@ -31,7 +31,7 @@ type command struct {
 // Submit takes an encoded command, or reports false. done gets nil if the outcome is unknown.
 func (r *Replica) Submit(encoded []byte, done func(*pb.Result)) bool {
 	c := new(pb.Command)
-	if c.UnmarshalVT(encoded) != nil || c.GetServerState() == nil && c.GetBeginDecision() == nil && !c.GetFinishUpgrade() && c.GetRoomRule() == nil && !c.GetPromote() {
+	if c.UnmarshalVT(encoded) != nil || c.GetServerState() == nil && c.GetBeginDecision() == nil && !c.GetFinishUpgrade() && c.GetRoomRule() == nil {
 		return false
 	}
 	select {
@@ -150,10 +150,6 @@ func (r *Replica) answer(ctx context.Context, sightings *sightings, tokens token
 	}
 	if c.GetFinishUpgrade() {
 		c.done(r.finishUpgrade(ctx, current))
-		return true
-	}
-	if c.GetPromote() {
-		c.done(r.promote(ctx, current))
 		return true
 	}
 	if rule := c.GetRoomRule(); rule != nil {

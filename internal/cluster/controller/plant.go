@@ -1,11 +1,9 @@
 package controller
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 
-	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/cluster/topology"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
@@ -19,17 +17,6 @@ func Plant(data *datadir.Folder, m *pb.SiteMap) error {
 		return err
 	}
 	return data.Save(topology.File, m)
-}
-
-// promote returns nil if the outcome is unknown.
-func (r *Replica) promote(ctx context.Context, current *pb.SiteMap) *pb.Result {
-	if current.Drill {
-		if current = placement.Promoted(current); !r.propose(ctx, current) {
-			return nil
-		}
-		r.Log.Info("the site is no longer a drill")
-	}
-	return &pb.Result{MapVersion: current.Version}
 }
 
 // Stored returns the control group's state in a folder, or nil if there is none that is whole.

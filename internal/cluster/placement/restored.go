@@ -19,8 +19,3 @@ func Restored(founders []*pb.Server, groups int, source string) *pb.SiteMap {
 	}
 	return m
 }
-
-// Promoted returns the map by which a drill takes the earlier site's place.
-func Promoted(current *pb.SiteMap) *pb.SiteMap {
-	return amend(current, func(m *pb.SiteMap) { m.Drill = false })
-}

@@ -482,7 +482,6 @@ type Command struct {
 	//	*Command_ArchiveMarked
 	//	*Command_FinishUpgrade
 	//	*Command_RoomRule
-	//	*Command_Promote
 	Command       isCommand_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -732,15 +731,6 @@ func (x *Command) GetRoomRule() *tesselv1.SetRoomRuleRequest {
 	return nil
 }
 
-func (x *Command) GetPromote() bool {
-	if x != nil {
-		if x, ok := x.Command.(*Command_Promote); ok {
-			return x.Promote
-		}
-	}
-	return false
-}
-
 type isCommand_Command interface {
 	isCommand_Command()
 }
@@ -847,11 +837,6 @@ type Command_RoomRule struct {
 	RoomRule *tesselv1.SetRoomRuleRequest `protobuf:"bytes,249,opt,name=room_rule,json=roomRule,proto3,oneof"`
 }
 
-type Command_Promote struct {
-	// For the control group.
-	Promote bool `protobuf:"varint,248,opt,name=promote,proto3,oneof"`
-}
-
 func (*Command_Step) isCommand_Command() {}
 
 func (*Command_Snapshot) isCommand_Command() {}
@@ -897,8 +882,6 @@ func (*Command_ArchiveMarked) isCommand_Command() {}
 func (*Command_FinishUpgrade) isCommand_Command() {}
 
 func (*Command_RoomRule) isCommand_Command() {}
-
-func (*Command_Promote) isCommand_Command() {}
 
 // Step appends to a journal.
 type Step struct {
@@ -3393,8 +3376,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\x86\n" +
-	"\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xe3\t\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -3419,8 +3401,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x0ekeys_reclaimed\x18\xa2\x01 \x01(\x04B\x04\xf8\xf3(\x06H\x00R\rkeysReclaimed\x12(\n" +
 	"\x0earchive_marked\x18\xf0\x01 \x01(\x06H\x00R\rarchiveMarked\x12.\n" +
 	"\x0efinish_upgrade\x18\xfa\x01 \x01(\bB\x04\xf8\xf3(\x05H\x00R\rfinishUpgrade\x12C\n" +
-	"\troom_rule\x18\xf9\x01 \x01(\v2\x1d.tessel.v1.SetRoomRuleRequestB\x04\xf8\xf3(\x05H\x00R\broomRule\x12!\n" +
-	"\apromote\x18\xf8\x01 \x01(\bB\x04\xf8\xf3(\x06H\x00R\apromoteB\t\n" +
+	"\troom_rule\x18\xf9\x01 \x01(\v2\x1d.tessel.v1.SetRoomRuleRequestB\x04\xf8\xf3(\x05H\x00R\broomRuleB\t\n" +
 	"\acommand\"\xf9\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
@@ -3818,7 +3799,6 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_ArchiveMarked)(nil),
 		(*Command_FinishUpgrade)(nil),
 		(*Command_RoomRule)(nil),
-		(*Command_Promote)(nil),
 	}
 	file_tessel_cluster_command_proto_msgTypes[16].OneofWrappers = []any{
 		(*Parcels_To)(nil),

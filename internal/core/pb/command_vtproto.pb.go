@@ -376,15 +376,6 @@ func (m *Command_RoomRule) CloneVT() isCommand_Command {
 	return r
 }
 
-func (m *Command_Promote) CloneVT() isCommand_Command {
-	if m == nil {
-		return (*Command_Promote)(nil)
-	}
-	r := new(Command_Promote)
-	r.Promote = m.Promote
-	return r
-}
-
 func (m *Step) CloneVT() *Step {
 	if m == nil {
 		return (*Step)(nil)
@@ -2091,25 +2082,6 @@ func (m *Command_ArchiveMarked) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	dAtA[i] = 0xf
 	i--
 	dAtA[i] = 0x81
-	return len(dAtA) - i, nil
-}
-func (m *Command_Promote) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Command_Promote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i--
-	if m.Promote {
-		dAtA[i] = 1
-	} else {
-		dAtA[i] = 0
-	}
-	i--
-	dAtA[i] = 0xf
-	i--
-	dAtA[i] = 0xc0
 	return len(dAtA) - i, nil
 }
 func (m *Command_RoomRule) MarshalToVT(dAtA []byte) (int, error) {
@@ -5088,15 +5060,6 @@ func (m *Command_ArchiveMarked) SizeVT() (n int) {
 	n += 10
 	return n
 }
-func (m *Command_Promote) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 3
-	return n
-}
 func (m *Command_RoomRule) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7802,27 +7765,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Command = &Command_ArchiveMarked{ArchiveMarked: v}
-		case 248:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Promote", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			b := bool(v != 0)
-			m.Command = &Command_Promote{Promote: b}
 		case 249:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RoomRule", wireType)
@@ -15543,27 +15485,6 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Command = &Command_ArchiveMarked{ArchiveMarked: v}
-		case 248:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Promote", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			b := bool(v != 0)
-			m.Command = &Command_Promote{Promote: b}
 		case 249:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RoomRule", wireType)

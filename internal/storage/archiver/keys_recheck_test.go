@@ -83,7 +83,7 @@ func TestKeysArePutBackPastALostSegment(t *testing.T) {
 }
 
 func TestTheFinishPutsBackKeysThatVersionFiveLeftOut(t *testing.T) {
-	onKeyedSite(t, true, func(t *testing.T, s *keyedSite) {
+	onKeyedSite(t, true, func(_ *testing.T, s *keyedSite) {
 		s.client = s.UnfinishedAt(5).Found().Client()
 		s.requireClaims(0, 3, fulfilled)
 		time.Sleep(5 * time.Second)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
@@ -21,7 +21,7 @@ func (y *yard) onOtherMachines() {
 	}
 }
 
-func TestADrillTouchesNothingOutsideUntilItIsPromoted(t *testing.T) {
+func TestADrillTouchesNothingOutsideUntilItReplacesTheSite(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		y.crane.setAway(true)
@@ -40,10 +40,13 @@ func TestADrillTouchesNothingOutsideUntilItIsPromoted(t *testing.T) {
 		require.Empty(t, y.crane.started())
 		require.Empty(t, quay.notes(dock))
 
-		_, err := y.client.Admin().PromoteSite(t.Context(), new(tesselv1.PromoteSiteRequest))
-		require.NoError(t, err)
+		y.RestoresUnasked = false
+		y.Restore(y.Backup())
+		y.client = y.Client()
 		y.awaitState("old", cancelled)
-		y.awaitState("new", fulfilled)
+		y.awaitState("new", inDoubt) // As is all that is pending in a backup.
+		y.send(named("b"), order{Job: "newer"})
+		y.awaitState("newer", fulfilled)
 		quay.awaitNote("sent")
 	})
 }
@@ -90,5 +93,29 @@ func TestADrillThatIsRestoredFromItsOwnBackupStaysOne(t *testing.T) {
 		y.send(named("a"), order{Job: "new"})
 		time.Sleep(10 * time.Second)
 		require.Empty(t, y.crane.started())
+	})
+}
+
+func TestADrillIsClosedToProgramsThatKnowOfNone(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		y.UnfinishedAt(5)
+		y.found().send(named("a"), order{Note: "real"})
+		file := y.Backup()
+		y.onOtherMachines()
+		y.Restore(file)
+		require.EqualValues(t, version.Current, y.AwaitHealth().Upgrade.GetFormat())
+		y.client = y.Client()
+		require.Equal(t, []string{"real"}, y.notes(named("a")))
+	})
+}
+
+func TestADrillWithContactsIsRefused(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		file, adjust := y.found().Backup(), y.Adjust
+		y.Kill(y.Servers()...)
+		clear(y.Disks)
+		y.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Contacts = []node.Member{{Name: "live", Address: "live:1"}} }
+		y.onOtherMachines()
+		require.ErrorContains(t, y.TryRestore(y.Name+"1", file), "contacts")
 	})
 }

@@ -86,7 +86,7 @@ func (src *source) obey(ctx context.Context, order *pb.BackupOrder) (*pb.BackupR
 	case pb.BackupOrder_HOLD:
 		return report, src.hold(replicas, min(time.Duration(order.HoldMs)*time.Millisecond, holdTimes.Last))
 	case pb.BackupOrder_PIN, pb.BackupOrder_REPORT:
-		return src.describe(ctx, order.Shards, replicas)
+		return src.describe(ctx, replicas)
 	case pb.BackupOrder_RESUME:
 		return report, src.resume(ctx)
 	case pb.BackupOrder_SEND_STATE:
@@ -136,7 +136,7 @@ func (src *source) resume(ctx context.Context) error {
 }
 
 // describe reports on shards that hold all that was saved before the call.
-func (src *source) describe(ctx context.Context, shards []uint32, replicas []*replica.Replica) (*pb.BackupReport, error) {
+func (src *source) describe(ctx context.Context, replicas []*replica.Replica) (*pb.BackupReport, error) {
 	report := &pb.BackupReport{Shards: make([]*pb.ShardReport, len(replicas))}
 	var reads errgroup.Group
 	for i, r := range replicas {
