@@ -12,9 +12,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
 )
 
-// batchBytes crosses the slowest link within a first attempt's patience, since a server answers none of a batch before it has all.
-const batchBytes = 96 << 10
-
 // write sends whatever has gathered since it last sent. So batching adds no wait.
 func (c *Client) write(l *link, stream tesselv1.Subjects_SendStreamClient) {
 	var w batcher
@@ -83,7 +80,7 @@ func (c *Client) nextBatch(l *link, w *batcher) {
 
 // takeQueued takes a batch of calls that still have time, first those whose subjects have found room again.
 func (c *Client) takeQueued(l *link, w *batcher, now time.Time) {
-	size := 0
+	size, batchBytes := 0, l.outflow.batchBytes()
 	fits := func() bool { return len(w.taken) < apiwire.BatchItems && size < batchBytes && !l.full() }
 	take := func(k *call) {
 		c.followEra(k, l, now)
@@ -160,6 +157,7 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 		l.ready.Ring()
 	}
 	l.sendLimit = batch.SendLimit
+	l.outflow.links = len(c.servers)
 	l.outflow.arrived(batch.Arrived, c.ticks)
 	if batch.Routes != nil {
 		l.version, l.outflow.told = batch.Version, batch.Version >= tellsArrivals

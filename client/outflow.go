@@ -10,9 +10,12 @@ import (
 // A proxy may take in far more than its link carries in the time that a request may be on its way.
 // So a link sends only what it has been seen to carry in wayTime, and the rest waits in the client.
 const (
-	wayTime       = 4 * time.Second
-	wayTicks      = int(wayTime / tick)
-	leastWayBytes = limits.SlowestLink * int(wayTime/time.Second)
+	wayTime        = 4 * time.Second
+	wayTicks       = int(wayTime / tick)
+	leastWayBytes  = limits.SlowestLink * int(wayTime/time.Second)
+	mostBatchBytes = 96 << 10
+	// mostSharers leaves each link a share that outlasts a round trip.
+	mostSharers = 8
 )
 
 // tellsArrivals is the first version that sets ReceiptBatch.Arrived.
@@ -25,6 +28,8 @@ type outflow struct {
 	// batches are on their way, and take so many bytes of the room.
 	batches     fifo.Queue[sentBatch]
 	bytes, room int
+	// links is how many its client has.
+	links int
 	// reportBytes is the data of the large reports under way. Only its answer shows that one has arrived.
 	reportBytes int
 	reportEnded chan struct{}
@@ -36,7 +41,20 @@ type sentBatch struct {
 	bytes, withEarlier, sentAt int
 }
 
-func (out *outflow) full() bool { return out.bytes >= max(out.room, leastWayBytes) }
+// share is the room that is left to this link if the others use the same line.
+func (out *outflow) share() int {
+	return max(out.room, leastWayBytes) / min(max(out.links, 1), mostSharers)
+}
+
+func (out *outflow) full() bool { return out.bytes >= out.share() }
+
+// batchBytes crosses the slowest line within a first attempt's patience, since a server answers none of a batch before it has all.
+func (out *outflow) batchBytes() int {
+	if out.told {
+		return min(out.share()/2, mostBatchBytes)
+	}
+	return mostBatchBytes
+}
 
 func (out *outflow) sent(lastTag uint64, bytes, now int) {
 	if out.told && bytes > 0 {

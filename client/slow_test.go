@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -188,30 +189,32 @@ func TestOtherCallsAnswersDoNotKeepARefusedReadGoing(t *testing.T) {
 // bufferedUplink takes all that is written at once, as a proxy may, and passes it on slowly.
 type bufferedUplink struct {
 	net.Conn
-	waiting chan []byte
+	waiting chan func()
+	carried *atomic.Int64
 }
 
 func (c bufferedUplink) Write(p []byte) (int, error) {
-	c.waiting <- slices.Clone(p)
+	kept := slices.Clone(p)
+	c.waiting <- func() { _, _ = slowUplink{c.Conn, c.carried}.Write(kept) } // The reader learns of a failure.
 	return len(p), nil
 }
 
 func (c *cluster) connectByBufferedUplink() (_ *client.Client, carried *atomic.Int64) {
 	carried, network := new(atomic.Int64), c.net.Boot("client")
-	slow, err := client.New(addresses[:1], client.WithGivenAddressesOnly(), client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := network.Dial(ctx, address)
-		waiting := make(chan []byte, 10_000)
-		go func() {
-			for {
-				select {
-				case p := <-waiting:
-					_, _ = slowUplink{conn, carried}.Write(p) // The reader learns of a failure.
-				case <-c.Context().Done():
-					return
-				}
+	waiting := make(chan func(), 10_000) // All of its connections share the line.
+	go func() {
+		for {
+			select {
+			case write := <-waiting:
+				write()
+			case <-c.Context().Done():
+				return
 			}
-		}()
-		return bufferedUplink{conn, waiting}, err
+		}
+	}()
+	slow, err := client.New(addresses, client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := network.Dial(ctx, address)
+		return bufferedUplink{conn, waiting, carried}, err
 	}))
 	require.NoError(c, err)
 	time.Sleep(time.Second)
@@ -254,4 +257,30 @@ func TestABurstOfLargeCallsCrossesASlowLinkOnce(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestABurstForSeveralServersCrossesOneSlowLineOnce(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		const requests, size = 200, 10_000
+		for i, server := range c.servers {
+			spread := routes(i, 0)
+			for shard := range spread.Leaders {
+				spread.Leaders[shard] = int32(shard % len(c.servers))
+			}
+			server.SetRoutes(spread)
+		}
+		slow, carried := c.connectByBufferedUplink()
+		answers, counts := make(chan tesselv1.Status, requests), map[tesselv1.Status]int{}
+		for i := range requests {
+			req := &tesselv1.SendRequest{Subject: fmt.Sprint(tractor, i), Command: "c", Data: make([]byte, size)}
+			slow.SendAsync(req, time.Now().Add(70*time.Second), func(r *tesselv1.Receipt) { answers <- r.Status })
+		}
+		for range requests {
+			counts[<-answers]++
+		}
+		require.NoError(c, slow.Close())
+		time.Sleep(5 * time.Minute)
+		require.Equal(c, map[tesselv1.Status]int{tesselv1.Status_SAVED: requests}, counts)
+		require.Less(c, carried.Load(), int64(requests*size*1.1))
+	})
 }
