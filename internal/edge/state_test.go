@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -59,6 +60,22 @@ func TestATractorThatHasYetToHearItsSitesFormatBlamesNoUpgrade(t *testing.T) {
 		y.Kill(y.Servers()[1:]...)
 		time.Sleep(5 * time.Second)
 		tr.reboot()
+		for range 10 {
+			_, err := tr.ownAPI().GetState(y.ctx, &tesselv1.GetStateRequest{Subject: tr.subject})
+			refused, _ := apiwire.FromStatus(err)
+			require.True(t, refused.Retryable(), err)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestAServerThatHasYetToReachItsSiteBlamesNoUpgrade(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.record(saved, "a")
+		y.Kill(y.Servers()...)
+		y.Disks["yard1"] = vfs.NewCrashableMem()
+		y.Start("yard1")
 		for range 10 {
 			_, err := tr.ownAPI().GetState(y.ctx, &tesselv1.GetStateRequest{Subject: tr.subject})
 			refused, _ := apiwire.FromStatus(err)

@@ -84,10 +84,13 @@ func (s *stateReaders) serve(ctx context.Context, from string, ask *pb.Ask) {
 
 // read prefers this process.
 func (s *stateReaders) read(ctx context.Context, id string) (state *tesselv1.SubjectState, err error) {
-	if s.node.roster.Format() < version.ReadsStates {
+	n := s.node
+	if view := n.roster.View(); view.Format < version.ReadsStates {
+		if view.Heard[n.roster.Name()].GetSiteId() == 0 {
+			return nil, refusal.New(refusal.Unavailable, "%s has not reached its site yet", n.roster.Name())
+		}
 		return nil, refusal.AwaitsFinish("reading a state", version.ReadsStates)
 	}
-	n := s.node
 	if n.cfg.guest { // It hears no workers, so it leaves the choice to the shard's leader.
 		return s.ask(ctx, n.roster.View().Leaders[subject.Shard(id, n.cfg.Shards)].Link.Name, id)
 	}
