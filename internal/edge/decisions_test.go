@@ -145,10 +145,14 @@ func TestNorCanASecondTakeoverVouchForATractorThatIsHeard(t *testing.T) {
 
 func TestADockedTractorsSubjectIsNotIdleAfterAPowerCut(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
-		tr, other := y.dockedTractor(), y.park("other")
+		tr, other := y.park("t1"), y.park("other")
+		tr.lease = 10 * time.Second
+		tr.start().awaitHolding().dock()
+		tr.awaitAshore()
 		_, err := y.client.Send(y.ctx, other.request("ashore"))
 		require.NoError(t, err)
 		tr.kill()
+		time.Sleep(2 * tr.lease)
 		servers := y.Servers()
 		y.Kill(servers...)
 		y.Start(servers...)
@@ -159,5 +163,19 @@ func TestADockedTractorsSubjectIsNotIdleAfterAPowerCut(t *testing.T) {
 		}
 		require.ErrorContains(t, retire(tr.subject), "it belongs to the tractor t1")
 		require.NoError(t, retire(other.subject))
+	})
+}
+
+func TestNobodyCanVouchForALinkedTractorThatWasGivenItsSubjectBack(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		_, finish := tr.underWay("job")
+		defer finish()
+		tr.takeOver()
+		tr.awaitAshore()
+		tr.undock()
+		y.await("it waits for its earlier run", func() bool { return tr.describe().Tractor.ActionsWaitUntil != nil })
+		_, err := y.client.Admin().TakeOverSubject(y.ctx, &tesselv1.TakeOverSubjectRequest{Subject: tr.subject, Stopped: true})
+		require.ErrorContains(t, err, "t1 is still heard")
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 // RetireSubject ends a subject for good.
 func (a admin) RetireSubject(ctx context.Context, req *tesselv1.RetireSubjectRequest) (*tesselv1.RetireSubjectResponse, error) {
-	site, notOperable := a.siteOf(req.Subject)
+	_, notOperable := a.siteOf(req.Subject)
 	at, err := a.shardOf(req.Subject, notOperable, checkSigned("a retirement", req), checkIdleSince(req))
 	if err != nil {
 		return nil, err
@@ -23,7 +23,7 @@ func (a admin) RetireSubject(ctx context.Context, req *tesselv1.RetireSubjectReq
 	retire := &pb.Retire{Subject: req.Subject, Retirement: &tesselv1.Retirement{By: req.By, Reason: req.Reason}, Validity: seen.Validity, DryRun: req.DryRun}
 	if req.IdleSince != nil {
 		retire.IdleAt = seen.GetJournal().GetHead()
-		if err := checkIdle(ctx, site, at, req, retire.IdleAt); err != nil {
+		if err := checkIdle(ctx, at, req, retire.IdleAt); err != nil {
 			return nil, err
 		}
 	}
@@ -42,7 +42,7 @@ func checkIdleSince(req *tesselv1.RetireSubjectRequest) *tesselv1.Refusal {
 }
 
 // checkIdle passes a subject that has retired already, so that a repeat gets the first answer.
-func checkIdle(ctx context.Context, site *Site, at shard, req *tesselv1.RetireSubjectRequest, head uint64) error {
+func checkIdle(ctx context.Context, at shard, req *tesselv1.RetireSubjectRequest, head uint64) error {
 	described, err := at.query(ctx, &pb.Query{Query: &pb.Query_Describe{Describe: &tesselv1.DescribeRequest{Subject: req.Subject}}})
 	switch subject := described.GetDescription(); {
 	case err != nil || subject.GetRetired():
@@ -62,22 +62,16 @@ func checkIdle(ctx context.Context, site *Site, at shard, req *tesselv1.RetireSu
 	if last := entries[0].Entry.Time.AsTime(); !last.Before(req.IdleSince.AsTime()) {
 		return refusal.New(refusal.WrongState, "%s is not idle: it took a step at %s", req.Subject, last.Format(time.RFC3339))
 	}
-	return checkUnheardTractors(ctx, site, at, req.Subject, head)
+	return checkNeverOnBoard(ctx, at, req.Subject, head)
 }
 
 func belongsTo(subject, tractor string) error {
 	return refusal.New(refusal.WrongState, "%s is not idle: it belongs to the tractor %s", subject, tractor)
 }
 
-// checkUnheardTractors asks the journal about the tractors that no server has heard since it started, and so knows only by name.
-func checkUnheardTractors(ctx context.Context, site *Site, at shard, subject string, head uint64) error {
-	unheard := map[string]bool{}
-	for _, tractor := range status(ctx, site, 1).GetTractors() {
-		if tractor.Subject == "" {
-			unheard[tractor.Name] = true
-		}
-	}
-	for after := uint64(0); len(unheard) > 0 && after < head; {
+// checkNeverOnBoard asks the journal, since the servers forget a tractor that is off.
+func checkNeverOnBoard(ctx context.Context, at shard, subject string, head uint64) error {
+	for after := uint64(0); after < head; {
 		read := &tesselv1.ReadJournalRequest{Subject: subject, After: after, AnyHistory: true}
 		answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: read}})
 		if err != nil {
@@ -85,7 +79,7 @@ func checkUnheardTractors(ctx context.Context, site *Site, at shard, subject str
 		}
 		head = answer.GetJournal().GetHead()
 		for _, linked := range answer.GetJournal().GetEntries() {
-			if host := linked.Entry.Begin.GetHost(); host.IsTractor() && unheard[host.Name] {
+			if host := linked.Entry.Begin.GetHost(); host.IsTractor() {
 				return belongsTo(subject, host.Name)
 			}
 			after = linked.Entry.Position

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
@@ -22,13 +23,30 @@ func (a admin) awaitSilence(ctx context.Context, at *Site, now *tesselv1.Descrip
 	for began := time.Now(); err == nil; now, err = a.Describe(ctx, &tesselv1.DescribeRequest{Subject: now.Subject}) {
 		host := stillActing(ctx, at, now)
 		if host == "" {
-			break
+			if host, err = a.waitsForItself(ctx, now); host == "" {
+				break
+			}
 		}
 		if time.Since(began) >= silenceWait || !syncx.Sleep(ctx, listenEvery) {
 			return nil, refusal.New(refusal.WrongState, "%s is still heard, so it has not stopped; switch it off, or take %s over without saying that it has", host, now.Subject)
 		}
 	}
 	return now, err
+}
+
+// waitsForItself names a linked tractor that holds the subject, and waits for an earlier run of the same process.
+func (a admin) waitsForItself(ctx context.Context, now *tesselv1.Description) (string, error) {
+	at, err := a.shardOf(now.Subject)
+	if err != nil || now.Tractor.GetServer() == "" || !now.Holder.IsTractor() {
+		return "", err
+	}
+	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Standing{Standing: &pb.GetStanding{Subject: now.Subject, Tractor: now.Holder.Name}}})
+	for _, run := range answer.GetStanding().GetRuns() {
+		if run.Id != now.Run && run.Host.Boot == now.Holder.Boot {
+			return now.Holder.Name, nil
+		}
+	}
+	return "", err
 }
 
 // stillActing names a host that is heard and may start the subject's actions. One that waits for an earlier run starts none,
