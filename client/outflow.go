@@ -28,6 +28,7 @@ type outflow struct {
 	// batches are on their way, and take so many bytes of the room.
 	batches     fifo.Queue[sentBatch]
 	bytes, room int
+	lastArrived uint64
 	// links is how many its client has.
 	links int
 	// reportBytes is the data of the large reports under way. Only its answer shows that one has arrived.
@@ -56,6 +57,14 @@ func (out *outflow) batchBytes() int {
 	return mostBatchBytes
 }
 
+// queueTicks is how long an attempt that has yet to arrive may have waited for the line.
+func (out *outflow) queueTicks(tag uint64) int {
+	if tag > out.lastArrived && out.bytes >= smallMessageBytes {
+		return wayTicks
+	}
+	return 0
+}
+
 func (out *outflow) sent(lastTag uint64, bytes, now int) {
 	if out.told && bytes > 0 {
 		out.bytes += bytes
@@ -64,6 +73,7 @@ func (out *outflow) sent(lastTag uint64, bytes, now int) {
 }
 
 func (out *outflow) arrived(tag uint64, now int) {
+	out.lastArrived = tag
 	for out.batches.Len() > 0 && out.batches.First().lastTag <= tag {
 		batch := out.batches.Pop()
 		out.bytes -= batch.bytes

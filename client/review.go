@@ -107,6 +107,7 @@ func (c *Client) reasonToLeave(k *call, now time.Time) (why string, ticksLeft in
 		k.waitsFrom = max(k.waitsFrom, l.answeredAt)
 	}
 	ticksLeft = k.waitsFrom + resendTicks<<min(max(k.attempts-1, 0), 2) + int((k.await()+limits.RoundTrip(len(k.body)))/tick) - c.ticks
+	ticksLeft += l.outflow.queueTicks(k.tag)
 	switch {
 	case l.lost:
 		return "was lost before it answered", 0
