@@ -20,17 +20,23 @@ const (
 
 // recordLosses keeps the time of the site's last restore or abandonment where it may outlast the data folders. The next restore goes on above it.
 // Once the site has grown back from an abandonment the record is a millisecond later, which outdates its survivors' disks from before.
-func (n *lifetime) recordLosses(ctx context.Context) {
-	for recorded := int64(0); ctx.Err() == nil; {
+func (n *lifetime) recordLosses(ctx context.Context, note func(context.Context, int64) error) {
+	atStart := n.maps.LastLoss()
+	for recorded, failed := int64(0), int64(0); ctx.Err() == nil; {
 		view, changed := n.roster.Watch()
 		m, planned := n.maps.Watch()
 		last := n.maps.LastLoss()
 		if hasGrownBack(view, n.cfg.Name, last) {
 			last++
 		}
-		if last > recorded && m != nil && !m.Drill {
-			if err := n.recordLoss(ctx, last); err != nil {
-				n.cfg.Log.Debug("recording the site's last loss in the archive", "error", err)
+		// A disk that may be an old one must not write the record that would vouch for it.
+		current := last > atStart || slices.ContainsFunc(view.Leaders, func(l membership.Leader) bool { return l.Link.Name != "" })
+		if last > recorded && current && m != nil && !m.Drill {
+			if err := note(ctx, last); err != nil {
+				if last > failed && ctx.Err() == nil {
+					n.cfg.Log.Warn("cannot record the time of the site's last loss, and will keep trying", "error", err)
+				}
+				failed = last
 				syncx.Sleep(ctx, noteLossTime)
 				continue
 			}
@@ -44,13 +50,17 @@ func (n *lifetime) recordLosses(ctx context.Context) {
 	}
 }
 
-func (n *lifetime) recordLoss(ctx context.Context, unixMS int64) error {
-	if err := n.data.NoteLoss(unixMS); err != nil { // A server may be allowed to write only in its own folder.
-		n.cfg.Log.Info("the time of the site's last loss cannot be kept beside the data folder", "error", err)
+// keepLosses gives each record a task, so that an archive that is away does not hold up the file.
+func (n *lifetime) keepLosses() {
+	n.spawn(func(ctx context.Context) {
+		n.recordLosses(ctx, func(_ context.Context, unixMS int64) error { return n.data.NoteLoss(unixMS) })
+	})
+	if n.cfg.Archive != nil {
+		n.spawn(func(ctx context.Context) { n.recordLosses(ctx, n.archiveLoss) })
 	}
-	if n.cfg.Archive == nil {
-		return nil
-	}
+}
+
+func (n *lifetime) archiveLoss(ctx context.Context, unixMS int64) error {
 	ctx, cancel := context.WithTimeout(ctx, noteLossTime)
 	defer cancel()
 	return n.cfg.catalog().NoteLoss(ctx, unixMS)
@@ -70,21 +80,24 @@ func hasGrownBack(view *membership.View, self string, lossUnixMS int64) bool {
 	return true
 }
 
-// outgrown is for recovery.Config. An archive that is away bars no abandonment.
-func (n *lifetime) outgrown(ctx context.Context, isSurvivor bool) (record string) {
+// outgrown is for recovery.Config. Either record is enough.
+func (n *lifetime) outgrown(ctx context.Context, isSurvivor bool) (record string, unknown error) {
 	own := n.maps.LastLoss()
 	switch {
 	case n.maps.Map().GetDrill() || n.data == nil:
+		return "", nil
 	case n.data.LastLoss() == own+1, isSurvivor && n.data.LastLoss() > own: // Any other may have been in another history.
-		return "the file beside the data folder of " + n.cfg.Name
+		return "the file beside the data folder of " + n.cfg.Name, nil
 	case n.cfg.Archive != nil:
 		ctx, cancel := context.WithTimeout(ctx, lookBackTime)
 		defer cancel()
-		if times, _ := n.cfg.catalog().Losses(ctx); slices.Contains(times, own+1) {
-			return "the archive"
+		if times, err := n.cfg.catalog().Losses(ctx); slices.Contains(times, own+1) {
+			return "the archive", nil
+		} else if err == nil {
+			return "", nil
 		}
 	}
-	return ""
+	return "", n.data.CheckLossRecord(own)
 }
 
 func (c *Config) catalog() backup.Catalog {

@@ -54,7 +54,7 @@ func (n *lifetime) startServer() error {
 	slowness := n.watchSlowness()
 	n.run(n.groups)
 	n.keepArchive()
-	n.spawn(n.recordLosses)
+	n.keepLosses()
 	n.spawn(slowness.Run)
 	n.spawn(n.followReadiness)
 	n.parts.AddStop(files.SetPatient())

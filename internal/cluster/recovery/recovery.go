@@ -44,7 +44,8 @@ type Config struct {
 	// Shard returns nil unless this process has a replica of the group, and that is a shard.
 	Shard func(group uint32) Shard
 	// Outgrown names a record, outside the data folder, that the site went further than this server's disk knows. Otherwise it returns "".
-	Outgrown func(ctx context.Context, isSurvivor bool) string
+	// It fails if no record could show that.
+	Outgrown func(ctx context.Context, isSurvivor bool) (string, error)
 }
 
 // Rescuer both leads a rescue and does one server's part in it.
@@ -130,7 +131,11 @@ func (r *Rescuer) checkOutgrown(ctx context.Context) error {
 	if len(restarted) == 0 {
 		return nil
 	}
-	if record := r.Outgrown(ctx, slices.Contains(restarted, r.Roster.Name())); record != "" {
+	switch record, err := r.Outgrown(ctx, slices.Contains(restarted, r.Roster.Name())); {
+	case err != nil:
+		return refusal.New(refusal.WrongState, "%s cannot tell whether the site grew back after the disk of %s was written (%v), so going on from that may lose saved steps; "+
+			"start any servers that have later copies, or accept that with --old-disks", r.Roster.Name(), strings.Join(restarted, " and "), err)
+	case record != "":
 		return refusal.New(refusal.WrongState, "%s shows that the site grew back or went on after the disk of %s was written, so going on from that loses saved steps; "+
 			"start the servers that have the later copies, or restore a backup, or accept the loss with --old-disks", record, strings.Join(restarted, " and "))
 	}

@@ -32,11 +32,27 @@ func (f *Folder) LeaveTrace() error {
 	return parent.Write(name, fmt.Appendf(nil, "%s has held a Tessel site. If it is empty, its server founds no other until `tessel server found`.\n", f.dir))
 }
 
-const lossSuffix = ".last-loss"
+// lossRecord is inside a folder of its name, if one was made for a server that may not write beside its own.
+func (f *Folder) lossRecord() (parent *Folder, name string) {
+	parent, name = f.beside(".last-loss")
+	if info, err := f.fs.Stat(parent.Path(name)); err == nil && info.IsDir() {
+		return &Folder{fs: f.fs, dir: parent.Path(name)}, "time"
+	}
+	return parent, name
+}
+
+// CheckLossRecord fails if the record lacks a loss that the folder knows of, or could not take a later one.
+func (f *Folder) CheckLossRecord(unixMS int64) error {
+	parent, name := f.lossRecord()
+	if f.LastLoss() < unixMS {
+		return fmt.Errorf("%s is missing or out of date", parent.Path(name))
+	}
+	return parent.checkWritable(name)
+}
 
 // LastLoss returns what NoteLoss kept for this path, or 0 if that cannot be read.
 func (f *Folder) LastLoss() int64 {
-	parent, name := f.beside(lossSuffix)
+	parent, name := f.lossRecord()
 	text, _ := parent.Read(name)
 	unixMS, _ := strconv.ParseInt(string(text), 10, 64)
 	return unixMS
@@ -47,6 +63,6 @@ func (f *Folder) NoteLoss(unixMS int64) error {
 	if f.LastLoss() >= unixMS {
 		return nil
 	}
-	parent, name := f.beside(lossSuffix)
+	parent, name := f.lossRecord()
 	return parent.Write(name, strconv.AppendInt(nil, unixMS, 10))
 }

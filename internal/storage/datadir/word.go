@@ -26,8 +26,12 @@ func GiveWord(disk vfs.FS, dir string) error {
 // CheckTrace fails if LeaveTrace would. No trace then shows an earlier site, so only the word can say that there was none.
 func (f *Folder) CheckTrace() error {
 	parent, name := f.trace()
-	if err := parent.Write(name+".probe", []byte("\n")); err != nil {
+	return parent.checkWritable(name)
+}
+
+func (f *Folder) checkWritable(name string) error {
+	if err := f.Write(name+".probe", []byte("\n")); err != nil {
 		return err
 	}
-	return parent.Remove(name + ".probe")
+	return f.Remove(name + ".probe")
 }
