@@ -79,15 +79,24 @@ func (c *conn) secure(ctx context.Context, start string) (string, error) {
 }
 
 // welcome notes an allowed call other than a probe, unless the server has enough such connections.
-func (c *conn) welcome() *tesselv1.Refusal {
+func (c *conn) welcome() *tesselv1.Refusal { return c.welcomeAs(false) }
+
+func (c *conn) welcomeAs(tractor bool) *tesselv1.Refusal {
 	if c.welcomed.Load() {
 		return nil
 	}
 	s := c.owner
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !c.welcomed.Load() && len(s.open)-s.strangers.Len() >= s.most {
+	_, open := s.open[c]
+	switch all := len(s.open) - s.strangers.Len(); {
+	case c.welcomed.Load():
+	case all >= s.most:
 		return refusal.New(refusal.Overloaded, "the server has %d callers' connections, which is its limit", s.most)
+	case !tractor && s.uplink != nil && all-len(s.tractors) >= s.most-s.most/tractorsShare:
+		return refusal.New(refusal.Overloaded, "the server has %d callers' connections, and keeps the rest for tractors", all-len(s.tractors))
+	case tractor && open:
+		s.tractors[c] = struct{}{}
 	}
 	s.strangers.Remove(c.stranger)
 	c.welcomed.Store(true)

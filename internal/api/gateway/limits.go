@@ -7,6 +7,8 @@ import (
 // Connections and calls.
 const (
 	maxConnections = 8192
+	// One in tractorsShare of them is kept for tractors, whose steps are rejected if they cannot link in time.
+	tractorsShare = 4
 	// spareConnections more are let in, so that a probe is answered and a caller hears why it is not.
 	spareConnections = 32
 	// maxProbes counts the health checks under way, which are apart from the other calls.

@@ -33,6 +33,8 @@ type splitter struct {
 	open map[*conn]struct{} // nil once closed
 	// strangers are the connections that have made no allowed call, the oldest first. They give way to new ones.
 	strangers list.List
+	// tractors are those of open that are tractors' links.
+	tractors map[*conn]struct{}
 	// held adds up what the connections hold.
 	held int
 }
@@ -40,7 +42,7 @@ type splitter struct {
 func newSplitter(listener net.Listener, most int, door *pki.Door, tractors func(context.Context, *uplink.Wire) error, log *slog.Logger) *splitter {
 	return &splitter{
 		listener: listener, most: most, door: door, uplink: tractors, log: log, open: map[*conn]struct{}{},
-		grpc: newBranch(listener.Addr()), http: newBranch(listener.Addr()),
+		grpc: newBranch(listener.Addr()), http: newBranch(listener.Addr()), tractors: map[*conn]struct{}{},
 	}
 }
 
@@ -87,6 +89,7 @@ func (s *splitter) admit(accepted net.Conn) *conn {
 // forget stops counting a connection. The caller holds the lock.
 func (s *splitter) forget(c *conn) {
 	delete(s.open, c)
+	delete(s.tractors, c)
 	if c.stranger != nil {
 		s.strangers.Remove(c.stranger)
 	}

@@ -14,7 +14,7 @@ func (s *splitter) serveTractor(ctx context.Context, c *conn) {
 	wire := uplink.Accepted(c)
 	refused := c.proof.allowRole(pki.Tractor, "a tractor's link")
 	if refused == nil {
-		refused = c.welcome()
+		refused = c.welcomeAs(true)
 	}
 	switch {
 	case refused != nil:
