@@ -46,3 +46,16 @@ func TestAFeedsFileHasOnlyWholeLinesAfterAKill(t *testing.T) {
 	require.Equal(t, 3*events+1, strings.Count(string(text), "\n"))
 	feed(lineEnds{t})
 }
+
+func TestAFeedRemovesTheDraftsOfItsCursorThatAKillLeft(t *testing.T) {
+	s, cursor := startSite(t), filepath.Join(t.TempDir(), "yard.cursor")
+	others := []string{cursor + ".2.ABCDEF27.partial", cursor + ".mine.partial"}
+	for _, path := range append(others, cursor+".ABCDEF27.partial") {
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+	}
+	args := []string{"feed", "--cursor-file", cursor, "--server", strings.Join(s.Addresses(), ","), "--timeout", "1m"}
+	require.Zero(t, cli.Run(t.Context(), args, nil, io.Discard, t.Output()))
+	left, err := filepath.Glob(cursor + ".*")
+	require.NoError(t, err)
+	require.Equal(t, others, left)
+}

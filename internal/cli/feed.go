@@ -48,6 +48,9 @@ func feedCommand() *cobra.Command {
 		if f.request.Cursor, err = readCursor(f.cursorFile); err != nil {
 			return err
 		}
+		if f.cursorFile != "" {
+			atomicfile.RemoveDrafts(f.cursorFile)
+		}
 		if f.request.Cursor != "" { // The cursor is behind any line that an earlier run left unfinished.
 			if err := mendLastLine(f.out); err != nil {
 				return err

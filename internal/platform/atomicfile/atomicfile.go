@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -68,6 +70,21 @@ func Replace(path string, mode fs.FileMode, content Content) error {
 		mode = old.Mode().Perm()
 	}
 	return write(path, mode, content, func(draft string) error { return os.Rename(draft, path) })
+}
+
+var draftSuffix = regexp.MustCompile(`^\.[A-Z2-7]{8}\.partial$`)
+
+// RemoveDrafts removes what it can of the drafts that killed writers of a file left. Nobody else may be writing it.
+func RemoveDrafts(path string) {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	entries, _ := os.ReadDir(filepath.Dir(path))
+	for _, entry := range entries {
+		if suffix, ok := strings.CutPrefix(entry.Name(), filepath.Base(path)); ok && draftSuffix.MatchString(suffix) {
+			_ = os.Remove(path + suffix)
+		}
+	}
 }
 
 // MakeDir makes a private folder, and those above it that are missing.
