@@ -2,12 +2,17 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/tessel-freight/tessel/internal/pki"
 )
+
+// errExpired is no denial, since the server may have a new credential for the next connection.
+var errExpired = errors.New("the credential that the server connected with has expired")
 
 // revocations is the newest list of revoked credentials that a server has passed on.
 // The cluster's authority signs and numbers each list, so any server may be its bearer.
@@ -18,7 +23,7 @@ type revocations struct {
 	open map[*link]net.Conn
 }
 
-// watch ends a link if its server is revoked, now or later.
+// watch ends a link if its server's credential is revoked or expires, now or later.
 func (r *revocations) watch(keys *pki.Keys, l *link, conn net.Conn) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -31,7 +36,9 @@ func (r *revocations) watch(keys *pki.Keys, l *link, conn net.Conn) error {
 		r.open = map[*link]net.Conn{}
 	}
 	r.open[l] = conn
+	expiry := time.AfterFunc(time.Until(pki.Expiry(conn)), func() { l.end(errExpired) })
 	context.AfterFunc(l.ctx, func() {
+		expiry.Stop()
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		delete(r.open, l)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
@@ -88,4 +89,9 @@ func (k *Keys) Keep(ctx context.Context, folder Folder, log *slog.Logger) {
 // Rejects says why the other end of a connection that Greet made is no longer to be trusted, if it is not.
 func (k *Keys) Rejects(conn net.Conn) error {
 	return k.current.Load().checkStanding(conn.(*Conn).ConnectionState().PeerCertificates[0], k.env.Clock.Now())
+}
+
+// Expiry returns when the credential at the other end of such a connection expires.
+func Expiry(conn net.Conn) time.Time {
+	return conn.(*Conn).ConnectionState().PeerCertificates[0].NotAfter
 }

@@ -7,7 +7,7 @@ import tls from 'node:tls';
 const servername = 'server.tessel.internal';
 const [listBytes, fetchMs] = [16 << 20, 30_000];
 
-/** Makes a client's TLS connections, and keeps none to a server that it has heard is revoked. */
+/** Makes a client's TLS connections, and keeps none to a server whose credential has expired, or that it has heard is revoked. */
 export class GuardedAgent extends https.Agent {
   readonly #authorities: X509Certificate[];
   /** The serials of every genuine list so far, so that an old one takes nothing back. */
@@ -26,6 +26,15 @@ export class GuardedAgent extends https.Agent {
     this.#authorities = pemBlocks(credential, 'CERTIFICATE')
       .map((der) => new X509Certificate(der))
       .filter(({ ca }) => ca);
+  }
+
+  override createConnection(...how: Parameters<https.Agent['createConnection']>): tls.TLSSocket {
+    const socket = super.createConnection(...how) as tls.TLSSocket;
+    return socket.once('secureConnect', () => {
+      const expiry = Date.parse(socket.getPeerCertificate().valid_to);
+      const watch = setInterval(() => Date.now() > expiry && socket.destroy(), 1000).unref();
+      socket.once('close', () => clearInterval(watch));
+    });
   }
 
   /** Takes the edition that a server's answer has named. If its list does not come, the next answer tries again. */
