@@ -70,8 +70,10 @@ type survey struct {
 	nonce             uint64
 	began             time.Time
 	answers, attested map[NodeID]*report
-	commit            uint64
 	without           []NodeID
+	// commit, last and leadership are the replica's when the survey began.
+	commit, last uint64
+	leadership   Leadership
 	// tail is what the witnesses add to this replica's log.
 	tail tail
 	// applying stops the replica from taking messages while its machine moves on.
@@ -121,7 +123,7 @@ func (g *Group) beginSurvey(s *survey) error {
 	if g.survey != nil {
 		return fmt.Errorf("%w: another is under way", ErrBadForce)
 	}
-	s.commit, g.survey = g.log.commit, s
+	s.commit, s.last, s.leadership, g.survey = g.log.commit, g.log.lastIndex(), g.leadership, s
 	return nil
 }
 
@@ -193,8 +195,19 @@ func refuseForce(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrBadForce, fmt.Sprintf(format, args...))
 }
 
+// stuck reports whether the group has stood still for want of a quorum. An idle one commits nothing either,
+// so an entry or a change of leader that began during the survey is no evidence: it may be about to succeed.
+func (g *Group) stuck(s *survey) bool {
+	if g.log.commit != s.commit || g.importing {
+		return false
+	}
+	entryWaited := s.commit < min(s.last, g.log.lastIndex())
+	changesLeader := s.leadership.Leader != 0 && g.leadership.Term > s.leadership.Term
+	return entryWaited || g.leadership.Leader == 0 && !changesLeader
+}
+
 func (g *Group) judge(s *survey) (Loss, error) {
-	if g.log.commit != s.commit || g.importing || g.leadership.Leader != 0 && g.log.commit == g.log.lastIndex() {
+	if !g.stuck(s) {
 		return Loss{}, refuseForce("the group is not stuck")
 	}
 	if err := g.checkAbsences(s, s.without); err != nil {

@@ -104,6 +104,27 @@ func TestForceOnARunningReplica(t *testing.T) {
 	}
 }
 
+func TestAnIdleGroupThatStirsAsTheSurveyEndsIsNotForced(t *testing.T) {
+	for name, stir := range map[string]func(leader *node){
+		"an entry":   func(leader *node) { leader.propose(0, "late") },
+		"a transfer": func(leader *node) { leader.group(0).Transfer(b) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, at := range []NodeID{a, b} {
+				for early := 50 * time.Microsecond; early < tickInterval; early *= 2 {
+					simulate(t, witnessed, func(cl *cluster) {
+						cl.crash(c)
+						time.Sleep(surveyTime)
+						time.AfterFunc(surveyTime-early, func() { stir(cl.node(a)) })
+						_, err := cl.force(at, c)
+						require.ErrorContains(cl.t, err, "not stuck", "at node %d, %v before the end", at, early)
+					})
+				}
+			}
+		})
+	}
+}
+
 func TestForceIsRefusedUnlessItIsTheLastResort(t *testing.T) {
 	simulate(t, witnessed, func(cl *cluster) {
 		refused := func(why string, at NodeID, without ...NodeID) {
