@@ -48,6 +48,10 @@ func TestADrillTouchesNothingOutsideUntilItReplacesTheSite(t *testing.T) {
 		y.send(named("b"), order{Job: "newer"})
 		y.awaitState("newer", fulfilled)
 		quay.awaitNote("sent")
+		time.Sleep(time.Minute)
+		require.Equal(t, inDoubt, y.commitments()["new"][0].State)
+		require.Equal(t, map[string]int{"newer": 1}, y.crane.started())
+		require.Equal(t, []string{"sent"}, quay.notes(dock))
 	})
 }
 
