@@ -15,4 +15,5 @@
 **Left.** Only the settings that `restore` reads are checked. Contacts that are added later, or on another of the drill's machines, still reach the live site, since a link is admitted by name.
 
 **Tests.** `backup.TestADrillIsClosedToProgramsThatKnowOfNone` and `backup.TestADrillWithContactsIsRefused` failed without the fix.
-`backup.TestADrillTouchesNothingOutsideUntilItReplacesTheSite` restores the drill's own backup where it used to promote. The drill's pending lift is then in doubt, as after any restore, and a later one is fulfilled.
+`backup.TestADrillTouchesNothingOutsideUntilItReplacesTheSite` replaces `TestADrillTouchesNothingOutsideUntilItIsPromoted`, and restores the drill's own backup where that promoted. The drill's pending lift is then in doubt, as after any restore, and a later one is fulfilled.
+That doubt was written in after the result was seen, so a second reader checked it against [the manual](../../docs/reference/backup.md#what-is-put-in-doubt). It is right. The test now also demands that the doubt lasts, that only the later lift starts, and that the message arrives once.
