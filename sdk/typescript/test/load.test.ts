@@ -11,8 +11,9 @@ const compiled = (file: string) => JSON.stringify(new URL(`../dist/${file}`, imp
 for (const [way, line] of Object.entries({
   imports: `import './tariff.json' with { type: 'json' };`,
   requires: `(await import('node:module')).createRequire(import.meta.url)('./tariff.json');`,
+  'requires late': `import { createRequire } from 'node:module'; export const late = () => createRequire(import.meta.url)('./tariff.json');`,
 })) {
-  test(`a build covers the JSON that its app ${way}`, (t) => {
+  test(`a build covers the JSON that its app ${way}`, { todo: way === 'requires late' }, (t) => {
     const build = (tariff: string, under = '') => {
       const root = mkdtempSync(join(tmpdir(), 'app'));
       t.after(() => rmSync(root, { recursive: true }));
