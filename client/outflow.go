@@ -14,6 +14,8 @@ const (
 	wayTicks       = int(wayTime / tick)
 	leastWayBytes  = limits.SlowestLink * int(wayTime/time.Second)
 	mostBatchBytes = 96 << 10
+	// A smaller report than pacedReportBytes never waits for others.
+	pacedReportBytes = 1 << 10
 	// mostSharers leaves each link a share that outlasts a round trip.
 	mostSharers = 8
 )
@@ -93,7 +95,7 @@ func (out *outflow) admit(bytes, now int) (done func(answered bool, now int), wa
 	if out.reportEnded == nil {
 		out.reportEnded = make(chan struct{})
 	}
-	if out.reportBytes > 0 && out.reportBytes+bytes > max(out.room, leastWayBytes) {
+	if out.reportBytes > 0 && out.reportBytes+bytes > out.share() {
 		return nil, out.reportEnded
 	}
 	out.reportBytes += bytes

@@ -284,3 +284,27 @@ func TestABurstForSeveralServersCrossesOneSlowLineOnce(t *testing.T) {
 		require.Less(c, carried.Load(), int64(requests*size*1.1))
 	})
 }
+
+func TestABurstOfSmallReportsCrossesASlowLineOnce(t *testing.T) {
+	for _, size := range []int{3000, 10_000} {
+		inCluster(t, func(c *cluster) {
+			const bytes = 1_800_000
+			slow, carried := c.connectByBufferedUplink()
+			var answered atomic.Int64
+			var all sync.WaitGroup
+			ctx := c.within(70 * time.Second)
+			for range bytes / size {
+				all.Go(func() {
+					if _, err := slow.ReportDone(ctx, "no call's", make([]byte, size)); refusal.Is(err, refusal.Invalid) {
+						answered.Add(1)
+					}
+				})
+			}
+			all.Wait()
+			require.NoError(c, slow.Close())
+			time.Sleep(5 * time.Minute)
+			require.EqualValues(c, bytes/size, answered.Load())
+			require.Less(c, carried.Load(), int64(bytes*1.1))
+		})
+	}
+}

@@ -121,10 +121,13 @@ func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.R
 		return nil, c.changed, c.denial()
 	}
 	if t.newer != "" && l.version < version.Current {
-		return nil, nil, refusal.AwaitsFinish(string(t.newer.Name()), version.Current)
+		site := l.routes.Site
+		if l = c.findLink(0, func(l *link) bool { return l.version >= version.Current && l.routes.Site == site }); l == nil {
+			return nil, nil, refusal.New(refusal.WrongState, "%s needs version %d, which no server in reach runs; upgrade one, or use the site's own release", t.newer.Name(), version.Current)
+		}
 	}
 	s := &stay{conn: l.conn, inflow: &l.inflow}
-	if t.dataBytes >= smallMessageBytes {
+	if t.dataBytes >= pacedReportBytes {
 		var wait <-chan struct{}
 		if s.crossed, wait = l.outflow.admit(t.dataBytes, c.ticks); wait != nil {
 			t.last = cmp.Or(t.last, refusal.New(refusal.Overloaded, "the link had no room for the report in time"))
@@ -146,6 +149,9 @@ func (t *tour) outOfTime(ctx context.Context) bool {
 
 // patience grows with each attempt, so that a call that is slow everywhere gets through.
 func (t *tour) patience(first time.Duration) time.Duration {
+	if t.dataBytes >= pacedReportBytes {
+		first += wayTime
+	}
 	return syncx.Backoff{First: first, Last: longPatience}.After(t.to.attempts) + limits.RoundTrip(t.dataBytes)
 }
 

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -53,6 +55,12 @@ func TestAnOlderServerGetsNoDecisionThatItWouldMisread(t *testing.T) {
 		_, err = api.ResolveCommitment(c.Context(), &tesselv1.ResolveCommitmentRequest{Subject: tractor})
 		require.NoError(c, err)
 		require.EqualValues(c, 1, old.rulings.Load())
+
+		mixed := c.connect([]string{"old:1", addresses[1]}, client.WithGivenAddressesOnly()).API()
+		for i := range 10 {
+			_, err = mixed.ResolveCommitment(c.Context(), &tesselv1.ResolveCommitmentRequest{Subject: fmt.Sprint(tractor, i), KeepsEcho: true})
+			requireCode(c, refusal.Invalid, err) // Only the upgraded server checks it.
+		}
 	})
 }
 
