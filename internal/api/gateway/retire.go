@@ -75,7 +75,8 @@ func checkNeverOnBoard(ctx context.Context, at shard, subject string, head uint6
 		read := &tesselv1.ReadJournalRequest{Subject: subject, After: after, AnyHistory: true}
 		answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: read}})
 		if err != nil {
-			return err
+			// Its shard has just answered, so the fault is with this subject's history.
+			return refusal.New(refusal.WrongState, "%s may belong to a tractor, and its journal cannot be read to tell: %s", subject, refusal.From(err).Reason)
 		}
 		head = answer.GetJournal().GetHead()
 		for _, linked := range answer.GetJournal().GetEntries() {
