@@ -175,7 +175,13 @@ func TestNobodyCanVouchForALinkedTractorThatWasGivenItsSubjectBack(t *testing.T)
 		tr.awaitAshore()
 		tr.undock()
 		y.await("it waits for its earlier run", func() bool { return tr.describe().Tractor.ActionsWaitUntil != nil })
-		_, err := y.client.Admin().TakeOverSubject(y.ctx, &tesselv1.TakeOverSubjectRequest{Subject: tr.subject, Stopped: true})
+		stopped := &tesselv1.TakeOverSubjectRequest{Subject: tr.subject, Stopped: true}
+		_, err := y.client.Admin().TakeOverSubject(y.ctx, stopped)
 		require.ErrorContains(t, err, "t1 is still heard")
+
+		tr.takeOver()
+		tr.awaitAshore()
+		_, err = y.client.Admin().TakeOverSubject(y.ctx, stopped)
+		require.ErrorContains(t, err, "t1 is still heard", "nor once it has lost it again")
 	})
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/version"
@@ -43,7 +45,8 @@ func (v *view) standing(h *head, q *pb.GetStanding) *pb.Answer {
 		s.Runs = v.runsOf(h, q.Tractor)
 	}
 	if q.SilentDocked {
-		s.SilentDocked = v.dockedRuns(h) // The leader takes out those that it hears.
+		s.SilentDocked = v.dockedRuns(h)      // The leader takes out those that it hears.
+		s.HeardEarlier = v.awaitedTractors(h) // And of these, those that it does not.
 	}
 	return &pb.Answer{Answer: &pb.Answer_Standing{Standing: s}}
 }
@@ -73,9 +76,17 @@ func (v *view) runsOf(h *head, tractor string) (runs []*pb.Run) {
 		add(decodeNumber(id), decode[pb.RunRow](row))
 		return true
 	})
+	return append(runs, slices.DeleteFunc(v.awaitedTractors(h), func(run *pb.Run) bool { return run.Host.Name != tractor })...)
+}
+
+// awaitedTractors lists the tractors' runs that a successor waits for.
+func (v *view) awaitedTractors(h *head) (runs []*pb.Run) {
 	for _, barrier := range h.Barriers {
-		if v.stands(barrier) {
-			add(barrier.Run, v.run(barrier.Run))
+		if !v.stands(barrier) {
+			continue
+		}
+		if host := v.run(barrier.Run).GetHost(); host.IsTractor() {
+			runs = append(runs, &pb.Run{Id: barrier.Run, Host: host})
 		}
 	}
 	return runs

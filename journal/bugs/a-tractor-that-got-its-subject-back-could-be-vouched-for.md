@@ -6,7 +6,9 @@
 
 **Cause.** A tractor that waits for an earlier run was excused, since a wiped one waits for its dead self. Here the earlier run was in the same live process.
 
-**Fix.** The gateway asks the shard for the tractor's runs, and refuses if another has the holder's boot id.
+**Fix.** The shard's leader lists each run that the subject waits for whose very process it hears, and the gateway refuses if there is one.
+
+**What failed.** Comparing those runs with the holder's boot id. Another run on real processes passed that by one more takeover, or through a spare tractor.
 
 **Cost.** One more query for such a takeover.
 

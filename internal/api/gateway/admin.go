@@ -169,12 +169,8 @@ func (a admin) TakeOverSubject(ctx context.Context, req *tesselv1.TakeOverSubjec
 
 // silentDockedRuns lists the tractors' runs that handed a subject over with an action under way, and are not heard.
 func (a admin) silentDockedRuns(ctx context.Context, id string) (runs []uint64, err error) {
-	at, err := a.shardOf(id)
-	if err != nil {
-		return nil, err
-	}
-	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Standing{Standing: &pb.GetStanding{Subject: id, SilentDocked: true}}})
-	for _, run := range answer.GetStanding().GetSilentDocked() {
+	standing, err := a.earlierRuns(ctx, id)
+	for _, run := range standing.GetSilentDocked() {
 		runs = append(runs, run.Id)
 	}
 	return runs, err

@@ -23,7 +23,7 @@ func (a admin) awaitSilence(ctx context.Context, at *Site, now *tesselv1.Descrip
 	for began := time.Now(); err == nil; now, err = a.Describe(ctx, &tesselv1.DescribeRequest{Subject: now.Subject}) {
 		host := stillActing(ctx, at, now)
 		if host == "" {
-			if host, err = a.waitsForItself(ctx, now); host == "" {
+			if host, err = a.heardEarlier(ctx, now.Subject); host == "" {
 				break
 			}
 		}
@@ -34,19 +34,22 @@ func (a admin) awaitSilence(ctx context.Context, at *Site, now *tesselv1.Descrip
 	return now, err
 }
 
-// waitsForItself names a linked tractor that holds the subject, and waits for an earlier run of the same process.
-func (a admin) waitsForItself(ctx context.Context, now *tesselv1.Description) (string, error) {
-	at, err := a.shardOf(now.Subject)
-	if err != nil || now.Tractor.GetServer() == "" || !now.Holder.IsTractor() {
-		return "", err
-	}
-	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Standing{Standing: &pb.GetStanding{Subject: now.Subject, Tractor: now.Holder.Name}}})
-	for _, run := range answer.GetStanding().GetRuns() {
-		if run.Id != now.Run && run.Host.Boot == now.Holder.Boot {
-			return now.Holder.Name, nil
-		}
+// heardEarlier names a tractor whose run the subject's actions wait for, if that process is heard.
+func (a admin) heardEarlier(ctx context.Context, id string) (string, error) {
+	standing, err := a.earlierRuns(ctx, id)
+	if runs := standing.GetHeardEarlier(); len(runs) > 0 {
+		return runs[0].Host.Name, nil
 	}
 	return "", err
+}
+
+func (a admin) earlierRuns(ctx context.Context, id string) (*pb.Standing, error) {
+	at, err := a.shardOf(id)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Standing{Standing: &pb.GetStanding{Subject: id, SilentDocked: true}}})
+	return answer.GetStanding(), err
 }
 
 // stillActing names a host that is heard and may start the subject's actions. One that waits for an earlier run starts none,

@@ -1964,6 +1964,8 @@ type Standing struct {
 	HolderSilent bool `protobuf:"varint,7,opt,name=holder_silent,json=holderSilent,proto3" json:"holder_silent,omitempty"`
 	// The tractors' runs that have handed the subject over, still owe it a report, and are known to be silent.
 	SilentDocked []*Run `protobuf:"bytes,240,rep,name=silent_docked,json=silentDocked,proto3" json:"silent_docked,omitempty"`
+	// With those: the tractors' runs that a successor waits for, and whose processes are heard.
+	HeardEarlier []*Run `protobuf:"bytes,241,rep,name=heard_earlier,json=heardEarlier,proto3" json:"heard_earlier,omitempty"`
 	// On a restored site: the epochs up to this were the earlier site's.
 	EpochFloor uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// As in Base.
@@ -2061,6 +2063,13 @@ func (x *Standing) GetHolderSilent() bool {
 func (x *Standing) GetSilentDocked() []*Run {
 	if x != nil {
 		return x.SilentDocked
+	}
+	return nil
+}
+
+func (x *Standing) GetHeardEarlier() []*Run {
+	if x != nil {
+		return x.HeardEarlier
 	}
 	return nil
 }
@@ -3147,7 +3156,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vinbox_after\x18\x03 \x01(\x04R\n" +
 	"inboxAfter\x12$\n" +
 	"\rsilent_docked\x18\xf0\x01 \x01(\bR\fsilentDocked\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\xe5\x04\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xaa\x05\n" +
 	"\bStanding\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -3156,7 +3165,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\asettled\x18\x05 \x03(\v2\x15.tessel.v1.CommitmentR\asettled\x12'\n" +
 	"\x04runs\x18\x06 \x03(\v2\x13.tessel.cluster.RunR\x04runs\x12#\n" +
 	"\rholder_silent\x18\a \x01(\bR\fholderSilent\x129\n" +
-	"\rsilent_docked\x18\xf0\x01 \x03(\v2\x13.tessel.cluster.RunR\fsilentDocked\x12\x1f\n" +
+	"\rsilent_docked\x18\xf0\x01 \x03(\v2\x13.tessel.cluster.RunR\fsilentDocked\x12C\n" +
+	"\rheard_earlier\x18\xf1\x01 \x03(\v2\x13.tessel.cluster.RunB\b\xf8\xf3(\x06\x80\xf4(\x01R\fheardEarlier\x12\x1f\n" +
 	"\vepoch_floor\x18\b \x01(\x04R\n" +
 	"epochFloor\x12$\n" +
 	"\bforcings\x18\x14 \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\bforcings\x12'\n" +
@@ -3386,25 +3396,26 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	40, // 63: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
 	6,  // 64: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
 	6,  // 65: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
-	56, // 66: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 67: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 68: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 69: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	25, // 70: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
-	23, // 71: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
-	58, // 72: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
-	58, // 73: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 74: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	19, // 75: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
-	58, // 76: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	50, // 77: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	29, // 78: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	40, // 79: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	6,  // 66: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
+	56, // 67: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 68: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 69: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 70: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	25, // 71: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
+	23, // 72: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
+	58, // 73: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
+	58, // 74: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 75: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	19, // 76: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
+	58, // 77: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	50, // 78: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	29, // 79: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	40, // 80: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }

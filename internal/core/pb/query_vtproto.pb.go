@@ -1015,6 +1015,13 @@ func (m *Standing) CloneVT() *Standing {
 		}
 		r.SilentDocked = tmpContainer
 	}
+	if rhs := m.HeardEarlier; rhs != nil {
+		tmpContainer := make([]*Run, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.HeardEarlier = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4055,6 +4062,20 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.HeardEarlier) > 0 {
+		for iNdEx := len(m.HeardEarlier) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HeardEarlier[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xf
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if len(m.SilentDocked) > 0 {
 		for iNdEx := len(m.SilentDocked) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SilentDocked[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6359,6 +6380,12 @@ func (m *Standing) SizeVT() (n int) {
 	}
 	if len(m.SilentDocked) > 0 {
 		for _, e := range m.SilentDocked {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.HeardEarlier) > 0 {
+		for _, e := range m.HeardEarlier {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -11891,6 +11918,40 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SilentDocked = append(m.SilentDocked, &Run{})
 			if err := m.SilentDocked[len(m.SilentDocked)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 241:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardEarlier", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeardEarlier = append(m.HeardEarlier, &Run{})
+			if err := m.HeardEarlier[len(m.HeardEarlier)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -19266,6 +19327,40 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SilentDocked = append(m.SilentDocked, &Run{})
 			if err := m.SilentDocked[len(m.SilentDocked)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 241:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardEarlier", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeardEarlier = append(m.HeardEarlier, &Run{})
+			if err := m.HeardEarlier[len(m.HeardEarlier)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

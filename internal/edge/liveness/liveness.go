@@ -170,6 +170,13 @@ func (f *Fleet) Silent(host *tesselv1.Host) bool {
 		!f.linked(f.byName[host.Name], func(r *record) bool { return r.Boot == host.Boot || r.Holds })
 }
 
+// Hears reports whether that very lifetime of a tractor is linked.
+func (f *Fleet) Hears(host *tesselv1.Host) bool {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.linked(f.byName[host.Name], func(r *record) bool { return r.Boot == host.Boot })
+}
+
 // Is reports whether a subject's tractor is known to be silent, or heard. A subject that has none counts as silent.
 func (f *Fleet) Is(want *tesselv1.TractorPresence) bool {
 	f.mu.RLock()

@@ -148,6 +148,7 @@ func (r *Replica) withHearsay(t *tenure, q *pb.Query, answer *pb.Answer) *pb.Ans
 	}
 	if s := answer.GetStanding(); s != nil {
 		s.SilentDocked = slices.DeleteFunc(s.SilentDocked, func(run *pb.Run) bool { return !r.Fleet.Silent(run.Host) })
+		s.HeardEarlier = slices.DeleteFunc(s.HeardEarlier, func(run *pb.Run) bool { return !r.Fleet.Hears(run.Host) })
 	}
 	return r.fitToTractor(q, answer)
 }
