@@ -56,6 +56,8 @@ type hello struct {
 	rank Rank
 	// agreed is the newest version that both ends speak.
 	agreed uint32
+	// dialled is nil if the other end dialled.
+	dialled *route
 }
 
 // verdict follows the hellos. One that has neither a refusal nor a decline is a yes.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/storage/backup"
 )
@@ -15,25 +16,36 @@ import (
 // Version 4 reports each such record as lost history.
 func TestASoundSitesBackupMarksNothingAsLost(t *testing.T) {
 	longtest.Only(t)
-	inYard(t, func(t *testing.T, y *yard) {
-		adjust := y.Adjust
-		y.Adjust = func(cfg *node.Config) {
-			adjust(cfg)
-			cfg.SegmentBytes = 4 << 10
-		}
-		y.found()
-		for i := range 300 {
-			y.send(named("a"), order{Job: fmt.Sprint(i), Key: fmt.Sprint(i)})
-			time.Sleep(200 * time.Millisecond)
-		}
-		file := y.Backup()
-		lost, err := backup.CountLost(file)
-		require.NoError(t, err)
-		require.Zero(t, lost, "files are marked as lost")
+	inYard(t, backUpMergedDigests)
+}
 
-		y.Restore(file)
-		y.client = y.Client()
-		y.send(named("b"), order{Job: "rival", Key: "0"})
-		y.awaitState("rival", cancelled)
+func TestASoundSitesBackupMarksNothingAsLostAtFormatFive(t *testing.T) {
+	longtest.Only(t)
+	knownbug.Expect(t, "files are marked as lost")
+	inYard(t, func(t *testing.T, y *yard) {
+		y.UnfinishedAt(5)
+		backUpMergedDigests(t, y)
 	})
+}
+
+func backUpMergedDigests(t *testing.T, y *yard) {
+	adjust := y.Adjust
+	y.Adjust = func(cfg *node.Config) {
+		adjust(cfg)
+		cfg.SegmentBytes = 4 << 10
+	}
+	y.found()
+	for i := range 300 {
+		y.send(named("a"), order{Job: fmt.Sprint(i), Key: fmt.Sprint(i)})
+		time.Sleep(200 * time.Millisecond)
+	}
+	file := y.Backup()
+	lost, err := backup.CountLost(file)
+	require.NoError(t, err)
+	require.Zero(t, lost, "files are marked as lost")
+
+	y.Restore(file)
+	y.client = y.Client()
+	y.send(named("b"), order{Job: "rival", Key: "0"})
+	y.awaitState("rival", cancelled)
 }

@@ -7,9 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
+	"github.com/tessel-freight/tessel/internal/storage/backup"
 )
 
 // onOtherMachines has later restores go unasked to machines that the site has not run on, under its addresses.
@@ -121,5 +125,98 @@ func TestADrillWithContactsIsRefused(t *testing.T) {
 		y.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Contacts = []node.Member{{Name: "live", Address: "live:1"}} }
 		y.onOtherMachines()
 		require.ErrorContains(t, y.TryRestore(y.Name+"1", file), "contacts")
+	})
+}
+
+// drillBeside grows the site by yard4, and restores a drill on drill1. Its processes have the live ones' names, and list yard4 as a contact.
+func (y *yard) drillBeside() *nodetest.Site {
+	y.found().Start("yard4")
+	y.awaitServers(4)
+	drill := nodetest.NewSite(y.T, y.Net, "drill", 3)
+	for i := range drill.Founders {
+		drill.Founders[i].Name = y.Founders[i].Name
+	}
+	var contacts []node.Member
+	drill.RestoresUnasked, drill.Adjust = true, func(cfg *node.Config) {
+		cfg.Site, cfg.Name, cfg.Contacts = y.Name, strings.Replace(cfg.Name, drill.Name, y.Name, 1), contacts
+	}
+	require.NoError(y.T, drill.TryRestore("drill1", y.Backup()))
+	contacts = []node.Member{{Name: "yard4", Address: "yard4:1"}}
+	return drill
+}
+
+func (y *yard) awaitServers(count int) {
+	y.Await("a whole live site", func(status *tesselv1.SiteStatus) bool {
+		return len(status.Hosts) == count && len(status.Problems) == 0 && !nodetest.Moving(status) &&
+			!strings.Contains(strings.Join(status.Warnings, "\n"), "drill")
+	})
+}
+
+func TestADrillShutsNoLiveServerOutOfItsContacts(t *testing.T) {
+	inYard(t, func(_ *testing.T, y *yard) {
+		drill := y.drillBeside()
+		drill.Start("drill1", "drill2", "drill3")
+		drill.AwaitHealth()
+		for _, name := range []string{"yard1", "yard2"} {
+			y.Kill(name)
+			time.Sleep(2 * time.Second)
+			y.Start(name)
+			time.Sleep(2 * time.Second)
+			y.awaitServers(4)
+		}
+	})
+}
+
+func TestADrillTakesInNoEmptiedContact(t *testing.T) {
+	for name, early := range map[string][]string{"started after it": nil, "linked to it before the drill is known": {"drill2", "drill3"}} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, func(t *testing.T, y *yard) {
+				drill := y.drillBeside()
+				y.Kill(y.Servers()...)
+				delete(y.Disks, "yard4")
+				y.Start("yard4")
+				drill.Start(early...)
+				time.Sleep(time.Second)
+				drill.Start([]string{"drill1", "drill2", "drill3"}[:3-len(early)]...)
+				time.Sleep(3 * time.Second)
+				require.Nil(t, nodetest.Host(drill.AwaitHealth(), "yard4"))
+				y.Start("yard1", "yard2", "yard3")
+				y.awaitServers(4)
+			})
+		})
+	}
+}
+
+func TestADrillGrowsByAServerThatIsNamedLikeAContact(t *testing.T) {
+	inYard(t, func(_ *testing.T, y *yard) {
+		drill := y.drillBeside()
+		drill.Start("drill1", "drill2", "drill3", "drill4")
+		drill.Await("it has replicas", func(status *tesselv1.SiteStatus) bool {
+			return nodetest.Host(status, "yard4").GetReplicas() > 0 && len(status.Problems) == 0 && !nodetest.Moving(status)
+		})
+		y.awaitServers(4)
+	})
+}
+
+func TestADrillsEmptyServerThatStartsFirstStaysOutOfTheLiveSite(t *testing.T) {
+	knownbug.Expect(t, "it joined the live site")
+	inYard(t, func(t *testing.T, y *yard) {
+		y.drillBeside().Start("drill5")
+		time.Sleep(5 * time.Second)
+		require.Nil(t, nodetest.Host(y.Await("a status", func(*tesselv1.SiteStatus) bool { return true }), "yard5"), "it joined the live site")
+	})
+}
+
+func TestADrillTakesNoBackupIntoTheArchive(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		objects := fault.NewArchive(1)
+		y.withArchive(objects, true)
+		y.found()
+		time.Sleep(10 * time.Second)
+		y.onOtherMachines()
+		y.RestoreFrom(objects, "")
+		_, err := backup.TakeToArchive(t.Context(), y.Client().Admin(), time.Minute, 0)
+		require.ErrorContains(t, err, "drill")
+		y.RestoreFrom(objects, "")
 	})
 }

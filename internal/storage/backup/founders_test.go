@@ -12,8 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -119,5 +121,30 @@ func TestAnOldCopyOfARestoredServerDoesNotGoOnWithoutTheThird(t *testing.T) {
 		y.Start("yard3")
 		y.AwaitHealth()
 		require.Equal(t, []string{"kept", "later"}, y.notes(named("a")))
+	})
+}
+
+func TestARestoredSiteWaitsForNoFounderThatWasRemoved(t *testing.T) {
+	knownbug.Expect(t, "the site waits")
+	inYard(t, func(t *testing.T, y *yard) {
+		y.found().Start("yard4", "yard5")
+		y.awaitServers(5)
+		for _, founder := range []string{"yard1", "yard2"} {
+			_, err := y.client.Admin().RemoveServer(t.Context(), &tesselv1.ServerRequest{Server: founder})
+			require.NoError(t, err)
+			y.Await("the removal", func(status *tesselv1.SiteStatus) bool {
+				host := nodetest.Host(status, founder)
+				return host == nil || host.State == tesselv1.ServerState_REMOVED
+			})
+			y.Kill(founder)
+			y.AwaitHealth()
+		}
+		file := y.Backup()
+		y.Kill(y.Servers()...)
+		clear(y.Disks)
+		require.NoError(t, y.TryRestore("yard3", file))
+		y.Start("yard3", "yard4", "yard5")
+		_, _, err := y.obey.Send(t.Context(), y.Client(), named("a"), order{Note: "new"})
+		require.NoError(t, err, "the site waits")
 	})
 }

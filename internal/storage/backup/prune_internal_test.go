@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 )
@@ -114,6 +115,19 @@ func TestThePartsOfABackupThatNeverEndedGoAtLast(t *testing.T) {
 	s.pruneAfter(2*abandonedAfter, newer)
 	s.pruneAfter(abandonedAfter, newer)
 	require.False(t, s.has(s.partOf(killed)))
+}
+
+func TestAKilledBackupIsListedOrGoneWithinDays(t *testing.T) {
+	knownbug.Expect(t, "its parts stay unlisted")
+	s := newShelf(t)
+	killed, newer := s.begin(false), s.begin(true)
+	s.pruneAfter(keptFor, newer)
+	s.pruneAfter(longNotice+keptFor, newer)
+	list, err := s.catalog().List(t.Context())
+	require.NoError(t, err)
+	if s.has(s.partOf(killed)) {
+		require.Contains(t, list.String(), seriesOf(killed).String(), "its parts stay unlisted")
+	}
 }
 
 func TestDeletingACutSparesThePartsOfOneThatAListingLeftOut(t *testing.T) {

@@ -78,6 +78,9 @@ func (s *Service) Take(ctx context.Context, req *tesselv1.BackupRequest, send fu
 	if req.ToArchive && s.Archive == nil {
 		return refusal.New(refusal.Invalid, "this server's settings name no archive")
 	}
+	if req.ToArchive && s.Map().GetDrill() {
+		return refusal.New(refusal.WrongState, "this site is a drill, and its archive may be the live site's; back it up to a file")
+	}
 	st, err := s.newStream(progress, req.MibPerSecond)
 	if err != nil {
 		return err

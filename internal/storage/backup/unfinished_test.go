@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // holdBack has the site stay at format 4, with a server that passes for one of that version until upgrade is called.
@@ -69,5 +70,16 @@ func TestTheMessageOfAStepThatACutOffLeaderKeptIsNotDroppedAtFormatFour(t *testi
 			return len(held) > 0 || slices.Contains(quay.notes(dock), "later")
 		})
 		require.Contains(t, fmt.Sprint(quay.notes(dock), held), "kept", "the kept step's message was dropped")
+	})
+}
+
+func TestAnAbandonmentBesideAnOlderProgramAtFormatFourRepeatsNothing(t *testing.T) {
+	knownbug.Expect(t, "the crane lifted again")
+	inYard(t, func(t *testing.T, y *yard) {
+		y.holdBack()
+		y.found().send(named("a"), order{After: 3 * time.Second, Then: &order{Job: "lift"}})
+		y.loseWhatFollows(func() { y.awaitState("lift", fulfilled) })
+		time.Sleep(10 * time.Second)
+		require.Less(t, y.crane.started()["lift"], 2, "the crane lifted again")
 	})
 }
