@@ -20,4 +20,5 @@ On real processes, a client that was frozen through the loss and the restore sen
 A request that is sent within 0.4 s of the site's last word, or within a shorter pause than 2 s, still goes down the link. The client sees the same if the server ran it and its answer was lost, and the restored site has no record either way.
 Sending it as new could run it twice. A probe before each send would only narrow the window, since the site can be lost just after it answers.
 
-**Test.** `backup.TestARequestSentDownALinkToALostServerRunsOnTheRestoredSite`, whose restore takes no time, and which is expected to fail.
+**Test.** `backup.TestARequestSentDownALinkToALostServerEndsUnknownAndDoesNotRun`, whose restore takes no time. It replaces `TestARequestSentDownALinkToALostServerRunsOnTheRestoredSite`, which had the same faults and was expected to fail.
+That asked for an answer that [no design can give safely](../limits-looked-at-again.md), so the README now has this among its limits.

@@ -30,3 +30,4 @@ Three things that format 4 lacks had to be made up for:
 
 **Tests.** `backup.TestAnAbandonmentAtFormatFourFinishesTheUpgradeAndRepeatsNothing`, `backup.TestTheMessageOfAStepThatACutOffLeaderKeptIsNotDroppedAtFormatFour`, `shard.TestAMessageOfFormatFourIsAnEchoInAShardThatLostStepsOfThatFormat`.
 The two tests above, and `backup.TestOnlyAnAbandonmentAfterTheFinishMakesEchoes`, now have a server that passes for version 4. Their assertions are unchanged.
+`backup.TestAnAbandonmentBesideAnOlderProgramAtFormatFourRepeatsNothing` shows the repeat that is left, and is expected to fail.
