@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
@@ -179,4 +180,39 @@ func TestARequestThatATractorsStopCutsShortRunsWhenItIsSentAgain(t *testing.T) {
 		require.Equal(t, string(refusal.Unavailable), (<-answers).Refusal.GetCode())
 		tr.start().awaitHolding().record(saved, "slow")
 	})
+}
+
+func TestAnOverdueHandlerThatRestsAfterKillsFromOutsideRunsAheadOfTheOutcome(t *testing.T) {
+	const takes = 4 * time.Second
+	for name, c := range map[string]struct {
+		endsFirst  bool
+		laterKills int
+	}{
+		"its call ends as it rests": {}, "its call ended before": {endsFirst: true}, "it is killed as it rests": {laterKills: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr, kinds := y.park("t1"), y.kinds()
+				kinds[0].Kind = punctilious{kinds[0].Kind, takes}
+				y.crane.set(func() { y.crane.slow["job"], y.crane.answers = true, true })
+				endCall := func() { y.crane.set(func() { clear(y.crane.slow) }) }
+				call := &tesselv1.Call{Target: "crane", Data: []byte("job"), Deadline: timestamppb.New(time.Now().Add(time.Second))}
+				id := tr.startWith(kinds...).awaitHolding().record(saved, "job", call).Commitments[0]
+				for kill := 1; kill <= limits.Trials+c.laterKills; kill++ {
+					time.Sleep(takes - time.Second/2)
+					if tr.kill(); c.endsFirst && kill == limits.Trials {
+						endCall()
+					}
+					tr.startWith(kinds...)
+				}
+				time.Sleep(2 * takes)
+				require.NotContains(t, tr.events(), "overdue "+id, "it rests")
+				endCall()
+				tr.awaitState(id, fulfilled)
+				time.Sleep(3 * time.Minute)
+				require.Equal(t, []string{"job", "overdue " + id, "settled " + id}, tr.events())
+				require.Empty(t, tr.commitment(id).HandlerFailure)
+			})
+		})
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host"
 )
@@ -87,4 +88,40 @@ func TestAnOverdueHandlerWhoseCodeIsAwayRunsOnceAheadOfTheOutcome(t *testing.T) 
 			})
 		})
 	}
+}
+
+// telling is a kind whose overdue handler also sends a message.
+type telling struct{ scripted }
+
+func (k telling) New() kind.State { return tellingState{k.scripted.New()} }
+
+type tellingState struct{ kind.State }
+
+func (s tellingState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
+	refused := s.State.Decide(in, out)
+	if in.Overdue != nil {
+		out.Messages = []*tesselv1.Message{message(script{})}
+	}
+	return refused
+}
+
+func TestAnOverdueHandlerThatFindsTheOutboxFullRunsAheadOfTheOutcome(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", func(config *host.Config) { config.Kinds[0].Kind = telling{} })
+		a.setRefuse(func(c *pb.Command) *pb.Result {
+			if len(entryOf(c).Messages) == 0 {
+				return nil
+			}
+			return &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Overloaded, "full")}
+		})
+		s.crane.busy.shut()
+		a.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Deadline: in(2 * time.Second)}}})
+		pass(5 * time.Second)
+		s.crane.busy.open()
+		pass(10 * time.Second)
+		a.save(box, script{Note: "meanwhile"})
+		a.refuse.Store(nil)
+		pass(time.Minute)
+		require.Equal(t, []string{"meanwhile", "overdue", "FULFILLED"}, s.notes(box))
+	})
 }

@@ -103,8 +103,8 @@ func (d *Draft) handle() (refused *tesselv1.Refusal, own bool) {
 	if refused != nil && d.failed(refused, own) {
 		d.host.HandlerFailed(Failure{Handler: d.Handler(), Why: refused, Stack: stackOf(err)})
 	}
-	if d.in.Overdue != nil && d.out.Undecided && refused.Retryable() {
-		// Its code is away, so it has not failed. The veto puts it off, and keeps the outcome handler behind it.
+	if d.in.Overdue != nil && refused.Retryable() {
+		// Its code is away or rests, or its decision lacks room, so it has not failed. The veto puts it off, and keeps the outcome handler behind it.
 		d.veto, d.spared = refused, Handler{}
 	}
 	return refused, own
@@ -129,6 +129,9 @@ func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
 	// A commitment that this step opened has another id at each try, so the handler that opened it answers for it.
 	if d.in.Settled.GetOpenedAt() != d.step.Entry.Position {
 		if deadly := d.host.Deciding(&d.in, d.step.Entry.Takes != 0 || d.in.Timer != ""); deadly != nil {
+			if d.in.Overdue != nil { // Kills from outside count too, so it may be sound, and a settlement must not end its tries.
+				deadly = refusal.New(refusal.Unavailable, "%s", deadly.Reason)
+			}
 			return deadly, false, nil
 		}
 	}
