@@ -73,3 +73,21 @@ func TestARulingThatATractorAppliesToSilentWorkRaisesNoWarning(t *testing.T) {
 		require.Nil(t, tr.awaitState(id, cancelled).Contradiction)
 	})
 }
+
+func TestARulingThatCancelsWorkReportedOnBoardShowsAfterATakeover(t *testing.T) {
+	for name, silence := range map[string]time.Duration{"at work": 0, "silent again": 2 * briefSpan} {
+		t.Run(name, func(t *testing.T) {
+			inALaneAtWork(t, func(t *testing.T, tr *tractor, id, token string) {
+				tr.awaitState(id, inDoubt)
+				tr.told(tr.onBoard().ReportWorking(tr.ctx, token, ""))
+				tr.ruleInALane(id, cancelled)
+				tr.takeOver()
+				require.Nil(t, tr.awaitState(id, cancelled).Contradiction)
+				time.Sleep(silence)
+				tr.heal()
+				tr.await("the status warns", tr.warnsOfAContradiction)
+				require.Equal(t, open, tr.commitment(id).Contradiction.GetState())
+			})
+		})
+	}
+}

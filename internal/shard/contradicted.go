@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"strings"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -40,10 +41,27 @@ func (s *commitmentStore) noteCrossedRuling(h *head, e *edit[commitment.Record])
 	}
 }
 
-// keepDroppedAnswer records the contradiction in an answer that an older tractor has taken for no news.
+// noteUnsavedWork is noteCrossedRuling for word of work that a tractor acknowledged in no saved step. It holds until reportBy.
+func (s *commitmentStore) noteUnsavedWork(h *head, row *commitment.Record, by string, reportBy int64) {
+	c := row.Commitment
+	if !s.follows(crossedRulingsShow) || s.mirrors || c.Contradiction != nil || reportBy <= commitment.ReportBy(c) {
+		return
+	}
+	if crossed := commitment.CrossedWork(c, strings.Clone(by)); crossed != nil {
+		c.Contradiction = crossed
+		s.amend(row)
+		s.listContradiction(nil, c)
+	} else if isUnsettled(row) && s.pendingRuling(h, row) != nil {
+		row.OutranRuling = true
+		s.amend(row)
+	}
+}
+
+// keepDroppedAnswer records the contradiction in an answer or a report that an older tractor has taken for no news.
 func (s *commitmentStore) keepDroppedAnswer(d *draft) {
 	report := d.taken.GetReport()
-	if !d.byTractor || report.GetSettled() == nil || d.commitments.find(report.Commitment) != nil || !s.follows(lateAnswersAreKept) || s.mirrors {
+	ends := report.GetSettled() != nil || report.GetOutside().GetState().Settled()
+	if !d.byTractor || !ends || d.commitments.find(report.Commitment) != nil || !s.follows(lateAnswersAreKept) || s.mirrors {
 		return
 	}
 	if row := s.find(d.head.subject, report.Commitment); commitment.Settled.Has(row.GetCommitment()) {

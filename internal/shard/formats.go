@@ -64,7 +64,7 @@ const (
 	// Each contradiction is listed by its time, until a ruling dismisses it.
 	contradictionsAreListed rule = 6
 	// A ruling that lapses, or that cancels work which was reported meanwhile, leaves a contradiction.
-	crossedRulingsShow rule = 6
+	crossedRulingsShow rule = commitment.ShowsCrossedRulings
 )
 
 // Requests, inboxes and parked work.

@@ -58,8 +58,14 @@ func (m *Machine) judgeOutside(h *head, row *commitment.Record, report *tesselv1
 	c := row.Commitment
 	if m.follows(rejectedStepsLeaveEvidence) {
 		commitment.VouchForOfflineCall(c, report, m.format)
-		if kept := report.KeptUnixMs; kept != 0 && c.Acceptance != nil && kept+int64(c.ReportWithinMs) < m.wallUnixMS {
-			return false
+		if report.KeptUnixMs != 0 {
+			reportBy := report.KeptUnixMs + int64(c.ReportWithinMs)
+			if commitment.BearingOf(c, report, m.format) != commitment.Strays {
+				m.commitments.noteUnsavedWork(h, row, report.By, reportBy)
+			}
+			if c.Acceptance != nil && reportBy < m.wallUnixMS {
+				return false
+			}
 		}
 	}
 	bearing := commitment.BearingOf(c, report, m.format)

@@ -196,6 +196,9 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 			row.Commitment.SuspectKeys = suspects
 			m.commitments.amend(row)
 		}
+		if accepted := change.GetAccept(); accepted != nil {
+			m.commitments.noteUnsavedWork(h, row, accepted.By, accepted.ReportBy.AsTime().UnixMilli())
+		}
 		if commitment.AcceptanceIsStale(row, change, m.wallUnixMS) {
 			return nil
 		}

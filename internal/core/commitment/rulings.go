@@ -33,19 +33,30 @@ func Disproves(contradiction *tesselv1.Settlement) bool {
 	return contradiction.GetState().Settled() && contradiction.Basis != tesselv1.Basis_RULING
 }
 
+// ShowsCrossedRulings is the first format in which a contradiction may be no evidence.
+const ShowsCrossedRulings = 6
+
 // CrossedRuling returns the contradiction of a record that has just been settled, if a ruling crossed what its holder knew, or else nil.
 // pending is the ruling that still waits, or nil. Only the shard knows both sides, so this is in no journal.
 func CrossedRuling(r *Record, pending *tesselv1.Settlement) *tesselv1.Settlement {
 	switch c := r.Commitment; {
 	case pending != nil && pending.State != c.State:
 		return pending
-	case r.OutranRuling && ruled(c) && cancels(c.Settlement) && c.Acceptance != nil:
-		return &tesselv1.Settlement{
-			State: tesselv1.CommitmentState_OPEN, Basis: tesselv1.Basis_OUTSIDE_REPORT, By: c.Acceptance.By,
-			Reason: "the work was reported under way, which the site did not know when it took the ruling",
-		}
+	case r.OutranRuling && c.Acceptance != nil:
+		return CrossedWork(c, c.Acceptance.By)
 	default:
 		return nil
+	}
+}
+
+// CrossedWork returns the contradiction in word of work that its site had not heard, if a ruling has cancelled c, or else nil.
+func CrossedWork(c *tesselv1.Commitment, by string) *tesselv1.Settlement {
+	if !ruled(c) || !cancels(c.Settlement) {
+		return nil
+	}
+	return &tesselv1.Settlement{
+		State: tesselv1.CommitmentState_OPEN, Basis: tesselv1.Basis_OUTSIDE_REPORT, By: by,
+		Reason: "the work was reported under way, which the site did not know when it took the ruling",
 	}
 }
 

@@ -41,7 +41,7 @@ func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
 	case *pb.Call_Command:
 		return l.command(call.Command, from, answer)
 	case *pb.Call_Query:
-		l.tasks.Go(func(context.Context) { l.query(call.Query, answer) })
+		l.tasks.Go(func(context.Context) { l.query(call.Query, from, answer) })
 	case *pb.Call_Send:
 		done := func(receipt *tesselv1.Receipt) { answer(&pb.Down{Receipt: receipt}) }
 		if _, refused := l.shardOf(call.Send.Subject); refused != nil {
@@ -157,7 +157,7 @@ func (l *link) submit(to uint32, c *pb.Command, onCredit bool, answer func(*pb.D
 	})
 }
 
-func (l *link) query(q *pb.Query, answer func(*pb.Down)) {
+func (l *link) query(q *pb.Query, from caller, answer func(*pb.Down)) {
 	ctx, cancel := context.WithTimeout(l.ctx, queryTime)
 	defer cancel()
 	done, err := l.quota.Load().awaitTurn(ctx, q)
@@ -166,7 +166,7 @@ func (l *link) query(q *pb.Query, answer func(*pb.Down)) {
 		return
 	}
 	defer done()
-	answer(&pb.Down{Answer: l.ask(ctx, q)})
+	answer(&pb.Down{Answer: from.withoutCrossedRuling(l.ask(ctx, q))})
 }
 
 func (l *link) ask(ctx context.Context, q *pb.Query) *pb.Answer {

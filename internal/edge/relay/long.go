@@ -58,3 +58,12 @@ func (l *link) confirmUnlessLong(c *pb.Command, from caller, answer func(*pb.Dow
 	}
 	l.submit(from.shard, c, from.onCredit, answer)
 }
+
+// withoutCrossedRuling keeps that from a tractor that takes any contradiction for evidence, and would pass on no report that is.
+func (c caller) withoutCrossedRuling(answer *pb.Answer) *pb.Answer {
+	if shown := answer.GetCommitment().GetContradiction(); shown != nil && !commitment.Disproves(shown) && c.version < commitment.ShowsCrossedRulings {
+		answer = answer.CloneVT()
+		answer.GetCommitment().Contradiction = nil
+	}
+	return answer
+}
