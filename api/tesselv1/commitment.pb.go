@@ -765,7 +765,7 @@ type Token struct {
 	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
 	// Which of the commitment's keys the call had.
 	FreshKeys uint32 `protobuf:"varint,2,opt,name=fresh_keys,json=freshKeys,proto3" json:"fresh_keys,omitempty"`
-	// The call started offline, and its release was never saved. The shard sets this on a tractor's word that the work is done.
+	// The call started offline, and its release was never saved. The site sets this on word that the work is done.
 	StartedOffline bool `protobuf:"varint,3,opt,name=started_offline,json=startedOffline,proto3" json:"started_offline,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

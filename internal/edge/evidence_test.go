@@ -66,6 +66,26 @@ func TestDoneOnAnActionThatStartedOfflineOutlastsATakeover(t *testing.T) {
 	})
 }
 
+func TestDoneOnACallWhoseReleaseWasNeverSavedCountsAtAServer(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		id := tr.startInALane("coast")
+		y.await("it starts", func() bool { return len(y.vehicle.calls(id)) == 1 })
+		first := y.vehicle.calls(id)[0]
+		tr.takeOver()
+		tr.heal()
+		y.await("its release is rejected", func() bool { return tr.describe().RejectedCount > 0 })
+		_, err := y.client.Admin().MoveSubject(y.ctx, &tesselv1.MoveSubjectRequest{Subject: tr.subject, To: "t1"})
+		require.NoError(t, err)
+		y.await("it is repeated", func() bool { return len(y.vehicle.calls(id)) == 2 })
+		tr.refusalOf(y.client.ReportFailed(y.ctx, first, "the repeat may be at work"))
+		for range 2 {
+			y.told(y.client.ReportDone(y.ctx, first, []byte("there")))
+			require.Equal(t, "there", string(tr.awaitState(id, fulfilled).Settlement.Data))
+		}
+	})
+}
+
 // strictBrake refuses a key that a check has closed. Until it is well, its calls end unknown.
 type strictBrake struct {
 	mu           sync.Mutex

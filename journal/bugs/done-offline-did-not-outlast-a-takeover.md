@@ -7,6 +7,6 @@
 **Fix.** Only a harmless action starts offline, so any call that is done fulfils it. From format 6, the shard marks the token of such a report when a tractor brings it, in a rejected step or kept beside them. The mark is in the journal, so hosts and replicas judge the settlement alike, with no need to know the format.
 A rejected acceptance counts only if no later release came before it.
 
-**Cost.** It waits for the finish. A tractor of version 5 is not given such a report. One that goes straight to a server after the takeover is still refused, and shown as a stray.
+**Cost.** It waits for the finish. A tractor of version 5 is not given such a report.
 
 **Test.** `edge.TestDoneOnAnActionThatStartedOfflineOutlastsATakeover`.

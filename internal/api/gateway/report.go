@@ -75,15 +75,21 @@ func (s *service) ReportCommitment(ctx context.Context, req *tesselv1.ReportComm
 }
 
 // refuseIfUnsynced is for a release that the site lacks. A tractor that started the action offline may yet bring it.
-func (s *service) refuseIfUnsynced(ctx context.Context, subject string, release *tesselv1.Release) error {
+func (s *service) refuseIfUnsynced(ctx context.Context, subject string, release *tesselv1.Release) (holder *tesselv1.Host, _ error) {
 	switch d, err := s.Describe(ctx, &tesselv1.DescribeRequest{Subject: subject}); {
 	case err != nil:
-		return err
+		return nil, err
 	case d.Holder.IsTractor() && release.Epoch >= d.Epoch && release.Position > d.Position:
-		return refusal.New(refusal.Unavailable, "tractor %s has not synced the step that made this call; repeat the report, or send it to the tractor", d.Holder.Name)
+		return nil, refusal.New(refusal.Unavailable, "tractor %s has not synced the step that made this call; repeat the report, or send it to the tractor", d.Holder.Name)
 	default:
-		return nil
+		return d.Holder, nil
 	}
+}
+
+// takesOfflineCalls is false for an echo, whose release may have been saved and lost, and for a holder that would only show the report.
+func takesOfflineCalls(seen *pb.Answer, holder *tesselv1.Host) bool {
+	olderTractor := holder.IsTractor() && holder.Version < commitment.KeepsEvidence
+	return seen.JudgedBy >= commitment.KeepsEvidence && seen.GetCommitment().EchoMs == 0 && !olderTractor
 }
 
 func (s *service) reportAtSite(ctx context.Context, subject string, report *tesselv1.Report) (*tesselv1.ReportCommitmentResponse, error) {
@@ -93,8 +99,12 @@ func (s *service) reportAtSite(ctx context.Context, subject string, report *tess
 	}
 	seen, err := s.lookAt(ctx, about, true)
 	if strays(seen, err) && (err != nil || seen.GetCommitment().Promise.GetStartsOffline()) {
-		if err = s.refuseIfUnsynced(ctx, subject, outside.Token.Release); err == nil {
+		var holder *tesselv1.Host
+		if holder, err = s.refuseIfUnsynced(ctx, subject, outside.Token.Release); err == nil {
 			seen, err = s.lookAt(ctx, about, true) // It may have synced meanwhile.
+		}
+		if err == nil && takesOfflineCalls(seen, holder) {
+			commitment.VouchForOfflineCall(seen.GetCommitment(), outside, seen.JudgedBy)
 		}
 	}
 	first, format := seen.GetCommitment(), seen.GetJudgedBy()

@@ -75,7 +75,7 @@ func doneByAnyCall(c *tesselv1.Commitment, state tesselv1.CommitmentState) bool 
 	return state == tesselv1.CommitmentState_FULFILLED && c.Promise.GetStartsOffline() && !mayBeARivals(c)
 }
 
-// VouchForOfflineCall lets a report that a tractor has brought settle c, if only its release is missing.
+// VouchForOfflineCall lets a report settle c, if only its release is missing.
 func VouchForOfflineCall(c *tesselv1.Commitment, report *tesselv1.OutsideReport, format uint32) {
 	if !report.Stray && BearingOf(c, report, format) == Strays && doneByAnyCall(c, report.State) {
 		report.Token = &tesselv1.Token{Release: report.Token.Release, FreshKeys: report.Token.FreshKeys, StartedOffline: true}
