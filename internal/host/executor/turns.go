@@ -12,6 +12,8 @@ const (
 	triedEvery = 4
 	// So few calls make no queue worth the name.
 	fewCalls = 8
+	// So long a lead of prompt answers is no luck.
+	promptCrowd = 12
 	// mostSpare bounds the turns beyond a window that may pass those who have waited longer.
 	mostSpare = 4
 )
@@ -26,6 +28,10 @@ type turns struct {
 	// unloaded is the average time of the last calls that began among few. Quicker answers were luck, or refusals.
 	unloaded time.Duration
 	calls    int
+	// crowdAt is when prompt answers last showed that a line is not of destinations that are slow by nature.
+	crowdAt time.Duration
+	// promptLead is by how many the latest prompt answers outnumber twice the slow ones.
+	promptLead int
 }
 
 // lane bounds how many of its destinations have calls at once.
@@ -108,14 +114,27 @@ func (t *turns) ended(c *Call, answered bool, now time.Duration) {
 	if d.turn.next = &t.other; took < own.timeout/4 {
 		d.turn.next = &t.prompt
 	}
-	if answered && c.amongFew {
-		t.unloaded += (took - t.unloaded) / (fewCalls / 2)
-	}
 	if answered {
+		t.learnUnloaded(c, took, now)
 		t.answered(&d.turn, took)
 	}
 	if own.hasLine() && !own.hasRoom() {
 		d.turn.state = endsTurn
+	}
+}
+
+// learnUnloaded forgets earlier calls if a crowd that waits is answered promptly. Their time would hide its queue.
+func (t *turns) learnUnloaded(c *Call, took, now time.Duration) {
+	if c.amongFew && c.beganAt >= t.crowdAt {
+		t.unloaded += (took - t.unloaded) / (fewCalls / 2)
+	}
+	if l := c.seat.at.turn.lane; took >= l.timeout/4 {
+		t.promptLead = max(t.promptLead-2, 0)
+	} else if l.hasLine() {
+		t.promptLead++
+	}
+	if t.promptLead == promptCrowd {
+		t.unloaded, t.crowdAt, t.promptLead = 0, now, 0
 	}
 }
 

@@ -171,6 +171,34 @@ func TestQuickAnswersDoNotThrottleDestinationsThatAreSlowByNature(t *testing.T) 
 	}
 }
 
+func TestDestinationsThatAreSlowByNatureHideNoQueueOfOthers(t *testing.T) {
+	for _, after := range []time.Duration{time.Second, 4 * time.Second, time.Minute} {
+		t.Run(after.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				gateway, cranes := newTarget(4, always(100*time.Millisecond)), newTarget(5000, always(6*time.Second))
+				hosts := []*host{newHost(t, gateway, timed), newHost(t, gateway, timed), newHost(t, gateway, timed)}
+				for _, h := range hosts {
+					slow := &host{pool: h.pool, to: cranes, destinations: 5000, subjects: 4000}
+					slow.owe(15, 1)
+				}
+				time.Sleep(after)
+				for range 600 {
+					for _, h := range hosts {
+						h.destinations = 400
+						h.owe(1, 1)
+					}
+					time.Sleep(time.Millisecond)
+				}
+				for _, h := range hosts {
+					h.owed.Wait()
+				}
+				t.Logf("the longest call took %v", gateway.longest)
+				require.Less(t, gateway.longest, timed.Timeout, "calls time out in the gateway")
+			})
+		})
+	}
+}
+
 func TestQuickAnswersDoNotHideAnUnfairQueue(t *testing.T) {
 	knownbug.Expect(t, "calls time out in the queue")
 	var longest time.Duration
