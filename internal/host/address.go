@@ -31,7 +31,7 @@ func (a *incarnation) SendsTo(c *tesselv1.Commitment) uint64 {
 }
 
 // differs compares no tractor's address with a server's, since they may well reach one system by two.
-// So may two servers, while the site is known to keep both.
+// So may two servers, while each address is known to be one host's own.
 func (a *incarnation) differs(then uint32, address, former uint64) bool {
 	now, keeps := a.markOf(address), a.table.host.keepsTarget
 	if then == 0 || (then&1 == 1) != a.onBoard() || then == now || then == a.markOf(former) {

@@ -50,7 +50,7 @@ type Config struct {
 	HostOfCommand func(kind, command string) string
 	// MayCall says why no performer may be called now, or returns nil. It must be quick, and may be nil.
 	MayCall func() error
-	// KeepsTarget reports whether the site's servers are known to have an address that matches, and none to have left it. It may be nil.
+	// KeepsTarget reports whether just one of the site's hosts is known to have an address that matches, and none to have left it. It may be nil.
 	KeepsTarget func(matches func(address uint64) bool) bool
 	// Cores may be nil.
 	Cores env.Cores

@@ -215,6 +215,44 @@ func TestAServerThatHasYetToChangeItsURLRepeatsNoCallOfOneThatHas(t *testing.T) 
 	})
 }
 
+func TestANewServerWithAnotherURLRepeatsNoCall(t *testing.T) {
+	t.Parallel()
+	first, second := joinDuringADoubt(t, func(string) string { return "http://first.invalid" })
+	require.Equal(t, 1, first)
+	require.Zero(t, second, "it was called again")
+}
+
+func TestANewServerWithAnotherSystemRepeatsNoCallWhereEachHasItsOwnURL(t *testing.T) {
+	knownbug.Expect(t, "it was called again")
+	t.Parallel()
+	first, second := joinDuringADoubt(t, func(name string) string { return "http://proxy-of-" + name + ".invalid" })
+	require.Equal(t, 1, first)
+	require.Zero(t, second, "it was called again")
+}
+
+// joinDuringADoubt moves a doubt to a new server that calls another system, and counts the lifts of each.
+func joinDuringADoubt(t *testing.T, urlOf func(server string) string) (int, int) {
+	first, second := new(oneSystem), new(oneSystem)
+	synctest.Test(t, func(t *testing.T) {
+		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+		s.Adjust = func(cfg *node.Config) {
+			if cfg.Kinds, cfg.Shards = first.at(urlOf(cfg.Name)), 1; cfg.Name == "s4" {
+				cfg.Kinds = second.at("http://second.invalid")
+			}
+		}
+		c := s.Found().Client()
+		_, err := c.Send(t.Context(), &tesselv1.SendRequest{Subject: "s/log/a", Command: "append", Data: []byte(`{"commitments":[{"target":"crane"}]}`)})
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		s.Start("s4")
+		time.Sleep(10 * time.Second)
+		_, err = c.Admin().MoveSubject(t.Context(), &tesselv1.MoveSubjectRequest{Subject: "s/log/a", To: "s4"})
+		require.NoError(t, err)
+		time.Sleep(40 * time.Second)
+	})
+	return first.lifts(), second.lifts()
+}
+
 func TestServersThatReachOneSystemByTheirOwnURLsEndEachOthersDoubts(t *testing.T) {
 	t.Parallel()
 	crane := &lossyCrane{closed: map[string]bool{}}

@@ -19,7 +19,7 @@ A query may hold a secret. It passes through 100,000 rounds of PBKDF2, and 32 bi
 **Cost.** 4 more bytes in each release to a target, and one slow hash at each start for each URL with a query or user. After a token is rotated or a `check_url` corrected, an earlier doubt that never ran stays until `moved_from` or a person ends it.
 Where each server has its own address, so does the doubt of one that the others have not heard since they started.
 
-**Left.** A `check_url` that is added later is believed, since there is nothing to compare. A site that is restored in the middle of a rolling change takes the two addresses for one system, as it does for a new server that joins with another address. Tractors and an application's own performers are as before:
+**Left.** A `check_url` that is added later is believed, since there is nothing to compare. A site that is restored in the middle of a rolling change takes the two addresses for one system, as it does for a new server that joins with another address; [a later fix](replacing-servers-repeated-an-action.md) narrows both. Tractors and an application's own performers are as before:
 `node.TestAPerformerThatCallsAnotherSystemAfterADeployRepeatsNoCall`. Taking every new build for another system would leave each deploy's doubts to a person, with no setting to say otherwise.
 
 **Tests.** `node.TestASystemThatDiffersByItsQueryOrUserRepeatsNoCall`, `node.TestACheckURLOfAnotherSystemRepeatsNoCall`, `node.TestAServerThatHasYetToChangeItsURLRepeatsNoCallOfOneThatHas`,

@@ -32,17 +32,19 @@ func targetsAfter(last, now *pb.Presence) *pb.Presence {
 	return &pb.Presence{Guest: now.Guest, Targets: now.Targets, LeftTargets: left}
 }
 
-// KeepsTarget reports whether one of the site's own servers has an address that matches, and no server has left it.
-func (v *View) KeepsTarget(matches func(address uint64) bool) (kept bool) {
+// KeepsTarget reports whether just one of the site's own hosts has an address that matches, and no server has left it.
+// One that hosts share is no host's own way to a system, so a host with another may be the first of a change.
+func (v *View) KeepsTarget(matches func(address uint64) bool) bool {
+	keepers := 0
 	for _, server := range v.targets {
 		if slices.ContainsFunc(server.LeftTargets, matches) {
 			return false
 		}
-		for _, address := range server.Targets {
-			kept = kept || !server.Guest && matches(address)
+		if !server.Guest && slices.ContainsFunc(slices.Collect(maps.Values(server.Targets)), matches) {
+			keepers++
 		}
 	}
-	return kept
+	return keepers == 1
 }
 
 // callsElsewhere reports whether a guest means another system by some target than the site's own hosts do.
