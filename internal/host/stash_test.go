@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/host/warmfile"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func stashingOn(disk vfs.FS, code string) func(*host.Config) {
@@ -100,6 +102,26 @@ func TestAStoredStandbyWhoseDecoderKillsCostsOneStart(t *testing.T) {
 		}
 		require.Equal(t, 1, deaths)
 	})
+}
+
+func TestAStoredStandbyWhoseDecoderHangsCostsNoOtherStandby(t *testing.T) {
+	knownbug.Expect(t, "nothing is followed")
+	var applied atomic.Int64
+	var followed int64
+	synctest.Test(t, func(t *testing.T) {
+		s, disk, ended := openSite(t), vfs.NewMem(), make(chan struct{})
+		defer close(ended)
+		a := s.stash(disk)
+		s.standBy("b", scripted{applied: &applied, restores: func(int) bool {
+			<-ended
+			return true
+		}}, new(replicas), stashingOn(disk, "code"))
+		pass(time.Minute)
+		a.note(other, 2)
+		pass(time.Second)
+		followed = applied.Load()
+	})
+	require.NotZero(t, followed, "nothing is followed")
 }
 
 func TestStoredStandbysOutlastManyStarts(t *testing.T) {
