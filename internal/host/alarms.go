@@ -99,42 +99,7 @@ func (a *incarnation) nextAlarm(now env.Bounds) (next alarm, due time.Time, foun
 	}) {
 		consider(alarm{subject: a.id, name: c.Id, report: true}, c.Acceptance.ReportBy.AsTime())
 	}
-	for acceptance, dueAt := range a.reviewMisdated(now) {
-		consider(alarm{subject: a.id, name: acceptance.commitment, report: true}, now.Earliest.Add(dueAt-a.uptime()))
-	}
 	return next, due, found
-}
-
-// acceptanceID tells one acceptance of a commitment from the next.
-type acceptanceID struct {
-	commitment string
-	reportBy   int64
-}
-
-// reviewMisdated finds a linked tractor's acceptances that last far longer than their spans, since the site's clocks were ahead.
-// No notice would come for those, so it gives the uptime at which each has had a whole span since it was found.
-func (a *incarnation) reviewMisdated(now env.Bounds) map[acceptanceID]time.Duration {
-	p, earlier := a.table.host.provisional, a.misdated
-	if a.misdated = nil; p == nil {
-		return nil
-	}
-	span := func(c *tesselv1.Commitment) time.Duration { return time.Duration(c.ReportWithinMs) * time.Millisecond }
-	for _, c := range a.view.Owed(commitment.Accepted.Has) {
-		if !c.Acceptance.ReportBy.AsTime().Add(-span(c) - time.Hour).After(now.Latest) {
-			a.lookAgainIn(longestAlarm) // The clocks may be ahead now.
-			continue
-		}
-		if !p.Linked() || a.newsWaits(c.Id) {
-			a.lookAgainIn(recheck)
-			continue
-		}
-		if a.misdated == nil {
-			a.misdated = map[acceptanceID]time.Duration{}
-		}
-		id := acceptanceID{c.Id, commitment.ReportBy(c)}
-		a.misdated[id] = cmp.Or(earlier[id], a.uptime()+span(c))
-	}
-	return a.misdated
 }
 
 // timerWaits reports whether one that is due may not fire yet, and if so arranges to look again.

@@ -17,8 +17,6 @@ type incarnation struct {
 	id    string
 	// heldBy is the run that holds it, as far as the host knows, or 0.
 	heldBy atomic.Uint64
-	// misdated is what reviewMisdated last found.
-	misdated map[acceptanceID]time.Duration
 
 	// cutShort ends the present turn after its step, since a hand-over waits for the next.
 	cutShort atomic.Bool
