@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -80,7 +82,7 @@ func hasGrownBack(view *membership.View, self string, lossUnixMS int64) bool {
 	return true
 }
 
-// outgrown is for recovery.Config. Either record is enough.
+// outgrown is for recovery.Config. Either record may be the only one to show growth, so neither vouches for a disk without the other.
 func (n *lifetime) outgrown(ctx context.Context, isSurvivor bool) (record string, unknown error) {
 	own := n.maps.LastLoss()
 	switch {
@@ -91,10 +93,13 @@ func (n *lifetime) outgrown(ctx context.Context, isSurvivor bool) (record string
 	case n.cfg.Archive != nil:
 		ctx, cancel := context.WithTimeout(ctx, lookBackTime)
 		defer cancel()
-		if times, err := n.cfg.catalog().Losses(ctx); slices.Contains(times, own+1) {
+		switch times, err := n.cfg.catalog().Losses(ctx); {
+		case slices.Contains(times, own+1):
 			return "the archive", nil
-		} else if err == nil {
-			return "", nil
+		case err != nil:
+			return "", fmt.Errorf("cannot read the archive: %w", err)
+		case own != 0 && !slices.Contains(times, own):
+			return "", errors.New("the archive has no record of the site's last loss")
 		}
 	}
 	return "", n.data.CheckLossRecord(own)

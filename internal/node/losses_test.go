@@ -2,12 +2,15 @@ package node_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func TestASurvivorThatLacksItsRecordOfLossesGoesOnOnlyIfAsked(t *testing.T) {
@@ -38,4 +41,44 @@ func TestASurvivorThatLacksItsRecordOfLossesGoesOnOnlyIfAsked(t *testing.T) {
 		require.NoError(t, err)
 		save(t, s.Client(), "accepted", precious)
 	})
+}
+
+func TestNeitherRecordOfLossesVouchesForADiskWithoutTheOther(t *testing.T) {
+	t.Parallel()
+	for _, trouble := range []string{"last-loss is missing", "the archive has no record", "cannot read the archive"} {
+		t.Run(trouble, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				s, objects := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3), fault.NewArchive(1)
+				adjust := s.Adjust
+				s.Adjust = func(cfg *node.Config) {
+					if cfg.Archive = objects; adjust != nil {
+						adjust(cfg)
+					}
+				}
+				s.Found().Kill("s1", "s2")
+				time.Sleep(2 * time.Second)
+				requireAllForced(t, s, "s1", "s2")
+				save(t, s.Client(), "since", precious)
+				time.Sleep(2 * time.Second)
+				s.Kill("s3")
+				switch trouble {
+				case "last-loss is missing":
+					require.NoError(t, s.Disks["s3"].Remove("/data.last-loss"))
+				case "the archive has no record":
+					objects = fault.NewArchive(1)
+				default:
+					objects.Set(fault.ArchiveFaults{Fail: 1})
+				}
+				s.Start("s3")
+				awaitProblem(s, survivorsRestarted)
+				req := &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true}
+				_, err := s.Client().Admin().AbandonServers(t.Context(), req)
+				require.ErrorContains(t, err, trouble)
+				req.OldDisks = true
+				_, err = s.Client().Admin().AbandonServers(t.Context(), req)
+				require.NoError(t, err)
+			})
+		})
+	}
 }

@@ -11,6 +11,6 @@ Any later record counted at first. An existing test showed that it can be from a
 
 **Cost.** Such a command waits up to 2 s for the archive.
 
-**Left.** Nothing shows it if the whole machine went back, and the site has no archive or cannot reach it. Nor if only some shards had grown back. A record that could not be kept was [a later bug](the-systemd-unit-left-no-place-for-the-record-of-losses.md).
+**Left.** Nothing shows it if the whole machine went back, and the site has no archive, or [that was away as it grew](a-silent-archive-vouched-for-an-old-disk.md). Nor if only some shards had grown back. A record that could not be kept was [a later bug](the-systemd-unit-left-no-place-for-the-record-of-losses.md).
 
 **Test.** `node.TestNoAbandonmentGoesBackUnaskedToADiskThatTheSiteOutgrew`. The operator of the seeded days gives the flag, since old disks are among their faults.
