@@ -101,7 +101,7 @@ func (c *Config) fill(ctx context.Context, data *datadir.Folder, from *backup.Re
 	if err = cmp.Or(err, state.Close()); err != nil {
 		return err
 	}
-	site.Era, site.BackupUnixMs = from.Summary.EpochFloor, from.Summary.Taken.AsTime().UnixMilli()
+	site.Era, site.BackupUnixMs = from.Summary.EpochFloor, from.Summary.LostAfter.AsTime().UnixMilli()
 	site.Drill, site.Founding = from.Summary.Drill, from.Founding
 	if err := data.Raise(site.Logs()); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -31,7 +32,7 @@ func Backup(b *pb.BackupSummary) string {
 		s.add("unsettled", fmt.Sprintf("%d commitments", b.Unsettled))
 	}
 	if b.EpochFloor > 0 {
-		lost := []string{"all that was saved after " + moment(b.Taken)}
+		lost := []string{"all that was saved after " + moment(cmp.Or(b.LostAfter, b.Taken))}
 		if b.KnownUntil != nil {
 			lost = append(lost, fmt.Sprintf("that is at least %d entries, since the site is known to have run until %s", b.LostEntries, moment(b.KnownUntil)))
 		}

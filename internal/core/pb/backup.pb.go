@@ -107,7 +107,9 @@ type Manifest struct {
 	// As in SiteMap.
 	Founding uint32 `protobuf:"fixed32,41,opt,name=founding,proto3" json:"founding,omitempty"`
 	// The servers that the site had removed.
-	Removed       []string `protobuf:"bytes,42,rep,name=removed,proto3" json:"removed,omitempty"`
+	Removed []string `protobuf:"bytes,42,rep,name=removed,proto3" json:"removed,omitempty"`
+	// Of a drill's backup: nothing that the live site saved after this is in it.
+	ForkedUnixMs  int64 `protobuf:"varint,43,opt,name=forked_unix_ms,json=forkedUnixMs,proto3" json:"forked_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,13 @@ func (x *Manifest) GetRemoved() []string {
 		return x.Removed
 	}
 	return nil
+}
+
+func (x *Manifest) GetForkedUnixMs() int64 {
+	if x != nil {
+		return x.ForkedUnixMs
+	}
+	return 0
 }
 
 // BackupRecord is a section of a backup after its manifest.
@@ -1056,7 +1065,9 @@ type BackupSummary struct {
 	// The shards whose logs, when replayed, wrote something else than the site had by the cut.
 	DivergedShards []uint32 `protobuf:"varint,420,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
 	// After a restore: as in SiteMap.
-	Drill         bool `protobuf:"varint,17,opt,name=drill,proto3" json:"drill,omitempty"`
+	Drill bool `protobuf:"varint,17,opt,name=drill,proto3" json:"drill,omitempty"`
+	// After a restore: what the live site saved after this is lost. For a drill's backup it is earlier than taken.
+	LostAfter     *timestamppb.Timestamp `protobuf:"bytes,18,opt,name=lost_after,json=lostAfter,proto3" json:"lost_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,6 +1233,13 @@ func (x *BackupSummary) GetDrill() bool {
 		return x.Drill
 	}
 	return false
+}
+
+func (x *BackupSummary) GetLostAfter() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LostAfter
+	}
+	return nil
 }
 
 type BackupList struct {
@@ -1441,7 +1459,7 @@ var File_tessel_cluster_backup_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\x92\x02\n" +
+	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xbe\x02\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
@@ -1450,7 +1468,8 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x01(\rR\x06shards\x12\x1a\n" +
 	"\x05place\x18\x06 \x01(\fB\x04\xf8\xf3(\x06R\x05place\x12 \n" +
 	"\bfounding\x18) \x01(\aB\x04\xf8\xf3(\x06R\bfounding\x12\x1e\n" +
-	"\aremoved\x18* \x03(\tB\x04\xf8\xf3(\x06R\aremoved\"\x84\x02\n" +
+	"\aremoved\x18* \x03(\tB\x04\xf8\xf3(\x06R\aremoved\x12*\n" +
+	"\x0eforked_unix_ms\x18+ \x01(\x03B\x04\xf8\xf3(\x06R\fforkedUnixMs\"\x84\x02\n" +
 	"\fBackupRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\x05state\x18\x02 \x01(\v2\x19.tessel.cluster.StatePartH\x00R\x05state\x12+\n" +
@@ -1516,7 +1535,7 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"4\n" +
 	"\bCopyMark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x8b\x05\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xcc\x05\n" +
 	"\rBackupSummary\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
@@ -1539,7 +1558,9 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x0fmissing_objects\x18\x10 \x03(\tR\x0emissingObjects\x12(\n" +
 	"\x0funread_segments\x18\xf0\x01 \x01(\x04R\x0eunreadSegments\x12(\n" +
 	"\x0fdiverged_shards\x18\xa4\x03 \x03(\rR\x0edivergedShards\x12\x1a\n" +
-	"\x05drill\x18\x11 \x01(\bB\x04\xf8\xf3(\x06R\x05drill\"E\n" +
+	"\x05drill\x18\x11 \x01(\bB\x04\xf8\xf3(\x06R\x05drill\x12?\n" +
+	"\n" +
+	"lost_after\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x06R\tlostAfter\"E\n" +
 	"\n" +
 	"BackupList\x127\n" +
 	"\abackups\x18\x01 \x03(\v2\x1d.tessel.cluster.BackupSummaryR\abackups\"\xd1\x02\n" +
@@ -1618,17 +1639,18 @@ var file_tessel_cluster_backup_proto_depIdxs = []int32{
 	10, // 12: tessel.cluster.BackupProgress.parts:type_name -> tessel.cluster.BackupPart
 	16, // 13: tessel.cluster.BackupSummary.taken:type_name -> google.protobuf.Timestamp
 	16, // 14: tessel.cluster.BackupSummary.known_until:type_name -> google.protobuf.Timestamp
-	12, // 15: tessel.cluster.BackupList.backups:type_name -> tessel.cluster.BackupSummary
-	0,  // 16: tessel.cluster.BackupOrder.stage:type_name -> tessel.cluster.BackupOrder.Stage
-	11, // 17: tessel.cluster.BackupOrder.after:type_name -> tessel.cluster.CopyMark
-	7,  // 18: tessel.cluster.BackupReport.shards:type_name -> tessel.cluster.ShardReport
-	11, // 19: tessel.cluster.BackupReport.mark:type_name -> tessel.cluster.CopyMark
-	4,  // 20: tessel.cluster.BackupReport.log:type_name -> tessel.cluster.LogPart
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 15: tessel.cluster.BackupSummary.lost_after:type_name -> google.protobuf.Timestamp
+	12, // 16: tessel.cluster.BackupList.backups:type_name -> tessel.cluster.BackupSummary
+	0,  // 17: tessel.cluster.BackupOrder.stage:type_name -> tessel.cluster.BackupOrder.Stage
+	11, // 18: tessel.cluster.BackupOrder.after:type_name -> tessel.cluster.CopyMark
+	7,  // 19: tessel.cluster.BackupReport.shards:type_name -> tessel.cluster.ShardReport
+	11, // 20: tessel.cluster.BackupReport.mark:type_name -> tessel.cluster.CopyMark
+	4,  // 21: tessel.cluster.BackupReport.log:type_name -> tessel.cluster.LogPart
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_backup_proto_init() }

@@ -35,7 +35,7 @@ type SiteMap struct {
 	Groups []*Placement `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The epoch floor of the restore that began the site, or 0. A later restore has a higher one.
 	Era uint64 `protobuf:"varint,40,opt,name=era,proto3" json:"era,omitempty"`
-	// When the backup of that restore was taken.
+	// That restore's lost_after, as in BackupSummary.
 	BackupUnixMs int64 `protobuf:"varint,170,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
 	// Absent until version 4 has planned a map.
 	Lineage *Lineage `protobuf:"bytes,200,opt,name=lineage,proto3" json:"lineage,omitempty"`

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/cli/render"
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
@@ -101,6 +103,37 @@ func TestADrillThatIsRestoredFromItsOwnBackupStaysOne(t *testing.T) {
 		y.send(named("a"), order{Job: "new"})
 		time.Sleep(10 * time.Second)
 		require.Empty(t, y.crane.started())
+	})
+}
+
+func TestARestoreOfADrillsBackupSaysWhenTheLiveSitesHistoryEnded(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		open := func(file []byte) *backup.Reader {
+			from, err := backup.Open(t.Context(), bytes.NewReader(file))
+			require.NoError(t, err)
+			return from
+		}
+		// restore returns when its backup was taken, and what the command and the status say.
+		restore := func() (taken, said, status string) {
+			time.Sleep(5 * time.Second)
+			from := open(y.Backup())
+			servers := y.Servers()
+			y.Kill(servers...)
+			clear(y.Disks)
+			require.NoError(t, y.TryRestoreFrom(y.Name+"1", from))
+			y.Start(servers...)
+			return from.Summary.Taken.AsTime().Format(time.RFC3339), render.Backup(from.Summary), strings.Join(y.AwaitHealth().Warnings, "\n")
+		}
+		y.found().onOtherMachines()
+		live, _, _ := restore()
+		for _, y.RestoresUnasked = range []bool{true, false} { // A drill of a drill, and then the real site.
+			_, said, status := restore()
+			require.Contains(t, said, "saved after "+live)
+			require.Contains(t, status, "saved after "+live)
+		}
+		taken, said, status := restore()
+		require.Contains(t, said, "saved after "+taken)
+		require.Contains(t, status, "saved after "+taken)
 	})
 }
 

@@ -28,6 +28,8 @@ type Reader struct {
 	// LastLoss is the time of the latest restore or abandonment that the site is known to have had, in Unix milliseconds.
 	LastLoss int64
 	frames   *frameReader
+	// forkedUnixMS is the manifest's.
+	forkedUnixMS int64
 	// copies is empty from format 3 on.
 	copies []*pb.CopyMark
 	// These are nil for a file.
@@ -47,7 +49,8 @@ func Open(ctx context.Context, from io.Reader) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, Founding: m.Founding, Place: m.Place, Removed: m.Removed, frames: frames, copies: m.Copies}, nil
+	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, Founding: m.Founding, Place: m.Place, Removed: m.Removed,
+		frames: frames, forkedUnixMS: m.ForkedUnixMs, copies: m.Copies}, nil
 }
 
 // Close ends the reads from an archive.

@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
@@ -39,7 +42,7 @@ func (r *Reader) Restore(ctx context.Context, into *store.Store, to archive.Stor
 		return err
 	}
 	restoration := r.restoration(now())
-	r.Summary.EpochFloor = restoration.EpochFloor
+	r.Summary.EpochFloor, r.Summary.LostAfter = restoration.EpochFloor, timestamppb.New(time.UnixMilli(restoration.TakenUnixMs))
 	if err := startAtFormatOf(into, r.Summary.Shards, site); err != nil {
 		return err
 	}
@@ -93,6 +96,6 @@ func (r *Reader) restoration(now time.Time) *pb.Restoration {
 	}
 	return &pb.Restoration{
 		EpochFloor:  max(uint64(until), r.Summary.HighestEpoch+uint64(until-taken)),
-		TakenUnixMs: taken, UntilUnixMs: until + clockSlack.Milliseconds(),
+		TakenUnixMs: min(cmp.Or(r.forkedUnixMS, taken), taken), UntilUnixMs: until + clockSlack.Milliseconds(),
 	}
 }

@@ -70,6 +70,9 @@ func (s *Service) newStream(progress *pb.BackupProgress, mibPerSecond uint32) (*
 				manifest.Removed = append(manifest.Removed, server.Name)
 			}
 		}
+		if m := s.Map(); m.GetDrill() {
+			manifest.ForkedUnixMs = m.BackupUnixMs
+		}
 		if s.Place != nil {
 			manifest.Place = s.Place()
 		}
