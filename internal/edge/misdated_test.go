@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 type sharedWrongClock struct {
@@ -19,6 +20,7 @@ type sharedWrongClock struct {
 func (c sharedWrongClock) Now() time.Time { return c.Clock.Now().Add(time.Duration(c.ahead.Load())) }
 
 func TestWorkThatWasAcceptedWhileTheSitesClocksWereAheadIsStillDoubted(t *testing.T) {
+	knownbug.Expect(t, "it is not in doubt")
 	var ahead atomic.Int64
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		const span = time.Minute
@@ -31,8 +33,8 @@ func TestWorkThatWasAcceptedWhileTheSitesClocksWereAheadIsStillDoubted(t *testin
 		ahead.Store(0)
 		time.Sleep(span / 2)
 		require.Empty(t, tr.commitment(id).Doubt)
-		time.Sleep(span + time.Minute) // An idle subject is looked at once a minute.
-		require.NotEmpty(t, tr.commitment(id).Doubt)
+		time.Sleep(span + time.Minute)
+		require.NotEmpty(t, tr.commitment(id).Doubt, "it is not in doubt")
 	}, func(y *yard) {
 		usual := y.Adjust
 		y.Adjust = func(cfg *node.Config) {

@@ -6,12 +6,6 @@
 
 **Cause.** Most of the site's clocks had been 48 hours ahead, and the tractor dated the acceptance by them. Nothing looks at that date again. This is read from the date and the day's faults; the test below makes the same state.
 
-**Fix.** A linked tractor notices a report that is due over an hour later than its span allows. It doubts the work after one more span, by its uptime.
+**What failed.** "Try doubting a tractor's accepted work that wrong clocks dated far ahead" had a linked tractor time such work by its uptime. The test still failed, and so did 13 of 96 runs of the day, one with a subject that a server held. It is reverted, and the bug is open.
 
-**Not taken.** Dating it anew would doubt sound work at once when the clocks are wrongly behind.
-
-**Left.** A subject that a server holds keeps such a date. The promises assume that most clocks are right.
-
-**Cost.** A tractor looks at a subject with accepted work once a minute.
-
-**Test.** `edge.TestWorkThatWasAcceptedWhileTheSitesClocksWereAheadIsStillDoubted` failed without the fix.
+**Test.** `edge.TestWorkThatWasAcceptedWhileTheSitesClocksWereAheadIsStillDoubted` is expected to fail.
