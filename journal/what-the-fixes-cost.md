@@ -33,3 +33,5 @@ The same runs at 6331d0f4. Which fix costs how much was not traced.
 | Their p99, ms | 442, 268, 244 | 934, 729, 1,204 |
 | With keys | 63, 67, 72 | 53, 58, 59 |
 | Away after a freeze, ms | 66, 53, 61 | 72, 66, 74 |
+
+At b6e89bd and 4678621, with holds of 30 s, version 5 had kept 151, 126 and 142 thousand commitments a second, and 69, 65 and 64 with keys.
