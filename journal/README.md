@@ -67,6 +67,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Deadly states](deadly-states.md): decoders and encoders that kill theirs.
 - [Reading state](reading-state.md): who builds a state for a reader.
 - [Kinds in TypeScript](apps.md): child processes that keep no state.
+- [Replaying a large TypeScript state](app-replays.md): why it passed for a hang.
 - [The feed](site-feed.md): the order and the stream of a site's events.
 - [The client's backlog](a-client-with-a-backlog.md): work that does not grow with the calls that wait.
 

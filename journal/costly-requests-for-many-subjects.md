@@ -45,6 +45,6 @@ With a request before the flood, three runs saved 41, 24 and 53, beside 4, 13 an
 
 **What failed.** Not counting an untimed handler as quick on a crowded host. Cheap ones are mostly untimed, so the gain was lost.
 
-**Left.** A subject that has had no request on its host since it was loaded cannot be told from the flood. It waits with the rest until one of its requests has run.
+**Left.** A subject that has had no request on its host since it was loaded cannot be told from the flood. It waits with the rest until one of its requests has run. `host.TestASubjectsFirstCheapRequestDoesNotWaitBehindCostlyOnesThatLookAlike` is expected to fail.
 
 **Tests.** `host.TestASubjectWhoseRequestsAreCheapDoesNotStarveBesideCostlyOnesThatLookAlike`, `host.TestCostlyRequestsForSubjectsThatHadCheapOnesAreRefusedInTime`.

@@ -16,3 +16,4 @@ The process judges itself, since a peer that compared the counts could be overta
 
 **Left.** It goes unnoticed for as long as the process reaches only servers that have heard nothing from it since the snapshot, or have restarted. To those it is a process that was frozen, which must be able to go on.
 A server that is restarted in a clone still vouches for the original: its machine shows just what a restart in place does. Never to vouch would cost every restart a lease.
+`transport.TestAServerThatWentBackIsNoticedByOneThatWasAwaySinceTheSnapshot` shows the first, and is expected to fail.

@@ -27,7 +27,8 @@ At first the 4 spare turns were given again as each ended. A reading showed that
 To call it in time is to call all. "Try calling every waiting destination once none has answered for half a second" did, and ended the wait. But calls in five gateways then took 15 to 40 s, with a timeout of 10 s.
 A doubt may need a person and a wait does not, so it was reverted.
 
-Hosts that begin behind each other still overrun a slower gateway (36 s, where it was 39), and any burst overruns an unfair one (30 s, as before). Each of the three is a known issue, with a test.
+Hosts that begin behind each other still overrun a slower gateway (36 s, where it was 39), and any burst overruns an unfair one (30 s, as before). The three have tests that are expected to fail:
+`executor.TestAFirstCallAmidThoseOfHundredsOfSlowDestinationsDoesNotWait`, `executor.TestHostsThatBeginBehindEachOthersCallsStayWithinAGatewaysTimeout` and `executor.TestDestinationsBehindAnUnfairGatewayStayWithinItsTimeout`.
 
 **Tests.** `executor.TestAFirstCallDoesNotWaitForThoseOfHundredsOfSlowDestinations`, `executor.TestDestinationsThatTurnSlowTogetherDoNotHoldUpOneThatStaysPrompt`,
 `executor.TestADestinationThatFailedOnceDoesNotWaitBehindSlowOnes`, `executor.TestQuickAnswersDoNotThrottleDestinationsThatAreSlowByNature`.

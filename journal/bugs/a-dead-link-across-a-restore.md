@@ -22,3 +22,6 @@ Sending it as new could run it twice. A probe before each send would only narrow
 
 **Test.** `backup.TestARequestSentDownALinkToALostServerEndsUnknownAndDoesNotRun`, whose restore takes no time. It replaces `TestARequestSentDownALinkToALostServerRunsOnTheRestoredSite`, which had the same faults and was expected to fail.
 That asked for an answer that [no design can give safely](../limits-looked-at-again.md), so the README now has this among its limits.
+
+**A second reader,** a model that wrote neither test, found the faults and timing unchanged. The old test passed on any failure that named the restore. The new one also demands `UNKNOWN`, and that the request left no subject.
+It looked for a fix by dates: in the test the request is younger than the restore. But a real restore takes longer than the 0.4 s, so there the request is older, and its date proves nothing.

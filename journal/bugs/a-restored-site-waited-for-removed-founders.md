@@ -8,6 +8,8 @@
 
 **Left.** It does not refuse. A removed name is free in the new site, so it cannot know that none will start.
 
+**Cost.** Not measured.
+
 **Test.** `TestBackupVerbs`, in `test/`.
 
 **A refusal was tried,** in "Keep old commands and removed founders from misleading a backup's user". It broke a sound use, which `backup.TestAnotherSiteFindsARestoredOneWhoseFoundersHadBeenReplaced` has: new machines under the founders' names.

@@ -10,4 +10,6 @@
 
 **What is left.** The dry run still calls such a row `planned`. Only the site knows whether the commitment was opened since, and refusing them all would refuse sound files for ever.
 
+**Cost.** Not measured.
+
 **Test.** `cli.TestSavingARowAgainGivesItNoAbandonmentsThatItDidNotName`, which failed without the fix.

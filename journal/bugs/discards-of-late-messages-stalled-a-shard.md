@@ -8,4 +8,6 @@
 
 **What remains.** The keys are still scanned. A discard for a subject that has not retired still decodes each row, since it may name a try's sequence.
 
+**Cost.** Not measured.
+
 **Test.** `shard.TestADiscardDoesNotDecodeEveryLateMessage`.

@@ -18,7 +18,7 @@ Destinations that last answered promptly take turns in a lane of their own. A sl
 - Letting a destination's first slow answer widen the window: one run with 1,500 destinations behind a gateway had calls of 13 s.
 
 **Cost.** Two lanes put more calls into a shared gateway. With 3 hosts and 100 destinations, the longest call is usually 6.2 s where it was 3.9, or 7.7 s if all had been prompt.
-A hidden queue that is served out of order now loses its bound: its longest call takes 50 to 75 s, where it took 21 to 29. Both are far past the timeout of 10 s.
+A hidden queue that is served out of order now loses its bound: its longest call takes 50 to 75 s, where it took 21 to 29. Both are far past the timeout of 10 s. `executor.TestQuickAnswersDoNotHideAnUnfairQueue` is expected to fail.
 
 **What remained,** until [the next fix](a-crowd-of-slow-destinations-held-up-others.md). That unfair queue. A host's first call to a destination waits behind other first calls, since nothing tells them apart. Prompt destinations that turn slow together hold their lane for a call each.
 Destinations whose own calls vary widely still shrink their window: 200 that took 1 to 8 s got about 90 calls at once.

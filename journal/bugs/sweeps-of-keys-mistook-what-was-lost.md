@@ -12,7 +12,7 @@
 **Fix.** A listing's reader now asks of each file that it cannot read whether it is lost: every holder that was not abandoned, and then the archive, must answer that it has no sound copy.
 Only such entries and digests are passed over. The second sweep goes past them too, but records no progress there, so it takes in a segment that is put back.
 
-**Wrong guess.** The lead said that the second sweep skipped too much. It skipped nothing.
+**Wrong guess.** The second sweep was first suspected of skipping too much. It skipped nothing.
 
 **Cost.** A listing that fails makes one more call to each holder. A sweep waits out an archive's outage, and keys are vetted meanwhile.
 While a segment is lost, each new leader repeats the second sweep from there, and the status goes on showing it as stuck.

@@ -21,4 +21,5 @@ While it waits for settlements, the client asks for `/healthz` each second, and 
 
 **Cost.** Those probes. An answer with a number that JavaScript cannot hold is now text.
 
-**Tests.** In sdk/typescript/test: the last five of client.test.ts.
+**Tests.** In sdk/typescript/test: "a proxy's answer is not taken for the site's", "a server that lacks a route says nothing of subjects or commitments", "an answer's digits come back as they were",
+"a wait for settlements leaves a frozen server, with the time that is left", and "an answer that is still arriving is not asked for again".

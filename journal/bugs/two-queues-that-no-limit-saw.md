@@ -25,7 +25,7 @@ One window bounds the calls of all of a target's named destinations, which take 
 Beside 100 destinations that are slow or hang, a sound one mostly does not wait, but can for up to 7 s.
 Both windows also [took slow calls for queued ones](slow-calls-were-taken-for-queued-ones.md), and were changed.
 
-**What remains.** The last row. Hosts tell each other nothing, so their first calls add up.
+**What remains.** The last row. Hosts tell each other nothing, so their first calls add up. `executor.TestManyHostsThatBeginTogetherStayWithinTheTimeoutOfAHiddenQueue` is expected to fail.
 
 **Tests.** `executor.TestHundredsOfDestinationsBehindOneGatewayStayWithinItsTimeout`, `executor.TestQuickAnswersDoNotHideAQueue`, `executor.TestNoShareOfQuickAnswersHidesAQueue`,
 `executor.TestManyDestinationsThatAreSlowOrHangHoldUpASoundOneOnlyForSeconds`.

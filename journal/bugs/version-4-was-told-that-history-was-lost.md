@@ -9,5 +9,7 @@ Leaving the record out would not do, since they count the records by the cut.
 
 **Left.** At format 5 the record stays as it was. Version 5 must be able to restore such a backup, and would refuse the stand-in.
 
+**Cost.** Not measured.
+
 **Test.** `backup.TestASoundSitesBackupMarksNothingAsLost`, which now also restores the file.
 `backup.TestASoundSitesBackupMarksNothingAsLostAtFormatFive` shows what is left, and is expected to fail.
