@@ -81,6 +81,17 @@ func (p *Process) SiteTime() (now time.Time, servers int) {
 	return time.Time{}, 0
 }
 
+// Progress says how much of a shard's log a server knows to be committed, and has applied. Both are zero while it runs no replica.
+func (p *Process) Progress(shard uint32) (committed, applied uint64) {
+	if life := p.life.Load(); life != nil && life.groups != nil {
+		if group := life.groups.Raft(shard); group != nil {
+			status := group.Status()
+			return status.Commit, status.Applied
+		}
+	}
+	return 0, 0
+}
+
 // Leave hands the process's subjects and shards to others, so that a Close
 // afterwards disturbs nothing. It gives up when ctx ends.
 func (p *Process) Leave(ctx context.Context) error {

@@ -34,6 +34,9 @@ func Run(ctx context.Context, day *Day, log *slog.Logger) (verdict string, err e
 		if unrecovered == nil {
 			endings, unrecovered = m.forget(ctx, endings)
 		}
+		if day.CacheBytes != nil {
+			unrecovered = errors.Join(unrecovered, m.haltLogs(ctx, endings))
+		}
 	}
 	if day.retires() {
 		job.AtRest = retireHalf
