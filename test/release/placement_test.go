@@ -65,6 +65,25 @@ func TestASubjectStaysWithTheOnlyServerThatReadsIt(t *testing.T) {
 	})
 }
 
+func TestSubjectsAreNotYieldedToALeaderThatCannotReadThem(t *testing.T) {
+	inMemory(t, func(t *testing.T, s *memorySite) {
+		names := s.withCanary()
+		s.requireServedBy("s1", "before ", names)
+		epochs := map[string]uint64{}
+		for _, name := range names {
+			epochs[name] = s.describe(name).Epoch
+		}
+		for _, server := range []string{"s2", "s3"} {
+			s.deploy("unprepared", server)
+			time.Sleep(20 * time.Second) // Its shards come back to it.
+		}
+		s.requireServedBy("s1", "after ", names)
+		for _, name := range names {
+			require.Equal(t, epochs[name], s.describe(name).Epoch, name)
+		}
+	})
+}
+
 func TestARollbackThatGoesTooFarIsNamedAndLosesNothing(t *testing.T) {
 	inMemory(t, func(t *testing.T, s *memorySite) {
 		names := s.withCanary()

@@ -73,14 +73,18 @@ func (v *View) Unlike(host string) *View {
 // Replaceable reports whether each kind that a host runs has another that takes it, and reads all that the first does.
 func (v *View) Replaceable(host string) bool {
 	return !slices.ContainsFunc(v.Heard[host].GetKinds(), func(kindName string) bool {
-		own := v.Heard[host].GetCode().Kind(kindName)
 		for name, other := range v.Heard {
-			if name != host && !other.Guest && v.Takes(name, kindName) && readsAllOf(other.GetCode().Kind(kindName), own) {
+			if name != host && !other.Guest && v.TakesAllOf(name, host, kindName) {
 				return false
 			}
 		}
 		return true
 	})
+}
+
+// TakesAllOf reports whether an heir takes a kind, and reads all of it that a host does.
+func (v *View) TakesAllOf(heir, host, kindName string) bool {
+	return v.Takes(heir, kindName) && readsAllOf(v.Heard[heir].GetCode().Kind(kindName), v.Heard[host].GetCode().Kind(kindName))
 }
 
 // readsAllOf takes nil for code that reads everything, as kind.CannotRead does.

@@ -49,13 +49,14 @@ func (k *Keeper) followLeaders(ctx context.Context) {
 }
 
 // shouldFollow reports whether a shard's leader is there to stay, and can run whatever this server does.
+// If it reads less, the sweep looks at each subject.
 func (k *Keeper) shouldFollow(view *membership.View, shard uint32) bool {
 	m, name := k.Maps.Map(), view.Leaders[shard].Link.Name
 	if name == "" || name == k.Roster.Name() || int(shard) >= len(m.GetGroups()) || m.Server(m.Groups[shard].Leader).GetName() != name {
 		return false
 	}
 	self := view.Heard[k.Roster.Name()]
-	return !self.Draining && !slices.ContainsFunc(self.Kinds, func(kind string) bool { return !view.Takes(name, kind) })
+	return !self.Draining && !slices.ContainsFunc(self.Kinds, func(kind string) bool { return !view.TakesAllOf(name, k.Roster.Name(), kind) })
 }
 
 func (k *Keeper) holdsUnpinned(ctx context.Context, shard uint32) bool {
