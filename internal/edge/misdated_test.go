@@ -1,17 +1,19 @@
 package edge_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/env"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
+// sharedWrongClock is wrong alike on every server of a site.
 type sharedWrongClock struct {
 	env.Clock
 	ahead *atomic.Int64
@@ -19,27 +21,67 @@ type sharedWrongClock struct {
 
 func (c sharedWrongClock) Now() time.Time { return c.Clock.Now().Add(time.Duration(c.ahead.Load())) }
 
+const (
+	misdatedSpan = time.Minute
+	setBackBy    = 48 * time.Hour
+)
+
+// inYardWithClocks runs a test whose site's clocks are ahead at first, and again with one whose clocks fall behind later.
+// The test calls setBack once its work is accepted.
+func inYardWithClocks(t *testing.T, test func(t *testing.T, y *yard, tr *tractor, setBack func())) {
+	for name, first := range map[string]time.Duration{"were ahead": setBackBy, "are behind": 0} {
+		t.Run(name, func(t *testing.T) {
+			var ahead atomic.Int64
+			set := func(to time.Duration) {
+				ahead.Store(int64(to))
+				time.Sleep(10 * time.Second)
+			}
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				set(first)
+				test(t, y, tr, func() { set(first - setBackBy) })
+			}, func(y *yard) {
+				usual := y.Adjust
+				y.reportWithin = misdatedSpan
+				y.Adjust = func(cfg *node.Config) {
+					usual(cfg)
+					cfg.Env.Clock = sharedWrongClock{cfg.Env.Clock, &ahead}
+				}
+			})
+		})
+	}
+}
+
 func TestWorkThatWasAcceptedWhileTheSitesClocksWereAheadIsStillDoubted(t *testing.T) {
-	knownbug.Expect(t, "it is not in doubt")
-	var ahead atomic.Int64
-	inYard(t, 1, func(t *testing.T, y *yard) {
-		const span = time.Minute
-		y.setReportWithin(span)
-		tr := y.tractor("t1")
-		ahead.Store(int64(48 * time.Hour))
-		time.Sleep(10 * time.Second)
-		id, _ := tr.accepted("job", "")
-		require.Greater(t, time.Until(tr.commitment(id).Acceptance.ReportBy.AsTime()), time.Hour)
-		ahead.Store(0)
-		time.Sleep(span / 2)
-		require.Empty(t, tr.commitment(id).Doubt)
-		time.Sleep(span + time.Minute)
-		require.NotEmpty(t, tr.commitment(id).Doubt, "it is not in doubt")
-	}, func(y *yard) {
-		usual := y.Adjust
-		y.Adjust = func(cfg *node.Config) {
-			usual(cfg)
-			cfg.Env.Clock = sharedWrongClock{cfg.Env.Clock, &ahead}
+	inYardWithClocks(t, func(t *testing.T, y *yard, tr *tractor, setBack func()) {
+		began, work := time.Now(), map[*tractor]string{}
+		for _, holder := range []*tractor{tr, y.park("job")} {
+			work[holder], _ = holder.accepted("job", "")
 		}
+		setBack()
+		time.Sleep(time.Until(began.Add(misdatedSpan - time.Second)))
+		for holder, id := range work {
+			require.Equal(t, open, holder.commitment(id).State)
+		}
+		time.Sleep(misdatedSpan / 2)
+		for holder, id := range work {
+			require.Contains(t, holder.commitment(id).Doubt, "no report came within 1m0s")
+		}
+	})
+}
+
+func TestATractorInALaneDoubtsWorkThatIsDatedInTheFuture(t *testing.T) {
+	inYardWithClocks(t, func(t *testing.T, _ *yard, tr *tractor, setBack func()) {
+		id := tr.record(saved, "on board", &tesselv1.Call{Target: "coast"}).Commitments[0]
+		tr.awaitAccepted(id)
+		due := tr.commitment(id).Acceptance.ReportBy.AsTime().Add(-setBackBy)
+		setBack()
+		tr.awaitHolding().goOffline()
+		time.Sleep(2 * misdatedSpan)
+		tr.heal()
+		tr.awaitState(id, inDoubt)
+		journal := tr.journal()
+		doubt := slices.IndexFunc(journal, func(e *tesselv1.Entry) bool { return len(e.Commitments) > 0 && e.Commitments[0].GetDoubt() != "" })
+		require.WithinRange(t, journal[doubt].Time.AsTime(), due, due.Add(misdatedSpan/2))
 	})
 }

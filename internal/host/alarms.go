@@ -93,13 +93,39 @@ func (a *incarnation) nextAlarm(now env.Bounds) (next alarm, due time.Time, foun
 	for _, c := range a.view.Owed(func(c *tesselv1.Commitment) bool { return c.Promise.Deadline != nil && !c.Overdue }) {
 		consider(alarm{subject: a.id, name: c.Id}, c.Promise.Deadline.AsTime())
 	}
+	misdated := a.misdated
+	a.misdated = nil
 	// The report on any other action may be waiting at the site.
 	for _, c := range a.view.Owed(func(c *tesselv1.Commitment) bool {
 		return c.Promise.OnBoard && commitment.Accepted.Has(c) && !a.newsWaits(c.Id)
 	}) {
-		consider(alarm{subject: a.id, name: c.Id, report: true}, c.Acceptance.ReportBy.AsTime())
+		consider(alarm{subject: a.id, name: c.Id, report: true}, a.reportDue(c, now, misdated))
 	}
 	return next, due, found
+}
+
+// acceptanceID tells one acceptance of a commitment from the next.
+type acceptanceID struct {
+	commitment string
+	reportBy   int64
+}
+
+// reportDue goes by the uptime for an acceptance that is dated in the future, since the site's clocks were ahead then or are behind now.
+// earlier is a.misdated as the last look left it.
+func (a *incarnation) reportDue(c *tesselv1.Commitment, now env.Bounds, earlier map[acceptanceID]time.Duration) time.Time {
+	p, due, longest := a.table.host.provisional, c.Acceptance.ReportBy.AsTime(), commitment.LongestSilence(c)
+	id := acceptanceID{c.Id, commitment.ReportBy(c)}
+	if p == nil || earlier[id] == 0 && due.Sub(p.SiteTime()) <= longest {
+		return due
+	}
+	if a.misdated == nil {
+		a.misdated = map[acceptanceID]time.Duration{}
+	}
+	a.misdated[id] = cmp.Or(earlier[id], a.uptime()+longest)
+	if timed := now.Earliest.Add(a.misdated[id] - a.uptime()); timed.Before(due) {
+		return timed
+	}
+	return due
 }
 
 // timerWaits reports whether one that is due may not fire yet, and if so arranges to look again.

@@ -25,6 +25,8 @@ type commitments struct {
 	// These are keyed by commitment.
 	failed          map[string]failedCalls
 	unsavedSetbacks map[string]setback
+	// misdated has the uptime at which each acceptance that is dated in the future runs out.
+	misdated map[acceptanceID]time.Duration
 	// choresDue means that some commitment may be ready to release, cancel or check.
 	choresDue bool
 }

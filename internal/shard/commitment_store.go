@@ -95,7 +95,7 @@ func (s *commitmentStore) store(h *head, before, after *commitment.Record) {
 		s.alarms.moveTerms(before, after)
 	}
 	if c.Acceptance != nil || before.GetCommitment().GetAcceptance() != nil {
-		s.alarms.moveSilence(before, after)
+		s.moveSilence(before, after)
 	}
 	if before == nil {
 		h.Opened = after.Ordinal

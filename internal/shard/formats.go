@@ -59,6 +59,8 @@ const (
 	findingsAreKept rule = commitment.KeepsFindings
 	// Word of work is dated in the inbox, and a row says that such word has ended a doubt which only the shard showed.
 	wordOfWorkIsTraced rule = 6
+	// The wait for a report also runs out by the shard's clock.
+	silenceIsTimed rule = 6
 	// The large reports in an inbox have a bound.
 	largeReportsAreBounded rule = 6
 	// Each contradiction is listed by its time, until a ruling dismisses it.

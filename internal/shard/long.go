@@ -79,6 +79,7 @@ func (m *Machine) judgeOutside(h *head, row *commitment.Record, report *tesselv1
 		old := silenceKey(row)
 		row.HeardUnixMs = m.dateWord(h, row, report)
 		m.alarms.move(old, silenceKey(row), 0)
+		m.commitments.timeSilence(c)
 		m.commitments.amend(row)
 	}
 	return commitment.OnOutsideReport(c, report, m.format) != nil
@@ -115,13 +116,27 @@ func silenceKey(row *commitment.Record) rowKey {
 }
 
 // moveSilence moves the alarm of a commitment whose record, or nil, is replaced. A new acceptance needs a new notice, even for the same time.
-func (x *alarmIndex) moveSilence(before, after *commitment.Record) {
-	old := silenceKey(before)
+func (s *commitmentStore) moveSilence(before, after *commitment.Record) {
+	old, next := silenceKey(before), silenceKey(after)
 	if commitment.ReportBy(before.GetCommitment()) != commitment.ReportBy(after.Commitment) {
-		x.move(old, nil, 0)
+		s.alarms.move(old, nil, 0)
 		old = nil
 	}
-	x.move(old, silenceKey(after), 0)
+	s.alarms.move(old, next, 0)
+	if old == nil || next == nil {
+		s.timeSilence(after.Commitment)
+	}
+}
+
+// timeSilence begins or ends a second wait for a report, by the shard's own clock. Clocks that were ahead may have dated the first.
+func (s *commitmentStore) timeSilence(c *tesselv1.Commitment) {
+	switch wait := (retry{silenceAlarm, c.Subject, c.Id}); {
+	case !s.follows(silenceIsTimed):
+	case commitment.Accepted.Has(c):
+		s.retries.set(wait, *s.retries.clock+uint64(commitment.LongestSilence(c).Milliseconds()), outsideRun)
+	default:
+		s.retries.clear(wait)
+	}
 }
 
 func aboutSilence(notice *tesselv1.Silence) topic {
@@ -132,6 +147,10 @@ func aboutSilence(notice *tesselv1.Silence) topic {
 func (sc *timerStore) noteSilence(h *head, id string) {
 	row := sc.commitments.named(h.subject, id)
 	c := row.Commitment
+	if sc.follows(silenceIsTimed) { // Whichever wait has run out ends the other.
+		sc.alarms.move(silenceKey(row), nil, 0)
+		sc.commitments.retries.clear(retry{silenceAlarm, h.subject, id})
+	}
 	notice := &tesselv1.Silence{Commitment: id, ReportByUnixMs: commitment.ReportBy(c)}
 	if !c.Promise.GetOnBoard() && sc.waitingEnding(h, c, sc.format) == nil {
 		sc.commitments.orphan(row, commitment.WhySilent(c))

@@ -170,3 +170,44 @@ func TestLargeReportsHaveBoundedRoomInAnInbox(t *testing.T) {
 	r.ok(done(fit, limits.RequestBytes))
 	r.ok(done(0, 100))
 }
+
+func TestSilenceRunsOutByTheShardsClockWhateverTheWallClocksSay(t *testing.T) {
+	const farAhead = 48 * 3600_000
+	r := newRig(t)
+	r.ok(r.begin(job, runA, plain("c"), longRelease(), acceptedUntil(farAhead)))
+	longest := uint64(commitment.LongestSilence(r.commitment("c")).Milliseconds())
+	stateAfter := func(ms uint64) tesselv1.CommitmentState {
+		r.clock += ms
+		r.reopen()
+		r.tick()
+		return r.commitment("c").State
+	}
+	const open, inDoubt = tesselv1.CommitmentState_OPEN, tesselv1.CommitmentState_IN_DOUBT
+	require.Equal(t, open, stateAfter(withinMS))
+
+	// Word that waits in the inbox begins the wait anew, and so does the step that records it.
+	working := r.outside(open)
+	r.ok(posted(commitment.FromOutside("c", working)))
+	require.Equal(t, open, stateAfter(longest-1))
+	renewed := acceptedUntil(farAhead + 1)
+	renewed.Token = working.Token
+	r.ok(r.take(job, renewed))
+	r.ok(st.Fence(runA, false))
+	require.Equal(t, open, stateAfter(longest-1))
+	require.Equal(t, inDoubt, stateAfter(1))
+	require.Len(t, r.inbox(job), 1)
+
+	r.ok(r.begin(job, runB))
+	r.ok(r.take(job, st.Doubt("c")))
+	r.clock += longest
+	require.Zero(t, r.firedBy(2*farAhead))
+}
+
+func TestASilenceThatItsDateHasEndedIsNotNoticedAgain(t *testing.T) {
+	r := newRig(t)
+	r.ok(r.begin(job, runA, plain("c"), longRelease(), acceptedUntil(withinMS)))
+	require.Equal(t, 1, r.firedBy(withinMS))
+	r.ok(r.take(job))
+	r.clock += 3600_000
+	require.Zero(t, r.firedBy(withinMS))
+}

@@ -21,7 +21,7 @@ const (
 	hungRetry = 2 * time.Minute
 )
 
-// parkedAlarm is the retry of a sender's parked items, and retryAlarm that of a commitment's handler.
+// parkedAlarm is the retry of a sender's parked items, and retryAlarm that of a commitment's handler. A silenceAlarm is timed here too, and is never hastened.
 const parkedAlarm = 'p'
 
 // retry names a try to come.
@@ -91,7 +91,9 @@ func (x *retryIndex) hastenAllOf(subject string) {
 
 // hastenFailuresOf makes the retries of all that failed on a run due.
 func (x *retryIndex) hastenFailuresOf(run uint64) {
-	x.hasten(retryTable.key(), func(failed uint64) bool { return failed == run })
+	for _, alarm := range []byte{parkedAlarm, retryAlarm} {
+		x.hasten(retryTable.key().tag(alarm), func(failed uint64) bool { return failed == run })
+	}
 }
 
 func (x *retryIndex) hasten(prefix rowKey, failedOn func(run uint64) bool) {
@@ -144,6 +146,8 @@ func (m *Machine) fireRetries() {
 		m.retries.clear(r)
 		h := m.head(r.subject)
 		switch {
+		case r.alarm == silenceAlarm:
+			m.schedule.noteSilence(h, r.name)
 		case r.alarm == retryAlarm:
 			m.inboxes.enqueue(h, handlerRetry(r.name, m.commitments.named(r.subject, r.name).Commitment.HandlerFailures))
 			if m.follows(offeredRetriesStayListed) {

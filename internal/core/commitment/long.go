@@ -155,6 +155,13 @@ func ReportBy(c *tesselv1.Commitment) int64 {
 	return c.GetAcceptance().GetReportBy().AsTime().UnixMilli()
 }
 
+// LongestSilence is how long a monotonic clock lets accepted work go without word, whatever its date says.
+// It allows for drift, and lets a date that is right come first.
+func LongestSilence(c *tesselv1.Commitment) time.Duration {
+	span := time.Duration(c.ReportWithinMs) * time.Millisecond
+	return span + span/50 + 2*time.Second
+}
+
 // OnAtWork takes a commitment out of doubt, since a check has found its work under way.
 func OnAtWork(c *tesselv1.Commitment, found *tesselv1.Acceptance, format uint32) *Change {
 	if !InDoubt.Has(c) || c.ReportWithinMs == 0 || checkProvesNoWork(c) {

@@ -21,6 +21,7 @@ var gainsOf6 = []string{
 	"A hung outcome handler has its last try after two minutes, and not after a second.",
 	"A check's finding outlasts a move. Until then only a `done` that contradicts a ruling does, with the basis `REPORT`.",
 	"`WORKING` and `FAILED` count on a harmless action's earlier call. Until then they are strays.",
+	"Work that is accepted while most clocks are ahead is in doubt after its span of silence. Until then it waits for the date that they gave it.",
 	"No ruling without `report_by` lands on a second doubt, and large reports have a bound in an inbox.",
 	"A retired subject's queued request keeps its outcome when it is discarded.",
 
