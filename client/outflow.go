@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/limits"
@@ -35,7 +36,8 @@ type outflow struct {
 	links int
 	// reportBytes is the data of the large reports under way. Only its answer shows that one has arrived.
 	reportBytes int
-	reportEnded chan struct{}
+	// turns are those of the reports that wait, oldest first.
+	turns []turn
 }
 
 type sentBatch struct {
@@ -90,21 +92,38 @@ func (out *outflow) carried(bytes, ticks int) {
 	}
 }
 
-// admit counts a large report until done is called. If the report must wait, it returns a channel that is closed when another ends.
-func (out *outflow) admit(bytes, now int) (done func(answered bool, now int), wait <-chan struct{}) {
-	if out.reportEnded == nil {
-		out.reportEnded = make(chan struct{})
+// turn is a report's place in a link's queue. It is signalled when it may be first, and have room.
+type turn chan struct{}
+
+// admit counts a large report until done is called. It returns nil if the report must wait for its turn, and leave it if it goes elsewhere.
+func (out *outflow) admit(own turn, bytes, now int) (done func(answered bool, now int)) {
+	if !slices.Contains(out.turns, own) {
+		out.turns = append(out.turns, own)
 	}
-	if out.reportBytes > 0 && out.reportBytes+bytes > out.share() {
-		return nil, out.reportEnded
+	if out.turns[0] != own || out.reportBytes > 0 && out.reportBytes+bytes > out.share() {
+		return nil
 	}
+	out.leave(own)
 	out.reportBytes += bytes
 	withEarlier, sentAt := out.reportBytes, now
 	return func(answered bool, now int) {
 		if out.reportBytes -= bytes; answered || now-sentAt >= wayTicks {
 			out.carried(withEarlier, now-sentAt)
 		}
-		close(out.reportEnded)
-		out.reportEnded = make(chan struct{})
-	}, nil
+		out.callNext()
+	}
+}
+
+func (out *outflow) leave(own turn) {
+	out.turns = slices.DeleteFunc(out.turns, func(other turn) bool { return other == own })
+	out.callNext()
+}
+
+func (out *outflow) callNext() {
+	if len(out.turns) > 0 {
+		select {
+		case out.turns[0] <- struct{}{}:
+		default:
+		}
+	}
 }

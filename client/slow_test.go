@@ -10,12 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/api/gateway/gatewaytest"
 	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -307,4 +309,31 @@ func TestABurstOfSmallReportsCrossesASlowLineOnce(t *testing.T) {
 			require.Less(c, carried.Load(), int64(bytes*1.1))
 		})
 	}
+}
+
+func TestSmallReportsThatAreSlowToBeAnsweredDoNotShutOutALargeOne(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		for _, server := range c.servers {
+			server.OnQuery(func(context.Context, uint32, *pb.Query) (*pb.Answer, error) {
+				time.Sleep(time.Second)
+				return nil, refusal.New(refusal.WrongState, "heard")
+			})
+		}
+		reporter, ctx := c.connect(addresses), c.within(time.Minute)
+		token := commitment.TokenOf(&tesselv1.Commitment{Subject: tractor, Id: "c", Release: &tesselv1.Release{Run: 1, Epoch: 1, Position: 1}, ReportWithinMs: 1})
+		var all sync.WaitGroup
+		defer all.Wait()
+		report := func(bytes int) {
+			began := time.Now()
+			_, err := reporter.ReportDone(ctx, token, make([]byte, bytes))
+			assert.ErrorContains(c, err, "heard")
+			assert.Less(c, time.Since(began), 4*time.Second)
+		}
+		for i := range 100 {
+			if all.Go(func() { report(1200) }); i == 4 {
+				all.Go(func() { report(300_000) })
+			}
+			time.Sleep(400 * time.Millisecond)
+		}
+	})
 }

@@ -35,6 +35,9 @@ type tour struct {
 	newer protoreflect.FullName
 	// dataBytes is the size of a report, which adds to each attempt's patience.
 	dataBytes int
+	// A large report waits at queue for its turn.
+	queue *outflow
+	turn  turn
 }
 
 // stay is one attempt. Its context ends when its server breaks or falls silent.
@@ -54,7 +57,7 @@ func (c *Client) newTour(req any) *tour {
 	}
 	if report, ok := req.(*tesselv1.ReportCommitmentRequest); ok {
 		subject, _, _, _ := commitment.ParseToken(report.Token) // The server says what is wrong with it.
-		t.to, t.dataBytes = destinationOf(subject), len(report.Data)
+		t.to, t.dataBytes, t.turn = destinationOf(subject), len(report.Data), make(turn, 1)
 	}
 	if about, ok := req.(interface{ GetSite() string }); ok {
 		t.to.site = cmp.Or(t.to.site, about.GetSite())
@@ -107,6 +110,13 @@ func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.R
 	c := t.client
 	c.mu.Lock()
 	defer c.unlock()
+	var waitsAt *outflow
+	defer func() {
+		if t.queue != nil && t.queue != waitsAt {
+			t.queue.leave(t.turn)
+		}
+		t.queue = waitsAt
+	}()
 	if c.closed {
 		return nil, nil, closedRefusal()
 	}
@@ -128,10 +138,10 @@ func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.R
 	}
 	s := &stay{conn: l.conn, inflow: &l.inflow}
 	if t.dataBytes >= pacedReportBytes {
-		var wait <-chan struct{}
-		if s.crossed, wait = l.outflow.admit(t.dataBytes, c.ticks); wait != nil {
+		if s.crossed = l.outflow.admit(t.turn, t.dataBytes, c.ticks); s.crossed == nil {
+			waitsAt = &l.outflow
 			t.last = cmp.Or(t.last, refusal.New(refusal.Overloaded, "the link had no room for the report in time"))
-			return nil, wait, nil
+			return nil, t.turn, nil
 		}
 	}
 	t.to.avoid = l.server
