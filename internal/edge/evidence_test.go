@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -83,6 +84,45 @@ func TestDoneOnACallWhoseReleaseWasNeverSavedCountsAtAServer(t *testing.T) {
 			y.told(y.client.ReportDone(y.ctx, first, []byte("there")))
 			require.Equal(t, "there", string(tr.awaitState(id, fulfilled).Settlement.Data))
 		}
+	})
+}
+
+func TestDoneOnARejectedOfflineCallCountsBeforeTheActionIsRepeated(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		id := tr.startInALane("coast")
+		y.await("it starts", func() bool { return len(y.vehicle.calls(id)) == 1 })
+		tr.takeOver()
+		y.told(y.client.ReportDone(y.ctx, y.vehicle.calls(id)[0], []byte("there")))
+		require.Equal(t, "there", string(tr.awaitState(id, fulfilled).Settlement.Data))
+		tr.heal()
+		y.await("its release is rejected", func() bool { return tr.describe().RejectedCount > 0 })
+		require.Len(t, y.vehicle.calls(id), 1)
+	})
+}
+
+func TestDoneOnARejectedOfflineCallCountsThoughItsStepIsAheadOfTheJournal(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr, later := y.tractor("t1"), within("later", 20*time.Second, 0)
+		later.Target = "coast"
+		id := tr.record(saved, "later", later).Commitments[0]
+		tr.awaitHolding().goOffline()
+		for i := range 30 {
+			if i < 4 { // Each start takes an epoch.
+				tr.kill()
+				tr.start()
+			}
+			tr.record(provisional, fmt.Sprint("position ", i))
+		}
+		y.await("it starts", func() bool { return len(y.vehicle.calls(id)) == 1 })
+		tr.takeOver()
+		tr.heal()
+		y.await("its release is rejected", func() bool { return tr.describe().RejectedCount > 0 })
+		_, err := y.client.Admin().MoveSubject(y.ctx, &tesselv1.MoveSubjectRequest{Subject: tr.subject, To: "t1"})
+		require.NoError(t, err)
+		tr.awaitHolding()
+		y.told(y.client.ReportDone(y.ctx, y.vehicle.calls(id)[0], []byte("there")))
+		require.Equal(t, "there", string(tr.awaitState(id, fulfilled).Settlement.Data))
 	})
 }
 

@@ -378,9 +378,10 @@ func TestAReportThatOvertakesAnOfflineReleaseIsNotRefusedForGood(t *testing.T) {
 				tr.awaitHolding().goOffline()
 				unknown := tr.record(provisional, "unknown", &tesselv1.Call{Target: "coast"}).Commitments[0]
 				finals := map[string]refusal.Code{known: refusal.WrongState, unknown: refusal.NotFound}
+				outcomes := map[string]tesselv1.ReportCommitmentRequest_Outcome{known: tesselv1.ReportCommitmentRequest_FAILED, unknown: tesselv1.ReportCommitmentRequest_DONE}
 				report := func(id string) error {
 					y.await("it starts offline", func() bool { return len(y.vehicle.calls(id)) > 0 })
-					_, err := y.direct().ReportCommitment(y.ctx, &tesselv1.ReportCommitmentRequest{Token: y.vehicle.calls(id)[0], Outcome: tesselv1.ReportCommitmentRequest_DONE})
+					_, err := y.direct().ReportCommitment(y.ctx, &tesselv1.ReportCommitmentRequest{Token: y.vehicle.calls(id)[0], Outcome: outcomes[id]})
 					return err
 				}
 				for id := range finals {
@@ -398,8 +399,27 @@ func TestAReportThatOvertakesAnOfflineReleaseIsNotRefusedForGood(t *testing.T) {
 				for id := range finals {
 					tr.awaitAccepted(id)
 					require.NoError(t, report(id))
-					require.Nil(t, tr.awaitState(id, fulfilled).StrayReport)
 				}
+				require.Nil(t, tr.awaitState(known, cancelled).StrayReport)
+				require.Nil(t, tr.awaitState(unknown, fulfilled).StrayReport)
+			})
+		})
+	}
+}
+
+func TestDoneThatOvertakesAnOfflineReleaseIsKept(t *testing.T) {
+	for name, then := range map[string]func(*tractor){"synced": func(tr *tractor) { tr.heal() }, "taken over": func(tr *tractor) { tr.takeOver() }} {
+		t.Run(name, func(t *testing.T) {
+			inYard(t, 1, func(t *testing.T, y *yard) {
+				tr := y.tractor("t1")
+				id := tr.startInALane("coast")
+				y.await("it starts offline", func() bool { return len(y.vehicle.calls(id)) > 0 })
+				require.True(t, y.told(y.client.ReportDone(y.ctx, y.vehicle.calls(id)[0], []byte("there"))).Pending)
+				then(tr)
+				c := tr.awaitState(id, fulfilled)
+				require.Equal(t, "there", string(c.Settlement.Data))
+				require.Nil(t, c.StrayReport)
+				require.Len(t, y.vehicle.calls(id), 1)
 			})
 		})
 	}

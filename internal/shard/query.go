@@ -227,7 +227,7 @@ func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answ
 	c := v.explained(h, commitment.Shown(row))
 	answer := &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: c}, Reassured: row.Reassured}
 	mayBeRuled := c.State == tesselv1.CommitmentState_IN_DOUBT || c.PendingRuling != nil || c.Contradiction != nil
-	if c.ReportWithinMs > 0 || mayBeRuled { // Any other can be answered from memory.
+	if c.ReportWithinMs > 0 || c.Promise.GetStartsOffline() || mayBeRuled { // Any other can be answered from memory.
 		answer.JudgedBy = v.storedRules()
 	}
 	if c.State == tesselv1.CommitmentState_IN_DOUBT {

@@ -6,4 +6,5 @@
 - **Fix.** From format 6 the server vouches for it as the shard would.
 - **What stays.** It is still only shown for an echo, and if a tractor of version 5 holds the subject or takes the report. So are `WORKING` and `FAILED` on such a call, since nothing says whether it came before the saved one.
 - **Cost.** Not measured.
+- **What it missed** is in [a second file](done-on-an-offline-call-was-still-refused.md).
 - **Test.** `edge.TestDoneOnACallWhoseReleaseWasNeverSavedCountsAtAServer`.

@@ -74,16 +74,10 @@ func (s *service) ReportCommitment(ctx context.Context, req *tesselv1.ReportComm
 	return &tesselv1.ReportCommitmentResponse{Pending: true, Provisional: true}, nil
 }
 
-// refuseIfUnsynced is for a release that the site lacks. A tractor that started the action offline may yet bring it.
-func (s *service) refuseIfUnsynced(ctx context.Context, subject string, release *tesselv1.Release) (holder *tesselv1.Host, _ error) {
-	switch d, err := s.Describe(ctx, &tesselv1.DescribeRequest{Subject: subject}); {
-	case err != nil:
-		return nil, err
-	case d.Holder.IsTractor() && release.Epoch >= d.Epoch && release.Position > d.Position:
-		return nil, refusal.New(refusal.Unavailable, "tractor %s has not synced the step that made this call; repeat the report, or send it to the tractor", d.Holder.Name)
-	default:
-		return d.Holder, nil
-	}
+// mayYetSync is for a release that the site lacks. A tractor that started the action offline may bring it.
+func mayYetSync(d *tesselv1.Description, release *tesselv1.Release) bool {
+	sameRunOrLater := release.Epoch > d.Epoch || release.Epoch == d.Epoch && release.Run == d.Run
+	return d.Holder.IsTractor() && sameRunOrLater && release.Position > d.Position
 }
 
 // takesOfflineCalls is false for an echo, whose release may have been saved and lost, and for a holder that would only show the report.
@@ -99,12 +93,15 @@ func (s *service) reportAtSite(ctx context.Context, subject string, report *tess
 	}
 	seen, err := s.lookAt(ctx, about, true)
 	if strays(seen, err) && (err != nil || seen.GetCommitment().Promise.GetStartsOffline()) {
-		var holder *tesselv1.Host
-		if holder, err = s.refuseIfUnsynced(ctx, subject, outside.Token.Release); err == nil {
+		var d *tesselv1.Description
+		if d, err = s.Describe(ctx, &tesselv1.DescribeRequest{Subject: subject}); err == nil {
 			seen, err = s.lookAt(ctx, about, true) // It may have synced meanwhile.
 		}
-		if err == nil && takesOfflineCalls(seen, holder) {
+		if err == nil && takesOfflineCalls(seen, d.Holder) {
 			commitment.VouchForOfflineCall(seen.GetCommitment(), outside, seen.JudgedBy)
+		}
+		if d != nil && strays(seen, err) && mayYetSync(d, outside.Token.Release) {
+			return nil, refusal.New(refusal.Unavailable, "tractor %s has not synced the step that made this call; repeat the report, or send it to the tractor", d.Holder.Name)
 		}
 	}
 	first, format := seen.GetCommitment(), seen.GetJudgedBy()
