@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -267,7 +268,8 @@ func TestAFindingDoesNotWaitForABacklogOfSlowItems(t *testing.T) {
 		s.crane.slow.shut()
 		id := a.owe()
 		pass(5 * time.Second)
-		a.begin(script{Sleep: time.Second}.to(box)) // The items gather meanwhile, and are read together.
+		a.begin(script{Sleep: time.Second}.to(box))
+		synctest.Wait() // The items gather during its handler, and are read together.
 		for i := range 100 {
 			s.post(queued(fmt.Sprint(i), script{Sleep: 700 * time.Millisecond}, time.Hour))
 		}
