@@ -235,8 +235,9 @@ func TestAnOverdueHandlerIsNotLostWithAStepWhoseOutcomeHandlerHangs(t *testing.T
 		a.save(box, script{Opens: []*tesselv1.Promise{{Action: "lift", Deadline: due}}})
 		pass(1500 * time.Millisecond)
 		time.AfterFunc(time.Second, s.crane.busy.open)
-		a.save(box, script{Sleep: 2 * time.Second})
-		pass(2 * time.Minute)
+		hangsAt := time.Now().Add(2 * time.Second)
+		a.save(box, script{Sleep: 2 * time.Second}) // Its receipt may wait for the hang.
+		pass(time.Until(hangsAt.Add(31*time.Second + 2*time.Minute)))
 		require.Equal(t, []string{"overdue", "FULFILLED"}, s.notes(box))
 	})
 }
