@@ -321,7 +321,7 @@ type AbandonRequest struct {
 	RoomsDown bool `protobuf:"varint,5,opt,name=rooms_down,json=roomsDown,proto3" json:"rooms_down,omitempty"`
 	// The operator accepts that actions may run twice, and messages be lost. A site that still uses format 4 needs this, unless all its programs are upgraded.
 	MayRepeat bool `protobuf:"varint,6,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
-	// The operator accepts going on from survivors' disks that are known to be from before the site grew back.
+	// The operator accepts going on from the disks of survivors that have restarted, which may be old copies.
 	OldDisks      bool `protobuf:"varint,7,opt,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -27,7 +27,7 @@ func abandonCommand() *cobra.Command {
 	nothingLost := cmd.Flags().Bool("nothing-lost", false, "you know that the survivors have every saved step, so pending work goes on and is not put in doubt")
 	roomsDown := cmd.Flags().Bool("rooms-down", false, "you know that the two or more silent rooms are down, and not just cut off")
 	mayRepeat := cmd.Flags().Bool("may-repeat", false, "on a site of format 4 that still runs an older program: you accept that actions may run twice, and messages be lost")
-	oldDisks := cmd.Flags().Bool("old-disks", false, "you accept losing all that was saved after the site grew back from these survivors")
+	oldDisks := cmd.Flags().Bool("old-disks", false, "for survivors that have restarted: you accept that their disks may be old copies, and lose all that was saved since")
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, servers []string) error {
 		if *yes && !*mayRepeat {
 			status, err := r.site(ctx, site)

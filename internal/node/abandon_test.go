@@ -24,8 +24,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
+// abandon accepts with its yes that the disks of restarted survivors may be old.
 func abandon(t *testing.T, s *nodetest.Site, yes bool, servers ...string) ([]*tesselv1.ShardLoss, error) {
-	result, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: servers, Yes: yes})
+	result, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: servers, Yes: yes, OldDisks: yes})
 	return result.GetShards(), err
 }
 

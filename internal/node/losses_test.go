@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -21,7 +22,7 @@ func TestASurvivorThatLacksItsRecordOfLossesGoesOnOnlyIfAsked(t *testing.T) {
 		s.Kill("s3")
 		s.Start("s3")
 		awaitProblem(s, survivorsRestarted)
-		requireAllForced(t, s, "s1", "s2") // It has its record.
+		requireAllForced(t, s, "s1", "s2")
 		save(t, s.Client(), "since", precious)
 
 		req := &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true}
@@ -31,7 +32,7 @@ func TestASurvivorThatLacksItsRecordOfLossesGoesOnOnlyIfAsked(t *testing.T) {
 			s.Start("s3")
 			awaitProblem(s, survivorsRestarted)
 			_, err := s.Client().Admin().AbandonServers(t.Context(), req)
-			require.ErrorContains(t, err, "--old-disks")
+			require.ErrorContains(t, err, "last-loss is missing")
 			s.Kill("s3")
 		}
 		s.Start("s3")
@@ -78,6 +79,36 @@ func TestNeitherRecordOfLossesVouchesForADiskWithoutTheOther(t *testing.T) {
 				req.OldDisks = true
 				_, err = s.Client().Admin().AbandonServers(t.Context(), req)
 				require.NoError(t, err)
+			})
+		})
+	}
+}
+
+// Every byte that is left is as if the site had never grown back.
+func TestNoAbandonmentGoesBackUnaskedToAnOldMachineThatNoRecordOutdates(t *testing.T) {
+	for name, wait := range map[string]time.Duration{"as it starts": 0, "later": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+				abandonAndSave(t, s, []string{"s1", "s2"})
+				time.Sleep(2 * time.Second)
+				old := s.Disks["s3"].CrashClone(vfs.CrashCloneCfg{})
+				replaceTwo(t, s)
+				s.Kill(s.Servers()...)
+				s.Disks["s3"] = old
+				s.Start("s3")
+				time.Sleep(wait)
+				req := &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true}
+				_, err := s.Client().Admin().AbandonServers(t.Context(), req)
+				require.ErrorContains(t, err, "--old-disks")
+				awaitProblem(s, survivorsRestarted)
+
+				preview, err := abandon(t, s, false, "s1", "s2")
+				require.NoError(t, err)
+				require.NotEmpty(t, preview)
+				req.OldDisks = true
+				_, err = s.Client().Admin().AbandonServers(t.Context(), req)
+				require.NoError(t, err)
+				save(t, s.Client(), "accepted", precious)
 			})
 		})
 	}

@@ -87,7 +87,7 @@ func TestNoAbandonmentGoesBackUnaskedToADiskThatTheSiteOutgrew(t *testing.T) {
 		s.Kill("s3")
 		s.Start("s3")
 		awaitProblem(s, survivorsRestarted)
-		requireAllForced(t, s, "s1", "s2") // This disk is the latest.
+		requireAllForced(t, s, "s1", "s2")
 		save(t, s.Client(), "since", precious)
 		old := s.Copy("s3")
 		replaceTwo(t, s)

@@ -10,6 +10,6 @@
 
 **Cost.** Survivors with the latest disks need the flag too, if the file is gone or the archive is away.
 
-**Left.** Both records pass if both missed the growth: the whole machine went back, and the archive was away from before the growth until all stopped. Every byte is then as if the site had never grown. Only asking every restarted survivor for the flag would cover that, and it would then tell the operator nothing.
+**Left.** Both records pass if both missed the growth: the whole machine went back, and the archive was away from before the growth until all stopped. Every byte is then as if the site had never grown. Only asking every restarted survivor for the flag would cover that, and it would then tell the operator nothing. That was [done later](an-old-machine-passed-for-the-latest.md).
 
 **Test.** `node.TestNeitherRecordOfLossesVouchesForADiskWithoutTheOther`. All three cases failed without the fix.

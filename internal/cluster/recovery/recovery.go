@@ -78,9 +78,6 @@ func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*t
 	if err == nil && req.Yes && !req.RoomsDown {
 		err = checkRooms(m, r.Roster.View(), without)
 	}
-	if err == nil && !req.OldDisks {
-		err = r.checkOutgrown(ctx)
-	}
 	if err = cmp.Or(err, unsafe); err != nil {
 		return nil, err
 	}
@@ -100,6 +97,11 @@ func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*t
 		return nil, err
 	}
 	found, readings := r.askAll(ctx, asks)
+	if !req.OldDisks { // Any sooner, a survivor that has just started may not have said so.
+		if err := r.checkOutgrown(ctx, req.Yes); err != nil {
+			return nil, err
+		}
+	}
 	losses := r.choose(m, without, found)
 	if len(servers) == 0 && len(losses) == 0 {
 		return nil, refusal.New(refusal.Invalid, "name the lost servers: no shard is stuck without a leader")
@@ -123,8 +125,9 @@ func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*t
 	return result, nil
 }
 
-// checkOutgrown is for survivors that have restarted. Their disks cannot show that they are the latest.
-func (r *Rescuer) checkOutgrown(ctx context.Context) error {
+// checkOutgrown is for survivors that have restarted. Their disks cannot show that they are the latest, and a record
+// can only show that they are not: it may have gone back with them, or missed the growth.
+func (r *Rescuer) checkOutgrown(ctx context.Context, yes bool) error {
 	restarted := those(r.Roster.View(), func(m membership.Member) bool {
 		return slices.ContainsFunc(slices.Collect(maps.Values(m.Groups)), (*pb.GroupReport).GetAwaitsAbandon)
 	})
@@ -138,6 +141,9 @@ func (r *Rescuer) checkOutgrown(ctx context.Context) error {
 	case record != "":
 		return refusal.New(refusal.WrongState, "%s shows that the site grew back or went on after the disk of %s was written, so going on from that loses saved steps; "+
 			"start the servers that have the later copies, or restore a backup, or accept the loss with --old-disks", record, strings.Join(restarted, " and "))
+	case yes:
+		return refusal.New(refusal.WrongState, "%s restarted after an abandonment, and going on from an old copy of a disk would lose saved steps; no record shows one, but none can rule it out; "+
+			"start any servers that have later copies, or accept that risk with --old-disks", strings.Join(restarted, " and "))
 	}
 	return nil
 }
