@@ -29,7 +29,7 @@ func (s *site) loseDisks() {
 }
 
 func (s *site) restoreCommand(path string, flags ...string) []string {
-	return slices.Concat([]string{"backup", "restore", path}, s.Servers[0].Args[1:], flags)
+	return slices.Concat([]string{"backup", "restore", path, "--replace"}, s.Servers[0].Args[1:], flags)
 }
 
 func (s *site) startServers() {

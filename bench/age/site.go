@@ -115,7 +115,7 @@ func (s *site) restore(ctx context.Context) (time.Duration, error) {
 		err = errors.Join(err, s.empty(server))
 	}
 	began := time.Now()
-	err = errors.Join(err, s.tessel(ctx, append([]string{"backup", "restore", "file://" + s.archive}, s.cluster.Servers[0].Args[1:]...)...))
+	err = errors.Join(err, s.tessel(ctx, append([]string{"backup", "restore", "file://" + s.archive, "--replace"}, s.cluster.Servers[0].Args[1:]...)...))
 	for _, server := range s.cluster.Servers {
 		err = errors.Join(err, server.Start())
 	}

@@ -24,7 +24,7 @@ func (g *groups) offerBackups() {
 	cfg := &g.node.cfg
 	g.backups = backup.New(backup.Config{
 		Cluster: cfg.Cluster, Site: cfg.Site, Shards: cfg.Shards, Map: g.node.maps.Map, Roster: g.node.roster, Replicas: g.shards,
-		ReadSegment: g.readSegment, Archive: g.archive(), Place: g.node.place, Clock: g.node.clock, Log: cfg.Log,
+		ReadSegment: g.readSegment, Archive: g.archive(), Clock: g.node.clock, Log: cfg.Log,
 		Dial: func(ctx context.Context, server string) (io.ReadWriteCloser, error) {
 			return g.transport().connect(ctx, server, forBackup)
 		},
@@ -33,7 +33,7 @@ func (g *groups) offerBackups() {
 
 // Restore fills the empty data folder of one founder from a backup. The site's other servers start
 // empty, and are sent copies. fromCluster names the backup's cluster, if that is not the config's.
-// The site is a drill unless it is said to replace the earlier one, or plainly does.
+// The site is a drill unless it is said to replace the earlier one: nothing here can show that that has stopped.
 func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster string, replaces bool) (err error) {
 	cfg.Shards = cmp.Or(cfg.Shards, int(from.Summary.Shards))
 	if err := cfg.complete(); err != nil {
@@ -47,7 +47,7 @@ func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster s
 	case !slices.Contains(cfg.founders(), cfg.Name):
 		return fmt.Errorf("%s is not among the founders %v; restore to one of those", cfg.Name, cfg.founders())
 	}
-	from.Summary.Drill = !replaces && !cfg.takesPlace(from.Place)
+	from.Summary.Drill = !replaces
 	if from.Summary.Drill && len(cfg.Contacts) > 0 {
 		return errors.New("a drill would reach the live site through the setting contacts; take that out of the settings of all the drill's servers and workers, or give --replace if the earlier site is gone for good")
 	}

@@ -1,13 +1,9 @@
 package node
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"net"
-	"slices"
 
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
@@ -49,24 +45,4 @@ func (g gatedNetwork) Dial(ctx context.Context, address string) (net.Conn, error
 		return nil, err
 	}
 	return g.Network.Dial(ctx, address)
-}
-
-// place is nil for a drill, since to replace that is not to replace the live site.
-func (n *lifetime) place() []byte {
-	m := n.maps.Map()
-	if m.GetDrill() {
-		return nil
-	}
-	return n.cfg.placeOf(m.Server(m.ID(n.cfg.Name)).GetAddress())
-}
-
-// placeOf includes the machine, since an address such as 127.0.0.1 is another place on each.
-func (c *Config) placeOf(address string) []byte {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", c.Env.Machine, c.Env.Hostname, address))
-	return sum[:]
-}
-
-// takesPlace reports whether a founder stands where a server of the earlier site stood, so that the two cannot run side by side.
-func (c *Config) takesPlace(earlier []byte) bool {
-	return slices.ContainsFunc(c.Servers, func(founder Member) bool { return bytes.Equal(c.placeOf(founder.Address), earlier) })
 }

@@ -5,7 +5,7 @@
 **Cause.** A restore could not tell a drill from a replacement, and only the manual warned. A drill's messages would likewise shut the live site's out of other sites, and [its continuous backup](a-drill-became-the-default-backup.md) could pass for the live one's.
 
 **Fix.** A restored site's map marks it as a drill, unless `restore` has `--replace`. Its hosts call no performer, its guests dial no other site, and it keeps no continuous backup. A command that ended that [was removed](a-drill-was-not-kept-apart.md).
-A backup has a hash of its taker's boot, host name and address. A founder in that very place cannot run beside the earlier site, so it needs no flag.
+A backup has a hash of its taker's boot, host name and address. A founder in that very place cannot run beside the earlier site, so it needs no flag. That [proved wrong](a-restore-in-an-old-place-went-live.md).
 
 Three other ways were weighed, and not built:
 
@@ -17,4 +17,4 @@ Three other ways were weighed, and not built:
 
 **Cost.** A real restore takes one more flag. Without it, calls and messages wait, and the status says so.
 
-**Tests.** `backup.TestADrillTouchesNothingOutsideUntilItReplacesTheSite`, `backup.TestADrillLeavesNoBackupForALaterRestoreToTake`, `backup.TestARestoreInTheEarlierSitesVeryPlaceIsNoDrill`.
+**Tests.** `backup.TestADrillTouchesNothingOutsideUntilItReplacesTheSite`, `backup.TestADrillLeavesNoBackupForALaterRestoreToTake`.

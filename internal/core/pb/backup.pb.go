@@ -102,8 +102,6 @@ type Manifest struct {
 	// In formats 1 and 2: one for each shard, in order.
 	Copies []*CopyMark `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
 	Shards uint32      `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
-	// A hash of the machine and address of the server that began the backup.
-	Place []byte `protobuf:"bytes,6,opt,name=place,proto3" json:"place,omitempty"`
 	// As in SiteMap.
 	Founding uint32 `protobuf:"fixed32,41,opt,name=founding,proto3" json:"founding,omitempty"`
 	// The servers that the site had removed.
@@ -177,13 +175,6 @@ func (x *Manifest) GetShards() uint32 {
 		return x.Shards
 	}
 	return 0
-}
-
-func (x *Manifest) GetPlace() []byte {
-	if x != nil {
-		return x.Place
-	}
-	return nil
 }
 
 func (x *Manifest) GetFounding() uint32 {
@@ -1459,17 +1450,16 @@ var File_tessel_cluster_backup_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xbe\x02\n" +
+	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xa8\x02\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
 	"\x05taken\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x120\n" +
 	"\x06copies\x18\x04 \x03(\v2\x18.tessel.cluster.CopyMarkR\x06copies\x12\x16\n" +
-	"\x06shards\x18\x05 \x01(\rR\x06shards\x12\x1a\n" +
-	"\x05place\x18\x06 \x01(\fB\x04\xf8\xf3(\x06R\x05place\x12 \n" +
+	"\x06shards\x18\x05 \x01(\rR\x06shards\x12 \n" +
 	"\bfounding\x18) \x01(\aB\x04\xf8\xf3(\x06R\bfounding\x12\x1e\n" +
 	"\aremoved\x18* \x03(\tB\x04\xf8\xf3(\x06R\aremoved\x12*\n" +
-	"\x0eforked_unix_ms\x18+ \x01(\x03B\x04\xf8\xf3(\x06R\fforkedUnixMs\"\x84\x02\n" +
+	"\x0eforked_unix_ms\x18+ \x01(\x03B\x04\xf8\xf3(\x06R\fforkedUnixMsJ\x04\b\x06\x10\a\"\x84\x02\n" +
 	"\fBackupRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\x05state\x18\x02 \x01(\v2\x19.tessel.cluster.StatePartH\x00R\x05state\x12+\n" +

@@ -29,7 +29,7 @@ const Shards = 6
 
 // Site is a set of servers. Use it inside a synctest bubble.
 type Site struct {
-	// RestoresUnasked leaves it to a restore to tell whether it replaces the earlier site.
+	// RestoresUnasked has restores go without --replace, and so make drills.
 	RestoresUnasked bool
 
 	T    *testing.T

@@ -6,7 +6,6 @@ package env
 import (
 	"context"
 	"net"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,8 +15,6 @@ import (
 type Env struct {
 	// Machine names one boot of this machine. A reboot changes it, and no clone of the disk has it.
 	Machine string
-	// Hostname tells apart containers, which share their machine.
-	Hostname string
 	// Hardware names the computer across reboots, by what no copy of its disk would carry. It is empty if nothing does.
 	Hardware string
 	// OpenFiles is how many file descriptors the process may have. Zero is no limit.
@@ -73,8 +70,7 @@ type Clock interface {
 
 // Real returns the machine that this process is running on.
 func Real() Env {
-	hostname, _ := os.Hostname()
-	return Env{Machine: machine(), Hostname: hostname, Hardware: hardware(), OpenFiles: openFiles(), CPUTime: cpuTime, Cores: cores, FS: Disk(), Net: tcp{}, Clock: systemClock{}}
+	return Env{Machine: machine(), Hardware: hardware(), OpenFiles: openFiles(), CPUTime: cpuTime, Cores: cores, FS: Disk(), Net: tcp{}, Clock: systemClock{}}
 }
 
 type tcp struct{}

@@ -18,22 +18,13 @@ import (
 	"github.com/tessel-freight/tessel/internal/storage/backup"
 )
 
-// onOtherMachines has later restores go unasked to machines that the site has not run on, under its addresses.
-func (y *yard) onOtherMachines() {
-	adjust := y.Adjust
-	y.RestoresUnasked, y.Adjust = true, func(cfg *node.Config) {
-		adjust(cfg)
-		cfg.Env.Hostname = "spare"
-	}
-}
-
 func TestADrillTouchesNothingOutsideUntilItReplacesTheSite(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
 		quay := y.foundWithQuay()
 		y.crane.setAway(true)
 		y.send(named("a"), order{Job: "old", Key: "old"})
 		file := y.Backup()
-		y.onOtherMachines()
+		y.RestoresUnasked = true
 		y.Restore(file)
 		y.restart()
 		require.Contains(t, strings.Join(y.AwaitHealth().Warnings, "\n"), "restored as a drill")
@@ -67,7 +58,7 @@ func TestADrillLeavesNoBackupForALaterRestoreToTake(t *testing.T) {
 		y.withArchive(objects, true)
 		y.found().send(named("a"), order{Note: "real"})
 		time.Sleep(10 * time.Second)
-		y.onOtherMachines()
+		y.RestoresUnasked = true
 		require.True(t, y.RestoreFrom(objects, "").Drill)
 		y.client = y.Client()
 		y.send(named("a"), order{Note: "practice"})
@@ -78,15 +69,17 @@ func TestADrillLeavesNoBackupForALaterRestoreToTake(t *testing.T) {
 	})
 }
 
-func TestARestoreInTheEarlierSitesVeryPlaceIsNoDrill(t *testing.T) {
-	inYard(t, func(_ *testing.T, y *yard) {
+// The site may have left that server since, or the restore may be in a twin of its container.
+func TestARestoreInTheEarlierSitesVeryPlaceIsADrillToo(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
 		adjust := y.Adjust
 		y.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Env.Machine = "the only one" }
 		y.found().RestoresUnasked = true
 		y.Restore(y.Backup())
 		y.client = y.Client()
 		y.send(named("a"), order{Job: "new"})
-		y.awaitStart("new")
+		time.Sleep(10 * time.Second)
+		require.Empty(t, y.crane.started())
 	})
 }
 
@@ -124,7 +117,7 @@ func TestARestoreOfADrillsBackupSaysWhenTheLiveSitesHistoryEnded(t *testing.T) {
 			y.Start(servers...)
 			return from.Summary.Taken.AsTime().Format(time.RFC3339), render.Backup(from.Summary), strings.Join(y.AwaitHealth().Warnings, "\n")
 		}
-		y.found().onOtherMachines()
+		y.found().RestoresUnasked = true
 		live, _, _ := restore()
 		for _, y.RestoresUnasked = range []bool{true, false} { // A drill of a drill, and then the real site.
 			_, said, status := restore()
@@ -142,7 +135,7 @@ func TestADrillIsClosedToProgramsThatKnowOfNone(t *testing.T) {
 		y.UnfinishedAt(5)
 		y.found().send(named("a"), order{Note: "real"})
 		file := y.Backup()
-		y.onOtherMachines()
+		y.RestoresUnasked = true
 		y.Restore(file)
 		require.EqualValues(t, version.Current, y.AwaitHealth().Upgrade.GetFormat())
 		y.client = y.Client()
@@ -156,7 +149,7 @@ func TestADrillWithContactsIsRefused(t *testing.T) {
 		y.Kill(y.Servers()...)
 		clear(y.Disks)
 		y.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Contacts = []node.Member{{Name: "live", Address: "live:1"}} }
-		y.onOtherMachines()
+		y.RestoresUnasked = true
 		require.ErrorContains(t, y.TryRestore(y.Name+"1", file), "contacts")
 	})
 }
@@ -246,7 +239,7 @@ func TestADrillTakesNoBackupIntoTheArchive(t *testing.T) {
 		y.withArchive(objects, true)
 		y.found()
 		time.Sleep(10 * time.Second)
-		y.onOtherMachines()
+		y.RestoresUnasked = true
 		y.RestoreFrom(objects, "")
 		_, err := backup.TakeToArchive(t.Context(), y.Client().Admin(), time.Minute, 0)
 		require.ErrorContains(t, err, "drill")

@@ -21,9 +21,8 @@ var errOutOfOrder = fmt.Errorf("%w: a record is out of order", ErrDamaged)
 type Reader struct {
 	// Summary has the manifest's part at once, and the rest when the backup has been read.
 	Summary *pb.BackupSummary
-	// Founding, Place and Removed are the manifest's.
+	// Founding and Removed are the manifest's.
 	Founding uint32
-	Place    []byte
 	Removed  []string
 	// LastLoss is the time of the latest restore or abandonment that the site is known to have had, in Unix milliseconds.
 	LastLoss int64
@@ -49,7 +48,7 @@ func Open(ctx context.Context, from io.Reader) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, Founding: m.Founding, Place: m.Place, Removed: m.Removed,
+	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, Founding: m.Founding, Removed: m.Removed,
 		frames: frames, forkedUnixMS: m.ForkedUnixMs, copies: m.Copies}, nil
 }
 

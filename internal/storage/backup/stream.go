@@ -73,9 +73,6 @@ func (s *Service) newStream(progress *pb.BackupProgress, mibPerSecond uint32) (*
 		if m := s.Map(); m.GetDrill() {
 			manifest.ForkedUnixMs = m.BackupUnixMs
 		}
-		if s.Place != nil {
-			manifest.Place = s.Place()
-		}
 		return st, st.frames.begin(manifest)
 	case progress.SiteId != siteID || len(progress.Marks) != s.Shards || len(progress.Whole) != s.Shards || progress.Offset < 0 ||
 		progress.Cut != nil && len(progress.Cut.Shards) != s.Shards || st.frames.sum.UnmarshalBinary(progress.Checksum) != nil:

@@ -40,8 +40,6 @@ type Config struct {
 	Map           func() *pb.SiteMap
 	Roster        *membership.Roster
 	Replicas      *replica.Set
-	// Place is as in a manifest. It may be nil.
-	Place func() []byte
 	// Dial opens a stream that another server passes to Serve.
 	Dial func(ctx context.Context, server string) (io.ReadWriteCloser, error)
 	// ReadSegment returns a sound copy from wherever there is one, or says that the segment is lost.
