@@ -39,9 +39,10 @@ type Keys struct {
 	current atomic.Pointer[keyring]
 	// changing is held from reading current to replacing it.
 	changing sync.Mutex
-	// enforced is the ring by which connections were last closed.
-	enforced atomic.Pointer[keyring]
-	// filed is the list that its file last held. It belongs to Follow.
+	// enforced is the ring by which connections were last closed. enforcing keeps it from going back.
+	enforced  atomic.Pointer[keyring]
+	enforcing sync.Mutex
+	// filed is the list that its file last held. It belongs to takeList.
 	filed []byte
 
 	mu sync.Mutex
@@ -170,45 +171,68 @@ func (r *keyring) checkStanding(certificate *x509.Certificate, now time.Time) er
 	return nil
 }
 
-// Follow takes up new files as they appear, until ctx ends, and closes the
-// connections of whoever is revoked or expires. A bad file changes nothing.
+// Follow takes up new files as they appear, until ctx ends, and closes the connections of whoever is revoked or expires.
+// Each file has a task of its own, so that one that is bad, or whose read hangs, holds up nothing else.
 func (k *Keys) Follow(ctx context.Context, log *slog.Logger) {
-	var complaint string
+	if k == nil {
+		return
+	}
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	readers.Go(func() { k.followFile(ctx, log, k.files.Credential, k.takeCredential) })
+	readers.Go(func() { k.followFile(ctx, log, k.files.Revocations, k.takeList) })
 	var warned time.Time
-	for k != nil && syncx.Sleep(ctx, reloadEvery) {
-		if err := k.reload(log); err == nil {
-			complaint = ""
-		} else if err.Error() != complaint {
-			complaint = err.Error()
-			log.Error("keeping the earlier credential or revocations", "error", err)
-		}
+	for syncx.Sleep(ctx, reloadEvery) {
 		now, expiry := k.env.Clock.Now(), k.current.Load().own.Leaf.NotAfter
 		if expiry.Sub(now) < WarnBefore && now.Sub(warned) > 24*time.Hour {
 			warned = now
 			log.Warn("this process's credential must be replaced", "expires", expiry)
 		}
-		k.closeUnwelcome(now)
+		k.closeUnwelcome()
 	}
 }
 
-// reload takes up each file by itself, so that a bad credential holds up no revocation, and a bad list no renewal.
-func (k *Keys) reload(log *slog.Logger) error {
-	credential, credentialErr := k.readFile(k.files.Credential)
-	list, listErr := k.readFile(k.files.Revocations)
-	k.changing.Lock()
-	defer k.changing.Unlock()
-	if credentialErr == nil {
-		credentialErr = k.adopt(log, credential, k.current.Load().list)
-	}
-	if errors.Is(credentialErr, errForeignList) && k.files.Revocations == "" {
-		credentialErr = k.adopt(log, credential, nil) // What was learnt goes with its authority.
-	}
-	if listErr == nil && !bytes.Equal(list, k.filed) {
-		if listErr = k.adopt(log, k.current.Load().credential, list); listErr == nil {
-			k.filed = list
+func (k *Keys) followFile(ctx context.Context, log *slog.Logger, path string, take func(*slog.Logger, []byte) error) {
+	var complaint string
+	for path != "" && syncx.Sleep(ctx, reloadEvery) {
+		before := k.current.Load()
+		file, err := k.readFile(path)
+		if err == nil {
+			err = take(log, file)
+		}
+		if err == nil {
+			complaint = ""
+		} else if err.Error() != complaint {
+			complaint = err.Error()
+			log.Error("keeping the earlier credential or revocations", "error", err)
+		}
+		if k.current.Load() != before {
+			k.closeUnwelcome()
 		}
 	}
-	return errors.Join(credentialErr, listErr)
+}
+
+func (k *Keys) takeCredential(log *slog.Logger, credential []byte) error {
+	k.changing.Lock()
+	defer k.changing.Unlock()
+	err := k.adopt(log, credential, k.current.Load().list)
+	if errors.Is(err, errForeignList) && k.files.Revocations == "" {
+		return k.adopt(log, credential, nil) // What was learnt goes with its authority.
+	}
+	return err
+}
+
+func (k *Keys) takeList(log *slog.Logger, list []byte) error {
+	if bytes.Equal(list, k.filed) {
+		return nil
+	}
+	k.changing.Lock()
+	defer k.changing.Unlock()
+	err := k.adopt(log, k.current.Load().credential, list)
+	if err == nil {
+		k.filed = list
+	}
+	return err
 }
 
 func (k *Keys) adopt(log *slog.Logger, credential, list []byte) error {
@@ -230,9 +254,11 @@ func (k *Keys) adopt(log *slog.Logger, credential, list []byte) error {
 	return nil
 }
 
-func (k *Keys) closeUnwelcome(now time.Time) {
+func (k *Keys) closeUnwelcome() {
+	k.enforcing.Lock()
+	defer k.enforcing.Unlock()
 	var unwelcome []*Conn
-	ring := k.current.Load()
+	ring, now := k.current.Load(), k.env.Clock.Now()
 	k.mu.Lock()
 	for c, certificate := range k.open {
 		// A server holds a tractor to the reach that it showed when it connected.

@@ -182,6 +182,52 @@ func TestABadCredentialFileHoldsUpNoRevocation(t *testing.T) {
 	})
 }
 
+// stalledDisk hangs as it opens one file, until the test ends.
+type stalledDisk struct {
+	vfs.FS
+	path atomic.Value
+	ctx  context.Context
+}
+
+func (d *stalledDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if d.path.Load() == name {
+		<-d.ctx.Done()
+	}
+	return d.FS.Open(name, options...)
+}
+
+func TestAFileThatHangsKeepsNobodyConnected(t *testing.T) {
+	for _, hung := range []string{"credential", "revocations"} {
+		t.Run(hung, func(t *testing.T) {
+			withServer(t, func(s *server) {
+				disk := &stalledDisk{FS: s.disk, ctx: s.t.Context()}
+				keys, err := pki.Load(env.Env{FS: disk, Clock: s.clock}, s.files)
+				require.NoError(s.t, err)
+				s.door = keys.NewDoor()
+				go keys.Follow(s.t.Context(), slog.New(slog.DiscardHandler))
+				lost := s.Issue(kim)
+				lostNear, lostFar := s.meet(lost)
+				near, far := s.meet(s.Issue(kim))
+				disk.path.Store(map[string]string{"credential": s.files.Credential, "revocations": s.files.Revocations}[hung])
+				time.Sleep(pastReload)
+
+				if s.Revoke(lost); hung == "credential" {
+					s.Install(s.disk, nil)
+				} else {
+					keys.Learn(s.List())
+				}
+				time.Sleep(pastReload)
+				require.False(s.t, works(lostNear, lostFar))
+				require.Equal(s.t, s.List(), keys.NewsAfter(nil))
+				require.True(s.t, works(near, far))
+				s.clock.Jump(pkitest.Life)
+				time.Sleep(pastReload)
+				require.False(s.t, works(near, far))
+			})
+		})
+	}
+}
+
 func TestABadListHoldsUpNoNewCredential(t *testing.T) {
 	withServer(t, func(s *server) {
 		caller, lost, older := s.Issue(kim), s.Issue(kim), s.List()
