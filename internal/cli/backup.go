@@ -67,7 +67,7 @@ func emitBackup(r *remote, summary *pb.BackupSummary) error {
 	if err := cmp.Or(emit(r, summary, render.Backup), backup.CheckReplay(summary)); err != nil || summary.MissingSegments == 0 || summary.EpochFloor > 0 {
 		return err
 	}
-	return fmt.Errorf("the backup can be restored, but lacks %d segments that had no copy left", summary.MissingSegments)
+	return fmt.Errorf("the backup can be restored, but lacks %d segments that are lost or damaged", summary.MissingSegments)
 }
 
 // openCatalog finds a site's backups in the archive at an address.

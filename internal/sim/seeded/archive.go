@@ -107,7 +107,10 @@ func (m *meddler) checkBackup(ctx context.Context, e *ending) error {
 	for _, subject := range e.subjects {
 		described += subject.Position
 	}
-	if err = errors.Join(from.Verify(ctx, scratch), scratch.Close()); err == nil && from.Summary.Entries < described {
+	if err = errors.Join(from.Verify(ctx, scratch), scratch.Close()); err == nil && from.Summary.MissingSegments > 0 {
+		return fmt.Errorf("the backup lacks %v", from.Summary.MissingObjects)
+	}
+	if err == nil && from.Summary.Entries < described {
 		return fmt.Errorf("it has %d of %d entries", from.Summary.Entries, described)
 	}
 	return err

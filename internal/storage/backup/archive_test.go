@@ -196,7 +196,10 @@ func verify(ctx context.Context, c backup.Catalog, name string) error {
 		return err
 	}
 	defer scratch.Close()
-	return from.Verify(ctx, scratch)
+	if err := from.Verify(ctx, scratch); err != nil || from.Summary.MissingSegments == 0 {
+		return err
+	}
+	return fmt.Errorf("it lacks %v", from.Summary.MissingObjects)
 }
 
 func TestAContinuousBackupSaysWhenItIsBehindAndMendsALostPart(t *testing.T) {
@@ -285,6 +288,45 @@ func TestARestoreNamesTheSegmentsThatTheArchiveLacks(t *testing.T) {
 		require.EqualValues(t, 2, from.Summary.MissingSegments)
 		require.Equal(t, []string{gone, cut}, from.Summary.MissingObjects)
 		require.Contains(t, render.Backup(from.Summary), gone)
+	})
+}
+
+func TestVerifyNamesEverySegmentThatTheArchiveLacks(t *testing.T) {
+	inYard(t, func(t *testing.T, y *yard) {
+		objects := fault.NewArchive(1)
+		catalog := y.withArchive(objects, false)
+		y.found()
+		for range 4 {
+			y.fill(4)
+			time.Sleep(10 * time.Second)
+		}
+		var segments []string
+		for shard := range nodetest.Shards {
+			folder := fmt.Sprint("yard/segments/", shard)
+			for _, name := range archivetest.Names(t, objects, folder) {
+				segments = append(segments, folder+"/"+name)
+			}
+		}
+		_, err := backup.TakeToArchive(t.Context(), y.client.Admin(), time.Minute, 0)
+		require.NoError(t, err)
+		y.Kill(y.Servers()...)
+		require.Greater(t, len(segments), 11, "more must be lost than a restore names")
+		lost := segments[1:]
+		archivetest.Damage(t, objects, lost[0])
+		for _, name := range lost[1:] {
+			require.NoError(t, objects.Delete(t.Context(), name))
+		}
+
+		from, err := catalog.Open(t.Context(), "")
+		require.NoError(t, err)
+		defer from.Close()
+		scratch, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "/scratch", Site: "yard"})
+		require.NoError(t, err)
+		defer scratch.Close()
+		require.NoError(t, from.Verify(t.Context(), scratch))
+		require.ElementsMatch(t, lost, from.Summary.MissingObjects)
+		require.EqualValues(t, len(lost), from.Summary.MissingSegments)
+		require.False(t, from.Summary.Verified)
 	})
 }
 

@@ -107,6 +107,17 @@ func (r *Reader) archiveAnswers(ctx context.Context) bool {
 	return err == nil || archive.IsBad(err)
 }
 
+// lacks puts a segment in the summary. Only a check names them all, since each has to be put back.
+func (r *Reader) lacks(info segment.Info) {
+	name := archiver.Segments{Site: r.Summary.Site}.Name(info)
+	if !r.verifying {
+		addMissing(r.Summary, name)
+		return
+	}
+	r.Summary.MissingSegments++
+	r.Summary.MissingObjects = append(r.Summary.MissingObjects, name)
+}
+
 func addMissing(to *pb.BackupSummary, names ...string) {
 	to.MissingSegments += uint64(len(names))
 	to.MissingObjects = append(to.MissingObjects, names[:min(len(names), mostMissingNamed-len(to.MissingObjects))]...)

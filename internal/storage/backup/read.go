@@ -36,7 +36,7 @@ type Reader struct {
 	point   *pb.BackupProgress
 	stop    func()
 
-	restoring bool
+	verifying bool
 	// unread has the segments that a restore left in the archive, and knows only by its listing.
 	unread []segment.Info
 }
@@ -128,7 +128,7 @@ func (r *Reader) nextSegment() (info segment.Info, data []byte, _ error) {
 		case (part.Lost || part.StandsFor != "") && named.IsDigests():
 			return named, nil, nil
 		case part.Lost:
-			addMissing(r.Summary, archiver.Segments{Site: r.Summary.Site}.Name(named))
+			r.lacks(named)
 			return named, nil, nil
 		case part.Offset != int64(len(data)) || len(part.Data) == 0:
 			return info, nil, errOutOfOrder
@@ -138,19 +138,18 @@ func (r *Reader) nextSegment() (info segment.Info, data []byte, _ error) {
 	return info, data, nil
 }
 
-// fetchSegment is nextSegment for an archive. A restore goes on without one that is bad there, as it does if the site keeps that archive.
+// fetchSegment is nextSegment for an archive. One that is bad there has no data either.
 func (r *Reader) fetchSegment(ctx context.Context, info segment.Info) ([]byte, error) {
 	from, data := archiver.Segments{Store: r.archive, Site: r.Summary.Site}, make([]byte, info.Bytes)
 	err := patiently(ctx, func() error { return from.ReadAt(ctx, info, data, 0) })
 	bad := archive.IsBad(err) || err == nil && info.Check(data) != nil
-	if bad && info.IsDigests() { // A site that needs them makes them again.
-		return nil, nil
+	if !bad {
+		return data, err
 	}
-	if bad && r.restoring {
-		addMissing(r.Summary, from.Name(info))
-		return nil, nil
+	if !info.IsDigests() { // A site that needs those makes them again.
+		r.lacks(info)
 	}
-	return data, err
+	return nil, nil
 }
 
 // eachSegment gives the files of the segments that a shard lists. A file may hold a few more, from just after its cut.
@@ -232,7 +231,9 @@ func (r *Reader) Skim() error {
 }
 
 // Verify also checks every hash chain. It unpacks the live state into an empty store, and then one shard's segments at a time.
+// Segments that are lost are no error, and are in the summary.
 func (r *Reader) Verify(ctx context.Context, scratch *store.Store) error {
+	r.verifying = true
 	return r.unpack(ctx, scratch, nil, func(id uint32) error {
 		for _, info := range scratch.Segments().Of(id) {
 			if err := scratch.Segments().Remove(info); err != nil {

@@ -30,7 +30,6 @@ func (r *Reader) Restore(ctx context.Context, into *store.Store, to archive.Stor
 			return err
 		}
 	}
-	r.restoring = true
 	if err := r.unpack(ctx, into, to, func(uint32) error { return nil }); err != nil {
 		return err
 	}
