@@ -133,7 +133,7 @@ func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.R
 	if t.newer != "" && l.version < version.Current {
 		site := l.routes.Site
 		if l = c.findLink(0, func(l *link) bool { return l.version >= version.Current && l.routes.Site == site }); l == nil {
-			return nil, nil, refusal.New(refusal.WrongState, "%s needs version %d, which no server in reach runs; upgrade one, or use the site's own release", t.newer.Name(), version.Current)
+			return nil, nil, refusal.AwaitsServer(string(t.newer.Name()), version.Current)
 		}
 	}
 	s := &stay{conn: l.conn, inflow: &l.inflow}

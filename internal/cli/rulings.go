@@ -270,12 +270,7 @@ func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
 				next.fail(refusal.New(refusal.Unavailable, "the command stopped before it came to this one"))
 				return
 			}
-			request := &tesselv1.ResolveCommitmentRequest{Subject: next.commitment.Subject, Id: next.commitment.Id, State: next.state, By: by, Reason: next.reason}
-			request.IdempotencyKey, request.ReleasedAt, request.EchoMs = next.key, next.releasedAt, next.echoMS
-			if request.Abandonments = next.abandonments; next.state == tesselv1.CommitmentState_CANCELLED {
-				request.ReportBy = next.reportBy // It guards only a cancel, and needs a server of version 6.
-			}
-			switch decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request); {
+			switch decided, err := r.sendRuling(ctx, next, by); {
 			case err != nil:
 				next.fail(err)
 				if next.why.Retryable() {
@@ -290,4 +285,26 @@ func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
 			}
 		})
 	}
+}
+
+func (r *remote) sendRuling(ctx context.Context, one *ruling, by string) (*tesselv1.Decided, error) {
+	request := &tesselv1.ResolveCommitmentRequest{Subject: one.commitment.Subject, Id: one.commitment.Id, State: one.state, By: by, Reason: one.reason}
+	request.IdempotencyKey, request.ReleasedAt, request.EchoMs = one.key, one.releasedAt, one.echoMS
+	if request.Abandonments = one.abandonments; one.state == tesselv1.CommitmentState_CANCELLED {
+		request.ReportBy = one.reportBy // It guards only a cancel.
+	}
+	decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request)
+	if !refusal.IsAwaitingServer(err) {
+		return decided, err
+	}
+	// Version 5 cannot check report_by, so that is done here, as late as can be.
+	c, err := paging.Call(ctx, r.Timeout, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: request.Subject, Id: request.Id})
+	if err != nil {
+		return nil, err
+	}
+	if outdated := commitment.CheckRuledReport(c, one.state, one.reportBy); outdated != nil {
+		return nil, outdated
+	}
+	request.ReportBy = nil
+	return paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request)
 }

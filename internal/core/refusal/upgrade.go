@@ -31,6 +31,18 @@ func IsAwaitingFinish(err error) bool {
 	return Is(err, WrongState) && strings.HasSuffix(From(err).Reason, awaitsFinish)
 }
 
+// AwaitsServer is a client's refusal of a feature that every server in its reach would ignore.
+func AwaitsServer(feature string, since uint32) *tesselv1.Refusal {
+	return New(WrongState, "%s needs version %d, %s", feature, since, awaitsServer)
+}
+
+const awaitsServer = "which no server in reach runs; upgrade one, or use the site's own release"
+
+// IsAwaitingServer reports whether AwaitsServer made the refusal in err.
+func IsAwaitingServer(err error) bool {
+	return Is(err, WrongState) && strings.HasSuffix(From(err).Reason, awaitsServer)
+}
+
 // FinishBlocked refuses to finish an upgrade.
 func FinishBlocked(blockers ...string) *tesselv1.Refusal {
 	return New(WrongState, "the upgrade cannot be finished yet: %s", strings.Join(blockers, "; "))
