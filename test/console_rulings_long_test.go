@@ -263,6 +263,24 @@ func TestConsoleMarksOneSubjectAsSeenForADoubleClick(t *testing.T) {
 	require.Equal(t, 1, act(b, chromedp.Evaluate[int](`localStorage.length`)))
 }
 
+func TestConsoleTellsOfKeepingAnEchoOnlyAfterALoss(t *testing.T) {
+	const subject = "yard/log/a"
+	s, b := startSite(t), startBrowser(t)
+	s.jam(subject, "K-1")
+	form := func() string {
+		b.open(s.Servers[0].API, subjectPage(subject))
+		b.press(card("What it owes"), "Resolve")
+		b.awaitText("dialog", "What did you find?")
+		return b.text("dialog")
+	}
+	require.NotContains(t, form(), "--keep-echo")
+	path := s.takeBackup(t)
+	s.loseDisks()
+	run(t, 0, s.restoreCommand(path)...)
+	s.startServers()
+	require.Contains(t, form(), "--keep-echo")
+}
+
 func TestConsoleFollowsAJournalThroughARestore(t *testing.T) {
 	const subject = "yard/log/a"
 	s, b := startSite(t), startBrowser(t)

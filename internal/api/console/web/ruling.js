@@ -16,7 +16,9 @@ export const askForRuling = c => askForDecision(() => ({
   },
   cause: { 'In doubt because': said(c.doubt) },
   choices: el('fieldset', el('legend', 'What did you find?'),
-    choice('FULFILLED', 'Fulfilled', 'The action happened.'), choice('CANCELLED', 'Cancelled', 'It did not happen, and will not.')),
+    choice('FULFILLED', 'Fulfilled', 'The action happened.'), choice('CANCELLED', 'Cancelled', 'It did not happen, and will not.'),
+    Number(c.echo_ms ?? 0) > 0 && el('p', 'Lost steps may have dealt with this. If it failed, and they may have acted on that, as by paying a refund, do not cancel it here. ',
+      'Use ', el('code', 'tessel commitment resolve'), ' with ', el('code', '--keep-echo'), ', or that may be done twice.')),
   question: 'How do you know?',
   confirmation: ({ state }) => ({ heading: `Record it as ${word(state)}?`, label: `Record as ${word(state)}` }),
   async send(finding) {
