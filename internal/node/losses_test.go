@@ -113,3 +113,32 @@ func TestNoAbandonmentGoesBackUnaskedToAnOldMachineThatNoRecordOutdates(t *testi
 		})
 	}
 }
+
+func TestOneOfTwoSurvivorsGoesOnUnaskedOnlyIfItKeptRunning(t *testing.T) {
+	for name, restarted := range map[string]bool{"it kept running": false, "it restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+				s.Kill(s.Servers()...)
+				s.Start("s2", "s3")
+				awaitProblem(s, "no leader")
+				requireAllForced(t, s, "s1")
+				save(t, s.Client(), "since", precious)
+				time.Sleep(5 * time.Second)
+				if s.Kill("s2"); restarted {
+					s.Kill("s3")
+					s.Start("s3")
+				}
+				time.Sleep(5 * time.Second)
+				req := &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true}
+				if restarted {
+					_, err := s.Client().Admin().AbandonServers(t.Context(), req)
+					require.ErrorContains(t, err, "--old-disks")
+				}
+				req.OldDisks = restarted
+				_, err := s.Client().Admin().AbandonServers(t.Context(), req)
+				require.NoError(t, err)
+				save(t, s.Client(), "accepted", precious)
+			})
+		})
+	}
+}

@@ -10,9 +10,14 @@
 
 That was not enough. A command that came as the survivor started passed the whole guard, records and all, since the survivor had yet to report that it waited. The check now follows the servers' two seconds of watching.
 
+Models' test runs on real processes found that too, and three more ways past the guard. An empty server that got the call vouched by a record that it had just copied from the old disk. A later abandonment hid the archive's record of growth. Both now need the flag like any other.
+And one of two survivors was never asked, since it waits for the other and not for the operator. Each server's survey now says whether a group would go on from survivors of which none has kept running.
+
+**Left.** A disk from before the first abandonment looks like any survivor's, and the operator who names the other two accepts that loss. So does one of two survivors that runs version 5.
+
 **Not built.** Holding back growth until the archive has its record. That does nothing for a site with no archive, and leaves a shard on one disk for as long as the archive is away.
 
 **Cost.** Survivors with the latest disks need the flag too. A script that always gives it never sees the records' warning, so the runbook says to try without it first. A refusal takes two seconds.
 
-**Tests.** Both cases of `node.TestNoAbandonmentGoesBackUnaskedToAnOldMachineThatNoRecordOutdates` failed without the fix, and one with only its first half.
+**Tests.** Both cases of `node.TestNoAbandonmentGoesBackUnaskedToAnOldMachineThatNoRecordOutdates` failed without the fix, and one with only its first half. `node.TestOneOfTwoSurvivorsGoesOnUnaskedOnlyIfItKeptRunning` failed without the survey's word.
 The helpers `abandon` in `node` and `abandonDisks` in `backup` now give the flag, as an operator must. `node.TestASurvivorThatLacksItsRecordOfLossesGoesOnOnlyIfAsked` now demands the words for a missing record, since every such refusal names the flag.

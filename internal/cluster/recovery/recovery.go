@@ -96,9 +96,9 @@ func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*t
 	if err := r.takeTurns(ctx, rescue, asked); err != nil {
 		return nil, err
 	}
-	found, readings := r.askAll(ctx, asks)
-	if !req.OldDisks { // Any sooner, a survivor that has just started may not have said so.
-		if err := r.checkOutgrown(ctx, req.Yes); err != nil {
+	found, readings, restarted := r.askAll(ctx, asks)
+	if !req.OldDisks {
+		if err := r.checkOutgrown(ctx, restarted, req.Yes); err != nil {
 			return nil, err
 		}
 	}
@@ -127,11 +127,11 @@ func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*t
 
 // checkOutgrown is for survivors that have restarted. Their disks cannot show that they are the latest, and a record
 // can only show that they are not: it may have gone back with them, or missed the growth.
-func (r *Rescuer) checkOutgrown(ctx context.Context, yes bool) error {
-	restarted := those(r.Roster.View(), func(m membership.Member) bool {
+func (r *Rescuer) checkOutgrown(ctx context.Context, surveyed []string, yes bool) error {
+	restarted := those(r.Roster.View(), func(m membership.Member) bool { // Version 5 says so only in its presence.
 		return slices.ContainsFunc(slices.Collect(maps.Values(m.Groups)), (*pb.GroupReport).GetAwaitsAbandon)
 	})
-	if len(restarted) == 0 {
+	if restarted = slices.Compact(slices.Sorted(slices.Values(append(restarted, surveyed...)))); len(restarted) == 0 {
 		return nil
 	}
 	switch record, err := r.Outgrown(ctx, slices.Contains(restarted, r.Roster.Name())); {
@@ -142,8 +142,8 @@ func (r *Rescuer) checkOutgrown(ctx context.Context, yes bool) error {
 		return refusal.New(refusal.WrongState, "%s shows that the site grew back or went on after the disk of %s was written, so going on from that loses saved steps; "+
 			"start the servers that have the later copies, or restore a backup, or accept the loss with --old-disks", record, strings.Join(restarted, " and "))
 	case yes:
-		return refusal.New(refusal.WrongState, "%s restarted after an abandonment, and going on from an old copy of a disk would lose saved steps; no record shows one, but none can rule it out; "+
-			"start any servers that have later copies, or accept that risk with --old-disks", strings.Join(restarted, " and "))
+		return refusal.New(refusal.WrongState, "%s restarted after an abandonment, and going on from an old copy of a disk would lose saved steps; %s has no record that shows one, and none can rule it out; "+
+			"start any servers that have later copies, or accept that risk with --old-disks", strings.Join(restarted, " and "), r.Roster.Name())
 	}
 	return nil
 }
@@ -269,7 +269,7 @@ func (r *Rescuer) force(ctx context.Context, how *pb.Rescue, losses map[uint32]*
 			asks[loss.From], loss.Obstacle = ask, loss.From+unanswered
 		}
 	}
-	forced, _ := r.askAll(ctx, asks)
+	forced, _, _ := r.askAll(ctx, asks)
 	for _, loss := range forced {
 		losses[loss.Shard] = loss
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
@@ -36,8 +37,8 @@ func (g *gathering) wait() []*tesselv1.ShardLoss {
 	return g.losses
 }
 
-// askAll returns what the servers that answer in time say, and the readings of their clocks.
-func (r *Rescuer) askAll(ctx context.Context, asks map[string]*pb.Rescue) (_ []*tesselv1.ShardLoss, readings map[string]uint64) {
+// askAll returns what the servers that answer in time say, the readings of their clocks, and which of them would go on from survivors that have restarted.
+func (r *Rescuer) askAll(ctx context.Context, asks map[string]*pb.Rescue) (_ []*tesselv1.ShardLoss, readings map[string]uint64, restarted []string) {
 	ctx, cancel := context.WithTimeout(ctx, roundTime)
 	defer cancel()
 	var all gathering
@@ -48,10 +49,14 @@ func (r *Rescuer) askAll(ctx context.Context, asks map[string]*pb.Rescue) (_ []*
 			all.mu.Lock()
 			defer all.mu.Unlock()
 			readings[server] = report.GetUptimeMs()
+			if report.GetSurvivorsRestarted() {
+				restarted = append(restarted, server)
+			}
 			return report.GetGroups()
 		})
 	}
-	return all.wait(), readings
+	losses := all.wait()
+	return losses, readings, restarted
 }
 
 func (r *Rescuer) ask(ctx context.Context, server string, ask *pb.Rescue) *pb.RescueReport {
@@ -114,12 +119,14 @@ func (r *Rescuer) obey(ctx context.Context, ask *pb.Rescue) *pb.RescueReport {
 		return report
 	}
 	var all gathering
+	var restarted atomic.Bool
 	for group := range uint32(len(r.Maps.Map().GetGroups())) {
 		if raft := r.Raft(group); raft != nil && (len(ask.Force) == 0 || slices.Contains(ask.Force, group)) {
-			all.run(func() []*tesselv1.ShardLoss { return r.survey(ctx, group, raft, ask) })
+			all.run(func() []*tesselv1.ShardLoss { return r.survey(ctx, group, raft, ask, &restarted) })
 		}
 	}
 	report.Groups = all.wait()
+	report.SurvivorsRestarted = restarted.Load()
 	return report
 }
 
@@ -144,7 +151,7 @@ func (r *Rescuer) checkAge(ask *pb.Rescue) error {
 }
 
 // survey says nothing of a group of which another server has a later copy, unless this one's is disputed.
-func (r *Rescuer) survey(ctx context.Context, group uint32, raft *multiraft.Group, ask *pb.Rescue) []*tesselv1.ShardLoss {
+func (r *Rescuer) survey(ctx context.Context, group uint32, raft *multiraft.Group, ask *pb.Rescue, restarted *atomic.Bool) []*tesselv1.ShardLoss {
 	var without []multiraft.NodeID
 	for _, id := range ask.Without {
 		without = append(without, multiraft.NodeID(id))
@@ -156,6 +163,9 @@ func (r *Rescuer) survey(ctx context.Context, group uint32, raft *multiraft.Grou
 		}
 	}
 	loss, err := act(ctx, without)
+	if loss.SurvivorsRestarted {
+		restarted.Store(true)
+	}
 	verdict := r.Verdict(group)
 	if _, better := errors.AsType[multiraft.BetterCopyError](err); better && !forcing && verdict != Disputed {
 		return nil

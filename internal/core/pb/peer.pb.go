@@ -1310,9 +1310,11 @@ type RescueReport struct {
 	// The server's clock when it was asked.
 	UptimeMs uint64 `protobuf:"varint,3,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// The server did nothing, since this command does not have its turn.
-	OutOfTurn     bool `protobuf:"varint,4,opt,name=out_of_turn,json=outOfTurn,proto3" json:"out_of_turn,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OutOfTurn bool `protobuf:"varint,4,opt,name=out_of_turn,json=outOfTurn,proto3" json:"out_of_turn,omitempty"`
+	// A group would go on from survivors of an earlier abandonment, of which none has kept running.
+	SurvivorsRestarted bool `protobuf:"varint,5,opt,name=survivors_restarted,json=survivorsRestarted,proto3" json:"survivors_restarted,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RescueReport) Reset() {
@@ -1369,6 +1371,13 @@ func (x *RescueReport) GetUptimeMs() uint64 {
 func (x *RescueReport) GetOutOfTurn() bool {
 	if x != nil {
 		return x.OutOfTurn
+	}
+	return false
+}
+
+func (x *RescueReport) GetSurvivorsRestarted() bool {
+	if x != nil {
+		return x.SurvivorsRestarted
 	}
 	return false
 }
@@ -1711,12 +1720,13 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\bpresence\x18\x02 \x01(\v2\x18.tessel.cluster.PresenceR\bpresence:\x04\xf8\xf3(\x05\"'\n" +
 	"\fAbandonments\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"\x8f\x01\n" +
+	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"\xc6\x01\n" +
 	"\fRescueReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12,\n" +
 	"\x06groups\x18\x02 \x03(\v2\x14.tessel.v1.ShardLossR\x06groups\x12\x1b\n" +
 	"\tuptime_ms\x18\x03 \x01(\x04R\buptimeMs\x12\x1e\n" +
-	"\vout_of_turn\x18\x04 \x01(\bR\toutOfTurn\"\xfc\x01\n" +
+	"\vout_of_turn\x18\x04 \x01(\bR\toutOfTurn\x125\n" +
+	"\x13survivors_restarted\x18\x05 \x01(\bB\x04\xf8\xf3(\x06R\x12survivorsRestarted\"\xfc\x01\n" +
 	"\aInquiry\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1e\n" +

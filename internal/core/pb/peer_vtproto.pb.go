@@ -489,6 +489,7 @@ func (m *RescueReport) CloneVT() *RescueReport {
 	r.Nonce = m.Nonce
 	r.UptimeMs = m.UptimeMs
 	r.OutOfTurn = m.OutOfTurn
+	r.SurvivorsRestarted = m.SurvivorsRestarted
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*tesselv1.ShardLoss, len(rhs))
 		for k, v := range rhs {
@@ -2078,6 +2079,16 @@ func (m *RescueReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SurvivorsRestarted {
+		i--
+		if m.SurvivorsRestarted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.OutOfTurn {
 		i--
 		if m.OutOfTurn {
@@ -2907,6 +2918,9 @@ func (m *RescueReport) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeMs))
 	}
 	if m.OutOfTurn {
+		n += 2
+	}
+	if m.SurvivorsRestarted {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7120,6 +7134,26 @@ func (m *RescueReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OutOfTurn = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurvivorsRestarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SurvivorsRestarted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12036,6 +12070,26 @@ func (m *RescueReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OutOfTurn = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurvivorsRestarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SurvivorsRestarted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -63,6 +63,9 @@ type Loss struct {
 	Voters []NodeID
 	// Whole says that the survivors prove that no saved entry is lost.
 	Whole bool
+	// SurvivorsRestarted says that only the few voters of an earlier forcing are known, and that all who answer have restarted.
+	// Their disks may be from before the group grew again.
+	SurvivorsRestarted bool
 }
 
 // survey asks all of a group's servers how far they are.
@@ -242,6 +245,11 @@ func (g *Group) judge(s *survey) (Loss, error) {
 		loss.Witnessed = max(loss.Witnessed, g.view.index)
 	}
 	loss.Whole = loss.Witnessed == 0 && g.metEverySave(s)
+	if view := s.latestView(g.view); Forcings(view.index) > 0 && len(view.voters) < minVoters {
+		answered := g.those(view.voters, s.answers, func(*report) bool { return true })
+		running := g.those(view.voters, s.answers, func(r *report) bool { return !r.recovering })
+		loss.SurvivorsRestarted = len(answered) > 0 && len(running) == 0
+	}
 	switch {
 	case len(s.without) > 0 || loss.Witnessed > 0 || g.mayLackEntries(s, loss.Voters, reached):
 		return loss, nil
