@@ -6,8 +6,8 @@
 
 **Cause.** The read's `unavailable` was passed on, and the command takes that for the whole site's failure.
 
-**Fix.** That subject is kept, with the reason, and the command goes on.
+**Fix.** That subject is kept, with the reason, and the command goes on. The first fix missed the read of its last entry, which a second test run found.
 
 **Cost.** Such a subject must be retired by name.
 
-**Test.** `gateway.TestAnUnreadableJournalKeepsOnlyItsOwnSubjectFromRetiring` failed without the fix.
+**Test.** `gateway.TestAnUnreadableJournalKeepsOnlyItsOwnSubjectFromRetiring` and `gateway.TestAnUnreadableLastEntryKeepsOnlyItsOwnSubjectFromRetiring` failed without their fixes.

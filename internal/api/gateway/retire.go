@@ -52,8 +52,8 @@ func checkIdle(ctx context.Context, at shard, req *tesselv1.RetireSubjectRequest
 	}
 	read := &tesselv1.ReadJournalRequest{Subject: req.Subject, After: max(head, 1) - 1, Limit: 1, AnyHistory: true}
 	answer, err := at.query(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: read}})
-	if err != nil {
-		return err
+	if err != nil { // As in checkNeverOnBoard.
+		return refusal.New(refusal.WrongState, "%s may not be idle, and its last entry cannot be read to tell: %s", req.Subject, refusal.From(err).Reason)
 	}
 	entries := answer.GetJournal().GetEntries()
 	if head == 0 || len(entries) == 0 {
