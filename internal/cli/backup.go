@@ -172,7 +172,7 @@ func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "restore FILE|ARCHIVE", Short: "Fill the empty data folder of one founder of a new site from a backup",
 		Long: "Run this on one server only, with the settings of its tessel serve. Then start it, and the site's other servers with empty data folders.\n" +
-			"To replace the earlier site, stop its servers first, and give --replace. Otherwise the new site is a drill, which touches nothing outside.",
+			"To replace the earlier site, stop its servers first, and give --replace. Otherwise the new site is a drill, which touches nothing outside but its archive.",
 		Example: "  tessel backup restore yard.backup --replace --config tessel.yaml --name s1",
 	}
 	source := settingsFlags(cmd, config.ServerSettings())

@@ -12,7 +12,8 @@
 
 **Cost.** An operator who forgets `--replace` must restore again. A drill cannot rehearse an upgrade.
 
-**Left.** Only the settings that `restore` reads are checked. Contacts that are added later, or on another of the drill's machines, were [dealt with later](a-drill-dialled-live-contacts.md).
+**Left.** A drill adds its sealed segments to its archive, which costs only room, since names hold hashes. A test run found that the manual denied it, and it now says so.
+Only the settings that `restore` reads are checked. Contacts that are added later, or on another of the drill's machines, were [dealt with later](a-drill-dialled-live-contacts.md).
 
 **Tests.** `backup.TestADrillIsClosedToProgramsThatKnowOfNone` and `backup.TestADrillWithContactsIsRefused` failed without the fix.
 `backup.TestADrillTouchesNothingOutsideUntilItReplacesTheSite` replaces `TestADrillTouchesNothingOutsideUntilItIsPromoted`, and restores the drill's own backup where that promoted. The drill's pending lift is then in doubt, as after any restore, and a later one is fulfilled.
