@@ -82,7 +82,7 @@ func TestRestartedSurvivorsGoOnFromALearnerThatIsAhead(t *testing.T) {
 						cl.requireStuck(a)
 						require.True(t, cl.status(a).AwaitsForce)
 						loss := cl.forceAtABestCopy(0)
-						require.Equal(t, Loss{Kept: loss.Kept, Voters: cl.site}, loss)
+						require.Equal(t, Loss{Kept: loss.Kept, Voters: cl.site, SurvivorsRestarted: true}, loss)
 						cl.converge()
 					})
 				})
