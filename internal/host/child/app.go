@@ -47,6 +47,7 @@ type Config struct {
 type App struct {
 	Config
 	description       *description
+	late              lateFiles
 	kinds             []kind.Hosted
 	handlers, actions *keeper
 	// suspects runs the calls that may have killed the actions' child.
@@ -90,9 +91,11 @@ func (a *App) start() (err error) {
 	if a.Path, err = filepath.Abs(a.Path); err != nil {
 		return err
 	}
-	if _, err := os.Stat(a.Path); err != nil {
+	resolved, err := filepath.EvalSymlinks(a.Path)
+	if err != nil {
 		return err
 	}
+	a.late.folder = filepath.Dir(resolved)
 	if err := a.outliveOrphans(); err != nil {
 		return err
 	}
@@ -149,9 +152,12 @@ var errChanged = errors.New("its code has changed since this host started")
 
 // spawn starts a child. Each must be like the first, since the site has been told what this host reads.
 func (a *App) spawn(role string, patience time.Duration) (*process, error) {
+	if a.late.changed.Load() {
+		return nil, errChanged
+	}
 	cmd, printed := a.command(), &output{log: a.Log.With("child", role)}
 	cmd.Stdout, cmd.Stderr = printed, printed
-	p, err := startProcess(a.tasks, cmd, patience)
+	p, err := startProcess(a.tasks, cmd, patience, &a.late)
 	switch {
 	case err != nil && len(printed.first) > 0:
 		return nil, fmt.Errorf("%w, and printed:\n%s", err, printed.first)

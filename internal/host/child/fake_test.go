@@ -22,6 +22,7 @@ func TestMain(m *testing.M) {
 }
 
 // playApp has a kind whose state counts its events. Its folder may hold the text of its build, and gets a line for each call.
+// An event whose data is a path loads that file.
 func playApp() {
 	if os.Remove("killed once") == nil {
 		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
@@ -50,6 +51,8 @@ func playApp() {
 		}
 	}
 	var payload string
+	self, _ := filepath.EvalSymlinks("app")
+	folder := filepath.Dir(self)
 	for {
 		var r request
 		if requests.Decode(&r) != nil {
@@ -63,10 +66,13 @@ func playApp() {
 			send(answer{ID: r.ID, State: strconv.Itoa(count + slow), Left: len(r.Events) - slow})
 			continue
 		}
-		for _, e := range r.Events {
-			misbehave(e.Data)
-		}
 		a := answer{ID: r.ID}
+		for _, e := range r.Events {
+			if misbehave(e.Data); filepath.IsAbs(e.Data) {
+				path, _ := filepath.Rel(folder, e.Data)
+				a.Loaded = fileHashes{path: hashOf(e.Data)}
+			}
+		}
 		switch r.Op {
 		case opDecide:
 			misbehave(r.Input.Command)

@@ -109,7 +109,7 @@ func (a *App) askAlone(r *request) (*answer, *tesselv1.Refusal) {
 		switch p.close(); {
 		case got != nil:
 			return got, nil
-		case a.tasks.Context().Err() != nil:
+		case a.tasks.Context().Err() != nil, errors.Is(p.cause, errChanged):
 			return nil, errNoChild
 		case errors.Is(p.cause, errHung):
 			return nil, refusal.New(refusal.HandlerHung, "a process that ran nothing else %v", p.cause)

@@ -12,8 +12,8 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
-// trailerMark is in no JSON. In a snapshot it parts the state from its trailer, which is a list that ends with the maker.
-// Before that come the initial fields that events have removed, for version 5, which reads the maker as an empty name.
+// trailerMark is in no JSON. In a snapshot it parts the state from its trailer, which is a list that ends with its origin.
+// Before that come the initial fields that events have removed, for version 5, which reads the origin as an empty name.
 var trailerMark = []byte{0}
 
 // maker stands for the code that built a state. Only the same code is known to build the same state from the journal.
@@ -23,14 +23,20 @@ type maker struct {
 	Kind string `json:"kind"`
 }
 
+// origin is a maker with the files that its host's children had loaded late.
+type origin struct {
+	maker
+	Late fileHashes `json:"late,omitempty"`
+}
+
 func makerOf(build string, d kindDefinition) maker {
 	hash := sha256.New()
 	_ = json.NewEncoder(hash).Encode([]any{d.Initial, d.Events}) // Neither the encoding nor the write can fail.
 	return maker{Build: build, Kind: fmt.Sprintf("%.8x", hash.Sum(nil))}
 }
 
-// readMaker gives one that matches no code if the trailer names none, as in a snapshot of version 5.
-func readMaker(trailer []byte) (m maker) {
+// readOrigin gives one that matches no code if the trailer names none, as in a snapshot of version 5.
+func readOrigin(trailer []byte) (m origin) {
 	var items []json.RawMessage
 	if json.Unmarshal(trailer, &items) == nil && len(items) > 0 {
 		_ = json.Unmarshal(items[len(items)-1], &m)
@@ -50,14 +56,14 @@ func (s *state) Snapshot() (uint32, []byte, error) {
 			items = append(items, name)
 		}
 	}
-	tail, err := json.Marshal(append(items, s.kind.maker))
+	tail, err := json.Marshal(append(items, origin{s.kind.maker, s.kind.app.late.all()}))
 	return s.kind.definition.Version, slices.Concat(data, trailerMark, tail), err
 }
 
 // Restore upgrades no state: one version may have had several shapes, and an upgrade does not say which it reads.
 func (k *childKind) Restore(version uint32, data []byte) (kind.State, error) {
 	text, trailer, _ := bytes.Cut(data, trailerMark)
-	if version != k.definition.Version || readMaker(trailer) != k.maker {
+	if by := readOrigin(trailer); version != k.definition.Version || by.maker != k.maker || !k.app.late.adopt(by.Late) {
 		return nil, errors.New("the snapshot was made by other code than this build of the app, or does not say by which")
 	}
 	return &state{kind: k, text: string(text)}, nil

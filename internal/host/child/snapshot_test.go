@@ -3,12 +3,17 @@ package child
 import (
 	"bytes"
 	"encoding/json"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
@@ -60,4 +65,56 @@ func TestASnapshotThatNamesNoCodeIsPassedOver(t *testing.T) {
 		_, err := k.Restore(1, []byte(data))
 		require.Error(t, err)
 	}
+}
+
+func TestASnapshotIsPassedOverIfAFileThatWasLoadedLateHasChanged(t *testing.T) {
+	first, tariff := startFake(t), filepath.Join(t.TempDir(), "tariff")
+	snapshot := func(s kind.State) []byte {
+		_, data, err := s.Snapshot()
+		require.NoError(t, err)
+		return data
+	}
+	restore := func(price string, data []byte) (kind.State, error) {
+		require.NoError(t, os.WriteFile(tariff, []byte(price), 0o600))
+		next, err := Start(Config{Path: first.Path, Log: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		t.Cleanup(next.Close)
+		return next.Kinds()[0].Kind.Restore(1, data)
+	}
+	require.NoError(t, os.WriteFile(tariff, []byte("1"), 0o600))
+	require.Equal(t, "6b86b273ff34fce1", hashOf(tariff), "as in the SDK's test")
+	s := first.Kinds()[0].Kind.New()
+	require.NoError(t, s.Apply(1, &tesselv1.Event{Type: "e", Version: 1, Data: []byte(tariff)}))
+	data := snapshot(s)
+
+	_, err := restore("10", data)
+	require.Error(t, err)
+	s, err = restore("1", data)
+	require.NoError(t, err)
+	_, err = restore("10", snapshot(s))
+	require.Error(t, err, "a host that never loaded the file has passed the state on")
+}
+
+func TestAHostEndsIfItsChildrenLoadTwoFormsOfAFile(t *testing.T) {
+	app, tariff := startFake(t), filepath.Join(t.TempDir(), "tariff")
+	load := func(price string) error {
+		require.NoError(t, os.WriteFile(tariff, []byte(price), 0o600))
+		s := app.Kinds()[0].Kind.New()
+		require.NoError(t, s.Apply(1, &tesselv1.Event{Type: "e", Version: 1, Data: []byte(tariff)}))
+		_, _, err := s.Snapshot()
+		return err
+	}
+	require.NoError(t, load("1"))
+	require.ErrorIs(t, load("10"), errNoChild)
+	require.ErrorIs(t, <-app.Failed(), errChanged)
+}
+
+func TestASnapshotThatDependsOnTooManyFilesServesOnlyItsProcess(t *testing.T) {
+	late := lateFiles{folder: t.TempDir()}
+	for i := range mostLateFiles + 1 {
+		require.NoError(t, late.add(fileHashes{strconv.Itoa(i): ""}))
+	}
+	require.Len(t, late.all(), 1)
+	require.True(t, late.adopt(late.all()))
+	require.False(t, late.adopt(fileHashes{".": "another process's"}))
 }
