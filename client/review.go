@@ -108,6 +108,10 @@ func (c *Client) reasonToLeave(k *call, now time.Time) (why string, ticksLeft in
 	}
 	ticksLeft = k.waitsFrom + resendTicks<<min(max(k.attempts-1, 0), 2) + int((k.await()+limits.RoundTrip(len(k.body)))/tick) - c.ticks
 	ticksLeft += l.outflow.queueTicks(k.tag)
+	// The first leader that a call learns of is no change: its server forwards it there. A large copy would share a slow line with it.
+	if k.leader == nil && k.tag != 0 && limits.Crossing(len(k.body)) > 0 {
+		k.leader = leader
+	}
 	switch {
 	case l.lost:
 		return "was lost before it answered", 0

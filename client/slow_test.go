@@ -337,3 +337,28 @@ func TestSmallReportsThatAreSlowToBeAnsweredDoNotShutOutALargeOne(t *testing.T) 
 		}
 	})
 }
+
+func TestANewClientsLargeRequestStaysWithTheServerThatForwardsIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		meanwhile func(*cluster)
+		want      string
+	}{
+		"the leader is found": {func(*cluster) {}, "1 b SAVED"},
+		"and then changes":    {func(c *cluster) { c.servers[2].SetRoutes(routes(2, 2)) }, "1 b unanswered"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, func(c *cluster) {
+				const size = 900_000
+				c.net.SetDelay("a", "client", 50*time.Millisecond)
+				c.onSend(func(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+					receipt := c.site.Run(req)
+					time.AfterFunc(limits.RoundTrip(size), func() { done(receipt) })
+				})
+				time.AfterFunc(2*time.Second, func() { test.meanwhile(c) })
+				_, err := c.dial([]string{"b:1"}).Send(c.Context(), &tesselv1.SendRequest{Subject: tractor, Command: "c", Data: make([]byte, size)})
+				require.NoError(c, err)
+				require.Equal(c, test.want, c.tried()[0])
+			})
+		})
+	}
+}

@@ -217,8 +217,13 @@ func (d *desk) review() {
 					j.heldUpAt = now
 					d.Mesh.SayBackedUp(j.from)
 				}
+				patience := workTime
+				// The step must cross that slow line too, on the holder's link to the leader, which no third server sees.
+				if j.heldUpAt != 0 && leader.Name != j.at.Name && leader.Name != d.Roster.Name() {
+					patience += limits.Crossing(len(j.req.Data))
+				}
 				// Without a leader its holder cannot save it, so the caller hears sooner.
-				waits = now-max(j.began, j.heldUpAt) < workTime && age < longestJourney && leader.Name != ""
+				waits = now-max(j.began, j.heldUpAt) < patience && age < longestJourney && leader.Name != ""
 			}
 			if waits && j.at == view.Link(j.at.Name) {
 				continue

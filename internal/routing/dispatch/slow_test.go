@@ -171,3 +171,33 @@ func TestALargeRequestsTimeOnTheWayIsNotTakenFromItsHosts(t *testing.T) {
 		require.Zero(t, unknown)
 	})
 }
+
+// slowToSave is a worker whose step takes as long as its request did. That crosses the link to the leader, which the origin does not see.
+type slowToSave struct{ onWorker }
+
+func (h slowToSave) Handle(req *tesselv1.SendRequest, done func(*tesselv1.Receipt)) {
+	time.AfterFunc(limits.Crossing(len(req.Data)), func() { h.onWorker.Handle(req, done) })
+}
+
+func TestAServerThatDoesNotLeadWaitsForAStepToCrossASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net, clock := fault.NewMemNetwork(1, 5*time.Millisecond, 5*time.Millisecond), fault.NewFakeClock()
+		var mesh *transport.Mesh
+		start := func(name string, boot uint64, network env.Network) *dispatch.Dispatcher {
+			p := membershiptest.Process{Env: env.Env{Net: network, Clock: clock}, Name: name, Boot: boot, Listens: name != "worker"}
+			return membershiptest.Start(t, p, func(m *transport.Mesh, members *membership.Roster) *dispatch.Dispatcher {
+				mesh = m
+				return dispatch.New(dispatch.Config{Mesh: m, Roster: members, Host: slowToSave{}, Leader: onWorker{}, Clock: clock})
+			})
+		}
+		start(membershiptest.Leader, 1, net.Boot(membershiptest.Leader))
+		origin := start("origin", 3, net.Boot("origin"))
+		start("worker", 2, slowNet{net.Boot("worker"), new(atomic.Int64)})
+		mesh.SetPeers(map[string]string{membershiptest.Leader: membershiptest.Leader + ":1", "origin": "origin:1"})
+		time.Sleep(5 * time.Second)
+		receipts := make(chan *tesselv1.Receipt, 1)
+		origin.Send([]*tesselv1.SendRequest{{Subject: "s/k/a", RequestId: "r", Data: make([]byte, 900_000)}}, reply.Func(func(r *tesselv1.Receipt) { receipts <- r }))
+		receipt := <-receipts
+		require.Equal(t, tesselv1.Status_SAVED, receipt.Status, receipt.Refusal)
+	})
+}
