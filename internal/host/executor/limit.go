@@ -67,6 +67,8 @@ type learned struct {
 	last     time.Duration
 	// usual is the time of a call that does not queue, or 0 while that is being measured.
 	usual time.Duration
+	// firstUsual is what that was as it settled.
+	firstUsual time.Duration
 	// Unless usual is confirmed by two measurements, it may hold a wait behind other hosts' calls. doubted is the one before.
 	confirmed bool
 	doubted   time.Duration
@@ -108,7 +110,11 @@ func (p *Pool) newLimit(named bool) limit {
 // startOver is for a destination that is back from an outage.
 func (l *limit) startOver() { l.calls = min(l.calls, l.first) }
 
-func (l *limit) allowed() time.Duration { return min(max(slack, 2*l.usual), l.ceiling()) }
+// allowed does not double a usual time that has risen. That may hold other hosts' queue, and each would double the last.
+func (l *limit) allowed() time.Duration {
+	wait := min(l.usual, max(l.firstUsual, l.usual/2))
+	return min(max(slack, l.usual+wait), l.ceiling())
+}
 
 // ceiling keeps calls well within their timeout.
 func (l *limit) ceiling() time.Duration {
@@ -184,7 +190,7 @@ func (l *limit) pace() time.Duration {
 // A host that took others' queue for the usual time would outbid them, and they it. So one that then meets a queue measures again.
 func (l *limit) learn(beside, needed float64) {
 	if l.shared.best = min(cmp.Or(l.shared.best, l.recent), l.recent); !l.settled {
-		l.usual, l.lowest, l.age = l.recent, l.recent, l.age+1/beside
+		l.usual, l.firstUsual, l.lowest, l.age = l.recent, l.recent, l.recent, l.age+1/beside
 		l.settled, l.uneven = l.age >= firstRounds && float64(l.samples) >= needed, needed > unevenFrom
 		return
 	}
@@ -199,6 +205,7 @@ func (l *limit) learn(beside, needed float64) {
 	if l.rounds, l.lowest = l.rounds+1/beside, min(l.lowest, l.recent); l.rounds >= measuredRounds {
 		l.usual, l.confirmed, l.doubted = l.lowest, (l.lowest-l.doubted).Abs() < l.doubted/4, 0
 		l.uneven = l.uneven || l.confirmed && needed > unevenFrom
+		l.rounds, l.lowest = 0, math.MaxInt64 // Or a queue that creeps up would at last pass for a changed target.
 	}
 }
 

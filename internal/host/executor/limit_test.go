@@ -336,3 +336,45 @@ func TestManyDestinationsThatAreSlowOrHangHoldUpASoundOneOnlyForSeconds(t *testi
 		})
 	}
 }
+
+// A host cannot tell such a rise from other hosts' queue.
+func TestAUsualTimeThatHasRisenIsNotDoubledByAQueue(t *testing.T) {
+	for name, c := range map[string]struct{ rise, takes, most time.Duration }{
+		"at once":  {time.Second, 2 * time.Second, 3700 * time.Millisecond},
+		"by steps": {2 * time.Minute, 3 * time.Second, 5500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const first = 450 * time.Millisecond
+				rises := time.Now().Add(30 * time.Second)
+				to := newTarget(40, func() time.Duration {
+					return first + time.Duration(float64(c.takes-first)*min(max(time.Since(rises).Seconds()/c.rise.Seconds(), 0), 1))
+				})
+				time.AfterFunc(4*time.Minute, func() {
+					to.mu.Lock()
+					defer to.mu.Unlock()
+					to.most = 0
+				})
+				drain(t, to, timed, 1, 9000, 0)
+				require.Less(t, c.takes*time.Duration(to.most)/40, c.most)
+			})
+		})
+	}
+}
+
+func TestAQuickTargetThatTurnsSlowDuringABurstStaysWithinItsTimeout(t *testing.T) {
+	knownbug.Expect(t, "calls time out in the queue")
+	var longest time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		slows := time.Now().Add(5 * time.Second)
+		to := newTarget(8, func() time.Duration {
+			if time.Now().Before(slows) {
+				return 10 * time.Millisecond
+			}
+			return time.Second
+		})
+		drain(t, to, timed, 1, 6000, 0)
+		longest = to.longest
+	})
+	require.Less(t, longest, timed.Timeout, "calls time out in the queue")
+}

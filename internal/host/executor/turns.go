@@ -130,10 +130,12 @@ func (t *turns) learnUnloaded(c *Call, took, now time.Duration) {
 	}
 	if l := c.seat.at.turn.lane; took >= l.timeout/4 {
 		t.promptLead = max(t.promptLead-2, 0)
+	} else if l.hasLine() && took < l.timeout/10 {
+		t.promptLead += 2 // A slow gateway gives each host only a few prompt answers.
 	} else if l.hasLine() {
 		t.promptLead++
 	}
-	if t.promptLead == promptCrowd {
+	if t.promptLead >= promptCrowd {
 		t.unloaded, t.crowdAt, t.promptLead = 0, now, 0
 	}
 }

@@ -334,3 +334,17 @@ func TestAStreamOfNewDestinationsDoesNotShutOutThoseThatWait(t *testing.T) {
 		require.Equal(t, 100, done)
 	})
 }
+
+// The gateway is one host's third of 13 calls a second.
+func TestDestinationsThatAreSlowByNatureHideNoQueueAtASlowGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHost(t, newTarget(1, always(230*time.Millisecond)), timed)
+		cranes := &host{pool: h.pool, to: newTarget(5000, always(6*time.Second)), destinations: 5000, subjects: 4000}
+		cranes.owe(15, 1)
+		cranes.owed.Wait()
+		h.destinations = 400
+		h.owe(300, 1)
+		h.owed.Wait()
+		require.Less(t, h.to.longest, timed.Timeout, "calls time out in the gateway")
+	})
+}
