@@ -112,7 +112,7 @@ func (l *limit) startOver() { l.calls = min(l.calls, l.first) }
 
 // allowed does not double a usual time that has risen. That may hold other hosts' queue, and each would double the last.
 func (l *limit) allowed() time.Duration {
-	wait := min(l.usual, max(l.firstUsual, l.usual/3))
+	wait := min(l.usual, max(l.firstUsual, l.usual/2))
 	return min(max(slack, l.usual+wait), l.ceiling())
 }
 
