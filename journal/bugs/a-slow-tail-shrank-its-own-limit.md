@@ -17,6 +17,6 @@ With no quick answer for a second, it forgot that most calls are quick, and each
 **Cost.** A target that hangs during such a lull gets up to its whole limit of calls, as one with none under way always did.
 
 **What remains.** A cold host needs four or five rounds of 8 s: `executor.TestAColdHostSoonKeepsUpWithASlowTail`. With exponential times, about one random seed in 100 measures its usual time again, and is behind for 40 to 65 s. None of the test's own was.
-The thinnest margin is now in `executor.TestUnevenCallsDoNotHideAQueue`: 9.2 s of its 10 in the worst of 870 runs. A trace showed [hosts that outbid each other](../calls-at-once.md#what-failed).
+The thinnest margin was then in `executor.TestUnevenCallsDoNotHideAQueue`: 9.2 s of its 10 in the worst of 870 runs. A trace showed [hosts that outbid each other](hosts-doubled-each-others-queue.md).
 
 **Test.** `executor.TestASlowTailThatIsAllThatIsUnderWayKeepsOutNoQuickCall`.

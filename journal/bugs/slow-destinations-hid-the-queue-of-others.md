@@ -13,5 +13,6 @@
 | 16 | 5, 17 and 49 s | 0 |
 
 - **Cost.** After a prompt burst, slow destinations may be throttled until some of their calls again begin among few.
-- **What stays.** A gateway so slow that a host gets under 12 prompt answers from it is still overrun after slow calls.
-- **Test.** `executor.TestDestinationsThatAreSlowByNatureHideNoQueueOfOthers`.
+- **A slower gateway** gave each host under 12 prompt answers, so one of 13 to 17 calls a second was still overrun. An answer within a tenth of the timeout now counts twice. Of 24 runs on fake time in which three hosts' burst followed slow calls by 1 or 4 s, 20 were overrun before, and 4 after. Version 5 is in all.
+- **What stays.** At 14 calls a second or fewer, three hosts' first 32 calls take most of the timeout. About one burst in 24 is then overrun with no slow calls at all, probably since [one host's calls stand behind the others'](a-crowd-of-slow-destinations-held-up-others.md). At 10 a second, every one is.
+- **Test.** `executor.TestDestinationsThatAreSlowByNatureHideNoQueueOfOthers`, `executor.TestDestinationsThatAreSlowByNatureHideNoQueueAtASlowGateway`.
