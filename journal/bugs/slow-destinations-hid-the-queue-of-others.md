@@ -13,6 +13,7 @@
 | 16 | 5, 17 and 49 s | 0 |
 
 - **Cost.** After a prompt burst, slow destinations may be throttled until some of their calls again begin among few.
-- **A slower gateway** gave each host under 12 prompt answers, so one of 13 to 17 calls a second was still overrun. An answer within a tenth of the timeout now counts twice. Of 24 runs on fake time in which three hosts' burst followed slow calls by 1 or 4 s, 20 were overrun before, and 4 after. Version 5 is in all.
-- **What stays.** At 14 calls a second or fewer, three hosts' first 32 calls take most of the timeout. About one burst in 24 is then overrun with no slow calls at all, probably since [one host's calls stand behind the others'](a-crowd-of-slow-destinations-held-up-others.md). At 10 a second, every one is.
-- **Test.** `executor.TestDestinationsThatAreSlowByNatureHideNoQueueOfOthers`, `executor.TestDestinationsThatAreSlowByNatureHideNoQueueAtASlowGateway`.
+- **A slower gateway** gave each host under 12 prompt answers, so one of 13 calls a second was still overrun, in 80 runs of 80 on fake time. An answer within a tenth of the timeout now counts twice, which left 23. Counting it four times left 25.
+  A trace showed the rest: other hosts' calls filled a second of the queue, and a host took that silence for a hang and added 32 calls. In a line that has had a prompt crowd, a silence must now outlast half of the last answer's time. That left 2 of 240, at 12 s. Destinations that hang in such a line hold up the others for up to 4 s longer.
+- **What stays.** At about 10 calls a second, three hosts' first 32 calls alone take the whole timeout. Version 5 overruns all of these gateways, by a minute.
+- **Test.** `executor.TestDestinationsThatAreSlowByNatureHideNoQueueOfOthers`, `executor.TestDestinationsThatAreSlowByNatureHideNoQueueAtASlowGateway`, `executor.TestAStretchOfOtherHostsCallsInAGatewayIsNoStall`.

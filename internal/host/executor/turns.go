@@ -47,6 +47,8 @@ type lane struct {
 	// latestWaits says that the last newcomer to come has had no turn. spare offers it one beyond the window, since the line stands still.
 	latestWaits, spare bool
 	spared             int
+	// queueTime is the last answer's, if the line has had a prompt crowd since it began at lineAt.
+	lineAt, queueTime time.Duration
 }
 
 // turn is a destination's part in that. One with no lane needs no turn.
@@ -87,7 +89,8 @@ func (l *lane) allows(d *destination) bool {
 	}
 	if d.turn.state == noTurn {
 		if !l.hasLine() {
-			l.movedAt = d.pool.executor.now()
+			now := d.pool.executor.now()
+			l.movedAt, l.lineAt, l.queueTime = now, now, 0
 		}
 		if d.turn.state = awaitsTurn; d.turn.next == nil || l == &d.pool.turns.prompt && !d.turn.again {
 			l.newcomers.Push(d)
@@ -117,6 +120,9 @@ func (t *turns) ended(c *Call, answered bool, now time.Duration) {
 	if answered {
 		t.learnUnloaded(c, took, now)
 		t.answered(&d.turn, took)
+		if t.crowdAt > own.lineAt {
+			own.queueTime = took
+		}
 	}
 	if own.hasLine() && !own.hasRoom() {
 		d.turn.state = endsTurn
@@ -156,13 +162,13 @@ func (t *turns) answered(of *turn, took time.Duration) {
 	}
 }
 
-// widenIfStalled keeps destinations that hang from holding up the rest. A queue would move.
+// widenIfStalled keeps destinations that hang from holding up the rest. A queue would move, though other hosts' calls may fill a long stretch of it.
 func (l *lane) widenIfStalled(now time.Duration) {
 	if l == nil || !l.hasLine() {
 		return
 	}
-	if now-l.movedAt >= shortestStall {
-		l.size, l.lent, l.movedAt = l.size+firstTurns, l.lent+firstTurns, now
+	if now-l.movedAt >= max(shortestStall, l.queueTime/2) {
+		l.size, l.lent, l.movedAt, l.queueTime = l.size+firstTurns, l.lent+firstTurns, now, 0
 	}
 	l.spare = l.latestWaits && l.spared < mostSpare && now-l.givenAt >= slack/2
 }

@@ -348,3 +348,15 @@ func TestDestinationsThatAreSlowByNatureHideNoQueueAtASlowGateway(t *testing.T) 
 		require.Less(t, h.to.longest, timed.Timeout, "calls time out in the gateway")
 	})
 }
+
+func TestAStretchOfOtherHostsCallsInAGatewayIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHost(t, newTarget(1, always(180*time.Millisecond)), timed)
+		h.destinations = 400
+		h.owe(300, 1)
+		time.Sleep(30 * time.Second)
+		h.to.work(1500 * time.Millisecond)
+		h.owed.Wait()
+		require.Less(t, h.to.longest, timed.Timeout, "calls time out in the gateway")
+	})
+}
