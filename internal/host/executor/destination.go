@@ -24,7 +24,7 @@ type destination struct {
 	// load is the part of used that can be calls.
 	load   int
 	saving saving
-	// moved says that a slot was taken or given back since the last watch.
+	// moved says that a slot was taken or given back, or a turn given, since the last watch.
 	moved bool
 	// probeOffers counts those since a probe was last taken.
 	probeOffers uint

@@ -77,6 +77,7 @@ func (l *lane) hasLine() bool { return l.tried.Len()+l.newcomers.Len() > 0 }
 
 func (l *lane) give(d *destination) {
 	d.turn.state, l.taken, l.givenAt = hasTurn, l.taken+1, d.pool.executor.now()
+	d.moved = true // Or a watch that is due now would take the turn back before its subject could use it.
 }
 
 // allows gives a destination a turn, if one is free. That is for one call, unless all the calls leave room in the window.
