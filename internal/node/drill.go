@@ -9,7 +9,7 @@ import (
 )
 
 // A restored site may be a drill, beside the live one. Its checks would then close keys that the live site needs,
-// and its messages would shut the live site's out. So it reaches no outside system and no other site until it is promoted.
+// and its messages would shut the live site's out. So it reaches no outside system and no other site.
 
 var (
 	errDrill = errors.New("the site was restored as a drill, so it calls no outside system, reaches no other site and keeps no continuous backup; " +

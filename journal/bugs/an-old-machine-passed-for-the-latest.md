@@ -20,4 +20,4 @@ And one of two survivors was never asked, since it waits for the other and not f
 **Cost.** Survivors with the latest disks need the flag too. A script that always gives it never sees the records' warning, so the runbook says to try without it first. A refusal takes two seconds.
 
 **Tests.** Both cases of `node.TestNoAbandonmentGoesBackUnaskedToAnOldMachineThatNoRecordOutdates` failed without the fix, and one with only its first half. `node.TestOneOfTwoSurvivorsGoesOnUnaskedOnlyIfItKeptRunning` failed without the survey's word.
-The helpers `abandon` in `node` and `abandonDisks` in `backup` now give the flag, as an operator must. `node.TestASurvivorThatLacksItsRecordOfLossesGoesOnOnlyIfAsked` now demands the words for a missing record, since every such refusal names the flag.
+The tests' functions `abandon` in `node` and `abandonDisks` in `backup` now give the flag, as an operator must. `node.TestASurvivorThatLacksItsRecordOfLossesGoesOnOnlyIfAsked` now demands the words for a missing record, since every such refusal names the flag.
