@@ -10,6 +10,6 @@
 
 **Left.** A client that is generated from the schema has no such guard.
 
-**Cost.** Such a call goes to an upgraded server, and is refused if there is none. So on a site that is all of version 5, only that release's `resolve-many` cancels accepted long actions. At first the client tried no other server, which a run on real processes found.
+**Cost.** Such a call goes to an upgraded server, and is refused if there is none. So on a site that is all of version 5, only that release's `resolve-many` cancelled accepted long actions, until [a later fix](resolve-many-cancelled-no-long-action-at-version-5.md). At first the client tried no other server, which a run on real processes found.
 
 **Test.** `client.TestAnOlderServerGetsNoDecisionThatItWouldMisread` failed without the fix.

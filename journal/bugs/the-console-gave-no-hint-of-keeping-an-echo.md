@@ -8,4 +8,6 @@
 
 **Fix.** For a commitment with `echo_ms`, the form says when to use the command. It still cannot make that ruling.
 
+**Cost.** Not measured.
+
 **Test.** `TestConsoleTellsOfKeepingAnEchoOnlyAfterALoss` failed without the fix.
