@@ -210,7 +210,10 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.parts.AddStop(n.maps.Close)
 	n.fleet = liveness.New(n.mesh, n.roster, n.clock)
 	n.groups = &groups{node: n, shards: replica.NewSet(cfg.Shards, n.otherSites())}
-	n.rescuer = recovery.New(recovery.Config{Mesh: n.mesh, Roster: n.roster, Maps: n.maps, Clock: n.clock, Raft: n.groups.Raft, Verdict: n.groups.verdict, Shard: n.groups.rescued, Outgrown: n.outgrown})
+	n.rescuer = recovery.New(recovery.Config{
+		Mesh: n.mesh, Roster: n.roster, Maps: n.maps, Clock: n.clock, Raft: n.groups.Raft, Verdict: n.groups.verdict, Shard: n.groups.rescued,
+		Outgrown: n.outgrown, MissedLoss: n.missedLoss,
+	})
 	n.parts.AddStop(n.rescuer.Close)
 	n.router = route.New(n.mesh, n.roster, n.groups)
 	awake, _ := cfg.cacheShares()

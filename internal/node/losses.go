@@ -105,6 +105,11 @@ func (n *lifetime) outgrown(ctx context.Context, isSurvivor bool) (record string
 	return "", n.data.CheckLossRecord(own)
 }
 
+// missedLoss allows for the millisecond that growing back adds.
+func (n *lifetime) missedLoss() bool {
+	return n.data != nil && n.data.LastLoss() > n.maps.LastLoss()+1
+}
+
 func (c *Config) catalog() backup.Catalog {
 	return backup.Catalog{Store: c.Archive, Cluster: c.Cluster, Site: c.Site}
 }

@@ -142,3 +142,24 @@ func TestOneOfTwoSurvivorsGoesOnUnaskedOnlyIfItKeptRunning(t *testing.T) {
 		})
 	}
 }
+
+func TestNoAbandonmentGoesBackUnaskedToADiskFromBeforeAnEarlierOne(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		time.Sleep(2 * time.Second)
+		old := s.Disks["s3"].CrashClone(vfs.CrashCloneCfg{})
+		abandonAndSave(t, s, []string{"s1", "s2"})
+		replaceTwo(t, s)
+		s.Kill(s.Servers()...)
+		require.NoError(t, vfs.CopyAcrossFS(s.Disks["s3"], "/data.last-loss", old, "/data.last-loss"))
+		s.Disks["s3"] = old
+		s.Start("s3")
+		time.Sleep(10 * time.Second)
+		req := &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true}
+		_, err := s.Client().Admin().AbandonServers(t.Context(), req)
+		require.ErrorContains(t, err, "the file beside the data folder of s3 shows")
+		req.OldDisks = true
+		_, err = s.Client().Admin().AbandonServers(t.Context(), req)
+		require.NoError(t, err)
+		save(t, s.Client(), "accepted", precious)
+	})
+}

@@ -13,7 +13,9 @@ That was not enough. A command that came as the survivor started passed the whol
 Models' test runs on real processes found that too, and three more ways past the guard. An empty server that got the call vouched by a record that it had just copied from the old disk. A later abandonment hid the archive's record of growth. Both now need the flag like any other.
 And one of two survivors was never asked, since it waits for the other and not for the operator. Each server's survey now says whether a group would go on from survivors of which none has kept running.
 
-**Left.** A disk from before the first abandonment looks like any survivor's, and the operator who names the other two accepts that loss. So does one of two survivors that runs version 5.
+A model's run then went on unasked from a folder that predated the first abandonment, though the record beside it showed that. Such a record now asks for the flag too, even if it is from a history that the server has left. `node.TestNoAbandonmentGoesBackUnaskedToADiskFromBeforeAnEarlierOne` failed without that.
+
+**Left.** A whole machine from before the first abandonment looks like any survivor, and the operator who names the other two accepts that loss. So does one of two survivors that runs version 5.
 
 **Not built.** Holding back growth until the archive has its record. That does nothing for a site with no archive, and leaves a shard on one disk for as long as the archive is away.
 

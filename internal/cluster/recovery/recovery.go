@@ -46,6 +46,8 @@ type Config struct {
 	// Outgrown names a record, outside the data folder, that the site went further than this server's disk knows. Otherwise it returns "".
 	// It fails if no record could show that.
 	Outgrown func(ctx context.Context, isSurvivor bool) (string, error)
+	// MissedLoss reports whether this server's own record has a restore or an abandonment that its data folder knows nothing of.
+	MissedLoss func() bool
 }
 
 // Rescuer both leads a rescue and does one server's part in it.
@@ -131,6 +133,9 @@ func (r *Rescuer) checkOutgrown(ctx context.Context, surveyed []string, yes bool
 	restarted := those(r.Roster.View(), func(m membership.Member) bool { // Version 5 says so only in its presence.
 		return slices.ContainsFunc(slices.Collect(maps.Values(m.Groups)), (*pb.GroupReport).GetAwaitsAbandon)
 	})
+	if r.MissedLoss() { // Its disk is from before it was a survivor.
+		restarted = append(restarted, r.Roster.Name())
+	}
 	if restarted = slices.Compact(slices.Sorted(slices.Values(append(restarted, surveyed...)))); len(restarted) == 0 {
 		return nil
 	}
