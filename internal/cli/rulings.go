@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 
@@ -297,14 +298,29 @@ func (r *remote) sendRuling(ctx context.Context, one *ruling, by string) (*tesse
 	if !refusal.IsAwaitingServer(err) {
 		return decided, err
 	}
-	// Version 5 cannot check report_by, so that is done here, as late as can be.
-	c, err := paging.Call(ctx, r.Timeout, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: request.Subject, Id: request.Id})
-	if err != nil {
+	if err := r.checkNoLaterReport(ctx, one); err != nil {
 		return nil, err
-	}
-	if outdated := commitment.CheckRuledReport(c, one.state, one.reportBy); outdated != nil {
-		return nil, outdated
 	}
 	request.ReportBy = nil
 	return paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request)
+}
+
+// checkNoLaterReport does what version 5 cannot. The inbox comes first, since a report leaves it for the commitment.
+func (r *remote) checkNoLaterReport(ctx context.Context, one *ruling) error {
+	subject, id := one.commitment.Subject, one.commitment.Id
+	d, err := paging.Call(ctx, r.Timeout, r.API.Describe, &tesselv1.DescribeRequest{Subject: subject})
+	if err != nil {
+		return err
+	}
+	if len(d.Inbox) < int(d.InboxCount) || slices.ContainsFunc(d.Inbox, func(item *tesselv1.InboxItem) bool { return item.GetReport().GetCommitment() == id }) {
+		return refusal.New(refusal.WrongState, "commitment %s cannot be cancelled now, since a report on it may wait for its holder", id)
+	}
+	c, err := paging.Call(ctx, r.Timeout, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: subject, Id: id})
+	if err != nil {
+		return err
+	}
+	if outdated := commitment.CheckRuledReport(c, one.state, one.reportBy); outdated != nil {
+		return outdated
+	}
+	return nil
 }

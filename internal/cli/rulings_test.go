@@ -24,6 +24,8 @@ type fifthServer struct {
 	tesselv1.UnimplementedSubjectsServer
 	// laterReport comes just after the first look.
 	laterReport    bool
+	inbox          []*tesselv1.InboxItem
+	unlisted       uint32
 	looks, rulings atomic.Int64
 }
 
@@ -42,20 +44,33 @@ func (s *fifthServer) GetCommitment(_ context.Context, req *tesselv1.GetCommitme
 	return &tesselv1.Commitment{Subject: req.Subject, Id: req.Id, State: tesselv1.CommitmentState_IN_DOUBT, Acceptance: &tesselv1.Acceptance{ReportBy: reportBy}}, nil
 }
 
+func (s *fifthServer) Describe(context.Context, *tesselv1.DescribeRequest) (*tesselv1.Description, error) {
+	return &tesselv1.Description{Inbox: s.inbox, InboxCount: uint32(len(s.inbox)) + s.unlisted}, nil
+}
+
 func (s *fifthServer) ResolveCommitment(_ context.Context, req *tesselv1.ResolveCommitmentRequest) (*tesselv1.Decided, error) {
 	s.rulings.Add(1)
 	return &tesselv1.Decided{Commitment: &tesselv1.Commitment{State: req.State, Settlement: &tesselv1.Settlement{Basis: tesselv1.Basis_RULING}}}, nil
 }
 
 func TestAFileCancelsALongActionAtVersion5UnlessItWasReportedSince(t *testing.T) {
+	reportOn := func(id string) []*tesselv1.InboxItem {
+		return []*tesselv1.InboxItem{{Item: &tesselv1.InboxItem_Report{Report: &tesselv1.Report{Commitment: id}}}}
+	}
 	for _, one := range []struct {
-		laterReport bool
-		said        string
-		rulings     int64
-	}{{false, "1 ruled", 1}, {true, "was reported under way", 0}} {
+		server  *fifthServer
+		said    string
+		rulings int64
+	}{
+		{new(fifthServer), "1 ruled", 1},
+		{&fifthServer{inbox: reportOn("2")}, "1 ruled", 1},
+		{&fifthServer{laterReport: true}, "was reported under way", 0},
+		{&fifthServer{inbox: reportOn("1")}, "may wait for its holder", 0},
+		{&fifthServer{unlisted: 1}, "may wait for its holder", 0},
+	} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		old, server := &fifthServer{laterReport: one.laterReport}, grpc.NewServer()
+		old, server := one.server, grpc.NewServer()
 		tesselv1.RegisterSubjectsServer(server, old)
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
