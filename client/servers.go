@@ -184,10 +184,22 @@ func (c *Client) pick(to destination) *link {
 	if leader := c.leaderOf(to); leader.usable() && leader.server != to.avoid {
 		return leader
 	}
-	from := int(to.hash.Shard(len(c.servers))) + to.attempts
-	atSite := func(l *link) bool { return l.routes.Site == to.site }
-	ashore := func(l *link) bool { return atSite(l) && !l.server.isTractor() }
-	for _, fits := range [...]func(*link) bool{ashore, atSite} {
+	if l := c.pickAmong(to, func(l *link) bool { return l.routes.Site == to.site }); l != nil {
+		return l
+	}
+	return c.findLink(c.firstFor(to), anyLink)
+}
+
+// firstFor spreads subjects and attempts over the servers.
+func (c *Client) firstFor(to destination) int {
+	return int(to.hash.Shard(len(c.servers))) + to.attempts
+}
+
+// pickAmong prefers servers to tractors, and then those that are not to be avoided.
+func (c *Client) pickAmong(to destination, eligible func(*link) bool) *link {
+	from := c.firstFor(to)
+	ashore := func(l *link) bool { return eligible(l) && !l.server.isTractor() }
+	for _, fits := range [...]func(*link) bool{ashore, eligible} {
 		if l := c.findLink(from, func(l *link) bool { return fits(l) && l.server != to.avoid }); l != nil {
 			return l
 		}
@@ -195,7 +207,7 @@ func (c *Client) pick(to destination) *link {
 			return l
 		}
 	}
-	return c.findLink(from, anyLink)
+	return nil
 }
 
 func anyLink(*link) bool { return true }

@@ -132,7 +132,10 @@ func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.R
 	}
 	if t.newer != "" && l.version < version.Current {
 		site := l.routes.Site
-		if l = c.findLink(0, func(l *link) bool { return l.version >= version.Current && l.routes.Site == site }); l == nil {
+		if l = c.pickAmong(t.to, func(l *link) bool { return l.upgradedAt(site) }); l == nil {
+			if c.mayReachUpgraded(site) {
+				return nil, c.changed, nil
+			}
 			return nil, nil, refusal.AwaitsServer(string(t.newer.Name()), version.Current)
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"strings"
 	"sync"
 
@@ -35,6 +36,18 @@ func newerField(req any) protoreflect.FullName {
 		return screen.Newer(encoded)
 	}
 	return ""
+}
+
+func (l *link) upgradedAt(site string) bool {
+	return l != nil && l.version >= version.Current && l.routes.GetSite() == site
+}
+
+// mayReachUpgraded reports whether a server that may be of the site has yet to speak, or an upgraded one is only silent.
+// Either ends within deadTicks.
+func (c *Client) mayReachUpgraded(site string) bool {
+	return slices.ContainsFunc(c.servers, func(s *server) bool {
+		return !s.tried && (s.given() || s.learnedFrom.Site == site) || s.link.upgradedAt(site)
+	})
 }
 
 // checkVersion is given a link's first batch. An old server ignores the fields that it does not know,

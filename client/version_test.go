@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,12 +23,13 @@ import (
 // fifthServer takes any ruling, as version 5 does those whose fields it does not know.
 type fifthServer struct {
 	tesselv1.UnimplementedSubjectsServer
+	routes  *tesselv1.Routes
 	rulings atomic.Int64
 }
 
-func (*fifthServer) SendStream(stream tesselv1.Subjects_SendStreamServer) (err error) {
+func (s *fifthServer) SendStream(stream tesselv1.Subjects_SendStreamServer) (err error) {
 	for ; err == nil; time.Sleep(apiwire.Heartbeat) {
-		err = stream.Send(&tesselv1.ReceiptBatch{Routes: &tesselv1.Routes{Site: "yard", Self: -1}, Version: 5})
+		err = stream.Send(&tesselv1.ReceiptBatch{Routes: cmp.Or(s.routes, &tesselv1.Routes{Site: "yard", Self: -1}), Version: 5})
 	}
 	return err
 }
@@ -36,15 +39,45 @@ func (s *fifthServer) ResolveCommitment(context.Context, *tesselv1.ResolveCommit
 	return new(tesselv1.Decided), nil
 }
 
+func (c *cluster) serveFifth(old *fifthServer) (stop func()) {
+	listener, err := c.net.Boot("old").Listen("old:1")
+	require.NoError(c, err)
+	server := grpc.NewServer()
+	tesselv1.RegisterSubjectsServer(server, old)
+	go func() { _ = server.Serve(listener) }()
+	return func() {
+		server.Stop()
+		time.Sleep(time.Second)
+	}
+}
+
+func TestARulingWaitsForAnUpgradedServerThatIsStillConnecting(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		defer c.serveFifth(&fifthServer{routes: &tesselv1.Routes{Cluster: "test", Site: "north", Servers: []string{"old:1", addresses[1]}}})()
+		rule := func(servers []string, options ...client.Option) error {
+			network := c.net.Boot("client")
+			slowly := client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+				if address != "old:1" {
+					time.Sleep(200 * time.Millisecond)
+				}
+				return network.Dial(ctx, address)
+			})
+			made, err := client.New(servers, append(options, slowly)...)
+			require.NoError(c, err)
+			defer made.Close()
+			_, err = made.API().ResolveCommitment(c.within(time.Minute), &tesselv1.ResolveCommitmentRequest{Subject: tractor, KeepsEcho: true})
+			return err
+		}
+		requireCode(c, refusal.Invalid, rule([]string{"old:1", addresses[1]})) // Only the upgraded server checks it.
+		requireCode(c, refusal.Invalid, rule([]string{"old:1"}))
+		require.ErrorContains(c, rule([]string{"old:1", "dead:1"}, client.WithGivenAddressesOnly()), "needs version 6")
+	})
+}
+
 func TestAnOlderServerGetsNoDecisionThatItWouldMisread(t *testing.T) {
 	inCluster(t, func(c *cluster) {
-		listener, err := c.net.Boot("old").Listen("old:1")
-		require.NoError(c, err)
-		old, server := new(fifthServer), grpc.NewServer()
-		tesselv1.RegisterSubjectsServer(server, old)
-		go func() { _ = server.Serve(listener) }()
-		defer time.Sleep(time.Second)
-		defer server.Stop()
+		old := new(fifthServer)
+		defer c.serveFifth(old)()
 
 		api := c.connect([]string{"old:1"}).API()
 		for _, newer := range []*tesselv1.ResolveCommitmentRequest{{DismissContradiction: true}, {KeepsEcho: true}, {ReportBy: timestamppb.Now()}} {
@@ -52,7 +85,7 @@ func TestAnOlderServerGetsNoDecisionThatItWouldMisread(t *testing.T) {
 			_, err := api.ResolveCommitment(c.Context(), newer)
 			require.ErrorContains(c, err, "needs version 6")
 		}
-		_, err = api.ResolveCommitment(c.Context(), &tesselv1.ResolveCommitmentRequest{Subject: tractor})
+		_, err := api.ResolveCommitment(c.Context(), &tesselv1.ResolveCommitmentRequest{Subject: tractor})
 		require.NoError(c, err)
 		require.EqualValues(c, 1, old.rulings.Load())
 
