@@ -83,13 +83,24 @@ export class Servers {
     const waitEnd = performance.now() + (waitMs ?? 0);
     const end = waitEnd + this.#timeoutMs;
     let [mayHaveRun, patience] = [false, patienceMs];
+    // Once a tractor cannot forward it, the call goes round the others alone. That tractor may still take other calls.
+    let unforwarded: Heard | undefined;
+    let others = [...this.#urls.keys()];
     for (let backoff = 5; ; backoff = Math.min(2 * backoff, 1000)) {
-      const at = this.#current;
+      const at = (unforwarded ? others[0] : undefined) ?? this.#current;
       const { silent, ...heard } = await this.#attempt(new URL(question.path, this.#urls[at]), { ...question, waitMs }, patience, end);
       const { code, retry_after_ms: retryAfter } = heard.body;
       mayHaveRun ||= code === 'unknown';
+      others = others.filter((other) => other !== at);
+      if (cannotForward(heard.body)) unforwarded = heard;
+      if (unforwarded === heard || (unforwarded?.body.code === 'offline' && !heard.source)) {
+        if (others.length === 0 || performance.now() >= end) return { ...unforwarded, mayHaveRun };
+        waitMs &&= msUntil(waitEnd);
+        continue;
+      }
       if (!retryAfter || code === 'offline') return { ...heard, mayHaveRun };
-      this.#current = (at + 1) % this.#urls.length;
+      others.push(at);
+      if (!unforwarded) this.#current = (at + 1) % this.#urls.length;
       if (silent) patience *= 2;
       const pause = Math.max(retryAfter, backoff * Math.random());
       if (performance.now() + pause >= end) return { ...heard, mayHaveRun };
@@ -149,6 +160,12 @@ export class Servers {
 }
 
 const msUntil = (time: number) => Math.max(Math.ceil(time - performance.now()), 1);
+
+/** Only its words tell a tractor's refusal from a server's, which every other server would repeat. */
+function cannotForward({ code, reason = '', position }: Body): boolean {
+  if (position !== undefined) return false;
+  return code === 'offline' ? reason.startsWith('this tractor') : code === 'forbidden' && reason.includes('tractor');
+}
 
 /** Throws unless a server gave it. A proxy's error may have a code too, and says nothing of whether the request ran. */
 function bodyOf(status: number | undefined, source: string, isAnswer: Question['isAnswer']): Body {

@@ -111,3 +111,26 @@ test('what a cut held of an attempt is not sent once it is given up', async (t) 
   await new Client({ servers: [silent.address, (await serve(t, saved)).address] }).send(add, 'yard/sum/a', 1);
   assert.equal(await ended, 'ECONNRESET');
 });
+
+const inLane = answer(503, { code: 'offline', reason: 'this tractor is offline', retry_after_ms: 1000 });
+const confined = answer(403, { code: 'forbidden', reason: 'the credential of tractor T-17 may not send to others', retry_after_ms: 0 });
+
+for (const [code, refused] of Object.entries({ offline: inLane, forbidden: confined })) {
+  test(`a tractor's ${code} is not final beside servers, and it is still asked first`, async (t) => {
+    const busy = answer(503, { code: 'unavailable', reason: 'no leader', retry_after_ms: 1 });
+    const provisional = answer(200, { status: 'PROVISIONAL', position: '8' });
+    const [tractor, dead, server] = [await serve(t, refused, provisional), await serve(t, hangUp), await serve(t, busy, busy, saved)];
+    const client = new Client({ servers: [tractor.address, dead.address, server.address] });
+    assert.equal((await client.send(add, 'yard/sum/other', 1)).status, 'SAVED');
+    assert.equal((await client.send(add, 'yard/sum/own', 1)).status, 'PROVISIONAL');
+    await assert.rejects(new Client({ servers: [(await serve(t, refused)).address] }).send(add, 'yard/sum/a', 1), { code });
+  });
+}
+
+test("a tractor's offline stands once no server is in reach, and a server's at once", async (t) => {
+  const [tractor, dead] = [await serve(t, inLane), await serve(t, hangUp)];
+  await assert.rejects(new Client({ servers: [tractor.address, dead.address] }).state(sum, 'yard/sum/a'), { code: 'offline' });
+  const away = answer(503, { code: 'offline', reason: 'yard/sum/a is on the tractor T-17, which is offline', retry_after_ms: 1000 });
+  const servers = [(await serve(t, away)).address, (await serve(t, saved)).address];
+  await assert.rejects(new Client({ servers }).send(add, 'yard/sum/a', 1), { code: 'offline' });
+});
