@@ -28,7 +28,8 @@ var errRetired = fmt.Errorf("the lifetime that used this disk has ended: %w", sy
 // some. A flush is never repeated, since the kernel may have dropped its data.
 type FS struct {
 	vfs.FS
-	dir string
+	dir   string
+	calls *calls
 
 	patient atomic.Bool
 	// retired holds the reason to refuse every change.
@@ -38,7 +39,10 @@ type FS struct {
 }
 
 // NewFS wraps the disk that holds a data folder. It is not patient at first.
-func NewFS(inner vfs.FS, dir string) *FS { return &FS{FS: inner, dir: dir} }
+func NewFS(inner vfs.FS, dir string) *FS {
+	counted := countedFS{inner, new(calls)}
+	return &FS{FS: counted, dir: dir, calls: counted.calls}
+}
 
 // SetPatient makes writes wait for room, until undo is called.
 func (d *FS) SetPatient() (undo func()) {

@@ -100,7 +100,7 @@ func (w *Watcher) judge(ctx context.Context) {
 			probe, probeWait = now, 0
 		}
 		others := w.OtherLags()
-		judge.sample(max(w.FlushWait(), probeWait), others)
+		judge.sample(max(w.FlushWait(), probeWait), w.FS.calls.lingering(), others)
 		// An idle disk is no evidence, either that it has recovered or that it is better than another.
 		awaited := w.Awaited != nil && w.Awaited()
 		w.probing.Store(awaited || judge.stalled() || slices.ContainsFunc(others, func(lag time.Duration) bool { return lag > 0 }))
