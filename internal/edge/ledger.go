@@ -202,8 +202,8 @@ func (l *ledger) applyStep(step *pb.SpooledStep, entry *tesselv1.Entry) (denied 
 	if entry.Begin.GetHost().GetVersion() >= 4 {
 		l.unstock()
 	}
-	if entry.Parked != nil {
-		l.parkedAt = step.Position
+	if entry.Parked != nil || slices.ContainsFunc(entry.Commitments, (*tesselv1.CommitmentChange).GetHandlerRetried) {
+		l.outdatedAt = step.Position
 	}
 	// The entry that clears the copy of a request that has run is not its result.
 	if entry.Request.GetId() != nil && (entry.Takes == 0 || !shard.IsAnsweredAt(entry.Request.Refusal)) {
@@ -240,7 +240,7 @@ func (l *ledger) applyBase(base *pb.Base) {
 		l.tail = append(l.tail, entry.Raw)
 	}
 	l.head, l.saved, l.claimedAt = image.Position, image.Position, image.Position+1
-	l.stocked, l.ousted, l.lostEpoch, l.stockroom = 0, false, 0, stockroom{parkedAt: image.Position}
+	l.stocked, l.ousted, l.lostEpoch, l.stockroom = 0, false, 0, stockroom{outdatedAt: image.Position}
 }
 
 func (l *ledger) applyLoss(loss *pb.Loss) {

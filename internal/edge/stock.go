@@ -15,8 +15,9 @@ type stockroom struct {
 	readAtUptime time.Duration
 	// If the request at the sequence doubted ran on board, it did so by the position doubtedAt.
 	doubted, doubtedAt uint64
-	// No step after parkedAt has parked an item. Such a step takes its sender's later items out of the shard's inbox.
-	parkedAt uint64
+	// A page that was read before the position outdatedAt is of no use. A step that parks an item takes its sender's later ones out of
+	// the shard's inbox. After one that runs a handler again, the page's copy of its commitment would have it run once more.
+	outdatedAt uint64
 	// moveWaits says that the shard's inbox had a move at the last look. That is stocked only once all before it is taken.
 	moveWaits bool
 }
@@ -36,7 +37,7 @@ func (l *ledger) stock(standing *pb.Standing, readAt time.Duration, then glance)
 	if l.inboxBehind = len(items) > 0; !l.inboxBehind || !l.mirror.InboxEmpty() || l.spoolFull() {
 		return false
 	}
-	if standing.Position < l.parkedAt {
+	if standing.Position < l.outdatedAt {
 		return true
 	}
 	sure := l.vet(items, standing.Position)

@@ -33,6 +33,16 @@ func (s localShard) Linked() bool {
 	return s.online
 }
 
+// PutOffHandlers implements host.Provisional.
+func (s localShard) PutOffHandlers() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.holds() {
+		return nil
+	}
+	return s.mirror.PutOffHandlers()
+}
+
 // SpoolFull implements host.Provisional.
 func (s localShard) SpoolFull() bool {
 	s.mu.Lock()

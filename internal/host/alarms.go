@@ -35,7 +35,7 @@ func (a *incarnation) onBoard() bool {
 
 // stepAlarm takes a step that only time calls for, or arranges a turn for the next.
 func (a *incarnation) stepAlarm() bool {
-	return a.view.Timed() && a.stepExpiry() || a.onBoard() && a.stepDue()
+	return a.view.Timed() && a.stepExpiry() || a.onBoard() && (a.stepDue() || a.stepCatchUp())
 }
 
 func (a *incarnation) stepDue() bool {

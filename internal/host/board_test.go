@@ -30,6 +30,7 @@ func (*board) AwaitStart(context.Context, *tesselv1.Commitment) bool { return tr
 func (*board) AwaitPrior(context.Context, string) bool               { return true }
 func (*board) MayExpire(*tesselv1.Commitment) bool                   { return true }
 func (*board) AwaitsTime(time.Duration)                              {}
+func (*board) PutOffHandlers() []string                              { return nil }
 func (*board) Linked() bool                                          { return false }
 func (*board) TimeInDoubt(time.Time) bool                            { return false }
 func (*board) SiteTime() time.Time                                   { return time.Now() }

@@ -27,6 +27,8 @@ type commitments struct {
 	unsavedSetbacks map[string]setback
 	// misdated has the uptime at which each acceptance that is dated in the future runs out.
 	misdated map[acceptanceID]time.Duration
+	// catchUps is keyed by commitment.
+	catchUps map[string]catchUp
 	// choresDue means that some commitment may be ready to release, cancel or check.
 	choresDue bool
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -208,6 +209,9 @@ func (a *incarnation) accepted(f *flight, result *pb.Result) {
 	}
 	a.countSettling(&a.kit.turnover, f.changes)
 	a.releasesSaved(f, result)
+	if a.table.host.provisional != nil && slices.ContainsFunc(f.changes, func(c *tesselv1.CommitmentChange) bool { return c.HandlerFailure != "" }) {
+		a.choresDue = true // So that stepCatchUp sees it.
+	}
 	if f.endsEpoch {
 		a.table.ending.pinned.Delete(a.id)
 		a.fence()

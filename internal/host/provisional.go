@@ -27,6 +27,8 @@ type Provisional interface {
 	MayExpire(c *tesselv1.Commitment) bool
 	// AwaitsTime says how soon a time comes that the host waits for.
 	AwaitsTime(wait time.Duration)
+	// PutOffHandlers lists the commitments, settled or not, whose handlers the accepted steps have put off.
+	PutOffHandlers() []string
 	Linked() bool
 	SpoolFull() bool
 	// SiteTime is a time that the site's clock has reached. The host's own may be wrong by any amount.

@@ -93,9 +93,9 @@ func (w *awaitedCalls) review(a *incarnation) {
 	}
 }
 
-var errStoppedFirst = refusal.New(refusal.HandlerFailed, "its tractor was stopping, and had no time for the handler")
+var errStoppedFirst = refusal.New(refusal.Unavailable, "its tractor was stopping, and had no time for the handler")
 
-// spareHandler lets a tractor that is stopping record an outcome that has had to wait. Its shard has the handler run later.
+// spareHandler lets a tractor that is stopping record an outcome that has had to wait. The handler runs after the next start.
 func (a *incarnation) spareHandler(at *attempt) {
 	if a.table.endingActions.Load() && a.uptime()-at.endedAt > longTurn {
 		a.draft.Veto(errStoppedFirst)

@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/chain"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
@@ -16,6 +19,8 @@ import (
 type Mirror struct {
 	m *Machine
 	h *head
+	// putOff names the commitments whose handlers are.
+	putOff []string
 }
 
 // NewMirror starts from an image, whose snapshot, tail and inbox it ignores. It judges by the rules of a format.
@@ -35,7 +40,7 @@ func NewMirror(subject string, image *pb.Image, format uint32) *Mirror {
 		h.position = image.Position
 		copy(h.hash[:], image.Hash)
 	}
-	r := &Mirror{m, h}
+	r := &Mirror{m: m, h: h}
 	r.add(image.Commitments, image.Timers)
 	return r
 }
@@ -55,7 +60,24 @@ func (r *Mirror) add(commitments []*tesselv1.Commitment, timers []*tesselv1.SetT
 	}
 	r.m.commitments.commit(d)
 	r.m.schedule.commitTimers(d)
+	for _, c := range commitments {
+		if c.HandlerFailures > 0 {
+			r.notePutOff(c.Id)
+		}
+	}
 }
+
+func (r *Mirror) notePutOff(id string) {
+	switch i, is := slices.Index(r.putOff, id), commitment.HandlerIsPutOff(r.Commitment(id)); {
+	case is && i < 0:
+		r.putOff = append(r.putOff, strings.Clone(id))
+	case !is && i >= 0:
+		r.putOff = slices.Delete(r.putOff, i, i+1)
+	}
+}
+
+// PutOffHandlers lists the commitments, settled or not, whose handlers are put off.
+func (r *Mirror) PutOffHandlers() []string { return slices.Clone(r.putOff) }
 
 // Raise has later steps judged by a newer format.
 func (r *Mirror) Raise(format uint32) { r.m.format = format }
@@ -72,8 +94,8 @@ func (r *Mirror) Holder() uint64 { return r.h.Run }
 // InboxEmpty reports whether all that was stocked has been taken.
 func (r *Mirror) InboxEmpty() bool { return r.h.InboxItems == 0 }
 
-// HasWork reports whether a timer is set, or a commitment unsettled.
-func (r *Mirror) HasWork() bool { return r.h.TimerItems+r.h.UnsettledItems > 0 }
+// HasWork reports whether a timer is set, a commitment unsettled, or a handler put off.
+func (r *Mirror) HasWork() bool { return r.h.TimerItems+r.h.UnsettledItems > 0 || len(r.putOff) > 0 }
 
 // Waits reports whether a request has been stocked, and not yet taken.
 func (r *Mirror) Waits(id *tesselv1.RequestID) bool { return r.m.waiting(r.h, aboutRequest(id)) != nil }
@@ -96,6 +118,11 @@ func (r *Mirror) Step(step *pb.Step, entry *tesselv1.Entry) *pb.Result {
 	result := r.m.step(step, false)
 	r.m.applied = Applied{}
 	r.m.lanes.trim(0)
+	for _, change := range entry.Commitments {
+		if change.HandlerFailure != "" || len(r.putOff) > 0 {
+			r.notePutOff(change.Id)
+		}
+	}
 	return result
 }
 
@@ -144,8 +171,12 @@ func (r *Mirror) Export() (*pb.Image, *pb.Stock) {
 		return true
 	})
 	stock := &pb.Stock{Items: r.Inbox(0).Items}
+	needed := r.PutOffHandlers()
 	for _, item := range stock.Items {
-		if c := r.Commitment(item.Needs()); c.GetState().Settled() {
+		needed = append(needed, item.Needs())
+	}
+	for _, id := range needed {
+		if c := r.Commitment(id); c.GetState().Settled() {
 			stock.Settled = append(stock.Settled, c)
 		}
 	}

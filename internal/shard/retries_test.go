@@ -149,3 +149,22 @@ func TestAFailedHandlerIsListedWhileItsTryWaitsInTheInbox(t *testing.T) {
 	r.now(r.take(job, retried("")))
 	require.Empty(t, r.parked())
 }
+
+func TestOnlyATractorRunsAHandlerAgainUnasked(t *testing.T) {
+	for run, may := range map[uint64]bool{runA: false, firstBoot: true} {
+		r := newRig(t)
+		r.ok(r.begin(job, run, plain("c")))
+		r.ok(r.change(job, cancelling("unavailable: it rests")))
+		r.clock += 2000
+		r.tick()
+		require.Len(t, r.inbox(job), 1)
+		require.Equal(t, may, r.apply(st.Batch(r.clock, r.wall, r.change(job, retried(""))))[0].Refusal == nil)
+		if may {
+			require.NotNil(t, r.apply(st.Batch(r.clock, r.wall, r.change(job, retried(""))))[0].Refusal, "it has run")
+			r.ok(r.take(job))
+			r.clock += 3600_000
+			r.tick()
+			require.Empty(t, r.inbox(job))
+		}
+	}
+}

@@ -10,7 +10,7 @@ A settlement still ends the tries of one that failed by itself, hung for its ful
 
 **What failed.** An [earlier fix](a-tractors-stop-waited-for-outcome-handlers.md) ran overdue handlers during the stop while it had time. That covered neither slow ones nor the end of the minute, and is gone.
 
-**Cost.** One field in a commitment and its changes. On a tractor those handlers run after the next start, and need a link. The stop above takes 5 s, where it took 15.
+**Cost.** One field in a commitment and its changes. On a tractor those handlers run after the next start, and [needed a link](a-put-off-handler-waited-for-the-link.md). The stop above takes 5 s, where it took 15.
 A tractor before version 4 does not know the field, and runs only the outcome handler.
 
 **Tests.** `edge.TestOverdueHandlersThatATractorsStopHadNoTimeForRunLater`, `edge.TestAnOverdueHandlerThatWasPutOffAndHangsDoesNotHoldUpTheOutcome`,

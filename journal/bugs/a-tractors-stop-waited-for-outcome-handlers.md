@@ -11,6 +11,6 @@ The first version lost the overdue handler of a late outcome. That is now [put o
 
 **Not built.** Posting the outcomes as reports, as a server does. The run goes on meanwhile, and after a reload it would take those releases for orphans and hand them back, so they could start twice.
 
-**Cost.** Those handlers run after the next start, and need a link. A request whose handler takes over a second at that moment is [refused as `unavailable`](a-stop-refused-a-sound-request-for-good.md).
+**Cost.** Those handlers run after the next start, and [needed a link](a-put-off-handler-waited-for-the-link.md). A request whose handler takes over a second at that moment is [refused as `unavailable`](a-stop-refused-a-sound-request-for-good.md).
 
 **Tests.** `edge.TestATractorsStopDoubtsNoOutcomeThatWaitsForItsHandler`, `edge.TestATractorsStopWaitsOnlyASecondForHungRequests`.

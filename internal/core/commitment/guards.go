@@ -176,7 +176,8 @@ func (s Step) guardContradiction(r *Record, change *Change) string {
 }
 
 func (s Step) guardRetry(r *Record, _ *Change) string {
-	return unless(RetryIsDue(r.Commitment, s.Taken.GetHandlerRetry()), "only the step that takes the call to run its handler again may record that")
+	onBoard := s.Format >= RetriesOnBoard && !s.ashore() && r.Commitment.HandlerFailures > 0
+	return unless(onBoard || RetryIsDue(r.Commitment, s.Taken.GetHandlerRetry()), "only the step that takes the call to run its handler again may record that")
 }
 
 // forbidsOfEcho says why a step may not make a change to an unsettled commitment that may have run before a restore.

@@ -29,6 +29,7 @@ var gainsOf6 = []string{
 	"A takeover loses no `DONE` on an action that started offline, and a key that rejected steps closed cancels no halt.",
 	"An old `WORKING` from a tractor ends no doubt. Until then a docked tractor with no link refuses one.",
 	"A takeover loses no finding of a tractor's checks, and no wait that a target asked of it.",
+	"A tractor with no link runs the handlers that a stop or a rest put off. Until then they wait for its link, and so do their halts.",
 	"A failed handler stays listed while its tractor is offline.",
 	"An action that starts offline, and is in doubt at its latest start, is given up.",
 

@@ -32,3 +32,6 @@ func (d *Draft) MissDeadline(c *tesselv1.Commitment) { d.take(commitment.OnDeadl
 func (d *Draft) MissReport(c *tesselv1.Commitment) {
 	d.take(commitment.OnSilence(c, commitment.ReportBy(c)))
 }
+
+// CatchUp is MissDeadline for a handler that was put off. c may be settled.
+func (d *Draft) CatchUp(c *tesselv1.Commitment) { d.notify(c, commitment.OnPutOff(c)) }

@@ -161,7 +161,7 @@ func (d *Draft) catchUpOverdue(c *tesselv1.Commitment) bool {
 // afterOverdue has the outcome handler run later if it cannot now.
 func (d *Draft) afterOverdue(c *tesselv1.Commitment) {
 	if d.view.spoiled || d.blamed == overdueOf(c.Id) {
-		d.veto, d.blamed = refusal.New(refusal.HandlerFailed, "the step was lost to its overdue handler"), overdueOf(c.Id)
+		d.veto, d.blamed = refusal.New(refusal.Unavailable, "the step was lost to its overdue handler"), overdueOf(c.Id)
 	}
 }
 

@@ -34,7 +34,7 @@ type Lost struct {
 	CutShort bool
 }
 
-var errAfterLost = refusal.New(refusal.HandlerFailed, "it was put off, since other handlers of its step did not return")
+var errAfterLost = refusal.New(refusal.Unavailable, "it was put off, since other handlers of its step did not return")
 
 // Veto runs no handler in this step, and stands as their failure. It is the way past an input whose step the shard refuses.
 func (d *Draft) Veto(why *tesselv1.Refusal) { d.veto = why }
