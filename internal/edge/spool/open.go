@@ -122,7 +122,7 @@ func (s *Spool) check(i int) (found segment, _ error) {
 		case spared && spare.Offset == end:
 			found = segment{slices.Concat(found.frames, []Frame{spare}, decodeFrames(spare.End, from(spare.End))), append(found.mended, end)}
 			end = found.frames[len(found.frames)-1].End
-		case spared || !last || hasLaterFrame(end, from(end)):
+		case spared || !last || hasLaterFrame(end, from(end), endsInSpare(content, start, end)):
 			return found, s.damaged(start, end)
 		default:
 			return found, nil
@@ -170,9 +170,14 @@ func (s *Spool) rewrite(start uint64, at int, data []byte) error {
 }
 
 // hasLaterFrame tells damage from a torn tail: a frame is written only once the one before it is flushed.
-func hasLaterFrame(offset uint64, rest []byte) bool {
+// Padding and spares can pass for a header by chance, so where they are known to follow, only a whole frame counts.
+func hasLaterFrame(offset uint64, rest []byte, onlyWhole bool) bool {
 	for skip := 1; skip < len(rest); skip++ {
-		if _, ok := frameSize(offset+uint64(skip), rest[skip:]); ok {
+		at := offset + uint64(skip)
+		if size, ok := frameSize(at, rest[skip:]); !ok || size == frameHeaderBytes {
+			continue
+		}
+		if _, whole := decodeFrame(at, rest[skip:]); whole || !onlyWhole {
 			return true
 		}
 	}

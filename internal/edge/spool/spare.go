@@ -35,5 +35,16 @@ func findSpare(content []byte, start, from uint64) (spare Frame, found bool) {
 	return spare, found
 }
 
+// endsInSpare reports whether the frame that ends at an offset still has its spare where the next write would have covered it.
+func endsInSpare(content []byte, start, end uint64) bool {
+	at := nextBlock(place(start, end))
+	if at+spareHeaderBytes >= len(content) {
+		return false
+	}
+	offset := order.Uint64(content[at:])
+	data, ok := decodeFrame(^offset, content[at+spareHeaderBytes:])
+	return ok && offset+Size(len(data)) == end
+}
+
 // KeepSafe has the newest frame keep its spare while others follow, until this is called again.
 func (s *Spool) KeepSafe() { s.safe = []Frame{s.last} }

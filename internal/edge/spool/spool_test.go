@@ -215,3 +215,29 @@ func TestAFrameWhoseFlushFailedIsWrittenAgainBeforeItCounts(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, append(want, later), found)
 }
+
+// lookalike returns data that passes, at an offset, for the header of a frame.
+func lookalike(offset uint64, length uint32) []byte {
+	header := order.AppendUint32(order.AppendUint32(nil, length), 1)
+	return order.AppendUint32(header, headerChecksum(offset, header))
+}
+
+func TestDataThatLooksLikeAHeaderInASpareIsNoDamage(t *testing.T) {
+	for _, length := range []uint32{0, 5, 0x64646464} {
+		fs, s, _ := filled(t, 0, 0)
+		inSpare := uint64(blockBytes + spareHeaderBytes + frameHeaderBytes - segmentHeaderBytes)
+		want, err := s.Append(lookalike(inSpare, length))
+		require.NoError(t, err)
+		_, frames, err := reopen(fs, 0, 0)
+		require.NoError(t, err)
+		require.Equal(t, []Frame{want}, frames)
+	}
+}
+
+func TestATornFrameStillShowsDamageToTheOneBefore(t *testing.T) {
+	fs, s, want := filled(t, 3, 20)
+	for at := place(0, want[1].Offset); at < place(0, want[1].End); at++ {
+		_, _, err := reopen(altered(t, fs, s.path(0), func(b []byte) []byte { return flip(at)(b)[:place(0, want[2].End)-1] }), 0, 0)
+		require.ErrorIs(t, err, ErrDamaged, "byte %d", at)
+	}
+}
