@@ -81,7 +81,11 @@ func (a anyServer) Invoke(ctx context.Context, method string, req, reply any, op
 		if t.decision != nil {
 			return t.decision.attempt(s, method, reply, options)
 		}
-		return s.conn.Invoke(s.ctx, method, req, reply, options...)
+		err := s.conn.Invoke(s.ctx, method, req, reply, options...)
+		if answer, ok := reply.(*tesselv1.ReportCommitmentResponse); ok && answer.Pending && !answer.Provisional {
+			s.heldTicks = int(apiwire.PendingAfter / tick)
+		}
+		return err
 	})
 	if err != nil && decides && t.mayHaveRun && !a.client.rulesOutAll(ctx, req, refusal.From(err)) {
 		return refusal.New(refusal.Unknown, "the decision may have been saved, and is safe to repeat: %s", refusal.From(err).Reason)

@@ -108,7 +108,7 @@ func (out *outflow) admit(own turn, bytes, now int) (done func(answered bool, no
 	withEarlier, sentAt := out.reportBytes, now
 	return func(answered bool, now int) {
 		if out.reportBytes -= bytes; answered || now-sentAt >= wayTicks {
-			out.carried(withEarlier, now-sentAt)
+			out.carried(withEarlier, max(now-sentAt, 0))
 		}
 		out.callNext()
 	}

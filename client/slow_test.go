@@ -362,3 +362,32 @@ func TestANewClientsLargeRequestStaysWithTheServerThatForwardsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestReportsThatAreAnsweredAsPendingDoNotPassForASlowLine(t *testing.T) {
+	inCluster(t, func(c *cluster) {
+		working := &tesselv1.Commitment{
+			Subject: tractor, Id: "c", State: tesselv1.CommitmentState_OPEN, Promise: new(tesselv1.Promise),
+			Release: &tesselv1.Release{Run: 1, Epoch: 1, Position: 1}, ReportWithinMs: 1,
+		}
+		all, servers := slices.Concat(addresses, []string{"d:1", "e:1"}), c.servers[:]
+		for i := len(addresses); i < len(all); i++ {
+			servers = append(servers, c.serve(all[i], c.site, &tesselv1.Routes{Cluster: "test", Site: "north", Servers: all, Self: int32(i), Leaders: routes(0, 0).Leaders}))
+		}
+		for _, server := range servers {
+			server.OnQuery(func(context.Context, uint32, *pb.Query) (*pb.Answer, error) {
+				return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: working.CloneVT()}}, nil
+			})
+			server.OnCommand(func(*pb.Command) (*pb.Result, error) { return &pb.Result{Verdict: pb.Verdict_ACCEPTED}, nil })
+		}
+		reporter, ctx := c.connect(all), c.within(10*time.Second)
+		var reports sync.WaitGroup
+		defer reports.Wait()
+		for range 80 {
+			reports.Go(func() {
+				answer, err := reporter.ReportDone(ctx, commitment.TokenOf(working), make([]byte, 30_000))
+				assert.NoError(c, err)
+				assert.True(c, answer.GetPending())
+			})
+		}
+	})
+}

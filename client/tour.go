@@ -48,6 +48,8 @@ type stay struct {
 	leave  context.CancelFunc
 	// crossed is set for a large report, and frees its room on the link.
 	crossed func(answered bool, now int)
+	// heldTicks is the part of the attempt that its server is known to have waited, and so says nothing of the link.
+	heldTicks int
 }
 
 func (c *Client) newTour(req any) *tour {
@@ -76,7 +78,7 @@ func (t *tour) run(ctx context.Context, patience time.Duration, attempt func(*st
 		s.leave()
 		if s.crossed != nil {
 			t.client.mu.Lock()
-			s.crossed(err == nil, t.client.ticks)
+			s.crossed(err == nil, t.client.ticks-s.heldTicks)
 			t.client.unlock()
 		}
 		if err == nil {

@@ -18,6 +18,8 @@ const (
 	Heartbeat = 100 * time.Millisecond
 	// FollowHeartbeat is the longest that a server in touch with the shard leaves a follower without a page.
 	FollowHeartbeat = time.Second
+	// PendingAfter is how long a server lets a decision or a report wait for the holder before it is called pending.
+	PendingAfter = time.Second
 
 	// BatchItems bounds a batch of requests or receipts.
 	BatchItems = 4096

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -170,7 +171,7 @@ func (s *service) command(ctx context.Context, subject string, c *pb.Command) er
 
 // await watches the commitment for a short while. c is how it was last seen.
 func (s *service) await(ctx context.Context, d decision, c *tesselv1.Commitment) (*tesselv1.Decided, error) {
-	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, apiwire.PendingAfter)
 	defer cancel()
 	for pause := 2 * time.Millisecond; ; pause = min(2*pause, 100*time.Millisecond) {
 		if decided, err := d.judge(c); err != nil || !decided.Pending || !syncx.Sleep(ctx, pause) {

@@ -55,6 +55,4 @@ const (
 	statusTimeout = 500 * time.Millisecond
 	// sendTimeout bounds a single Send whose handler does not finish.
 	sendTimeout = 30 * time.Second
-	// applyTimeout is how long a decision waits for the holder before it is called pending.
-	applyTimeout = time.Second
 )
