@@ -33,7 +33,7 @@ func (l *ledger) checkpoint() *pb.Checkpoint {
 	if l.mirror == nil {
 		return c
 	}
-	image, stock := l.mirror.Export()
+	image, stock := l.mirror.Export(l.hearing...)
 	// A copy sheds the settled commitments.
 	l.mirror = shard.NewMirror(l.Subject, image, l.Format())
 	l.mirror.Stock(stock)

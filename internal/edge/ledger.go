@@ -58,6 +58,8 @@ type ledger struct {
 	stopping bool
 	// inboxBehind says that the shard's inbox has more than was stocked.
 	inboxBehind bool
+	// hearing names the commitment of each report that waits for its step.
+	hearing []string
 	// heardFloor is the site's latest word on which history it has.
 	heardFloor uint64
 	// heardFormat is its latest word on its format, as in pb.Standing. format is that of the next step, for the host.

@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -479,5 +480,20 @@ func TestADockedTractorWithANewDiskKeepsReports(t *testing.T) {
 		tr.reboot()
 		tr.heal()
 		tr.awaitState(id, fulfilled)
+	})
+}
+
+func TestDoneWhoseStepBringsACheckpointIsAnsweredWithItsState(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		var tokens []string
+		for i := range 4 {
+			_, token := tr.accepted(fmt.Sprint("job ", i), "")
+			tokens = append(tokens, token)
+		}
+		tr.awaitHolding().goOffline()
+		for _, token := range tokens {
+			require.Equal(t, fulfilled, tr.told(tr.onBoard().ReportDone(tr.ctx, token, make([]byte, 1<<20))).State)
+		}
 	})
 }

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -29,6 +30,7 @@ func (b backend) Hear(ctx context.Context, report *tesselv1.Report) (c *tesselv1
 	} else if first == nil {
 		return nil, false, nil
 	}
+	defer l.beginHearing(report.Commitment)()
 	b.host.Hear(l.Subject, report)
 	ctx, cancel := context.WithTimeout(ctx, hearingTime)
 	defer cancel()
@@ -50,6 +52,19 @@ func (b backend) Hear(ctx context.Context, report *tesselv1.Report) (c *tesselv1
 		return nil, false, nil // Something else came first.
 	}
 	return c, provisional, nil
+}
+
+// beginHearing has checkpoints keep a commitment until end is called, though it is settled.
+func (l *ledger) beginHearing(id string) (end func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.hearing = append(l.hearing, id)
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		i := slices.Index(l.hearing, id)
+		l.hearing = slices.Delete(l.hearing, i, i+1)
+	}
 }
 
 // takesOnBoard is false for a report that can only be shown, which is left to the site.

@@ -158,8 +158,8 @@ func (r *Mirror) Unstock() []*tesselv1.InboxItem {
 }
 
 // Export returns what NewMirror and Stock need to make a copy. It leaves out the
-// settled commitments that nothing waits for, so a copy is smaller.
-func (r *Mirror) Export() (*pb.Image, *pb.Stock) {
+// settled commitments that nothing waits for, unless they are named, so a copy is smaller.
+func (r *Mirror) Export(kept ...string) (*pb.Image, *pb.Stock) {
 	h, hash := r.h, r.h.hash
 	image := &pb.Image{Authority: r.m.authority(h.SubjectRow), Position: h.position, Hash: hash[:]}
 	r.m.commitments.unsettled(h, func(row *commitment.Record) bool {
@@ -171,7 +171,7 @@ func (r *Mirror) Export() (*pb.Image, *pb.Stock) {
 		return true
 	})
 	stock := &pb.Stock{Items: r.Inbox(0).Items}
-	needed := r.PutOffHandlers()
+	needed := slices.Concat(r.putOff, kept)
 	for _, item := range stock.Items {
 		needed = append(needed, item.Needs())
 	}
