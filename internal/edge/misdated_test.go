@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
@@ -83,5 +84,20 @@ func TestATractorInALaneDoubtsWorkThatIsDatedInTheFuture(t *testing.T) {
 		journal := tr.journal()
 		doubt := slices.IndexFunc(journal, func(e *tesselv1.Entry) bool { return len(e.Commitments) > 0 && e.Commitments[0].GetDoubt() != "" })
 		require.WithinRange(t, journal[doubt].Time.AsTime(), due, due.Add(misdatedSpan/2))
+	})
+}
+
+func TestAWaitThatWasDatedFarAheadKeepsNoLaterOneFromBeingSaved(t *testing.T) {
+	inYardWithClocks(t, func(t *testing.T, y *yard, tr *tractor, setBack func()) {
+		p := &puppet{calls: make(chan question)}
+		tr.rebootWith("drive", p)
+		id := tr.call("owe", &tesselv1.Call{Target: "drive"}).Commitments[0]
+		busy := kind.Result{Ending: kind.NotSent, Reason: "it is busy", RetryAfter: time.Minute}
+		(<-p.calls).answer <- busy
+		y.await("its wait is saved", func() bool { return tr.commitment(id).NotBefore != nil })
+		first := tr.commitment(id).NotBefore.AsTime()
+		setBack()
+		(<-p.calls).answer <- busy
+		y.await("the next wait is saved", func() bool { return tr.commitment(id).NotBefore.AsTime().Before(first) })
 	})
 }

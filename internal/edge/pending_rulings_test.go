@@ -87,7 +87,25 @@ func TestARulingThatCancelsWorkReportedOnBoardShowsAfterATakeover(t *testing.T) 
 				tr.heal()
 				tr.await("the status warns", tr.warnsOfAContradiction)
 				require.Equal(t, open, tr.commitment(id).Contradiction.GetState())
+				tr.told(tr.client.ReportFailed(tr.ctx, token, "stuck"))
+				require.Nil(t, tr.commitment(id).Contradiction)
 			})
 		})
 	}
+}
+
+func TestARulingThatAFailureOnBoardAgreesWithRaisesNoWarningAfterATakeover(t *testing.T) {
+	inALaneAtWork(t, func(t *testing.T, tr *tractor, id, token string) {
+		tr.awaitState(id, inDoubt)
+		tr.told(tr.onBoard().ReportWorking(tr.ctx, token, ""))
+		tr.told(tr.onBoard().ReportFailed(tr.ctx, token, "stuck"))
+		tr.ruleInALane(id, cancelled)
+		tr.takeOver()
+		tr.awaitState(id, cancelled)
+		tr.heal()
+		tr.await("its steps are rejected", func() bool { return tr.describe().RejectedCount > 0 })
+		time.Sleep(time.Minute)
+		require.Nil(t, tr.commitment(id).Contradiction)
+		require.False(t, tr.warnsOfAContradiction())
+	})
 }

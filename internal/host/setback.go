@@ -53,7 +53,7 @@ func (a *incarnation) draftSetbacks() {
 		if len(a.draft.Step().Entry.Commitments) >= stepReleases {
 			return
 		}
-		if news, found := a.unsavedSetbacks[c.Id]; found && news.addsTo(c) {
+		if news, found := a.unsavedSetbacks[c.Id]; found && news.addsTo(commitment.WithoutMisdatedWait(c, a.SiteTime(a.table.host.clock.Now()))) {
 			a.draft.Setback(c.Id, news.failure, news.notBefore)
 		}
 	}
@@ -78,8 +78,7 @@ func (a *incarnation) askedToWait(c *tesselv1.Commitment) bool {
 }
 
 func leftOfWait(until, now time.Time) time.Duration {
-	// No target can ask for so long: that time is by a clock that was wrong.
-	if left := until.Sub(now); left <= 2*executor.LongestWait {
+	if left := until.Sub(now); left <= commitment.FarthestWait {
 		return left
 	}
 	return 0

@@ -44,7 +44,10 @@ func (s *commitmentStore) noteCrossedRuling(h *head, e *edit[commitment.Record])
 // noteUnsavedWork is noteCrossedRuling for word of work that a tractor acknowledged in no saved step. It holds until reportBy.
 func (s *commitmentStore) noteUnsavedWork(h *head, row *commitment.Record, by string, reportBy int64) {
 	c := row.Commitment
-	if !s.follows(crossedRulingsShow) || s.mirrors || c.Contradiction != nil || reportBy <= commitment.ReportBy(c) {
+	// Only clocks that were ahead can have given a date beyond this, so it does not show which word is the later.
+	latest := s.wallUnixMS + commitment.LongestSilence(c).Milliseconds()
+	known := reportBy <= commitment.ReportBy(c) && (commitment.ReportBy(c) <= latest || reportBy > latest)
+	if !s.follows(crossedRulingsShow) || s.mirrors || c.Contradiction != nil || known || c.State.Settled() && row.Reassured {
 		return
 	}
 	if crossed := commitment.CrossedWork(c, strings.Clone(by)); crossed != nil {
@@ -54,6 +57,27 @@ func (s *commitmentStore) noteUnsavedWork(h *head, row *commitment.Record, by st
 	} else if isUnsettled(row) && s.pendingRuling(h, row) != nil {
 		row.OutranRuling = true
 		s.amend(row)
+	}
+}
+
+// noteAgreement takes a report that the work has failed, as a ruling said. No word that it was under way crosses that ruling then.
+func (s *commitmentStore) noteAgreement(row *commitment.Record, report *tesselv1.OutsideReport) {
+	c := row.GetCommitment()
+	if s.mirrors || !commitment.BearsOutCancel(c, report, s.format) || row.Reassured {
+		return
+	}
+	if c.Contradiction != nil && !c.Contradiction.State.Settled() {
+		c.Contradiction = nil
+		s.unlistContradiction(c.Subject, c.Id)
+	}
+	row.Reassured = true
+	s.amend(row)
+}
+
+// noteTakenAgreement is noteAgreement for a report that waited behind the ruling.
+func (s *commitmentStore) noteTakenAgreement(d *draft) {
+	if report := d.taken.GetReport(); report.GetOutside().GetState() == tesselv1.CommitmentState_CANCELLED && d.commitments.find(report.Commitment) == nil && s.follows(crossedRulingsShow) {
+		s.noteAgreement(s.find(d.head.subject, report.Commitment), report.GetOutside())
 	}
 }
 

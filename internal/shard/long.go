@@ -68,6 +68,7 @@ func (m *Machine) judgeOutside(h *head, row *commitment.Record, report *tesselv1
 			}
 		}
 	}
+	m.commitments.noteAgreement(row, report)
 	bearing := commitment.BearingOf(c, report, m.format)
 	report.Stray = bearing == commitment.Strays
 	if row.Orphaned != "" && commitment.Accepted.Has(c) && (bearing == commitment.Renews || bearing == commitment.Settles) {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
@@ -92,7 +93,7 @@ func (m *Machine) judgeReport(h *head, row *commitment.Record, item *tesselv1.In
 	if m.endCall(h, item.Report); m.follows(commitmentsAreStrict) {
 		item.Report = commitment.Weigh(c, item.Report)
 	}
-	if commitment.OnLateAnswer(c, item.Report, m.format) != nil {
+	if commitment.OnLateAnswer(commitment.WithoutMisdatedWait(c, time.UnixMilli(m.wallUnixMS)), item.Report, m.format) != nil {
 		return true, nil
 	}
 	return commitment.JudgeReport(c, item.Report)

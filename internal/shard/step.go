@@ -180,6 +180,7 @@ func (m *Machine) commit(d *draft, link Link) {
 	}
 	m.commitments.commit(d)
 	m.commitments.keepDroppedAnswer(d)
+	m.commitments.noteTakenAgreement(d)
 	m.noteStepsEcho(d)
 	m.commitEchoEnding(d)
 	m.schedule.commitTimers(d)

@@ -17,6 +17,6 @@ Neither asks which clock was wrong, so clocks that are behind cause no early dou
 **Not built.** The holder could record a fresh acceptance with today's date. But a server drops an idle subject from memory, and would not look. And a date from clocks that are behind would run out as soon as they were put right.
 
 **The same mistake elsewhere,** by reading. Leases, handlers' retries and queued requests go by the shard's clock, and calls and checks by uptimes. A trial's rest ends if its date is far off either way.
-A target's wait is ignored if it is over 20 minutes off, but until the next release such a date keeps a later wait from being saved. Timers, deadlines and terms are the application's own times.
+A target's wait is ignored if it is over 20 minutes off, but such a date [kept a later wait from being saved](a-date-far-ahead-hid-later-news.md). Timers, deadlines and terms are the application's own times.
 
 **Tests.** `edge.TestWorkThatWasAcceptedWhileTheSitesClocksWereAheadIsStillDoubted`, `edge.TestATractorInALaneDoubtsWorkThatIsDatedInTheFuture`, `shard.TestSilenceRunsOutByTheShardsClockWhateverTheWallClocksSay`. Each fails without the fix.

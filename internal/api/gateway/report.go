@@ -109,7 +109,7 @@ func (s *service) reportAtSite(ctx context.Context, subject string, report *tess
 		outside.Stray = true
 		s.monitor.noteStray(subject, report)
 	}
-	if err == nil && commitment.OnOutsideReport(first, outside, format) != nil {
+	if err == nil && (commitment.OnOutsideReport(first, outside, format) != nil || commitment.BearsOutCancel(first, outside, format) && !seen.Reassured) {
 		post := &pb.Post{Subject: subject, Item: &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Report{Report: report}}}
 		err = s.command(ctx, subject, &pb.Command{Command: &pb.Command_Post{Post: post}})
 	}

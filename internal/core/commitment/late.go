@@ -1,6 +1,8 @@
 package commitment
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -34,4 +36,18 @@ func answerDisproves(c *tesselv1.Commitment, answer *tesselv1.Settlement) bool {
 		return false
 	}
 	return !cancels(answer) || c.Repeats == 0 && c.EchoMs == 0 && !c.Promise.GetStartsOffline() && c.Settlement.GetBasis() != tesselv1.Basis_REPORT
+}
+
+// FarthestWait is twice as long as a target can ask for. A wait that ends later was dated by a clock that was wrong.
+const FarthestWait = 20 * time.Minute
+
+// WithoutMisdatedWait returns c, or a copy that lacks such a wait, which would hide each later one. c may be nil.
+func WithoutMisdatedWait(c *tesselv1.Commitment, now time.Time) *tesselv1.Commitment {
+	if c.GetNotBefore() == nil || c.NotBefore.AsTime().Sub(now) <= FarthestWait {
+		return c
+	}
+	without := new(tesselv1.Commitment)
+	copyTo(without, c)
+	without.NotBefore = nil
+	return without
 }

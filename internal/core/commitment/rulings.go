@@ -60,6 +60,11 @@ func CrossedWork(c *tesselv1.Commitment, by string) *tesselv1.Settlement {
 	}
 }
 
+// BearsOutCancel reports whether a report says that work has failed which a ruling has cancelled. c may be nil.
+func BearsOutCancel(c *tesselv1.Commitment, report *tesselv1.OutsideReport, format uint32) bool {
+	return format >= ShowsCrossedRulings && Settled.Has(c) && ruled(c) && cancels(c.Settlement) && BearingOf(c, report, format) == Agrees
+}
+
 // CheckFirstRuling refuses a ruling on a commitment that has another, applied or pending. A repeat passes.
 func CheckFirstRuling(c *tesselv1.Commitment, ruling *tesselv1.Settlement) *tesselv1.Refusal {
 	first := c.PendingRuling

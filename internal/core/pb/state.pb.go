@@ -849,7 +849,7 @@ type CommitmentRow struct {
 	ChangedAt uint64 `protobuf:"varint,8,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
 	// When the outside system last said that it is at work. Its holder may not have heard.
 	HeardUnixMs int64 `protobuf:"varint,60,opt,name=heard_unix_ms,json=heardUnixMs,proto3" json:"heard_unix_ms,omitempty"`
-	// Word of its work has ended a doubt of this release that no journal may have.
+	// Word of its work has ended a doubt of this release that no journal may have. Once it is settled: a report has agreed with the ruling that cancelled it.
 	Reassured bool `protobuf:"varint,61,opt,name=reassured,proto3" json:"reassured,omitempty"`
 	// A step recorded word of work while a ruling waited.
 	OutranRuling  bool `protobuf:"varint,62,opt,name=outran_ruling,json=outranRuling,proto3" json:"outran_ruling,omitempty"`

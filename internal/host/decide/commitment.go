@@ -53,6 +53,9 @@ func (d *Draft) Report(c *tesselv1.Commitment, report *tesselv1.Report) {
 		d.notBefore = report.NotBefore
 		defer func() { d.notBefore = nil }()
 	}
+	if report.NotBefore != nil {
+		c = commitment.WithoutMisdatedWait(c, d.host.SiteTime(d.now))
+	}
 	change := commitment.OnReport(c, report, d.host)
 	if change.GetStrayReport() != nil { // The view lacks c if that is settled.
 		d.heedOvertaken(d.changeFrom(c, change), report.GetOutside())
