@@ -67,6 +67,8 @@ func TestWorkThatWasAcceptedWhileTheSitesClocksWereAheadIsStillDoubted(t *testin
 		time.Sleep(misdatedSpan / 2)
 		for holder, id := range work {
 			require.Contains(t, holder.commitment(id).Doubt, "no report came within 1m0s")
+			journal := holder.journal()
+			require.Greater(t, holder.commitment(id).Acceptance.ReportBy.AsTime().Sub(journal[len(journal)-1].Time.AsTime()), time.Hour, "its date has not come")
 		}
 	})
 }
@@ -88,7 +90,7 @@ func TestATractorInALaneDoubtsWorkThatIsDatedInTheFuture(t *testing.T) {
 }
 
 func TestAWaitThatWasDatedFarAheadKeepsNoLaterOneFromBeingSaved(t *testing.T) {
-	inYardWithClocks(t, func(t *testing.T, y *yard, tr *tractor, setBack func()) {
+	inYardWithClocks(t, func(_ *testing.T, y *yard, tr *tractor, setBack func()) {
 		p := &puppet{calls: make(chan question)}
 		tr.rebootWith("drive", p)
 		id := tr.call("owe", &tesselv1.Call{Target: "drive"}).Commitments[0]
