@@ -126,6 +126,11 @@ func (g *Group) beginSurvey(s *survey) error {
 	if g.survey != nil {
 		return fmt.Errorf("%w: another is under way", ErrBadForce)
 	}
+	// A leader outlasts its witnesses, so only an entry shows whether an idle group can save without them.
+	if g.leads() && g.log.commit == g.log.lastIndex() && len(except(g.members.witnesses, s.without...)) < len(g.members.witnesses) {
+		_ = g.raft().Propose(nil) // dropped only during a transfer
+		g.handleReady()
+	}
 	s.commit, s.last, s.leadership, g.survey = g.log.commit, g.log.lastIndex(), g.leadership, s
 	return nil
 }

@@ -125,6 +125,19 @@ func TestAnIdleGroupThatStirsAsTheSurveyEndsIsNotForced(t *testing.T) {
 	}
 }
 
+func TestAnIdleGroupThatKeepsItsLeaderIsForcedOnlyIfItCannotSave(t *testing.T) {
+	simulate(t, witnessed, func(cl *cluster) {
+		cl.crash(c, w)
+		time.Sleep(surveyTime)
+		_, err := cl.force(a, c, w)
+		require.ErrorContains(cl.t, err, "not stuck")
+		cl.crash(v)
+		time.Sleep(surveyTime)
+		_, err = cl.force(a, c, w, v)
+		require.NoError(cl.t, err)
+	})
+}
+
 func TestForceIsRefusedUnlessItIsTheLastResort(t *testing.T) {
 	simulate(t, witnessed, func(cl *cluster) {
 		refused := func(why string, at NodeID, without ...NodeID) {
