@@ -38,7 +38,8 @@ for (const [way, line] of Object.entries({
   'requires late': `export const late = () => require('./tariff.json');`,
 })) {
   test(`a build covers the JSON that its app ${way}`, { todo: way.includes('computed') }, (t) => {
-    const build = (tariff: string, under = '') => release(t, line, { 'tariff.json': tariff }, under);
+    const part = way.includes('late') ? 'late' : 'build';
+    const build = (tariff: string, under = '') => release(t, line, { 'tariff.json': tariff }, under)[part];
     assert.deepEqual(build('1'), build('1'));
     assert.notDeepEqual(build('1'), build('10'));
     assert.notDeepEqual(build('1', 'node_modules/@port/yard'), build('10', 'node_modules/@port/yard'));
@@ -46,7 +47,7 @@ for (const [way, line] of Object.entries({
 }
 
 test('a build covers a module that gives itself another name', (t) => {
-  const build = (n: number) => release(t, `import './rule.mjs';`, { 'rule.mjs': `export default ${n};\n//# sourceURL=other.js` });
+  const build = (n: number) => release(t, `import './rule.mjs';`, { 'rule.mjs': `export default ${n};\n//# sourceURL=other.js` }).build;
   assert.notDeepEqual(build(1), build(10));
 });
 
