@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"sync"
 
@@ -312,8 +311,8 @@ func (r *remote) checkNoLaterReport(ctx context.Context, one *ruling) error {
 	if err != nil {
 		return err
 	}
-	if len(d.Inbox) < int(d.InboxCount) || slices.ContainsFunc(d.Inbox, func(item *tesselv1.InboxItem) bool { return item.GetReport().GetCommitment() == id }) {
-		return refusal.New(refusal.WrongState, "commitment %s cannot be cancelled now, since a report on it may wait for its holder", id)
+	if waits := commitment.CheckNoReportWaits(d, id); waits != nil {
+		return waits
 	}
 	c, err := paging.Call(ctx, r.Timeout, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: subject, Id: id})
 	if err != nil {

@@ -112,3 +112,30 @@ func TestADryRunFillsInARowThatWasOpenedAfterTheLastAbandonment(t *testing.T) {
 	require.Zero(t, Run(t.Context(), args, nil, &out, &out), out.String())
 	require.Contains(t, out.String(), "planned    cancelled", "the row was left blank")
 }
+
+func TestNoRulingCancelsPastAWaitingReportBeforeTheFinish(t *testing.T) {
+	for waitsFor, said := range map[string]string{"1": "may wait for its holder", "2": "1 pending"} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		site := gatewaytest.NewSite()
+		site.Put(&tesselv1.Commitment{
+			Subject: "north/log/a", Id: "1", State: tesselv1.CommitmentState_IN_DOUBT, Acceptance: &tesselv1.Acceptance{ReportBy: &timestamppb.Timestamp{Seconds: 1}},
+		})
+		backend, _ := gatewaytest.Serve(t, site, &tesselv1.Routes{Site: "north"}, listener)
+		backend.OnQuery(func(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answer, error) {
+			if q.GetDescribe() != nil {
+				inbox := []*tesselv1.InboxItem{{Item: &tesselv1.InboxItem_Report{Report: &tesselv1.Report{Commitment: waitsFor}}}}
+				return &pb.Answer{Answer: &pb.Answer_Description{Description: &tesselv1.Description{Inbox: inbox, InboxCount: 1}}}, nil
+			}
+			answer, err := site.Query(ctx, shard, q)
+			if err == nil {
+				answer.JudgedBy = 5
+			}
+			return answer, err
+		})
+		var out strings.Builder
+		file := strings.NewReader("subject,id,report_by,ruling,reason\nnorth/log/a,1,1970-01-01T00:00:01Z,cancelled,I looked\n")
+		Run(t.Context(), []string{"commitment", "resolve-many", "--file", "-", "--yes", "--server", listener.Addr().String()}, file, &out, &out)
+		require.Contains(t, out.String(), said)
+	}
+}
