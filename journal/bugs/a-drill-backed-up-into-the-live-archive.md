@@ -10,6 +10,6 @@
 
 **Cost.** A drill that has an archive of its own cannot practise that command.
 
-**Left.** A live site's killed backup leaves parts that `backup list` does not show. They go after 97 days, since a backup that waits for a long upload looks the same.
+**Fixed later.** [A live site's killed backup left parts that no command listed](a-killed-backup-was-not-listed.md).
 
-**Tests.** `backup.TestADrillTakesNoBackupIntoTheArchive` failed without the fix. `backup.TestAKilledBackupIsListedOrGoneWithinDays` is expected to fail.
+**Tests.** `backup.TestADrillTakesNoBackupIntoTheArchive` failed without the fix.

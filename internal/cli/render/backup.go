@@ -65,6 +65,7 @@ func Backups(all *pb.BackupList) string {
 	if len(all.Backups) == 0 {
 		s.add("backups", "none")
 	}
+	s.add("unfinished", list(all.Unfinished, 0, Text)...)
 	return s.text()
 }
 

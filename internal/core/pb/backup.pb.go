@@ -1234,8 +1234,10 @@ func (x *BackupSummary) GetLostAfter() *timestamppb.Timestamp {
 }
 
 type BackupList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Backups       []*BackupSummary       `protobuf:"bytes,1,rep,name=backups,proto3" json:"backups,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Backups []*BackupSummary       `protobuf:"bytes,1,rep,name=backups,proto3" json:"backups,omitempty"`
+	// The single backups that have parts and cannot be restored. They are still running, or were killed.
+	Unfinished    []string `protobuf:"bytes,2,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,6 +1275,13 @@ func (*BackupList) Descriptor() ([]byte, []int) {
 func (x *BackupList) GetBackups() []*BackupSummary {
 	if x != nil {
 		return x.Backups
+	}
+	return nil
+}
+
+func (x *BackupList) GetUnfinished() []string {
+	if x != nil {
+		return x.Unfinished
 	}
 	return nil
 }
@@ -1550,10 +1559,13 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x0fdiverged_shards\x18\xa4\x03 \x03(\rR\x0edivergedShards\x12\x1a\n" +
 	"\x05drill\x18\x11 \x01(\bB\x04\xf8\xf3(\x06R\x05drill\x12?\n" +
 	"\n" +
-	"lost_after\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x06R\tlostAfter\"E\n" +
+	"lost_after\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x06R\tlostAfter\"k\n" +
 	"\n" +
 	"BackupList\x127\n" +
-	"\abackups\x18\x01 \x03(\v2\x1d.tessel.cluster.BackupSummaryR\abackups\"\xd1\x02\n" +
+	"\abackups\x18\x01 \x03(\v2\x1d.tessel.cluster.BackupSummaryR\abackups\x12$\n" +
+	"\n" +
+	"unfinished\x18\x02 \x03(\tB\x04\xf8\xf3(\x06R\n" +
+	"unfinished\"\xd1\x02\n" +
 	"\vBackupOrder\x127\n" +
 	"\x05stage\x18\x01 \x01(\x0e2!.tessel.cluster.BackupOrder.StageR\x05stage\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x17\n" +

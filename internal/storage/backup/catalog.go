@@ -150,14 +150,31 @@ func latestCut(siteID uint64) string { return fmt.Sprintf("latest-cut-%x", siteI
 // unfinished names the progress of a series that has no point yet.
 func unfinished(siteID uint64) string { return fmt.Sprintf("unfinished-%x", siteID) }
 
-// List gives the backups, oldest first, with their names and times.
+// List gives the backups, oldest first, with their names and times, and names the single ones that have only parts.
 func (c Catalog) List(ctx context.Context) (*pb.BackupList, error) {
+	// The parts come first, so that a backup which ends meanwhile is not called unfinished.
+	begun := map[series]bool{}
+	if err := c.eachPart(ctx, func(of series, _ string) error {
+		begun[of] = true
+		return nil
+	}); err != nil {
+		return nil, err
+	}
 	points, err := c.points(ctx)
+	if err != nil {
+		return nil, err
+	}
 	list := new(pb.BackupList)
+	for s := range begun {
+		if !s.continuous && !hasPoint(points, s) {
+			list.Unfinished = append(list.Unfinished, s.String())
+		}
+	}
+	slices.Sort(list.Unfinished)
 	for _, p := range points {
 		list.Backups = append(list.Backups, &pb.BackupSummary{Cluster: c.Cluster, Site: c.Site, Name: p.String(), Taken: timestamppb.New(p.taken)})
 	}
-	return list, err
+	return list, nil
 }
 
 // Delete deletes a backup, and the parts that only it needs. Segments stay, since they are the site's history.

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 )
@@ -118,7 +117,6 @@ func TestThePartsOfABackupThatNeverEndedGoAtLast(t *testing.T) {
 }
 
 func TestAKilledBackupIsListedOrGoneWithinDays(t *testing.T) {
-	knownbug.Expect(t, "its parts stay unlisted")
 	s := newShelf(t)
 	killed, newer := s.begin(false), s.begin(true)
 	s.pruneAfter(keptFor, newer)
@@ -128,6 +126,22 @@ func TestAKilledBackupIsListedOrGoneWithinDays(t *testing.T) {
 	if s.has(s.partOf(killed)) {
 		require.Contains(t, list.String(), seriesOf(killed).String(), "its parts stay unlisted")
 	}
+}
+
+func TestASingleBackupIsListedAsUnfinishedUntilItEnds(t *testing.T) {
+	s := newShelf(t)
+	single := s.begin(false)
+	s.begin(true)
+	list, err := s.catalog().List(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, list.Backups)
+	require.Equal(t, []string{seriesOf(single).String()}, list.Unfinished)
+
+	s.cutAfter(time.Second, single)
+	list, err = s.catalog().List(t.Context())
+	require.NoError(t, err)
+	require.Len(t, list.Backups, 1)
+	require.Empty(t, list.Unfinished)
 }
 
 func TestDeletingACutSparesThePartsOfOneThatAListingLeftOut(t *testing.T) {
