@@ -32,4 +32,4 @@ The first guess was that weighing in batches had caused the encoder's cost, sinc
 The decoder cost three processes in three runs of three, one for each server, and the subject went on. The encoder cost 8, 9, 9, 10 and 10: one for each server, since all weigh the state in the same second;
 one to three to name it; and the four trials. A load that no mark has blamed still encodes nothing.
 
-If such a decoder's state is stored again, the next restart again costs each server one start. A decoder that hangs at a start leaves that process without standbys.
+If such a decoder's state is stored again, the next restart again costs each server one start. A decoder that hangs is [left behind](bugs/a-hung-decoder-leaves-no-standbys.md).

@@ -26,6 +26,8 @@ type allowance struct {
 	warming, spent time.Duration
 	// Its steps are not followed before the uptime pausedUntil.
 	pause, pausedUntil time.Duration
+	// hung has its decoders that were left behind, by subject.
+	hung map[string]<-chan struct{}
 }
 
 // allow adds the time that has been earned since the last pass.

@@ -277,7 +277,7 @@ func (f *follower) warm(t *table, s *standby) {
 		return
 	}
 	if image.After == 0 {
-		view, s.tail = newStandbyView(s.kind, s.subject, image), tailAfter(image.Snapshot)
+		view, s.tail = f.decode(t.shard, s.kind, s.subject, image), tailAfter(image.Snapshot)
 	}
 	if view == nil {
 		return

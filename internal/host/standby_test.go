@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -143,6 +144,40 @@ func TestAStandbyWhoseCodeFailsIsDropped(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDecodersThatHangAsStandbysAreLoadedHoldUpNoOthersAndStayFew(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a, old := s.start("a"), []string{box + "-a", box + "-b", box + "-c"}
+		for _, id := range old {
+			a.note(id, 300)
+		}
+		var tries atomic.Int64
+		mended := make(chan struct{})
+		mend := sync.OnceFunc(func() { close(mended) })
+		defer mend()
+		b := s.standBy("b", scripted{restores: func(int) bool {
+			tries.Add(1)
+			<-mended
+			return true
+		}}, new(replicas))
+		step := func(ids ...string) {
+			for _, id := range ids {
+				for range 45 { // The kind first earns back the time of a load that hung.
+					a.note(id, 1)
+				}
+			}
+		}
+		step(old[0], other)
+		require.EqualValues(t, 1, b.Stats().Standbys)
+		require.EqualValues(t, 1, tries.Load())
+		step(old...)
+		require.EqualValues(t, 2, tries.Load())
+		mend()
+		pass(time.Second)
+		step(old...)
+		require.EqualValues(t, 4, b.Stats().Standbys)
+	})
 }
 
 func TestStandbysGiveWayToAwakeSubjectsAndExpire(t *testing.T) {

@@ -100,7 +100,20 @@ func (f *follower) recall(ctx context.Context, files *warmfile.Folder) {
 		h.log.Warn("the stored standbys are passed over", "error", err)
 		return
 	}
-	defer trust()
+	var hung <-chan struct{}
+	defer func() {
+		if hung == nil {
+			trust()
+			return
+		}
+		h.log.Error("a stored standby is still being decoded, so its code may hang", "after", hungAfter)
+		// It may yet end the process.
+		h.goroutines.Go(func() {
+			if await(ctx, hung); hasEnded(hung) {
+				trust()
+			}
+		})
+	}()
 	byShard := make([][]warmfile.Record, len(h.tables))
 	onAllCores(len(byShard), func(shard int) { byShard[shard] = files.Read(shard) })
 	for _, records := range byShard {
@@ -121,11 +134,14 @@ func (f *follower) recall(ctx context.Context, files *warmfile.Folder) {
 				continue
 			}
 			chunks := slices.Collect(slices.Chunk(records, fetchedAtOnce))
-			onAllCores(len(chunks), func(i int) {
+			restore := func(i int) {
 				if ctx.Err() == nil && !time.Now().After(until) {
 					h.tables[shard].recall(chunks[i])
 				}
-			})
+			}
+			if hung = f.awaitDecoders(uint32(shard), func() { onAllCores(len(chunks), restore) }); hung != nil {
+				return
+			}
 		}
 	})
 	h.log.Debug("restored standbys", "standbys", h.Stats().Standbys, "took", time.Since(began))

@@ -15,7 +15,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/host/warmfile"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func stashingOn(disk vfs.FS, code string) func(*host.Config) {
@@ -105,7 +104,6 @@ func TestAStoredStandbyWhoseDecoderKillsCostsOneStart(t *testing.T) {
 }
 
 func TestAStoredStandbyWhoseDecoderHangsCostsNoOtherStandby(t *testing.T) {
-	knownbug.Expect(t, "nothing is followed")
 	var applied atomic.Int64
 	var followed int64
 	synctest.Test(t, func(t *testing.T) {
@@ -122,6 +120,25 @@ func TestAStoredStandbyWhoseDecoderHangsCostsNoOtherStandby(t *testing.T) {
 		followed = applied.Load()
 	})
 	require.NotZero(t, followed, "nothing is followed")
+}
+
+func TestAStoredStandbyWhoseDecoderHangsStaysUnderTheMarksUntilItReturns(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		disk, own := vfs.NewMem(), new(replicas)
+		s.stash(disk)
+		s.standBy("b", scripted{restores: func(int) bool {
+			time.Sleep(2 * time.Minute)
+			return true
+		}}, own, stashingOn(disk, "code"))
+		marks := func() []bool {
+			_, err := disk.Stat("standbys/restoring")
+			return []bool{own.mark.Load() != 0, err == nil}
+		}
+		pass(time.Minute)
+		during := marks()
+		pass(2 * time.Minute)
+		require.Equal(t, [][]bool{{true, true}, {false, false}}, [][]bool{during, marks()})
+	})
 }
 
 func TestStoredStandbysOutlastManyStarts(t *testing.T) {

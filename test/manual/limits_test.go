@@ -125,6 +125,7 @@ var limitSources = map[string]string{
 	"Commands that a server follows for its standbys":                       "host.followRate host.followBurst",
 	"Those that wait to be followed":                                        "host.maxFollowBytes host.maxCatchUpBytes host.catchUpFor",
 	"States that a server writes down for its next start":                   "host.stashedStateBytes host.stashBytes host/warmfile.keptBytes host.recallFor",
+	"A decoder that hangs on a standby":                                     "host.hungAfter",
 	"Costly rebuilds at once: 128 KiB of state, or 1,024 entries":           "host.longestCostlyTurn",
 	"Time spent on following them":                                          "",
 	"Time spent on loading standbys, as after a restart":                    "",
