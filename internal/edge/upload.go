@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -35,8 +34,8 @@ type uploader struct {
 	// next is the offset of the first frame that is not yet sent.
 	next     uint64
 	underWay []*batch
-	// rejected is the latest step that was.
-	rejected *pb.SpooledStep
+	// rejecting says that the latest steps to get a verdict were rejected.
+	rejecting bool
 	// refusal is why the shard last took an upload neither for saved nor for rejected, and resendAt when to try again.
 	refusal  *tesselv1.Refusal
 	resendAt time.Time
@@ -85,7 +84,7 @@ func (u *uploader) send() error {
 		u.next = synced
 	}
 	_, end := l.spool.Span()
-	for u.next < end && len(u.underWay) < maxUploads {
+	for u.next < end && len(u.underWay) < u.window() {
 		onCredit := end-u.next > liveBytes
 		if onCredit && !u.session.TakeCredit() {
 			break
@@ -98,7 +97,7 @@ func (u *uploader) send() error {
 		} else if err != nil {
 			return err
 		}
-		b.Anchored = len(u.underWay) == 0 || u.doomed(b)
+		b.Anchored = len(u.underWay) == 0
 		u.next, u.underWay = b.end, append(u.underWay, b)
 		landed := func(result *pb.Result) {
 			b.result.Store(result)
@@ -114,20 +113,13 @@ func (u *uploader) send() error {
 	return nil
 }
 
-// doomed reports whether the next batch descends from a rejected step, so that it need not wait for the verdicts before it.
-// A salvaged spool may hold a later chain too, which is sound.
-func (u *uploader) doomed(next *batch) bool {
-	tip := u.rejected
-	if tip == nil {
-		return false
+// window is how many uploads may be under way. Rejected steps are listed only if they are anchored,
+// since their evidence must be taken in order, so any that went behind another would be sent in vain.
+func (u *uploader) window() int {
+	if u.rejecting {
+		return 1
 	}
-	for _, b := range append(slices.Clip(u.underWay), next) {
-		if b.last != nil && !bytes.Equal(b.PreviousHash, hashOf(tip)) {
-			return false
-		}
-		tip = cmp.Or(b.last, tip)
-	}
-	return true
+	return maxUploads
 }
 
 // read makes a batch of the next frames, up to an offset or the end of their chain.
@@ -188,8 +180,8 @@ func (u *uploader) land() {
 			return
 		}
 		u.underWay[0], u.underWay, u.refusal = nil, u.underWay[1:], nil
-		if result.Verdict != pb.Verdict_ACCEPTED {
-			u.rejected = b.last
+		if len(b.Entries) > 0 {
+			u.rejecting = result.Verdict != pb.Verdict_ACCEPTED
 		}
 		lost, release := u.advance(b, result)
 		u.noteSoon(b)

@@ -85,11 +85,17 @@ func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error 
 		// The on-board API forwards what its callers ask for, so this is no fault of the link.
 		refused = refusal.New(refusal.Forbidden, "a tractor may not send that command; ask a server")
 	}
-	if refused == nil {
-		l.submit(from.shard, c, from.onCredit, answer)
-	} else {
-		answer(&pb.Down{Result: &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}})
-	}
+	l.uploads.pass(c.GetUpload(), func(answered func(*pb.Result)) {
+		respond := func(down *pb.Down) {
+			answered(down.Result)
+			answer(down)
+		}
+		if refused == nil {
+			l.submit(from.shard, c, from.onCredit, respond)
+		} else {
+			respond(&pb.Down{Result: &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refused}})
+		}
+	})
 	return nil
 }
 

@@ -38,6 +38,7 @@ type link struct {
 	joining int
 	// revocations is the list that the tractor was last given, and belongs to the receiver.
 	revocations []byte
+	uploads     uploadOrder
 
 	mu              sync.Mutex
 	tractor         *pb.TractorLink
