@@ -178,7 +178,7 @@ func (l *commitmentPager) addFolded(through uint64) bool {
 			l.next++
 		}
 		if l.at, l.effort.bytes = f.next, l.effort.bytes-f.bytesRead; unread != nil {
-			if progressed := l.effort.used || l.at != from; l.q.GetOpenedBefore() == nil && (!l.history.passesOverLost || !unread.isLost()) || progressed && l.next >= l.listed {
+			if progressed := l.effort.used || l.at != from; !l.history.passesOverLost || !unread.isLost() || progressed && l.next >= l.listed {
 				return l.stopAt(l.nextKey(), unread, progressed)
 			}
 			l.at = adrift
