@@ -78,7 +78,7 @@ func (s *commitmentStore) placeSignpost(subject string, ordinal, position uint64
 }
 
 // folds is false in a mirror, which has no journal.
-func (s *commitmentStore) folds() bool { return false }
+func (s *commitmentStore) folds() bool { return s.follows(fulfilledCommitmentsFold) && !s.mirrors }
 
 // standIn returns what is known of a commitment that has no row, if it may be folded. It may also never have existed.
 // Either way a command about it changes nothing, so only the words of a refusal could be the better for reading the journal.
