@@ -99,7 +99,7 @@ func (c *courier) closeGap(ctx context.Context, gap shard.Gap) error {
 		return errNoAnswer
 	}
 	for _, stretch := range gap.Unkept.Stretches {
-		if err := c.resend(ctx, gap, stretch, asked.Marks); err != nil && !shard.MetLostHistory(err) {
+		if err := c.resend(ctx, gap, stretch, asked.Marks); err != nil {
 			return err
 		}
 	}
@@ -164,7 +164,7 @@ func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept,
 func (c *courier) entriesAfter(ctx context.Context, subject string, after uint64) ([]*tesselv1.JournalEntry, error) {
 	ctx, cancel := context.WithTimeout(ctx, gapTime)
 	defer cancel()
-	answer, err := c.Ask(ctx, &pb.Query{PassesOverLost: true, Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: subject, After: after}}})
+	answer, err := c.Ask(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: subject, After: after}}})
 	entries := answer.GetJournal().GetEntries()
 	if err == nil && len(entries) == 0 {
 		err = refusal.New(refusal.Internal, "the journal of %s ends at %d", subject, after)

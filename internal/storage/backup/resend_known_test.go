@@ -33,7 +33,6 @@ func TestALostSegmentHoldsUpNoNewMessageAfterTheReceiversAbandonment(t *testing.
 		time.Sleep(10 * time.Second)
 		servers := y.Servers()
 		y.Kill(servers...)
-		var putBack []func()
 		for _, server := range servers {
 			names, err := y.Disks[server].List("/data/segments")
 			require.NoError(t, err)
@@ -41,9 +40,7 @@ func TestALostSegmentHoldsUpNoNewMessageAfterTheReceiversAbandonment(t *testing.
 				info, ok := segment.ParseName(name)
 				return ok && info.Level == 0 && info.After == 0
 			})
-			path := "/data/segments/" + names[first]
-			require.NoError(t, y.Disks[server].Rename(path, "/kept"))
-			putBack = append(putBack, func() { require.NoError(t, y.Disks[server].Rename("/kept", path)) })
+			require.NoError(t, y.Disks[server].Remove("/data/segments/"+names[first]))
 		}
 		y.Start(servers...)
 		quay.Kill("quay1", "quay2")
@@ -52,15 +49,6 @@ func TestALostSegmentHoldsUpNoNewMessageAfterTheReceiversAbandonment(t *testing.
 		quay.send(dock, order{Note: "awake"})
 		y.ship("new")
 		time.Sleep(30 * time.Second)
-		t.Log("while it is lost:", quay.notes(dock))
-		y.Kill(servers...)
-		for _, put := range putBack {
-			put()
-		}
-		y.Start(servers...)
-		time.Sleep(2 * time.Minute)
-		t.Log("once it is back:", quay.notes(dock))
-		require.Contains(t, quay.notes(dock), "lost twice")
 		if !slices.Contains(quay.notes(dock), "new") {
 			y.Await("the reason", func(status *tesselv1.SiteStatus) bool {
 				return strings.Contains(fmt.Sprint(status.Warnings), "lost in a restore or an abandonment")
