@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,14 +21,10 @@ func TestACycleThatSendsMoreThanItTakesRunsToItsEnd(t *testing.T) {
 	longtest.Only(t)
 	knownbug.Expect(t, "the cycle is jammed")
 	box := tessel.Define[int]("box")
-	type round struct {
-		Left    int
-		Padding string
-	}
-	var echo *tessel.CommandType[round, tessel.None]
-	echo = tessel.Command(box, "echo", func(d *tessel.Decision, _ int, r round) error {
-		for i := 0; i < 500 && r.Left > 0; i++ {
-			echo.Tell(d, d.Subject(), round{r.Left - 1, r.Padding})
+	var echo *tessel.CommandType[int, tessel.None]
+	echo = tessel.Command(box, "echo", func(d *tessel.Decision, _ int, rounds int) error {
+		for i := 0; i < 500 && rounds > 0; i++ {
+			echo.Tell(d, d.Subject(), rounds-1)
 		}
 		return nil
 	})
@@ -37,7 +32,7 @@ func TestACycleThatSendsMoreThanItTakesRunsToItsEnd(t *testing.T) {
 		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
 		s.Adjust = func(cfg *node.Config) { cfg.Shards, cfg.Kinds = 1, []kind.Hosted{box.Hosted()} }
 		c := s.Found().Client()
-		_, _, err := echo.Send(t.Context(), c, "s/box/a", round{2, strings.Repeat("x", 1<<10)})
+		_, _, err := echo.Send(t.Context(), c, "s/box/a", 2)
 		require.NoError(t, err)
 		time.Sleep(time.Minute)
 		d, err := c.API().Describe(t.Context(), &tesselv1.DescribeRequest{Subject: "s/box/a"})

@@ -123,7 +123,6 @@ func (d *draft) outboxOverflow(answering bool) *tesselv1.Refusal {
 	limit := usage{limits.OutboxItems, limits.OutboxBytes}
 	if answering {
 		limit.add(limit)
-		limit.items = limit.bytes // No message is smaller than a byte.
 	}
 	return checkRoom("undelivered messages and claims", usage{d.head.OutboxItems, d.head.OutboxBytes}, growth, limit)
 }
