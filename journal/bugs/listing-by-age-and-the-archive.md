@@ -9,6 +9,13 @@
 **Cost.** 11 bytes in each row. Older rows still need their entries.
 
 **Left.** Since format 5 a fulfilled commitment has no row, so one whose entries were dropped is only in the archive. A listing that needs it fails while that is down.
-To list it would take a row for every commitment again. To leave it out would break the promise that a listing has each match or fails. Neither was built.
+Both ways out were tried in memory, and reverted:
+
+| Commit | Result | Why not |
+| --- | --- | --- |
+| "Try leaving what the archive has out of a listing by age" | The listing ends with no error, and has 0 of 1 matches. | It is a wrong answer. A flag for a partial page would not help a client that does not know the flag. |
+| "Try keeping a row for each fulfilled commitment" | The test passes. | It undoes [folding](../commitments-fold.md), so live state grows with a site's age. What version 5 has folded would still need the archive. |
+
+A match that is only in the archive cannot be given without it, so the listing must fail unless servers keep every commitment. Version 4 did.
 
 **Tests.** `archiver.TestCommitmentsAreListedByAgeWithNoArchive` asks for such a commitment, and is expected to fail.
