@@ -54,7 +54,12 @@ func TestAServerGivesWayWhileACallOnItsSegmentsHangs(t *testing.T) {
 						leader := status.Shards[0].Leader
 						return leader != "" && !slices.Contains(c.sick, leader)
 					})
+					require.False(t, passes(t, s, c.sick[0], "/readyz"))
 				} else {
+					time.Sleep(time.Second)
+					for _, server := range c.sick {
+						require.True(t, passes(t, s, server, "/readyz"), "no other serves callers better than %s", server)
+					}
 					hanging.Store(false) // Servers that are all on probation still work.
 				}
 				_, err := trySend(t, s.Client(), "s/log/new", "meanwhile", 10*time.Second)

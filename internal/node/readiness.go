@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/controller"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -36,10 +37,22 @@ func (n *lifetime) ready() error {
 		return refusal.New(refusal.Unavailable, "this server hears no shard's leader")
 	case !caughtUp:
 		return refusal.New(refusal.Unavailable, "this server is catching up")
-	case view.Heard[n.cfg.Name].Draining: // Last, since a rolling update goes on at these words.
+	case view.Heard[n.cfg.Name].Draining && !n.isNoWorseOff(view): // Last, since a rolling update goes on at these words.
 		return refusal.New(refusal.Unavailable, "this server is draining")
 	}
 	return nil
+}
+
+// isNoWorseOff reports whether this server drains only for its disk, and every other that it hears drains too.
+func (n *lifetime) isNoWorseOff(view *membership.View) bool {
+	self, m := view.Heard[n.cfg.Name], n.maps.Map()
+	if self.Stopping || self.GetStatus().GetTrouble() == "" || m.Server(m.ID(n.cfg.Name)).GetState() != tesselv1.ServerState_ACTIVE {
+		return false
+	}
+	return !slices.ContainsFunc(m.Servers, func(s *pb.Server) bool {
+		other, heard := view.Heard[s.Name]
+		return heard && !other.GetDraining()
+	})
 }
 
 // stoppable names no server, since it answers without a credential.
