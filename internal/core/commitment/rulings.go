@@ -151,7 +151,10 @@ const HoldsForReports = 6
 
 // CheckNoReportWaits stands in for that rule under earlier formats.
 func CheckNoReportWaits(d *tesselv1.Description, id string) *tesselv1.Refusal {
-	if len(d.Inbox) < int(d.InboxCount) || slices.ContainsFunc(d.Inbox, func(item *tesselv1.InboxItem) bool { return item.GetReport().GetCommitment() == id }) {
+	if len(d.Inbox) < int(d.InboxCount) {
+		return wrongState("a report on commitment %s may wait for its holder, whose inbox is too long to check; cancel it once that is shorter, as after a takeover, or the upgrade is finished", id)
+	}
+	if slices.ContainsFunc(d.Inbox, func(item *tesselv1.InboxItem) bool { return item.GetReport().GetCommitment() == id }) {
 		return wrongState("commitment %s cannot be cancelled now, since a report on it may wait for its holder", id)
 	}
 	return nil
