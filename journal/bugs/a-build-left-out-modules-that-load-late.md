@@ -13,8 +13,24 @@ A build also missed a module with a `sourceURL` comment, JSON that was deleted f
 
 **Not taken.** Hashing the app's folder would count its data files. Refusing a late load would break apps that work on version 5. Trusting no snapshot after one would make each failover a replay, and stop a tractor that restarts with no link.
 
-**Cost.** Each such file adds its path and hash to every snapshot. Past 256, since callers' data may name them, snapshots serve only their own process.
+**Cost.** Each such file adds its path and hash to every snapshot.
 
 **What remains.** Node lists JSON that is imported with a query nowhere, so it is found in the importing module's text, and a computed name is missed. A loader hook would see it, but needs a thread in each child and a later Node than the SDK asks for. That was not built. The SDK's "a build covers the JSON that its app imports by a computed name with a query" is expected to fail.
 
-**Tests.** `child.TestASnapshotIsPassedOverIfAFileThatWasLoadedLateHasChanged`, `child.TestAHostEndsIfItsChildrenLoadTwoFormsOfAFile`, `child.TestASnapshotThatDependsOnTooManyFilesServesOnlyItsProcess`, and the SDK's `load.test.ts`.
+**Tests.** `child.TestASnapshotIsPassedOverIfAFileThatWasLoadedLateHasChanged`, `child.TestAHostEndsIfItsChildrenLoadTwoFormsOfAFile`, and the SDK's `load.test.ts`.
+
+## The first fix stopped a tractor on unchanged files
+
+**Found by** a model's test run on real processes, which checked that fix.
+
+**How it showed.** A handler tried to require a tariff for each of 90 customers. Its tractor restarted with no link, and refused everything until it had one. Version 5 went on.
+
+**Cause.** Callers' data may name the files, so past 256 a snapshot got a random mark in their place, and served only its own process. We took that to cost only a replay, which a tractor with no link cannot do. And each `require` looks for up to three files.
+
+**Fix.** Files that exist are always named, since the release bounds them. Once a folder lacks more than 256, a hash of its names stands for all that those names rule out. A listed name that is no file, such as a broken link, is still named by itself.
+
+**Not taken.** With no bound, callers could swell every snapshot past its limit. A hash of the folder's contents would change with a log that is kept there.
+
+**Cost.** Each file that is loaded late adds about 40 bytes to every snapshot, with no bound but the release. In a listed folder any new or removed name counts as new code, though nothing looked for it: the next process replays, and a host exits if a child loads the new file.
+
+**Test.** `child.TestASnapshotServesOnUnchangedFilesHoweverManyWereSought`. It replaces `TestASnapshotThatDependsOnTooManyFilesServesOnlyItsProcess`, which asserted the bug.

@@ -170,8 +170,8 @@ var limitSources = map[string]string{
 	"A call's wait for a child":          "host/child.childWait",
 	"Replays that have failed alone, and are `subject_stopped` without a try": "host/child.mostDeadly host/child.firstRest host/child.longestRest",
 	"Events since a snapshot, times the state's size":                         "host.maxCopiedBytes",
-	"A line from a child":           "host/child.maxLineBytes",
-	"Files that handlers load late": "host/child.mostLateFiles",
+	"A line from a child": "host/child.maxLineBytes",
+	"Missing files that handlers look for in one folder, at up to 3 for each `require`": "host/child.mostMissing",
 
 	"Reads a second for followers that are new or idle": "api/gateway.leastPolls",
 	"Lines that wait for the log's reader":              "platform/logqueue.mostWaiting platform/logqueue.flushTime",

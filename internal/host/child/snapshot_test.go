@@ -3,10 +3,10 @@ package child
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -109,12 +109,61 @@ func TestAHostEndsIfItsChildrenLoadTwoFormsOfAFile(t *testing.T) {
 	require.ErrorIs(t, <-app.Failed(), errChanged)
 }
 
-func TestASnapshotThatDependsOnTooManyFilesServesOnlyItsProcess(t *testing.T) {
-	late := lateFiles{folder: t.TempDir()}
-	for i := range mostLateFiles + 1 {
-		require.NoError(t, late.add(fileHashes{strconv.Itoa(i): ""}))
+func TestASnapshotServesOnUnchangedFilesHoweverManyWereSought(t *testing.T) {
+	const customers = 300
+	write := func(folder, path, text string) {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(folder, path)), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(folder, path), []byte(text), 0o600))
 	}
-	require.Len(t, late.all(), 1)
-	require.True(t, late.adopt(late.all()))
-	require.False(t, late.adopt(fileHashes{".": "another process's"}))
+	for _, form := range []string{"tariffs/C%d.json", "tariffs/%d/rate.json", "%d.json", "../tariffs/%d.json"} {
+		t.Run(form, func(t *testing.T) {
+			name := func(i int) string { return fmt.Sprintf(form, i) }
+			folder := filepath.Join(t.TempDir(), "app")
+			write(folder, "log", "")
+			first := lateFiles{folder: folder}
+			for i := range customers {
+				write(folder, name(i), "1")
+			}
+			require.NoError(t, os.Remove(filepath.Join(folder, name(1))))
+			require.NoError(t, os.Symlink(filepath.Join(folder, "../target"), filepath.Join(folder, name(1))))
+			write(folder, "../target/not a file", "")
+			for i := range 10 * customers {
+				require.NoError(t, first.add(fileHashes{name(i): hashOf(filepath.Join(folder, name(i)))}))
+			}
+			named := first.all()
+			require.LessOrEqual(t, len(named), customers+1, "callers' data must not swell a snapshot")
+			require.True(t, first.adopt(named))
+			serves := func() bool { return (&lateFiles{folder: folder}).adopt(named) }
+
+			write(folder, "log", "a line")
+			next := lateFiles{folder: folder}
+			require.True(t, next.adopt(named))
+			require.Equal(t, named, next.all())
+			require.NoError(t, next.add(fileHashes{name(0): named[name(0)], name(-1): ""}))
+
+			write(folder, name(0), "10")
+			require.False(t, serves(), "a file has changed")
+			write(folder, name(0), "1")
+			require.True(t, serves())
+
+			require.NoError(t, os.RemoveAll(filepath.Join(folder, "../target")))
+			write(folder, "../target", "1")
+			require.False(t, serves(), "a link now leads to a file")
+			require.NoError(t, os.Remove(filepath.Join(folder, "../target")))
+			write(folder, "../target/not a file", "")
+			require.True(t, serves())
+
+			write(folder, name(customers), "1")
+			require.False(t, serves(), "a missing file has come")
+			come := fileHashes{name(customers): named[name(0)]}
+			require.False(t, next.adopt(come))
+			require.ErrorIs(t, next.add(come), errChanged)
+
+			loaded := lateFiles{folder: folder}
+			require.NoError(t, loaded.add(come))
+			require.NoError(t, os.RemoveAll(filepath.Join(folder, strings.TrimSuffix(name(customers), "/rate.json"))))
+			require.True(t, serves())
+			require.False(t, loaded.adopt(named), "a child still has the file")
+		})
+	}
 }
