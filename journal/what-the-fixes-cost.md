@@ -35,3 +35,18 @@ The same runs at 6331d0f4. Which fix costs how much was not traced.
 | Away after a freeze, ms | 66, 53, 61 | 72, 66, 74 |
 
 At b6e89bd and 4678621, with holds of 30 s, version 5 had kept 151, 126 and 142 thousand commitments a second, and 69, 65 and 64 with keys.
+
+## With all of the fixes
+
+The same runs at 5dc3f1e3. The time away was again cut from the saved output, so that row is from three more runs each, at ab353f52 on another such machine.
+
+| | Version 5 | With the fixes |
+| --- | --- | --- |
+| Commitments, thousands a second | 125, 131, 138 | 86, 90, 79 |
+| Their p99, ms | 322, 283, 287 | 729, 897, 913 |
+| With keys | 71, 74, 65 | 54, 54, 45 |
+| Their p99, ms | 741, 598, 774 | 1,073, 799, 1,180 |
+| A step's median wait at 50,000 a second, ms | 2.3, 2.1, 2.8 | 3.3, 3.3, 4.2 |
+| Away after a freeze, ms | 67, 53, 58 | 77, 110, 111 |
+
+The time away has grown since 6331d0f4, in two runs of three. That was not traced.

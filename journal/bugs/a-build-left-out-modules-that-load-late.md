@@ -34,3 +34,4 @@ A build also missed a module with a `sourceURL` comment, JSON that was deleted f
 **Cost.** Each file that is loaded late adds about 40 bytes to every snapshot, with no bound but the release. In a listed folder any new or removed name counts as new code, though nothing looked for it: the next process replays, and a host exits if a child loads the new file.
 
 **Test.** `child.TestASnapshotServesOnUnchangedFilesHoweverManyWereSought`. It replaces `TestASnapshotThatDependsOnTooManyFilesServesOnlyItsProcess`, which asserted the bug.
+A second reader found it as strict. A model's run on real processes then confirmed the cost: after 90 missing modules in one folder, a new file there stopped a tractor that restarted with no link.
