@@ -162,6 +162,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 ## Tests and the source
 
 - [Simulation](simulation.md): seeded days in one process.
+- [Restores in seeded days](restores-in-seeded-days.md): judging a loss that is allowed.
 - [More faults](seeded-extras.md): what the seeded days did not meet.
 - [Work left undone](work-left-undone.md): what sweeps of fresh seeds found.
 - [The promise checker](promise-checker.md): judging promises from a record alone.

@@ -93,8 +93,12 @@ func (m *meddler) demandBackups(ctx context.Context, endings []*ending) error {
 	return nil
 }
 
+func (f *fleet) catalog(s *site) backup.Catalog {
+	return backup.Catalog{Store: f.archive, Cluster: s.machines[0].cfg.Cluster, Site: s.name}
+}
+
 func (m *meddler) checkBackup(ctx context.Context, e *ending) error {
-	from, err := backup.Catalog{Store: m.archive, Cluster: e.machines[0].cfg.Cluster, Site: e.name}.Open(ctx, "")
+	from, err := m.catalog(e.site).Open(ctx, "")
 	if err != nil {
 		return err
 	}

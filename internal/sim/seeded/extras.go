@@ -45,15 +45,19 @@ const (
 	LostFounders Extra = "lost-founders"
 	// Abandonment ends the day with one or two that lose saved steps, while timers, messages, requests and commitments are pending.
 	Abandonment Extra = "abandonment"
+	// NoOverride has the operator abandon servers without accepting old disks. No survivor then crashes while it has the only copy.
+	NoOverride Extra = "no-override"
+	// Restore ends the day with backups under load, and with one to three restores, each of any backup so far.
+	Restore Extra = "restore"
 	// Rooms spreads the first site over three server rooms, and strikes whole ones. A day with Upgrade, or that ends with a loss, has none.
 	Rooms Extra = "rooms"
 )
 
 // Extras lists them all.
-var Extras = []Extra{Mail, Terms, OldKeys, Long, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, Rooms}
+var Extras = []Extra{Mail, Terms, OldKeys, Long, CannotAsk, WrongClock, LongCuts, LateCalls, BadSectors, Reboots, RoughFounding, Archive, LostDisks, LostFounders, Upgrade, Retiring, Abandonment, NoOverride, Restore, Rooms}
 
 // rarity is how many days there are for each that has an extra. Those that cost fake time are the rarer.
-var rarity = map[Extra]int{Mail: 1, Terms: 2, OldKeys: 2, Long: 3, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, Rooms: 2}
+var rarity = map[Extra]int{Mail: 1, Terms: 2, OldKeys: 2, Long: 3, CannotAsk: 8, WrongClock: 3, LongCuts: 4, LateCalls: 3, BadSectors: 3, Reboots: 1, RoughFounding: 4, Archive: 3, LostDisks: 8, LostFounders: 6, Upgrade: 4, Retiring: 2, Abandonment: 4, NoOverride: 2, Restore: 4, Rooms: 2}
 
 // forLuck is the first part of a seed's dice that machines use for extras.
 const forLuck = 1 << 24

@@ -87,7 +87,7 @@ func (f *fleet) newMachine(cfg node.Config, number uint32, s *site) *machine {
 	if f.day.retires() {
 		cfg.Kinds = slices.Clip(append(cfg.Kinds, errand.Kind().Hosted()))
 	}
-	if f.day.has(Abandonment) {
+	if f.day.losesHistory() {
 		cfg.Kinds = slices.Clip(append(cfg.Kinds, f.lifts.hosted))
 	}
 	if f.day.has(OldKeys) {

@@ -60,8 +60,8 @@ func (m *meddler) forget(ctx context.Context, endings []*ending) ([]*ending, err
 		if err != nil {
 			return nil, fmt.Errorf("after the loss of two disks: %w", err)
 		}
-		if err := errors.Join(f.demandSaved(ctx), f.demandJournals(ctx, e)); err != nil {
-			return nil, err
+		if err := errors.Join(f.demandSaved(ctx), f.demandHeads(ctx, e.subjects)); err != nil {
+			return nil, fmt.Errorf("after the loss of two disks: %w", err)
 		}
 		endings = later
 	}
@@ -71,8 +71,8 @@ func (m *meddler) forget(ctx context.Context, endings []*ending) ([]*ending, err
 	if m.day.has(LostFounders) && slices.ContainsFunc(endings[0].status.Hosts, joined) {
 		return endings[1:], f.loseFounders(ctx)
 	}
-	if m.day.has(Abandonment) {
-		return endings[1:], f.loseSteps(ctx)
+	if m.day.losesHistory() {
+		return f.loseHistory(ctx, endings)
 	}
 	return endings, nil
 }
@@ -156,7 +156,7 @@ func (f *forgetting) acceptLoss(ctx context.Context) {
 			return
 		}
 		if time.Now().After(heard) {
-			answer, err := f.at.Client.Admin().AbandonServers(ctx, &tesselv1.AbandonRequest{Yes: true, MayRepeat: true, OldDisks: true})
+			answer, err := f.at.Client.Admin().AbandonServers(ctx, &tesselv1.AbandonRequest{Yes: true, OldDisks: !f.day.has(NoOverride)})
 			f.log.Info("accepting the loss", "answer", answer, "error", err)
 		}
 	}
@@ -181,7 +181,7 @@ func (f *forgetting) awaitRepair(ctx context.Context, gone string) *tesselv1.Sit
 }
 
 func (m *meddler) entryAt(ctx context.Context, subject string, position uint64) (*tesselv1.JournalEntry, error) {
-	page, err := m.cluster.Sites[0].Client.API().ReadJournal(ctx, &tesselv1.ReadJournalRequest{Subject: subject, After: position - 1, Limit: 1})
+	page, err := m.cluster.Sites[0].Client.API().ReadJournal(ctx, &tesselv1.ReadJournalRequest{Subject: subject, After: position - 1, Limit: 1, AnyHistory: true})
 	if len(page.GetEntries()) == 0 {
 		return nil, err
 	}
@@ -191,19 +191,19 @@ func (m *meddler) entryAt(ctx context.Context, subject string, position uint64) 
 func (f *forgetting) demandSaved(ctx context.Context) error {
 	for request, receipt := range f.saved {
 		if found, err := f.entryAt(ctx, request.Subject, receipt.Position); found.GetEntry().GetRequest().GetId().GetName() != request.RequestId {
-			return errors.Join(fmt.Errorf("after the loss of two disks, position %d of %s is not the step %q that was saved there", receipt.Position, request.Subject, request.RequestId), err)
+			return errors.Join(fmt.Errorf("position %d of %s is not the step %q that was saved there", receipt.Position, request.Subject, request.RequestId), err)
 		}
 	}
 	return nil
 }
 
-func (f *forgetting) demandJournals(ctx context.Context, before *ending) error {
-	for _, subject := range before.subjects {
+func (f *forgetting) demandHeads(ctx context.Context, before []*tesselv1.Description) error {
+	for _, subject := range before {
 		if subject.Position == 0 {
 			continue
 		}
 		if found, err := f.entryAt(ctx, subject.Subject, subject.Position); !slices.Equal(found.GetHash(), subject.Hash) {
-			return errors.Join(fmt.Errorf("after the loss of two disks, %s lacks the entry that it had at position %d", subject.Subject, subject.Position), err)
+			return errors.Join(fmt.Errorf("%s lacks the entry that it had at position %d", subject.Subject, subject.Position), err)
 		}
 	}
 	return nil

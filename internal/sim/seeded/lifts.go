@@ -3,7 +3,8 @@ package seeded
 import (
 	"context"
 	"errors"
-	"maps"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,9 @@ const lifterKind = "lifter"
 type job struct {
 	Name string
 	Hops []hop
+	// Key is a chosen one, if it is set. The crane accepts a long job, and reports on it later.
+	Key  string
+	Long bool
 }
 
 // hop is a message to a subject, or else a wait.
@@ -31,25 +35,35 @@ type lifts struct {
 	hosted kind.Hosted
 	do     *tessel.CommandType[job, tessel.None]
 
-	mu     sync.Mutex
-	away   bool
-	lifted map[string]int
+	mu    sync.Mutex
+	away  bool
+	calls []tessel.Call[job]
 }
 
 func newLifts() *lifts {
-	l, lifter := &lifts{lifted: map[string]int{}}, tessel.Define[tessel.None](lifterKind)
-	lift := tessel.Action(lifter, "lift", func(*tessel.Decision, tessel.None, tessel.Outcome[string]) {})
+	l, lifter := new(lifts), tessel.Define[tessel.None](lifterKind)
+	ended := func(*tessel.Decision, tessel.None, tessel.Outcome[job]) {}
+	lift, haul := tessel.Action(lifter, "lift", ended), tessel.Action(lifter, "haul", ended).ReportsWithin(5*time.Second)
 	l.do = tessel.Command(lifter, "do", func(d *tessel.Decision, _ tessel.None, j job) error {
 		if len(j.Hops) == 0 {
-			lift.Owe(d, j.Name)
-		} else if next, rest := j.Hops[0], (job{j.Name, j.Hops[1:]}); next.To != "" {
+			var options []tessel.OweOption
+			if j.Key != "" {
+				options = append(options, tessel.Key(j.Key))
+			}
+			if j.Long {
+				haul.Owe(d, j, options...)
+			} else {
+				lift.Owe(d, j, options...)
+			}
+		} else if next, rest := j.Hops[0], (job{j.Name, j.Hops[1:], j.Key, j.Long}); next.To != "" {
 			l.do.Tell(d, next.To, rest)
 		} else {
 			l.do.Schedule(d, j.Name, d.Now().Add(next.Wait), rest)
 		}
 		return nil
 	})
-	bound, err := lifter.Bind(lift.With(tessel.Performer[string]{Do: l.lift}))
+	crane := tessel.Performer[job]{Do: l.lift}
+	bound, err := lifter.Bind(lift.With(crane), haul.With(crane))
 	if err != nil {
 		panic(err) // Only a mistake in the lines above fails.
 	}
@@ -57,13 +71,15 @@ func newLifts() *lifts {
 	return l
 }
 
-func (l *lifts) lift(_ context.Context, call tessel.Call[string]) ([]byte, error) {
+func (l *lifts) lift(_ context.Context, call tessel.Call[job]) ([]byte, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.away {
 		return nil, tessel.NotSent(errors.New("the crane is away"))
 	}
-	l.lifted[call.Payload]++
+	if l.calls = append(l.calls, call); call.Payload.Long {
+		return nil, tessel.Accepted
+	}
 	return nil, nil
 }
 
@@ -73,8 +89,27 @@ func (l *lifts) setAway(away bool) {
 	l.away = away
 }
 
-func (l *lifts) counts() map[string]int {
+// made lists the calls that were carried out, in order.
+func (l *lifts) made() []tessel.Call[job] {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return maps.Clone(l.lifted)
+	return slices.Clip(l.calls)
+}
+
+func (l *lifts) lifted(name string) bool {
+	return slices.ContainsFunc(l.made(), func(call tessel.Call[job]) bool { return call.Payload.Name == name })
+}
+
+// breaches names the jobs that were lifted twice, and the keys that the runtime made twice.
+func (l *lifts) breaches() (err error) {
+	jobs, keys := map[string]tessel.Call[job]{}, map[string]bool{}
+	for _, call := range l.made() {
+		if first, again := jobs[call.Payload.Name]; again {
+			err = errors.Join(err, fmt.Errorf("a job was lifted twice: %+v and %+v", first, call))
+		} else if keys[call.IdempotencyKey] && call.Payload.Key == "" {
+			err = errors.Join(err, fmt.Errorf("two jobs were given the key %s", call.IdempotencyKey))
+		}
+		jobs[call.Payload.Name], keys[call.IdempotencyKey] = call, true
+	}
+	return err
 }

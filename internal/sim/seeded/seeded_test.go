@@ -29,6 +29,7 @@ var (
 	seed  = flag.Uint64("seed", 0, "the seed that TestOneSeed runs")
 	plain = flag.Bool("plain", false, "leave out the extras of each day")
 	only  = flag.String("only", "", "the extras to allow, with commas between; the default is all")
+	with  = flag.String("with", "", "an extra without which TestSeeds passes a day over")
 )
 
 func allowedExtras(t *testing.T) (allowed []seeded.Extra) {
@@ -55,6 +56,9 @@ var logLine = regexp.MustCompile(`(?m)^time=.*\n`)
 // and spares the others, and one thread, which makes its schedule vary less.
 func TestSeeds(t *testing.T) {
 	for number := *first; number < *first+*seeds; number++ {
+		if *with != "" && !slices.Contains(seeded.Draw(number, allowedExtras(t)).Extras, seeded.Extra(*with)) {
+			continue
+		}
 		t.Run(fmt.Sprint(number), func(t *testing.T) {
 			t.Parallel()
 			day := []string{fmt.Sprint("-seed=", number), fmt.Sprint("-plain=", *plain), "-only=" + *only}
