@@ -39,7 +39,7 @@ func inWords(t *testing.T, results [][]byte) (words []string) {
 
 // One replica may have applied a batch before the upgrade and another after it, so even the rows' bytes must match.
 func TestAReleasedLogGetsItsReleasesVerdictsAndRows(t *testing.T) {
-	for _, want := range slices.Concat(releasedTranscripts(t, "first"), releasedTranscripts(t, "second"), releasedTranscripts(t, "third"), releasedTranscripts(t, "fourth"), releasedTranscripts(t, "fifth")) {
+	for _, want := range slices.Concat(releasedTranscripts(t, "first"), releasedTranscripts(t, "second"), releasedTranscripts(t, "third"), releasedTranscripts(t, "fourth"), releasedTranscripts(t, "fifth"), releasedTranscripts(t, "sixth")) {
 		t.Run(want.Name, func(t *testing.T) {
 			t.Parallel()
 			replay(t, want.Batches, func(i int, batch *pb.Batch, got effect) {

@@ -20,7 +20,7 @@ var (
 
 // forEachArchive gives a site the disks and the archive of each release that has them recorded.
 func forEachArchive(t *testing.T, test func(t *testing.T, s *memorySite, kept *recording, objects archive.Store)) {
-	for _, release := range []string{"fourth", "fifth"} {
+	for _, release := range []string{"fourth", "fifth", "sixth"} {
 		t.Run(release, func(t *testing.T) {
 			inMemory(t, func(t *testing.T, s *memorySite) {
 				kept := s.resume(release + ".archived")

@@ -115,7 +115,7 @@ func (y *yard) hashes(names ...string) map[string][]string {
 }
 
 // releases names the recordings in testdata, from version 1 on.
-var releases = []string{"first", "second", "third", "fourth", "fifth"}
+var releases = []string{"first", "second", "third", "fourth", "fifth", "sixth"}
 
 func forEachRelease(t *testing.T, test func(t *testing.T, s *memorySite, release string)) {
 	for _, release := range releases {
