@@ -29,7 +29,7 @@ func newerField(req any) protoreflect.FullName {
 	}
 	screen, made := screens.Load(proto.MessageName(message))
 	if !made {
-		screen, _ = screens.LoadOrStore(proto.MessageName(message), schema.ForHost(message, version.Previous))
+		screen, _ = screens.LoadOrStore(proto.MessageName(message), schema.ForHost(message, version.Previous-1))
 	}
 	if screen := screen.(*schema.Screen); screen != nil {
 		encoded, _ := proto.Marshal(message) // If that fails, so does the call.
@@ -39,7 +39,7 @@ func newerField(req any) protoreflect.FullName {
 }
 
 func (l *link) upgradedAt(site string) bool {
-	return l != nil && l.version >= version.Current && l.routes.GetSite() == site
+	return l != nil && l.version >= version.Previous && l.routes.GetSite() == site
 }
 
 // mayReachUpgraded reports whether a server that may be of the site has yet to speak, or an upgraded one is only silent.

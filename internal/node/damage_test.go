@@ -18,6 +18,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
@@ -189,7 +190,9 @@ func TestDamageToEveryCopyStopsTheShards(t *testing.T) {
 func TestAnUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 	for name, fromTheFuture := range map[string]func(*testing.T, vfs.FS){
 		"identity": func(t *testing.T, disk vfs.FS) {
-			rewrite(t, disk, "/data/identity.json", func(data []byte) []byte { return bytes.Replace(data, []byte(`"format":6`), []byte(`"format":99`), 1) })
+			rewrite(t, disk, "/data/identity.json", func(data []byte) []byte {
+				return bytes.Replace(data, fmt.Appendf(nil, `"format":%d`, version.Current), []byte(`"format":99`), 1)
+			})
 		},
 		"store": func(t *testing.T, disk vfs.FS) {
 			db, err := pebble.Open("/data/store", &pebble.Options{FS: disk})

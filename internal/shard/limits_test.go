@@ -165,7 +165,7 @@ func TestMalformedCommands(t *testing.T) {
 func TestAnUnknownFormatStopsTheMachine(t *testing.T) {
 	r := newRig(t)
 	_, err := r.machine.Apply(r.tables, []*pb.Batch{{Format: shard.BatchFormat + 1}}, 0)
-	require.ErrorContains(t, err, "format 7")
+	require.ErrorContains(t, err, fmt.Sprint("format ", shard.BatchFormat+1))
 }
 
 type unreadable struct{ *memory }

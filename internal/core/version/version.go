@@ -9,9 +9,9 @@ const (
 	First = 1
 	// Current is this release's. Raise it with any change to a verdict, a stored
 	// row or a message that the last release would misread.
-	Current = 6
+	Current = 7
 	// Previous is the last release's. A site that it founded keeps to it until an operator finishes the upgrade.
-	Previous = 5
+	Previous = 6
 	// Oldest is the least format that a site still writes, if it never finished an upgrade, and the oldest program that may link.
 	Oldest = 4
 	// ExactSnapshots is the first whose snapshots of a Go kind cannot differ from the journal.

@@ -9,7 +9,21 @@ func Waiting(format uint32) (list []string) {
 	return list
 }
 
-var gains = map[uint32][]string{5: gainsOf5, 6: gainsOf6}
+var gains = map[uint32][]string{5: gainsOf5, 6: gainsOf6, 7: gainsOf7}
+
+var gainsOf7 = []string{
+	// Outside systems and calls.
+
+	// Rulings and tractors.
+
+	// Snapshots.
+
+	// Replicas.
+
+	// Recovery.
+
+	// Backups.
+}
 
 var gainsOf6 = []string{
 	// Commitments and their handlers.
