@@ -174,3 +174,17 @@ func TestNoTokenInAURLIsShown(t *testing.T) {
 		require.NotContains(t, redact(url), "secret")
 	}
 }
+
+func TestAPlaceholderIsRefused(t *testing.T) {
+	for _, value := range []string{
+		"http://h/?t=${T}", "http://h/$TERMINAL/move", "http://h/?t=$token", "http://u:$word@h/", "http://$host/", "http://h/$(cat t)", "http://h/{{ t }}", "$URL",
+	} {
+		_, err := LoadServer(write(t, "targets: {crane: {url: '"+value+"'}}"), nil)
+		require.ErrorContains(t, err, "line 1: url: no variable is filled in", value)
+	}
+	_, err := LoadTractor("", Flags{"data_dir": "/srv/$site/data"})
+	require.ErrorContains(t, err, "--data-dir: no variable is filled in")
+	for _, value := range []string{"http://h/$batch?$format=json&$top=1", "http://h/?t=%24T", "http://u:pa$$word@h/"} {
+		require.NoError(t, checkText(value))
+	}
+}

@@ -13,10 +13,13 @@ import (
 
 var (
 	// The decoder takes 010 for 8.
-	octal         = regexp.MustCompile(`^[-+]?0[\d_]`)
-	curlyQuoted   = regexp.MustCompile(`^[“”‘’„]`)
-	targetNumbers = []string{"min_calls", "max_calls", "try_later", "cancel_on"}
-	collections   = []string{"", "contacts", "sites", "targets", "api_hosts", "try_later", "cancel_on"}
+	octal       = regexp.MustCompile(`^[-+]?0[\d_]`)
+	curlyQuoted = regexp.MustCompile(`^[“”‘’„]`)
+	// A URL may have a $ of its own before a word in lower case, as OData's /$batch and ?$top=1 do.
+	placeholder      = regexp.MustCompile(`\$[{(\pL_]|\{\{`)
+	placeholderInURL = regexp.MustCompile(`\$[{(A-Z_]|(^|[=:]|://)\$\pL|\{\{`)
+	targetNumbers    = []string{"min_calls", "max_calls", "try_later", "cancel_on"}
+	collections      = []string{"", "contacts", "sites", "targets", "api_hosts", "try_later", "cancel_on"}
 )
 
 // checkTyped refuses the values under a key that would be taken for something else than they seem.
@@ -49,13 +52,17 @@ func checkText(value string) error {
 			return fmt.Errorf("it has the invisible character %U", r)
 		}
 	}
-	switch {
+	switch isURL := strings.Contains(value, "://"); {
 	case strings.TrimSpace(value) != value:
 		return errors.New("it begins or ends with a space")
 	case curlyQuoted.MatchString(value):
 		return errors.New("it is in curly quotes; use straight ones")
 	case strings.HasPrefix(value, "~/"):
 		return errors.New("~ is not expanded; write the whole path")
+	case !isURL && placeholder.MatchString(value):
+		return errors.New("no variable is filled in; write the value out")
+	case isURL && placeholderInURL.MatchString(value):
+		return errors.New("no variable is filled in; write the value out, or %24 for a $ that is part of the URL")
 	}
 	return nil
 }

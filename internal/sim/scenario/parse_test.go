@@ -208,3 +208,17 @@ func TestWhichTractorsGoOffline(t *testing.T) {
 		require.Equal(t, offline, p.Hits[0].Offline, fault)
 	}
 }
+
+func TestAPointThatMayPartThousandsIsRefused(t *testing.T) {
+	file := func(subjects, rate, size, duration string) []byte {
+		return []byte("seed: 1\nduration: " + duration + "\nfleet: {servers: 3, subjects: " + subjects + "}\nload: [{to: subjects, rate: " + rate + ", size: " + size + "}]")
+	}
+	for _, bad := range [][]byte{
+		file("2.000", "1", "1B", "1s"), file("2", "1.500", "1B", "1s"), file("2", "1", "1B..2.000B", "1s"), file("2", "1", "1.024B", "1s"), file("2", "1", "1B", "1.500ms"),
+	} {
+		_, err := scenario.Parse(bad)
+		require.Error(t, err, "%s", bad)
+	}
+	_, err := scenario.Parse(file("2e3", "0.500", "1.5KiB", "1.125s"))
+	require.NoError(t, err)
+}

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -31,6 +32,17 @@ func boolean(n *yaml.Node) (b bool) {
 	return b
 }
 
+// grouped finds a point that may part thousands, as in 2.000 or 1.500ms. A fraction needs no last zero.
+var grouped = regexp.MustCompile(`(^|[^\d.])[1-9]\d{0,2}\.\d\d0(\D|$)`)
+
+// quantity is the text of a number, a size or a time.
+func quantity(n *yaml.Node) string {
+	if grouped.MatchString(text(n)) {
+		fail(n, "the point in %q may part thousands or begin a fraction; leave out the point, or the last zero", n.Value)
+	}
+	return text(n)
+}
+
 func decimal(s string) (float64, bool) {
 	v, err := strconv.ParseFloat(strings.TrimSpace(s), 64)
 	return v, err == nil && v >= 0 && !math.IsInf(v, 0)
@@ -38,7 +50,7 @@ func decimal(s string) (float64, bool) {
 
 func number(limit float64) func(*yaml.Node) float64 {
 	return func(n *yaml.Node) float64 {
-		v, ok := decimal(text(n))
+		v, ok := decimal(quantity(n))
 		if !ok || v > limit {
 			fail(n, "%q must be a number from 0 to %.0f", n.Value, limit)
 		}
@@ -48,7 +60,7 @@ func number(limit float64) func(*yaml.Node) float64 {
 
 func whole(least, most int) func(*yaml.Node) int {
 	return func(n *yaml.Node) int {
-		v, ok := decimal(text(n))
+		v, ok := decimal(quantity(n))
 		if !ok || v != math.Trunc(v) || v < float64(least) || v > float64(most) {
 			fail(n, "%q must be a whole number from %d to %d", n.Value, least, most)
 		}
@@ -67,8 +79,8 @@ func share(n *yaml.Node) float64 {
 
 func size(n *yaml.Node) int {
 	for i, unit := range []string{"B", "KiB", "MiB", "GiB"} {
-		digits, marked := strings.CutSuffix(text(n), unit)
-		if v, ok := decimal(digits); marked && ok {
+		digits, marked := strings.CutSuffix(quantity(n), unit)
+		if v, ok := decimal(digits); marked && ok && (i > 0 || v == math.Trunc(v)) {
 			if v *= float64(int(1) << (10 * i)); v <= maxSize {
 				return int(math.Round(v))
 			}
@@ -79,7 +91,7 @@ func size(n *yaml.Node) int {
 }
 
 func signedTime(n *yaml.Node) time.Duration {
-	d, err := time.ParseDuration(text(n))
+	d, err := time.ParseDuration(quantity(n))
 	if err != nil || d.Abs() > maxTime {
 		fail(n, "%q must be a time of at most ten years, such as 250ms, 30s or 10m", n.Value)
 	}

@@ -22,18 +22,25 @@ const within = (step: string, error: unknown) => (error instanceof Flaw ? new Fl
 
 function copyPart(value: unknown): unknown {
   if (value === null || typeof value === 'string' || typeof value === 'boolean') return value;
-  if (typeof value === 'object') return Array.isArray(value) ? copyArray(value) : copyObject(value as Record<string, unknown>);
+  if (typeof value === 'object') {
+    const [symbol] = Object.getOwnPropertySymbols(value);
+    if (symbol) throw new Flaw(` has the key ${String(symbol)}`);
+    return Array.isArray(value) ? copyArray(value) : copyObject(value as Record<string, unknown>);
+  }
   if (Number.isFinite(value)) return value || 0; // JSON has no -0.
   throw new Flaw(` is ${typeof value === 'number' ? value : `of type ${typeof value}`}`);
 }
 
 function copyArray(from: unknown[]): unknown[] {
+  if (Object.getPrototypeOf(from) !== Array.prototype) throw new Flaw(` is an instance of ${from.constructor?.name}`);
   const to: unknown[] = [];
   try {
     while (to.length < from.length) to.push(copyPart(from[to.length]));
   } catch (error) {
     throw within(`[${to.length}]`, error);
   }
+  // An index such as -1 or 2^32 makes a named property. Counting values is five times as fast as listing keys.
+  if (Object.values(from).length > to.length) throw new Flaw(` is an array with the key "${Object.keys(from)[to.length]}"`);
   return to;
 }
 
@@ -41,7 +48,9 @@ function copyObject(from: Record<string, unknown>): object {
   const prototype = Object.getPrototypeOf(from);
   if (prototype !== Object.prototype && prototype !== null) throw new Flaw(` is an instance of ${from.constructor?.name}`);
   const to: Record<string, unknown> = prototype ? {} : Object.create(null);
-  for (const key of Object.keys(from)) {
+  const [keys, names] = [Object.keys(from), Object.getOwnPropertyNames(from)];
+  if (names.length > keys.length) throw new Flaw(` has the hidden key "${names.find((name) => !keys.includes(name))}"`);
+  for (const key of keys) {
     const field = from[key];
     if (field === undefined) continue;
     try {

@@ -17,7 +17,10 @@ const decide = (kind: Kind<object>, data?: string, events?: StoredEvent[]) =>
   });
 
 test('a state that JSON would change is refused, and the reason says where', () => {
-  for (const value of [new Map(), new Set(), new Date(), Number.NaN, 1n, [undefined], () => {}]) {
+  class Stack extends Array {}
+  const keyed = [-1, 1.5, 4_471_000_000, 'top', Symbol('top')].map((key) => Object.assign(['a'], { [key]: 'b' }));
+  const hidden = [{ [Symbol('top')]: 1 }, Object.defineProperty({}, 'top', { value: 1 })];
+  for (const value of [new Map(), new Set(), new Date(), Number.NaN, 1n, [undefined], () => {}, new Stack(), ...keyed, ...hidden]) {
     const kind = new Kind<{ deep?: unknown }>('k', {});
     const event = kind.event<null>('e', (state) => {
       state.deep = { value };
