@@ -108,6 +108,26 @@ func TestASubjectThatIsSetAsideIsTriedAgainAtGrowingGaps(t *testing.T) {
 	})
 }
 
+// Such kills leave just what a deadly handler does, so they cost a rest.
+func TestKillsFromOutsideCostASoundSubjectAMinuteAndLoseNothing(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		s.post(queued("q", script{Note: "sound"}, time.Hour))
+		for range limits.Trials {
+			require.True(t, s.dieOnTrial())
+		}
+		a := s.start("spared")
+		pass(15 * time.Second)
+		require.Len(t, s.describe(box).Parked, 1)
+		requireCode(t, refusal.Stopped, a.send(script{Note: "refused"}.to(box)))
+		s.post(queued("r", script{Note: "queued meanwhile"}, time.Hour))
+
+		pass(50 * time.Second)
+		a.save(box, script{Note: "later"})
+		require.Equal(t, []string{"sound", "queued meanwhile", "later"}, s.notes(box))
+		require.Empty(t, s.describe(box).Parked)
+	})
+}
+
 // dieInOutcome is dieOnTrial for a host that lives until it has run an outcome handler.
 func (s *site) dieInOutcome(n *node) (died bool) {
 	n.setRefuse(func(c *pb.Command) *pb.Result {

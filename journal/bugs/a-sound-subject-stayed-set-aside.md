@@ -16,4 +16,6 @@ before it starts its host. And three of the five sorts of input, a request, a ch
 `host.TestASubjectThatKeepsKillingItsHostIsSetAside` begin with the same four deaths. Only a shorter first rest could pass the former. One of 6 s was tried, and did. But it tells nothing apart: five tests of deadly handlers and performers then failed, so it was not kept.
 Discounting a death that other hosts shared was rejected by reading, since two deadly subjects, or one with standbys, would excuse each other's.
 
-**Test.** `host.TestASubjectThatIsSetAsideIsTriedAgainAtGrowingGaps`.
+So the minute is now a stated limit, and the former test has given way to one that demands that nothing is lost or repeated.
+
+**Tests.** `host.TestASubjectThatIsSetAsideIsTriedAgainAtGrowingGaps`, `host.TestKillsFromOutsideCostASoundSubjectAMinuteAndLoseNothing`.
