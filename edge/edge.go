@@ -50,7 +50,7 @@ func Start(cfg Config, kinds ...tessel.Hostable) (*Tractor, error) {
 		return nil, err
 	}
 	log := cfg.Logger()
-	all, app, err := hosted.Start(hosted.WithLog(cfg.Targets, kinds), child.Config{Path: cfg.App, DataDir: cfg.DataDir, Log: log})
+	all, app, err := hosted.Start(hosted.WithLog(cfg.Targets, kinds), child.Config{Path: cfg.App, Env: cfg.AppEnv, DataDir: cfg.DataDir, Log: log})
 	if err != nil {
 		return nil, err
 	}

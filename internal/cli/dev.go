@@ -103,6 +103,7 @@ func (d *dev) startTractor(ctx context.Context) (err error) {
 	if d.tractor, err = d.cluster.NewTractor("tractor-9", "edge", port, func(settings *config.Tractor) {
 		if settings.Targets = d.options.Targets; d.onBoard != subject.LogKind {
 			settings.Subject, settings.App = subject.ID{Site: devcluster.Site, Kind: d.onBoard, Name: settings.Name}.String(), d.cluster.App
+			settings.AppEnv = d.cluster.AppEnv()
 		}
 	}); err != nil {
 		return err

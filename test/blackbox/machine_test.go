@@ -52,7 +52,7 @@ func startMachine(t *testing.T, built programs, dir string, sh shape) *machine {
 	}
 	add := func(name, command string, env ...string) {
 		if sh.full && *app != "" {
-			program, env = built.tessel, append(env, "TESSEL_APP="+*app, "ROLE="+command, "PATH="+os.Getenv("PATH"))
+			program, env = built.tessel, append(env, "TESSEL_APP="+*app, "TESSEL_APP_ENV=ROLE,CRANE,SHAKY", "ROLE="+command, "PATH="+os.Getenv("PATH"))
 		}
 		m.processes[name] = &process{machine: m, name: name, dir: dir + "/" + name, program: program, command: command,
 			env: append(env, "CRANE="+l.Crane, "SHAKY="+l.shaky, "GOMAXPROCS=2")}

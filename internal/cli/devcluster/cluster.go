@@ -162,7 +162,7 @@ func (c *Cluster) addServer(i int, options Options) error {
 	}
 	name := c.members[i].Name
 	settings := config.Server{Process: c.settings(name), DataDir: filepath.Join(c.Dir, name), APIListen: api, Targets: options.Targets}
-	settings.App = c.App
+	settings.App, settings.AppEnv = c.App, c.AppEnv()
 	if options.Adjust != nil {
 		options.Adjust(&settings)
 	}
@@ -281,4 +281,12 @@ func (c *Cluster) Close() error {
 		return os.RemoveAll(c.Dir)
 	}
 	return nil
+}
+
+// AppEnv gives an app the whole environment, as if its author had run it.
+func (c *Cluster) AppEnv() []string {
+	if c.App == "" {
+		return nil
+	}
+	return []string{"*"}
 }

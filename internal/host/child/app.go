@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -38,9 +37,9 @@ type Config struct {
 	Path string
 	// DataDir is the host's, if it has one.
 	DataDir string
-	// Withheld names the host's variables that children do not get.
-	Withheld []string
-	Log      *slog.Logger
+	// Env names the host's variables that children get, beside the usual ones. A last * stands for any ending.
+	Env []string
+	Log *slog.Logger
 }
 
 // App is an application's children: one for its handlers, and one for its actions, so that a handler's crash puts nothing in doubt.
@@ -141,10 +140,7 @@ func (a *App) command() *exec.Cmd {
 	if cmd.Dir = filepath.Dir(a.Path); a.lock != nil {
 		cmd.ExtraFiles = []*os.File{a.lock}
 	}
-	cmd.Env = slices.DeleteFunc(cmd.Environ(), func(variable string) bool {
-		name, _, _ := strings.Cut(variable, "=")
-		return slices.Contains(a.Withheld, name)
-	})
+	cmd.Env = environment(cmd.Environ(), a.Env)
 	return cmd
 }
 

@@ -259,10 +259,12 @@ func TestAStateThatHasDroppedAFieldIsRestored(t *testing.T) {
 	require.ErrorContains(t, err, "other code")
 }
 
-func TestAChildDoesNotGetWithheldVariables(t *testing.T) {
-	t.Setenv("ARCHIVE_KEY", "secret")
-	t.Setenv("CRANE_URL", "crane")
-	given := newApp(Config{Path: "/app", Withheld: []string{"ARCHIVE_KEY"}}).command().Environ()
-	require.True(t, slices.Contains(given, "CRANE_URL=crane"))
-	require.False(t, slices.Contains(given, "ARCHIVE_KEY=secret"))
+func TestAChildGetsOnlyTheUsualAndTheNamedVariables(t *testing.T) {
+	for _, name := range []string{"AWS_SECRET_ACCESS_KEY", "NODE_AUTH_TOKEN", "CRANE_URL", "CRANE_URL_KEY", "GATE_A", "TZ"} {
+		t.Setenv(name, "set")
+	}
+	given := newApp(Config{Path: "/app", Env: []string{"CRANE_URL", "GATE_*"}}).command().Environ()
+	require.Contains(t, given[len(given)-1], "CRANE_URL_KEY")
+	given = slices.DeleteFunc(given, func(variable string) bool { return !strings.HasSuffix(variable, "=set") })
+	require.ElementsMatch(t, []string{"CRANE_URL=set", "GATE_A=set", "TZ=set"}, given)
 }

@@ -90,7 +90,7 @@ func (p Process) self() *Member {
 }
 
 func (p Process) check() error {
-	mistakes := []error{checkLabel("cluster", p.Cluster), checkLabel("site", p.Site), checkLabel("name", p.Name)}
+	mistakes := []error{checkLabel("cluster", p.Cluster), checkLabel("site", p.Site), checkLabel("name", p.Name), checkAppEnv(p.AppEnv)}
 	if len(p.Servers) < minServers {
 		mistakes = append(mistakes, fmt.Errorf("servers lists %d; a site needs at least %d", len(p.Servers), minServers))
 	}

@@ -35,6 +35,8 @@ type Process struct {
 	CacheMiB int `yaml:"cache_mib,omitempty"`
 	// App is the path of an application in another language, whose kinds the process hosts too. See docs/typescript.md.
 	App string `yaml:"app,omitempty"`
+	// AppEnv names the environment variables that the app gets, beside the usual ones. A last * stands for any ending.
+	AppEnv []string `yaml:"app_env,omitempty"`
 	// LogLevel defaults to info.
 	LogLevel slog.Level `yaml:"log_level"`
 	// Log, if set, replaces the log on standard error, and LogLevel with it.

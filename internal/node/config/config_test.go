@@ -188,3 +188,9 @@ func TestAPlaceholderIsRefused(t *testing.T) {
 		require.NoError(t, checkText(value))
 	}
 }
+
+func TestAppEnvTakesOnlyNames(t *testing.T) {
+	_, err := LoadWorker(write(t, "app_env: [CRANE_URL, GATE_*, KEY=secret]"), nil)
+	require.ErrorContains(t, err, "entry 3 of app_env")
+	require.NotContains(t, err.Error(), "secret")
+}

@@ -48,6 +48,7 @@ func (p *Process) settings() []Setting {
 		number("shards", "how many shards the site has", &p.Shards),
 		number("cache_mib", "the most memory for cached subjects (default: a quarter of the machine's, up to 4096)", &p.CacheMiB),
 		app(&p.App),
+		appEnv(&p.AppEnv),
 		logLevel(&p.LogLevel),
 	}, tlsSettings(&p.Credential, &p.Revocations)...)
 }
@@ -69,6 +70,10 @@ func (s *Server) settings() []Setting {
 
 func app(field *string) Setting {
 	return text("app", "a TypeScript or JavaScript file whose kinds to host", field)
+}
+
+func appEnv(field *[]string) Setting {
+	return list("app_env", "the environment variables that the app gets, as NAME,PREFIX*,...", field)
 }
 
 func logLevel(field *slog.Level) Setting {

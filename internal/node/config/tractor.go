@@ -47,6 +47,8 @@ type Tractor struct {
 	Revocations string `yaml:"revocations,omitempty"`
 	// App is the path of an application in another language, whose kinds the process hosts too. See docs/typescript.md.
 	App string `yaml:"app,omitempty"`
+	// AppEnv names the environment variables that the app gets, beside the usual ones. A last * stands for any ending.
+	AppEnv []string `yaml:"app_env,omitempty"`
 	// LogLevel defaults to info.
 	LogLevel slog.Level `yaml:"log_level"`
 	// Log, if set, replaces the log on standard error, and LogLevel with it.
@@ -67,7 +69,7 @@ func (t Tractor) Complete() (Tractor, error) {
 	t.APIListen, t.Lease = cmp.Or(t.APIListen, DefaultTractorAPI), cmp.Or(t.Lease, limits.TractorLease)
 	t.SpoolMiB = cmp.Or(t.SpoolMiB, limits.SpoolBytes>>20)
 	_, badSubject := subject.Parse(t.Subject)
-	mistakes := []error{checkLabel("name", t.Name), badSubject, checkListen("api_listen", t.APIListen, t.InsecureNetwork), checkHosts(t.APIHosts)}
+	mistakes := []error{checkLabel("name", t.Name), badSubject, checkListen("api_listen", t.APIListen, t.InsecureNetwork), checkHosts(t.APIHosts), checkAppEnv(t.AppEnv)}
 	if t.DataDir == "" {
 		mistakes = append(mistakes, errors.New("data_dir is not set"))
 	}
@@ -113,6 +115,7 @@ func (t *Tractor) settings() []Setting {
 		duration("lease", "how long it keeps its subject without reaching the site (default 30m)", &t.Lease),
 		number("spool_mib", "how much it may record before it syncs (default 256)", &t.SpoolMiB),
 		app(&t.App),
+		appEnv(&t.AppEnv),
 		logLevel(&t.LogLevel),
 	}, tlsSettings(&t.Credential, &t.Revocations)...)
 }

@@ -19,7 +19,7 @@ var (
 	placeholder      = regexp.MustCompile(`\$[{(\pL_]|\{\{`)
 	placeholderInURL = regexp.MustCompile(`\$[{(A-Z_]|(^|[=:]|://)\$\pL|\{\{`)
 	targetNumbers    = []string{"min_calls", "max_calls", "try_later", "cancel_on"}
-	collections      = []string{"", "contacts", "sites", "targets", "api_hosts", "try_later", "cancel_on"}
+	collections      = []string{"", "contacts", "sites", "targets", "api_hosts", "app_env", "try_later", "cancel_on"}
 )
 
 // checkTyped refuses the values under a key that would be taken for something else than they seem.

@@ -30,14 +30,6 @@ func Members(listed []config.Member) (members []node.Member) {
 	return members
 }
 
-// secretVariables are the archive's, which can delete the site's backups.
-func secretVariables(cfg node.Config) []string {
-	if store, has := cfg.Archive.(interface{ SecretVariables() []string }); has {
-		return store.SecretVariables()
-	}
-	return nil
-}
-
 // Run runs a node until it fails, or until ctx ends and it has handed over.
 // cfg holds what only a server sets.
 func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []tessel.Hostable) error {
@@ -45,7 +37,7 @@ func Run(ctx context.Context, process config.Process, cfg node.Config, kinds []t
 	cfg.Env, cfg.Log = env.Real(), process.Logger()
 	defer logqueue.Flush(cfg.Log)
 	cfg.Servers, cfg.Contacts = Members(process.Servers), Members(process.Contacts)
-	all, app, err := hosted.Start(kinds, child.Config{Path: process.App, DataDir: cfg.DataDir, Log: cfg.Log, Withheld: secretVariables(cfg)})
+	all, app, err := hosted.Start(kinds, child.Config{Path: process.App, DataDir: cfg.DataDir, Log: cfg.Log, Env: process.AppEnv})
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import { Socket } from 'node:net';
 import { createInterface } from 'node:readline';
 import { fileURLToPath } from 'node:url';
 import { protectBuiltins } from './builtins.js';
+import { explainWithheldVariables } from './environment.js';
 import { answerPure } from './handlers.js';
 import { find } from './kind.js';
 import { load } from './load.js';
@@ -15,6 +16,7 @@ const [requestsFd, answersFd] = [3, 4];
 /** It writes at once, since the host blames a death on the oldest call that has no answer. */
 const send = (line: object) => writeFileSync(answersFd, `${JSON.stringify(line)}\n`);
 
+explainWithheldVariables();
 // Where the host puts the app's path, modules look to see whether they are the main program.
 const [path = ''] = process.argv.splice(1, 1, fileURLToPath(import.meta.url));
 const app = await load(path).catch((error) => {

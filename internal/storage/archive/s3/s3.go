@@ -71,11 +71,6 @@ func Open(ctx context.Context, address string) (archive.Store, error) {
 	return &bucket{Address: a, client: client}, nil
 }
 
-// SecretVariables names those of the environment that may give access to the bucket.
-func (*bucket) SecretVariables() []string {
-	return []string{"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "AWS_SECRET_ACCESS_KEY", "AWS_SECRET_KEY", "AWS_SESSION_TOKEN"}
-}
-
 // speakHTTP1 makes a call that is given up close its connection. In HTTP/2 that only resets
 // a stream, so every later call would go down the same dead connection.
 func speakHTTP1(t *http.Transport) {
