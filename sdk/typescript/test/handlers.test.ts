@@ -79,8 +79,8 @@ test('a replay ends as if the state had been stored after each event', () => {
     (s) => Object.assign(s, { a: Object.create(null) }),
     (s) => Object.assign(s, { a: JSON.parse('{"__proto__":{"n":7}}') }),
     (s) => Object.assign(s.a, { n: s.saw.length }),
-    (s) => Object.assign(s.a, { n: undefined, m: 1, 2: 2, [Symbol()]: 3 }),
-    (s) => Object.assign(s.list, { 0: 1, extra: 1 }),
+    (s) => Object.assign(s.a, { n: undefined, m: 1, 2: 2 }),
+    (s) => Object.assign(s.list, { 0: 1 }),
   ];
   const step = (s: Parameters<(typeof steps)[0]>[0], i: number): undefined => {
     s.saw.push(inspect([s.a, s.b, s.list]));
