@@ -281,6 +281,37 @@ func TestASiteThatLosesAllItsDisksIsRestoredFromItsContinuousBackup(t *testing.T
 	require.Equal(t, before, s.calls())
 }
 
+// SeaweedFS 4.18 ends a listing after about 1,000 delete markers, and calls it whole.
+func TestTheNewestBackupIsRestoredFromABucketFullOfDeleteMarkers(t *testing.T) {
+	server := archivetest.StartServer(t)
+	server.KeepVersions(t)
+	for i := range 1100 {
+		name := fmt.Sprintf("%s/backups/local/points/2001%04d", devcluster.Site, i)
+		require.NoError(t, server.Direct.Put(t.Context(), name, archive.Bytes([]byte("old"))))
+		require.NoError(t, server.Direct.Delete(t.Context(), name))
+	}
+	s := startSealingSite(t, "--shards", "2")
+	for _, one := range s.Servers {
+		one.Kill()
+		one.Args = append(one.Args, "--archive", server.Address, "--continuous-backup")
+		require.NoError(t, one.Start())
+	}
+	s.fillBulk(1)
+	entries, seen := s.readBulk(), time.Now()
+	s.awaitStatus("the backup has those", func(status *tesselv1.SiteStatus) bool { return status.Archive.GetBackedUp().AsTime().After(seen) })
+	s.loseDisks()
+
+	require.Contains(t, run(t, 0, "backup", "verify", server.Address, "--cluster", "local", "--site", devcluster.Site), "every hash chain whole")
+	require.NotContains(t, run(t, 0, s.restoreCommand(server.Address)...), "missing")
+	for _, one := range s.Servers {
+		require.NoError(t, one.Start())
+	}
+	s.awaitStatus("the shards have leaders", func(status *tesselv1.SiteStatus) bool {
+		return len(status.Shards) > 0 && !slices.ContainsFunc(status.Shards, func(shard *tesselv1.ShardStatus) bool { return shard.Leader == "" })
+	})
+	require.GreaterOrEqual(t, s.readBulk(), entries)
+}
+
 func TestABackupCompletesWhileEachServerIsFrozenKilledAndRestarted(t *testing.T) {
 	s := startSealingSite(t, "--shards", "12")
 	tr := s.startTraffic()

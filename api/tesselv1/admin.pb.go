@@ -1811,9 +1811,11 @@ type ArchiveStatus struct {
 	// Why that backup cannot go on, if it cannot.
 	BackupFailure string `protobuf:"bytes,9,opt,name=backup_failure,json=backupFailure,proto3" json:"backup_failure,omitempty"`
 	// The archive is a new folder that no operator has confirmed, so servers keep history past their limits.
-	Unconfirmed   bool `protobuf:"varint,410,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unconfirmed bool `protobuf:"varint,410,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Set while the archive's listings leave out the newest backup.
+	ListingFailure string `protobuf:"bytes,10,opt,name=listing_failure,json=listingFailure,proto3" json:"listing_failure,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveStatus) Reset() {
@@ -1914,6 +1916,13 @@ func (x *ArchiveStatus) GetUnconfirmed() bool {
 		return x.Unconfirmed
 	}
 	return false
+}
+
+func (x *ArchiveStatus) GetListingFailure() string {
+	if x != nil {
+		return x.ListingFailure
+	}
+	return ""
 }
 
 type RetireSubjectRequest struct {
@@ -2212,7 +2221,7 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"lostCopies\x12+\n" +
 	"\x0eawaits_abandon\x18\x14 \x01(\bB\x04\xf8\xf3(\x05R\rawaitsAbandon\x12 \n" +
 	"\x06voters\x18\x15 \x03(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x06voters\x12&\n" +
-	"\twitnesses\x18\x16 \x03(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\twitnesses\"\x9a\x03\n" +
+	"\twitnesses\x18\x16 \x03(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\twitnesses\"\xcd\x03\n" +
 	"\rArchiveStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x11archived_segments\x18\x02 \x01(\x04R\x10archivedSegments\x12)\n" +
@@ -2224,7 +2233,9 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x11continuous_backup\x18\a \x01(\bR\x10continuousBackup\x127\n" +
 	"\tbacked_up\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\bbackedUp\x12%\n" +
 	"\x0ebackup_failure\x18\t \x01(\tR\rbackupFailure\x12!\n" +
-	"\vunconfirmed\x18\x9a\x03 \x01(\bR\vunconfirmed\"\xb2\x01\n" +
+	"\vunconfirmed\x18\x9a\x03 \x01(\bR\vunconfirmed\x121\n" +
+	"\x0flisting_failure\x18\n" +
+	" \x01(\tB\b\xf8\xf3(\a\x80\xf4(\x01R\x0elistingFailure\"\xb2\x01\n" +
 	"\x14RetireSubjectRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +

@@ -131,10 +131,10 @@ func listBackupsCommand() *cobra.Command {
 			return err
 		}
 		list, err := backups.List(cmd.Context())
-		if err != nil {
+		if list == nil {
 			return err
 		}
-		return emit(&remote{json: *asJSON, out: cmd.OutOrStdout()}, list, render.Backups)
+		return cmp.Or(emit(&remote{json: *asJSON, out: cmd.OutOrStdout()}, list, render.Backups), err)
 	})
 	return cmd
 }

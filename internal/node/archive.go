@@ -109,6 +109,9 @@ func (n *lifetime) keepArchive() {
 			if own.Failure != nil {
 				status.BackupFailure = own.Failure.Error()
 			}
+			if own.Unlisted != nil {
+				status.ListingFailure = own.Unlisted.Error()
+			}
 			if own.Lost != nil {
 				status.BadObjects, status.BadObjectExample = status.BadObjects+1, own.Lost.Error()
 			}
@@ -157,7 +160,7 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 			all.Failure = host.Name + ": " + own.Failure
 		}
 		all.ArchivedSegments, all.WaitingSegments, all.BadObjects = all.ArchivedSegments+own.ArchivedSegments, all.WaitingSegments+own.WaitingSegments, all.BadObjects+own.BadObjects
-		all.Unconfirmed = all.Unconfirmed || own.Unconfirmed
+		all.Unconfirmed, all.ListingFailure = all.Unconfirmed || own.Unconfirmed, cmp.Or(all.ListingFailure, own.ListingFailure)
 		all.BadObjectExample, all.BackupFailure = cmp.Or(all.BadObjectExample, own.BadObjectExample), cmp.Or(all.BackupFailure, own.BackupFailure)
 		if all.ContinuousBackup = all.ContinuousBackup || own.ContinuousBackup; own.BackedUp != nil {
 			all.BackedUp = timestamppb.New(backup.Later(all.BackedUp.AsTime(), own.BackedUp.AsTime(), now))
@@ -180,6 +183,9 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 	}
 	if all.BadObjects > 0 {
 		problem("up to %d objects in the archive are missing or damaged, and no copy has mended them yet; for one, %s", all.BadObjects, all.BadObjectExample)
+	}
+	if all.ListingFailure != "" {
+		problem("no old backup is deleted, since %s", all.ListingFailure)
 	}
 	why := cmp.Or(all.BackupFailure, "it is under way")
 	switch age := now.Sub(all.BackedUp.AsTime()); {

@@ -75,6 +75,11 @@ func PutChecked(ctx context.Context, to Store, name string, content *io.SectionR
 	return Copy(ctx, to, name, content.Size(), hash, io.Discard)
 }
 
+// PutBytes is PutChecked for content that is in memory.
+func PutBytes(ctx context.Context, to Store, name string, data []byte) error {
+	return PutChecked(ctx, to, name, Bytes(data), sha256.Sum256(data))
+}
+
 // Bytes is content that is in memory.
 func Bytes(data []byte) *io.SectionReader {
 	return io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))

@@ -40,6 +40,14 @@ func (s Segments) Listed(sizes map[string]int64, info segment.Info) error {
 	return nil
 }
 
+// Present is Listed, but looks for an object that the listing may only have left out.
+func (s Segments) Present(ctx context.Context, sizes map[string]int64, info segment.Info) error {
+	if err := s.Listed(sizes, info); !errors.Is(err, archive.ErrMissing) {
+		return err
+	}
+	return s.ReadAt(ctx, info, make([]byte, 1), info.Bytes-1)
+}
+
 // noteDamage makes the note agree with how a check of the object ended.
 func (s Segments) noteDamage(ctx context.Context, info segment.Info, checked error) error {
 	note := s.Name(info) + damagedSuffix

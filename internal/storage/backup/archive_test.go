@@ -218,12 +218,14 @@ func TestAContinuousBackupSaysWhenItIsBehindAndMendsALostPart(t *testing.T) {
 		newest := backups[len(backups)-1].Name
 		archivetest.Damage(t, objects, "yard/backups/test/points/"+newest)
 		require.ErrorIs(t, verify(t.Context(), catalog, newest), archive.ErrDamaged)
-		require.NoError(t, verify(t.Context(), catalog, ""), "the one before stands in")
+		require.ErrorIs(t, verify(t.Context(), catalog, ""), backup.ErrNewestBad)
+		before := backups[len(backups)-2].Name
+		require.NoError(t, verify(t.Context(), catalog, before))
 
 		for _, name := range archivetest.Names(t, objects, parts) {
 			require.NoError(t, objects.Delete(t.Context(), parts+"/"+name))
 		}
-		require.ErrorIs(t, verify(t.Context(), catalog, ""), archive.ErrMissing)
+		require.ErrorIs(t, verify(t.Context(), catalog, before), archive.ErrMissing)
 		time.Sleep(40 * time.Second)
 		y.RestoreFrom(objects, "")
 		require.Equal(t, []string{"first", "in the outage"}, y.notes(named("a")))

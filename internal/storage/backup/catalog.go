@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -79,7 +79,7 @@ func parsePoint(name string) (p point, ok bool) {
 	return p, ok && err == nil
 }
 
-// points lists the oldest first.
+// points lists the oldest first. It may leave some out, so only a survey tells which is the newest.
 func (c Catalog) points(ctx context.Context) ([]point, error) { return c.namedByTime(ctx, "points") }
 
 func (c Catalog) namedByTime(ctx context.Context, folder string) (points []point, _ error) {
@@ -91,10 +91,12 @@ func (c Catalog) namedByTime(ctx context.Context, folder string) (points []point
 			points = append(points, p)
 		}
 	}
-	slices.SortFunc(points, func(a, b point) int {
-		return cmp.Or(a.taken.Compare(b.taken), strings.Compare(a.series.String(), b.series.String()))
-	})
+	slices.SortFunc(points, comparePoints)
 	return points, nil
+}
+
+func comparePoints(a, b point) int {
+	return cmp.Or(a.taken.Compare(b.taken), strings.Compare(a.series.String(), b.series.String()))
 }
 
 func partName(of series, part *pb.BackupPart) string { return fmt.Sprintf("%s.%x", of, part.Hash) }
@@ -113,7 +115,7 @@ func (c Catalog) save(ctx context.Context, name string, p *pb.BackupProgress) er
 	if err := errors.Join(w.begin(manifest), w.send(pb.Encode(p))); err != nil {
 		return err
 	}
-	return archive.PutChecked(ctx, c.Store, c.folder(name), archive.Bytes(data.Bytes()), sha256.Sum256(data.Bytes()))
+	return archive.PutBytes(ctx, c.Store, c.folder(name), data.Bytes())
 }
 
 func (c Catalog) load(ctx context.Context, name string) (*pb.BackupProgress, error) {
@@ -131,17 +133,25 @@ func (c Catalog) load(ctx context.Context, name string) (*pb.BackupProgress, err
 	return p, nil
 }
 
-// publish names a point for its time. If a clock that was ahead has named one, this one goes just after it, so that it is still the newest.
-func (c Catalog) publish(ctx context.Context, p *pb.BackupProgress, now time.Time) (name string, _ error) {
-	points, err := c.points(ctx)
-	if err != nil {
-		return "", err
+// publish writes a point, and succeeds only if a restore would find it. The survey is of the points before it.
+// The point is named for its time. If a clock that was ahead has named one, this one goes just after it, so that it is still the newest.
+func (c Catalog) publish(ctx context.Context, p *pb.BackupProgress, now time.Time, hint *atomic.Int64) (name string, before survey, err error) {
+	if before, err = c.survey(ctx, hint); err != nil {
+		return "", before, err
 	}
-	next := point{p.Cut.GetTaken().AsTime(), seriesOf(p)}
-	if len(points) > 0 && points[len(points)-1].taken.After(now) {
-		next.taken = points[len(points)-1].taken.Add(time.Millisecond)
+	next, newest := point{p.Cut.GetTaken().AsTime().Truncate(time.Millisecond), seriesOf(p)}, before.newest()
+	if newest.taken.After(now) {
+		next.taken = newest.taken.Add(time.Millisecond)
 	}
-	return next.String(), c.save(ctx, "points/"+next.String(), p)
+	if err := c.save(ctx, "points/"+next.String(), p); err != nil {
+		return "", before, err
+	}
+	if err = c.repoint(ctx, before.pointer, slices.MaxFunc([]point{newest, next}, comparePoints)); err != nil {
+		if listed, _ := c.points(ctx); !slices.Contains(listed, next) {
+			return "", before, fmt.Errorf("the archive neither lists the new backup nor takes a note of its name: %w", err)
+		}
+	}
+	return next.String(), before, nil
 }
 
 // latestCut names the object that says how far a site had come, whether or not a backup got that far.
@@ -151,6 +161,7 @@ func latestCut(siteID uint64) string { return fmt.Sprintf("latest-cut-%x", siteI
 func unfinished(siteID uint64) string { return fmt.Sprintf("unfinished-%x", siteID) }
 
 // List gives the backups, oldest first, with their names and times, and names the single ones that have only parts.
+// With ErrUnlisted it gives those that it knows of.
 func (c Catalog) List(ctx context.Context) (*pb.BackupList, error) {
 	// The parts come first, so that a backup which ends meanwhile is not called unfinished.
 	begun := map[series]bool{}
@@ -160,11 +171,11 @@ func (c Catalog) List(ctx context.Context) (*pb.BackupList, error) {
 	}); err != nil {
 		return nil, err
 	}
-	points, err := c.points(ctx)
+	found, err := c.survey(ctx, new(atomic.Int64))
 	if err != nil {
 		return nil, err
 	}
-	list := new(pb.BackupList)
+	list, points := new(pb.BackupList), found.points
 	for s := range begun {
 		if !s.continuous && !hasPoint(points, s) {
 			list.Unfinished = append(list.Unfinished, s.String())
@@ -174,24 +185,32 @@ func (c Catalog) List(ctx context.Context) (*pb.BackupList, error) {
 	for _, p := range points {
 		list.Backups = append(list.Backups, &pb.BackupSummary{Cluster: c.Cluster, Site: c.Site, Name: p.String(), Taken: timestamppb.New(p.taken)})
 	}
-	return list, nil
+	return list, found.checkListed()
 }
 
 // Delete deletes a backup, and the parts that only it needs. Segments stay, since they are the site's history.
 func (c Catalog) Delete(ctx context.Context, name string) error {
-	points, err := c.points(ctx)
+	found, err := c.survey(ctx, new(atomic.Int64))
+	if err == nil {
+		err = found.checkListed() // Points that it leaves out may need the parts.
+	}
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(points, func(p point) bool { return p.String() == name })
+	i := slices.IndexFunc(found.points, func(p point) bool { return p.String() == name })
 	if i < 0 {
 		return fmt.Errorf("%w in %s: %q", ErrNoBackup, c.Store, name)
 	}
-	of := points[i].series
-	points = slices.Delete(points, i, i+1)
+	doomed, points := found.points[i], slices.Concat(found.points[:i], found.points[i+1:])
+	of := doomed.series
 	last := !hasPoint(points, of)
 	if last {
-		if err := c.checkEnded(ctx, of, points); err != nil {
+		if err := c.checkEnded(ctx, doomed, points); err != nil {
+			return err
+		}
+	}
+	if found.pointer.newest == doomed { // Or it would seem lost.
+		if err := c.repoint(ctx, found.pointer, survey{points: points}.newest()); err != nil {
 			return err
 		}
 	}
@@ -211,8 +230,9 @@ const endedAfter = 10 * time.Minute
 // ErrInUse says that a site is still adding to a backup.
 var ErrInUse = errors.New("the site's continuous backup goes on from this one")
 
-// checkEnded fails if later points may yet need the parts of a series.
-func (c Catalog) checkEnded(ctx context.Context, s series, others []point) error {
+// checkEnded fails if later points may yet need the parts of the series whose last this is.
+func (c Catalog) checkEnded(ctx context.Context, last point, others []point) error {
+	s := last.series
 	if !s.continuous || slices.ContainsFunc(others, func(p point) bool {
 		return p.series.continuous && p.series.siteID == s.siteID && p.series.beganMS > s.beganMS
 	}) {
@@ -222,7 +242,7 @@ func (c Catalog) checkEnded(ctx context.Context, s series, others []point) error
 	if err != nil && !archive.IsBad(err) {
 		return err
 	}
-	if time.Since(latest.GetCut().GetTaken().AsTime()) < endedAfter {
+	if time.Since(latest.GetCut().GetTaken().AsTime()) < endedAfter || time.Since(last.taken).Abs() < endedAfter {
 		return fmt.Errorf("%w, so it can be deleted only %v after that has stopped", ErrInUse, endedAfter)
 	}
 	return nil
@@ -249,25 +269,60 @@ func checkHeir(p *pb.BackupProgress, name string, points []point) error {
 	return nil
 }
 
-// Open begins to read a backup, or the newest sound point if the name is empty. The reader must be closed.
-func (c Catalog) Open(ctx context.Context, name string) (*Reader, error) {
-	points, err := c.points(ctx)
+// ErrNewestBad says that a backup other than the newest has to be chosen.
+var ErrNewestBad = errors.New("the newest backup is missing or damaged")
+
+// findNewest never passes over a bad point, since only an operator can accept what an older one loses.
+func (c Catalog) findNewest(ctx context.Context) (string, *pb.BackupProgress, error) {
+	found, err := c.survey(ctx, new(atomic.Int64))
 	if err != nil {
-		return nil, err
+		return "", nil, err
 	}
-	if points = slices.DeleteFunc(points, func(p point) bool { return name != "" && p.String() != name }); len(points) == 0 {
-		return nil, fmt.Errorf("%w of site %q in cluster %q in %s", ErrNoBackup, c.Site, c.Cluster, c.Store)
+	var bad []string
+	if found.lost {
+		bad = append(bad, found.pointer.newest.String())
 	}
-	// The site may have been lost between a bad write of its newest point and the next try.
-	var p *pb.BackupProgress
-	for _, newest := range slices.Backward(points) {
-		name = newest.String()
-		if p, err = c.load(ctx, "points/"+name); !archive.IsBad(err) {
-			break
+	for _, newest := range slices.Backward(found.points) {
+		switch p, err := c.load(ctx, "points/"+newest.String()); {
+		case archive.IsBad(err):
+			bad = append(bad, newest.String())
+		case err != nil:
+			return "", nil, err
+		case len(bad) > 0:
+			return "", nil, fmt.Errorf("%w: %s; to use the one before, and lose what was saved since, give --backup %s", ErrNewestBad, strings.Join(bad, ", "), newest)
+		default:
+			return newest.String(), p, checkHeir(p, newest.String(), found.points)
 		}
 	}
-	if err == nil {
-		err = checkHeir(p, name, points)
+	if len(bad) > 0 {
+		return "", nil, fmt.Errorf("%w, and no other is sound: %s", ErrNewestBad, strings.Join(bad, ", "))
+	}
+	return "", nil, c.noBackup()
+}
+
+func (c Catalog) noBackup() error {
+	return fmt.Errorf("%w of site %q in cluster %q in %s", ErrNoBackup, c.Site, c.Cluster, c.Store)
+}
+
+// findNamed needs no listing.
+func (c Catalog) findNamed(ctx context.Context, name string) (*pb.BackupProgress, error) {
+	if p, ok := parsePoint(name); !ok || p.String() != name {
+		return nil, c.noBackup()
+	}
+	p, err := c.load(ctx, "points/"+name)
+	if errors.Is(err, archive.ErrMissing) {
+		return nil, c.noBackup()
+	}
+	return p, err
+}
+
+// Open begins to read a backup, or the newest if the name is empty. The reader must be closed.
+func (c Catalog) Open(ctx context.Context, name string) (_ *Reader, err error) {
+	var p *pb.BackupProgress
+	if name != "" {
+		p, err = c.findNamed(ctx, name)
+	} else if name, p, err = c.findNewest(ctx); errors.Is(err, ErrNewestBad) { // A running site may just have pruned or rewritten it.
+		name, p, err = c.findNewest(ctx)
 	}
 	if err != nil {
 		return nil, err

@@ -63,7 +63,11 @@ func TestAListingThatIsFalselyEmptyPrunesNothing(t *testing.T) {
 		y.found()
 		first := listed(t, catalog)[0].Name
 		objects.blind.Store(true)
-		y.restart() // The keeper finds no series to go on with.
+		y.Kill(y.Servers()...)
+		for _, name := range archivetest.Names(t, objects, "yard/backups/test/newest") {
+			require.NoError(t, objects.Delete(t.Context(), "yard/backups/test/newest/"+name))
+		}
+		y.Start("yard1", "yard2", "yard3") // The keeper finds no series to go on with.
 		time.Sleep(40 * time.Second)
 		objects.blind.Store(false)
 		require.NoError(t, verify(t.Context(), catalog, first))

@@ -32,12 +32,23 @@ const (
 // Standing is how the continuous backup stands.
 type Standing struct {
 	BackedUp time.Time
-	// Failure is why it cannot go on. Lost is set while its newest point has a bad part.
-	Failure, Lost error
+	// Failure is why it cannot go on. Lost is set while its newest point has a bad part, and Unlisted while listings leave that point out.
+	Failure, Lost, Unlisted error
 }
 
 // Standing is empty unless this server keeps the continuous backup.
 func (s *Service) Standing() Standing { return *cmp.Or(s.standing.Load(), new(Standing)) }
+
+// noteListing records whether the archive's listing had the newest point.
+func (s *Service) noteListing(found survey) {
+	for {
+		old := s.standing.Load()
+		next := *old
+		if next.Unlisted = found.checkListed(); s.standing.CompareAndSwap(old, &next) {
+			return
+		}
+	}
+}
 
 // Later picks the later of two backups' times. One that is well after now came from a wrong clock, and would hide all that follow.
 func Later(a, b, now time.Time) time.Time {
@@ -51,7 +62,7 @@ func Later(a, b, now time.Time) time.Time {
 func (s *Service) note(taken time.Time, failure error) {
 	for {
 		old := s.standing.Load()
-		next := &Standing{Later(old.BackedUp, taken, s.Clock.Now()), failure, old.Lost}
+		next := &Standing{Later(old.BackedUp, taken, s.Clock.Now()), failure, old.Lost, old.Unlisted}
 		if errors.Is(failure, errBroken) {
 			next.Lost = failure
 		} else if !taken.IsZero() {
@@ -149,11 +160,12 @@ func (s *Service) keepSeries(ctx context.Context) {
 
 // lastProgress returns nil if there is no series to go on with.
 func (s *Service) lastProgress(ctx context.Context) (*pb.BackupProgress, error) {
-	points, err := s.catalog().points(ctx)
+	found, err := s.catalog().survey(ctx, &s.lastPointer)
 	if err != nil {
 		return nil, err
 	}
-	for _, p := range slices.Backward(points) {
+	s.noteListing(found)
+	for _, p := range slices.Backward(found.points) {
 		if !p.series.continuous || p.series.siteID != s.Map().GetSiteId() {
 			continue
 		}
@@ -226,10 +238,10 @@ func (c *continuous) auditAndPublish(ctx context.Context) error {
 		return err
 	}
 	c.auditDue = now + auditEvery
-	if err := c.publish(ctx); err != nil || !c.hasPoint.Load() {
+	if err := c.publish(ctx); err != nil || !c.hasPoint.Load() || c.Standing().Unlisted != nil {
 		return err
 	}
-	return c.catalog().prune(ctx, c.progress, c.Clock.Now())
+	return c.catalog().prune(ctx, c.progress, c.Clock.Now(), &c.lastPointer)
 }
 
 // publish makes a point of the newest cut whose segments are all in the archive.
@@ -239,9 +251,8 @@ func (c *continuous) publish(ctx context.Context) error {
 		return !slices.EqualFunc(p.Cut.Shards, now.Cut.Shards, func(then, now *pb.ShardReport) bool { return !forcedSince(then, now) })
 	})
 	c.waiting = append(c.waiting[:min(len(c.waiting), mostWaiting-1)], now)
-	if err := briefly(ctx, func() error { return shelf.save(ctx, latestCut(now.SiteId), &pb.BackupProgress{Cut: now.Cut}) }); err != nil {
-		return err
-	}
+	// A restore can do without it, and a store may take no more versions of it.
+	_ = shelf.save(ctx, latestCut(now.SiteId), &pb.BackupProgress{Cut: now.Cut})
 	ready := 0
 	for ready < len(c.waiting) && unarchived(c.waiting[ready].Cut, now.Cut.Shards) == 0 {
 		ready++
@@ -254,7 +265,10 @@ func (c *continuous) publish(ctx context.Context) error {
 	}
 	p := c.waiting[ready-1]
 	if err := briefly(ctx, func() error {
-		_, err := shelf.publish(ctx, p, c.Clock.Now())
+		_, before, err := shelf.publish(ctx, p, c.Clock.Now(), &c.lastPointer)
+		if err == nil {
+			c.noteListing(before)
+		}
 		return err
 	}); err != nil {
 		return err

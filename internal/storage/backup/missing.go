@@ -43,10 +43,14 @@ func (r *Reader) noteMissing(ctx context.Context, restored *store.Store) error {
 				return inShard(id, err)
 			}
 			for _, info := range state.Segments() {
-				switch {
-				case info.IsDigests(): // Servers fetch those that they need, or make them again.
-				case segments.Listed(sizes, info) != nil:
+				if info.IsDigests() { // Servers fetch those that they need, or make them again.
+					continue
+				}
+				switch err := patiently(listing, func() error { return segments.Present(listing, sizes, info) }); {
+				case archive.IsBad(err):
 					missing[id] = append(missing[id], segments.Name(info))
+				case err != nil:
+					return inShard(id, err)
 				default:
 					listed[id] = append(listed[id], info)
 				}

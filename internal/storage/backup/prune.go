@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -82,11 +84,12 @@ func hasPoint(points []point, of series) bool {
 
 // prune deletes the points of this very site's continuous backup that are not kept, and its parts that no point needs.
 // latest was just published.
-func (c Catalog) prune(ctx context.Context, latest *pb.BackupProgress, now time.Time) error {
-	all, err := c.points(ctx)
-	if err != nil {
+func (c Catalog) prune(ctx context.Context, latest *pb.BackupProgress, now time.Time, hint *atomic.Int64) error {
+	found, err := c.survey(ctx, hint)
+	if err = cmp.Or(err, found.checkListed()); err != nil {
 		return err
 	}
+	all := found.points
 	if !hasPoint(all, seriesOf(latest)) {
 		return fmt.Errorf("%s does not list the backup that was just written", c.Store)
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"iter"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ type shelf struct {
 	now       time.Time
 	hidden    string
 	meanwhile func()
+	hint      atomic.Int64
 }
 
 func newShelf(t *testing.T) *shelf {
@@ -62,14 +64,14 @@ func (s *shelf) has(name string) bool {
 func (s *shelf) cutAfter(wait time.Duration, p *pb.BackupProgress) string {
 	s.now = s.now.Add(wait)
 	p.Cut = &pb.Cut{Taken: timestamppb.New(s.now)}
-	name, err := s.catalog().publish(s.t.Context(), p, s.now)
+	name, _, err := s.catalog().publish(s.t.Context(), p, s.now, &s.hint)
 	require.NoError(s.t, err)
 	return name
 }
 
 func (s *shelf) pruneAfter(wait time.Duration, p *pb.BackupProgress) {
 	s.cutAfter(wait, p)
-	require.NoError(s.t, s.catalog().prune(s.t.Context(), p, s.now))
+	require.NoError(s.t, s.catalog().prune(s.t.Context(), p, s.now, &s.hint))
 }
 
 func TestABackupThatListingsLeaveOutKeepsItsParts(t *testing.T) {
@@ -167,6 +169,6 @@ func TestAPrunerFromBeforeAnAbandonmentKeepsTheLastCutBeforeIt(t *testing.T) {
 		s.cutAfter(time.Second, running)
 		s.pruneAfter(time.Second, running)
 	}
-	require.NoError(t, s.catalog().prune(t.Context(), single, s.now))
+	require.NoError(t, s.catalog().prune(t.Context(), single, s.now, &s.hint))
 	require.True(t, s.has(s.catalog().folder("points/"+last)))
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -140,11 +141,13 @@ func (r *Reader) nextSegment() (info segment.Info, data []byte, _ error) {
 
 // fetchSegment is nextSegment for an archive. One that is bad there has no data either.
 func (r *Reader) fetchSegment(ctx context.Context, info segment.Info) ([]byte, error) {
-	from, data := archiver.Segments{Store: r.archive, Site: r.Summary.Site}, make([]byte, info.Bytes)
-	err := patiently(ctx, func() error { return from.ReadAt(ctx, info, data, 0) })
-	bad := archive.IsBad(err) || err == nil && info.Check(data) != nil
-	if !bad {
-		return data, err
+	data := bytes.NewBuffer(make([]byte, 0, info.Bytes+1))
+	err := patiently(ctx, func() error {
+		data.Reset()
+		return archive.Copy(ctx, r.archive, archiver.Segments{Site: r.Summary.Site}.Name(info), info.Bytes, info.Hash, data)
+	})
+	if !archive.IsBad(err) {
+		return data.Bytes(), err
 	}
 	if !info.IsDigests() { // A site that needs those makes them again.
 		r.lacks(info)

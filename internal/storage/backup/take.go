@@ -57,6 +57,8 @@ type Service struct {
 	taking atomic.Bool
 	// standing is nil unless this server keeps the continuous backup.
 	standing atomic.Pointer[Standing]
+	// lastPointer is the number at which a search for that begins.
+	lastPointer atomic.Int64
 }
 
 // New returns a service, which must be closed.
@@ -191,12 +193,12 @@ func (st *stream) toArchive(ctx context.Context, send func(*tesselv1.BackupPiece
 	}
 	var name string
 	if err := st.insist(ctx, func(ctx context.Context) (err error) {
-		name, err = shelf.publish(ctx, st.saved(), st.Clock.Now())
+		name, _, err = shelf.publish(ctx, st.saved(), st.Clock.Now(), &st.lastPointer)
 		return err
 	}); err != nil {
 		return err
 	}
-	if err := shelf.prune(ctx, st.progress, st.Clock.Now()); err != nil {
+	if err := shelf.prune(ctx, st.progress, st.Clock.Now(), &st.lastPointer); err != nil {
 		st.Log.Warn("could not delete what earlier backups left in the archive", "error", err)
 	}
 	return send(&tesselv1.BackupPiece{Name: name, Taken: st.progress.Cut.Taken, MissingSegments: lacks.MissingSegments, MissingObjects: lacks.MissingObjects})

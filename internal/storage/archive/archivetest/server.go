@@ -19,6 +19,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/cli/devcluster"
@@ -37,6 +38,7 @@ type Server struct {
 	// Address leads through the proxy, and Direct round it.
 	Address string
 	Direct  archive.Store
+	client  *sdk.Client
 	fault   atomic.Pointer[Fault]
 }
 
@@ -45,6 +47,16 @@ type Fault func(http.ResponseWriter, *http.Request) (answered bool)
 
 // Set replaces the fault. nil is none.
 func (s *Server) Set(f Fault) { s.fault.Store(&f) }
+
+// KeepVersions has the bucket keep versions, and so a marker for each object that is deleted.
+func (s *Server) KeepVersions(t *testing.T) {
+	_, err := s.client.PutBucketVersioning(t.Context(), &sdk.PutBucketVersioningInput{
+		Bucket: new("tessel"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	require.NoError(t, err)
+	// Such writes hang for a while after the server's start.
+	require.Eventually(t, func() bool { return s.Direct.Put(t.Context(), "ready", archive.Bytes([]byte("again"))) == nil }, 2*time.Minute, 200*time.Millisecond)
+}
 
 // Isolate gives the test, and the processes that it starts, these credentials and no other AWS setting.
 func Isolate(t *testing.T) {
@@ -72,7 +84,7 @@ func StartServer(t *testing.T) *Server {
 		Region: "us-east-1", BaseEndpoint: &endpoint, UsePathStyle: true, RetryMaxAttempts: 1,
 		Credentials: credentials.NewStaticCredentialsProvider(AccessKey, SecretKey, ""),
 	})
-	s := new(Server)
+	s := &Server{client: client}
 	var err error
 	s.Direct, err = s3.Open(t.Context(), "s3://tessel/archive?endpoint="+endpoint)
 	require.NoError(t, err)

@@ -12,7 +12,6 @@ import (
 	"io"
 	"iter"
 	"net/http"
-	"os"
 	"path"
 	"strings"
 	"time"
@@ -20,12 +19,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
-	"github.com/aws/smithy-go/logging"
 
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
@@ -43,18 +38,11 @@ func Open(ctx context.Context, address string) (archive.Store, error) {
 	if a.Folder != "" {
 		return archive.Folder(env.Real().FS, a.Folder), nil
 	}
-	// An instance's role needs no stored key, but off EC2 its address may be anyone's. So it is asked only
-	// with AWS_EC2_METADATA_DISABLED=false, which is for servers on EC2. See journal/archive.md.
-	metadata := imds.ClientDisabled
-	if strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "false") {
-		metadata = imds.ClientEnabled
-	}
-	cfg, err := config.LoadDefaultConfig(ctx, config.WithRegion(a.Region), config.WithEC2IMDSClientEnableState(metadata),
-		config.WithDefaultsMode(aws.DefaultsModeLegacy), config.WithLogger(logging.Nop{}),
-		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(speakHTTP1)))
+	cfg, err := loadSettings(ctx, a.Region, 0)
 	if err != nil {
-		return nil, fmt.Errorf("reading the AWS settings: %w", err)
+		return nil, err
 	}
+	cfg.Credentials = freshCredentials(a.Region, refreshTime)
 	client := s3.NewFromConfig(cfg, func(o *s3.Options) {
 		o.Region = cmp.Or(o.Region, "us-east-1")
 		if a.Endpoint != "" {
@@ -138,10 +126,13 @@ func (b *bucket) List(ctx context.Context, folder string) iter.Seq2[archive.Obje
 	prefix := *b.key(folder) + "/"
 	return func(yield func(archive.Object, error) bool) {
 		pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.Bucket, Prefix: &prefix, Delimiter: new("/")})
-		for pages.HasMorePages() {
+		for tokens := map[string]bool{"": true}; pages.HasMorePages(); {
 			ctx, watch := archive.Watched(ctx, 0)
 			page, err := pages.NextPage(ctx)
-			if err = watch.End(err); err != nil {
+			if err = watch.End(err); err == nil {
+				err = checkPage(page, tokens)
+			}
+			if err != nil {
 				yield(archive.Object{}, err)
 				return
 			}
@@ -152,6 +143,19 @@ func (b *bucket) List(ctx context.Context, folder string) iter.Seq2[archive.Obje
 			}
 		}
 	}
+}
+
+// checkPage refuses what the SDK would take for the end of a listing, or follow for ever. tokens has those that were given so far.
+func checkPage(page *s3.ListObjectsV2Output, tokens map[string]bool) error {
+	token := aws.ToString(page.NextContinuationToken)
+	switch more := aws.ToBool(page.IsTruncated); {
+	case page.IsTruncated == nil:
+		return errors.New("the store's answer is no listing: it does not say whether it is whole")
+	case more && tokens[token]:
+		return errors.New("the store cut a listing short, and gave no way to go on")
+	}
+	tokens[token] = true
+	return nil
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
