@@ -128,7 +128,7 @@ func (s *settings) check(addresses []string) error {
 		}
 	}
 	_, err := s.loadKeys()
-	return err
+	return errors.Join(err, s.checkOnBoard())
 }
 
 // Close ends every call, as UNKNOWN if it may have run. A callback must not call it.

@@ -37,7 +37,11 @@ func (c *Client) open(ctx context.Context, l *link) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn, err = keys.Greet(ctx, env.HeardConn{Conn: countedConn{conn, &l.inflow}, Heard: &l.heard})
+	conn = env.HeardConn{Conn: countedConn{conn, &l.inflow}, Heard: &l.heard}
+	if c.apiCertificate != "" {
+		return c.greetTractor(ctx, conn)
+	}
+	conn, err = keys.Greet(ctx, conn)
 	if err != nil || keys == nil {
 		return conn, err
 	}

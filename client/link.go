@@ -26,6 +26,7 @@ const (
 type link struct {
 	server *server
 	conn   *grpc.ClientConn
+	bearer *bearer
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	// heard is set by any byte from the server, so that a large answer on a slow network is not silence.
@@ -91,15 +92,16 @@ func (c *Client) evacuate(l *link) {
 // keepLinked connects to a server again and again, until ctx ends.
 func (c *Client) keepLinked(ctx context.Context, s *server) {
 	for failures := 0; ; failures++ {
-		l := &link{server: s, ready: syncx.NewBell(), sent: fifo.WindowFrom[call](1), windows: newWindows(), withdrawn: map[uint64]*call{}}
+		l := &link{server: s, bearer: c.bearerFor(s.address), ready: syncx.NewBell(), sent: fifo.WindowFrom[call](1), windows: newWindows(), withdrawn: map[uint64]*call{}}
 		l.ctx, l.end = context.WithCancelCause(ctx)
 		l.end(c.runLink(l))
+		refused, _ := apiwire.FromStatus(context.Cause(l.ctx))
+		refused = l.bearer.explain(refused)
 
 		c.mu.Lock()
 		if l.routes != nil {
 			failures = 0
 		}
-		refused, _ := apiwire.FromStatus(context.Cause(l.ctx))
 		if s.link, s.tried, s.denied = nil, true, nil; deniesAccess(refused) || errors.Is(context.Cause(l.ctx), errTooOld) {
 			s.denied = refused
 		}
@@ -152,7 +154,7 @@ func (c *Client) runLink(l *link) (err error) {
 }
 
 func (c *Client) connect(l *link) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+l.server.address,
+	options := []grpc.DialOption{
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return c.open(ctx, l) }),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithIdleTimeout(0),
@@ -161,5 +163,9 @@ func (c *Client) connect(l *link) (*grpc.ClientConn, error) {
 		grpc.WithStaticStreamWindowSize(apiwire.WindowBytes),
 		grpc.WithStaticConnWindowSize(apiwire.WindowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(&l.inflow), grpc.MaxCallRecvMsgSize(apiwire.ReplyMessageBytes)),
-	)
+	}
+	if l.bearer != nil {
+		options = append(options, grpc.WithPerRPCCredentials(l.bearer))
+	}
+	return grpc.NewClient("passthrough:///"+l.server.address, options...)
 }

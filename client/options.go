@@ -11,11 +11,13 @@ import (
 type Option func(*settings)
 
 type settings struct {
-	dial        func(ctx context.Context, address string) (net.Conn, error)
-	observe     func(Attempt)
-	credential  string
-	givenOnly   bool
-	maxInFlight int
+	dial       func(ctx context.Context, address string) (net.Conn, error)
+	observe    func(Attempt)
+	credential string
+	// apiToken and apiCertificate are paths, as credential is.
+	apiToken, apiCertificate string
+	givenOnly                bool
+	maxInFlight              int
 }
 
 // WithDialer replaces TCP as the way to reach a server.

@@ -103,6 +103,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Open files](open-files.md): sharing out the limit of descriptors.
 - [Access control](access-control.md): credentials, roles and TLS.
 - [Reach](tractor-reach.md): what a stolen tractor or a web page can do.
+- [A tractor's API token](a-tractors-api-token.md): who may call a tractor, offline too.
 
 ## Tractors
 

@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/edge"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/pki/pkitest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/tesseltest"
@@ -117,6 +118,7 @@ func (y *realYard) start() {
 	for _, server := range y.Servers() {
 		cfg.Servers = append(cfg.Servers, server+":2")
 	}
+	pkitest.InstallAccess(y.T, y.disk, cfg.DataDir)
 	var err error
 	y.tractor, err = edge.Start(cfg)
 	require.NoError(y.T, err)
@@ -191,7 +193,8 @@ func (y *realYard) journal(subject string) (entries []*tessel.Entry) {
 	reader, ask := y.client, &tesselv1.ReadJournalRequest{Subject: subject}
 	if !y.isAshore(subject) {
 		var err error
-		reader, err = client.New([]string{"t1:2"}, client.WithDialer(y.Net.Boot("cab").Dial))
+		token, certificate := pkitest.AccessFiles(y.T)
+		reader, err = client.New([]string{"t1:2"}, client.WithDialer(y.Net.Boot("cab").Dial), client.WithAPIToken(token), client.WithAPICertificate(certificate))
 		require.NoError(y.T, err)
 		defer reader.Close()
 		ask.Provisional = true

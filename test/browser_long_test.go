@@ -18,6 +18,8 @@ import (
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/cli/devcluster"
 )
 
 // browser is one tab of headless Chromium. It fails its test if a script throws, the
@@ -89,6 +91,15 @@ func (b *browser) open(api, page string) {
 	b.t.Helper()
 	act(b, chromedp.Navigate("about:blank"))
 	act(b, chromedp.Navigate("http://"+api+"/#/"+page))
+}
+
+// openOnBoard first follows a link that brings the tractor's token.
+func (b *browser) openOnBoard(tractor *devcluster.Tractor, page string) {
+	b.t.Helper()
+	act(b, chromedp.Navigate("about:blank"))
+	act(b, chromedp.Navigate("http://"+tractor.API+"/#api-token="+apiToken(b.t, tractor)))
+	act(b, chromedp.WaitReady("main h1"))
+	b.open(tractor.API, page)
 }
 
 // card selects the card with a title.

@@ -53,7 +53,7 @@ func TestConsoleCallsNoSavedStateProvisional(t *testing.T) {
 	tractor.SetWiFi(false)
 	_, err := onBoard.Send(s.context(), appendRequest(tractor.Subject, `{"events":[{"type":"moved"}]}`))
 	require.NoError(t, err)
-	b.open(tractor.API, subjectPage(tractor.Subject))
+	b.openOnBoard(tractor, subjectPage(tractor.Subject))
 	b.awaitText(card("Its state"), "provisional")
 	tractor.SetWiFi(true)
 	await(t, "the mark has gone", func() bool { return b.count(card("Its state")+" .badge") == 0 })

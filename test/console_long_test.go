@@ -116,7 +116,7 @@ func TestConsoleFollowsATractorThroughSilenceAndRejection(t *testing.T) {
 	record("parked")
 	tractor.SetWiFi(false)
 	record("lifted")
-	b.open(tractor.API, subjectPage(tractor.Subject))
+	b.openOnBoard(tractor, subjectPage(tractor.Subject))
 	b.awaitText("tr.provisional", "provisional", "lifted")
 	b.snap("provisional")
 	tractor.SetWiFi(true)

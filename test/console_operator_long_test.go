@@ -60,7 +60,7 @@ func (s *site) startTractorNamed(name string) (*devcluster.Tractor, *client.Clie
 	tractor, err := s.AddTractor(name, 0, s.crane.Targets())
 	require.NoError(s.t, err)
 	require.NoError(s.t, tractor.AwaitHolding(s.t.Context()))
-	onBoard, err := client.New([]string{tractor.API})
+	onBoard, err := tractor.Dial()
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = onBoard.Close() })
 	return tractor, onBoard
@@ -131,7 +131,7 @@ func TestConsoleReachesEveryProvisionalEntry(t *testing.T) {
 	}
 	journal := card("What it did")
 	saved := record(10)
-	b.open(tractor.API, "")
+	b.openOnBoard(tractor, "")
 	b.awaitText("h1", "tractor-9")
 	b.awaitEntries(1, saved)
 	require.Empty(t, b.text(".error"))
@@ -150,7 +150,7 @@ func TestConsoleReachesEveryProvisionalEntry(t *testing.T) {
 		b.press(journal, "Newer")
 		b.awaitEntries(end-99, end-50)
 		require.Empty(t, b.text(".error"))
-		b.open(tractor.API, "")
+		b.openOnBoard(tractor, "")
 	}
 
 	s.run(t, "subject", "takeover", tractor.Subject, "--reason", "it does not answer")
@@ -158,7 +158,7 @@ func TestConsoleReachesEveryProvisionalEntry(t *testing.T) {
 	await(t, "its steps are rejected", func() bool { return s.describe(tractor.Subject).RejectedCount == 120 })
 	s.run(t, "subject", "move", tractor.Subject, "tractor-9")
 	require.NoError(t, tractor.AwaitHolding(t.Context()))
-	b.open(tractor.API, "")
+	b.openOnBoard(tractor, "")
 	b.awaitText(card("Who it is"), "tractor-9 tractor")
 	b.awaitText(card("Rejected work"), "moved")
 }

@@ -215,7 +215,7 @@ func TestConsoleMarksFollowASilentTractor(t *testing.T) {
 	_, err = onBoard.Send(s.context(), appendRequest(tractor.Subject, `{"events":[{"type":"moved"}]}`))
 	require.NoError(t, err)
 	journal := card("What it did")
-	b.open(tractor.API, "")
+	b.openOnBoard(tractor, "")
 	b.awaitText(journal, "provisional", "moved")
 	b.press(journal, "Pause")
 	tractor.SetWiFi(true)

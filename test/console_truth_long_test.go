@@ -87,7 +87,7 @@ func TestConsoleTellsTheTruthAboutAnOfflineTractor(t *testing.T) {
 	tractor, onBoard := s.startTractor()
 	const jam = `{"commitments":[{"target":"crane","data":{"jam":true}}]}`
 	s.awaitCommitment(tractor.Subject, s.append(tractor.Subject, jam).Commitments[0], inDoubt)
-	b.open(tractor.API, "")
+	b.openOnBoard(tractor, "")
 	b.awaitText(card("What it owes"), "Resolve")
 
 	tractor.SetWiFi(false)

@@ -59,10 +59,11 @@ func (g *garage) calls(id string) []string {
 	return g.tokens[id]
 }
 
-func postReport(t *testing.T, address, body string) (status int, answer string) {
+func postReport(t *testing.T, address, apiToken, body string) (status int, answer string) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+address+"/v1/commitments/report", strings.NewReader(body))
 	require.NoError(t, err)
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Authorization", "Bearer "+apiToken)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
@@ -87,7 +88,7 @@ func TestATargetAcceptsCallsAndReportsOnBoardOrToAServer(t *testing.T) {
 	}
 	report := func(address, token string) (status int, answer string) {
 		await(t, "the report is answered", func() bool {
-			status, answer = postReport(t, address, fmt.Sprintf(`{"token":%q,"outcome":"DONE","data":{"metres":412}}`, token))
+			status, answer = postReport(t, address, apiToken(t, tractor), fmt.Sprintf(`{"token":%q,"outcome":"DONE","data":{"metres":412}}`, token))
 			return status < http.StatusInternalServerError
 		})
 		return status, answer

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/client"
 )
 
 var (
@@ -64,7 +63,7 @@ func measureTractor(b *testing.B, program string) {
 	}
 	require.NoError(b, tractor.Start())
 	require.NoError(b, tractor.AwaitHolding(b.Context()))
-	onBoard, err := client.New([]string{tractor.API})
+	onBoard, err := tractor.Dial()
 	require.NoError(b, err)
 	defer onBoard.Close()
 	record := func(id string) *tesselv1.Receipt {

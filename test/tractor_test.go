@@ -22,7 +22,7 @@ func TestTractorVerbs(t *testing.T) {
 	}
 	onBoard := func(args ...string) string {
 		t.Helper()
-		return run(t, 0, append(args, "--server", tractor.API, "--timeout", "1m")...)
+		return run(t, 0, append(args, "--server", tractor.API, "--api-token-file", tractor.TokenFile, "--timeout", "1m")...)
 	}
 	awaitText := func(text string, args ...string) {
 		t.Helper()
@@ -43,7 +43,7 @@ func TestTractorVerbs(t *testing.T) {
 	awaitText("event lost", "subject", "rejected", subject)
 	await(t, "the tractor knows", func() bool {
 		var out strings.Builder
-		exit := cli.Run(t.Context(), []string{"subject", "outcome", subject, "r1", "--server", tractor.API, "--timeout", "1m"}, nil, &out, &out)
+		exit := cli.Run(t.Context(), []string{"subject", "outcome", subject, "r1", "--server", tractor.API, "--api-token-file", tractor.TokenFile, "--timeout", "1m"}, nil, &out, &out)
 		rejected := strings.Contains(out.String(), "rejected")
 		require.Equal(t, map[bool]int{false: 0, true: 3}[rejected], exit, out.String())
 		return rejected
@@ -64,9 +64,9 @@ func TestALogOwesCallsWithTerms(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, tractor.AwaitHolding(t.Context()))
 	tractor.SetWiFi(false)
-	run(t, 0, "subject", "send", tractor.Subject, "append", `{"commitments":[{"target":"brake"}]}`, "--server", tractor.API, "--timeout", "1m")
+	run(t, 0, "subject", "send", tractor.Subject, "append", `{"commitments":[{"target":"brake"}]}`, "--server", tractor.API, "--api-token-file", tractor.TokenFile, "--timeout", "1m")
 	await(t, "it brakes with no link", func() bool {
-		return strings.Contains(run(t, 0, "subject", "journal", tractor.Subject, "--provisional", "--server", tractor.API, "--timeout", "1m"), "fulfilled")
+		return strings.Contains(run(t, 0, "subject", "journal", tractor.Subject, "--provisional", "--server", tractor.API, "--api-token-file", tractor.TokenFile, "--timeout", "1m"), "fulfilled")
 	})
 
 	const job = "yard/log/job"

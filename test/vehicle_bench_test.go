@@ -249,7 +249,7 @@ func uploadReports(b *testing.B, s *site) {
 		tractor, err := s.AddTractor(fmt.Sprint("t", i), 0, nil)
 		require.NoError(b, err)
 		require.NoError(b, tractor.AwaitHolding(b.Context()))
-		c, err := client.New([]string{tractor.API})
+		c, err := tractor.Dial()
 		require.NoError(b, err)
 		defer c.Close()
 		tractor.SetWiFi(false)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"os/exec"
 	"os/signal"
 	"strings"
@@ -164,6 +165,9 @@ func (d *dev) listParts() {
 	}
 	part(d.tractor.Name, "%s  (process %d, a tractor)", d.tractor.API, d.tractor.PID())
 	part("console", "http://%s/", d.cluster.Servers[1].API)
+	if token, err := os.ReadFile(d.tractor.TokenFile); err == nil {
+		part("on board", "http://%s/#api-token=%s", d.tractor.API, strings.TrimSpace(string(token)))
+	}
 	part(crane.TargetName, "%s", d.crane.URL)
 	fate := "deleted on exit"
 	if d.options.Dir != "" {
@@ -185,9 +189,9 @@ func (d *dev) suggestCommands() {
   curl http://%[2]s/v1/journal/%[1]s
   curl %[3]s   # the calls that the crane has had
   kill -9 %[4]d   # %[5]s's subjects move, and it is started again
-  tessel subject send %[6]s append '{"events":[{"type":"moved"}]}' --server %[7]s   # on board, offline too
+  tessel subject send %[6]s append '{"events":[{"type":"moved"}]}' --server %[7]s --api-token-file %[8]s   # on board, offline too
   tessel host list
 
 Press Ctrl-C to stop.
-`, devcluster.Site+"/log/tractor-17", survivor.API, d.crane.URL, victim.PID(), victim.Name, d.tractor.Subject, d.tractor.API)
+`, devcluster.Site+"/log/tractor-17", survivor.API, d.crane.URL, victim.PID(), victim.Name, d.tractor.Subject, d.tractor.API, "'"+strings.ReplaceAll(render.Text(d.tractor.TokenFile), "'", `'\''`)+"'")
 }

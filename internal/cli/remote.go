@@ -21,7 +21,9 @@ import (
 )
 
 const (
-	serverVariable = config.EnvPrefix + "SERVER"
+	serverVariable         = config.EnvPrefix + "SERVER"
+	apiTokenVariable       = config.EnvPrefix + "API_TOKEN_FILE"
+	apiCertificateVariable = config.EnvPrefix + "API_CERTIFICATE"
 	// defaultServers are those of `tessel dev`.
 	defaultServers = config.DefaultAPI + ",127.0.0.1:7412,127.0.0.1:7413"
 	defaultTimeout = 10 * time.Second
@@ -42,6 +44,17 @@ func serverFlag(flags *pflag.FlagSet) func() ([]string, error) {
 	}
 }
 
+// onBoardFlags adds those for a tractor's API, and returns a function that reads them.
+func onBoardFlags(flags *pflag.FlagSet) func() []client.Option {
+	token := flags.String("api-token-file", "", "a tractor's file api-token [$"+apiTokenVariable+"]")
+	certificate := flags.String("api-certificate", "", "a tractor's file api.crt, to reach it from another machine [$"+apiCertificateVariable+"]")
+	return func() []client.Option {
+		return []client.Option{
+			client.WithAPIToken(cmp.Or(*token, os.Getenv(apiTokenVariable))), client.WithAPICertificate(cmp.Or(*certificate, os.Getenv(apiCertificateVariable))),
+		}
+	}
+}
+
 // remote is one command's connection to a cluster, and its output.
 type remote struct {
 	paging.Reader
@@ -55,6 +68,7 @@ type remote struct {
 func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, args []string) error) *cobra.Command {
 	r := &remote{}
 	servers, credential := serverFlag(cmd.Flags()), credentialFlag(cmd.Flags())
+	onBoard := onBoardFlags(cmd.Flags())
 	cmd.Flags().BoolVar(&r.json, "json", false, "print JSON, one object to a line")
 	cmd.Flags().DurationVar(&r.Timeout, "timeout", defaultTimeout, "how long to keep trying each call, unless its answer is arriving")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -65,7 +79,7 @@ func remoteCommand(cmd *cobra.Command, run func(ctx context.Context, r *remote, 
 		if r.Timeout <= 0 {
 			return errors.New("--timeout must be above 0")
 		}
-		if r.client, err = client.New(addresses, client.WithCredential(credential())); err != nil {
+		if r.client, err = client.New(addresses, append(onBoard(), client.WithCredential(credential()))...); err != nil {
 			return err
 		}
 		defer r.client.Close()

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -166,9 +165,7 @@ func TestAClientsRetryThroughADockedTractorDoesNotRunAgainAfterAnAbandonment(t *
 		tr := y.tractor("t1")
 		tr.dock()
 		tr.awaitAshore()
-		caller, err := client.New([]string{tr.machine + ":2"}, client.WithDialer(y.Net.Boot("caller").Dial))
-		require.NoError(t, err)
-		defer caller.Close()
+		caller := tr.calledFrom("caller")
 		// unheard has the first attempt go on a link that is then cut.
 		unheard := func(event, from, to string) <-chan *tesselv1.Receipt {
 			time.Sleep(3 * time.Second)
@@ -179,7 +176,7 @@ func TestAClientsRetryThroughADockedTractorDoesNotRunAgainAfterAnAbandonment(t *
 			time.Sleep(10 * time.Second)
 			return answer
 		}
-		_, err = caller.Send(y.ctx, tr.request("kept"))
+		_, err := caller.Send(y.ctx, tr.request("kept"))
 		require.NoError(t, err)
 		var answer <-chan *tesselv1.Receipt
 		y.loseWhatFollows(func() {
@@ -239,7 +236,7 @@ func TestATractorNeitherRunsNorConfirmsALostRequestWhereverItsSubjectIs(t *testi
 					receipt, err := tr.Send(y.ctx, tr.request("kept"))
 					require.NoError(t, err)
 					require.Equal(t, kept.Position, receipt.Position)
-					_, err = y.apiOf(tr.machine).GetOutcome(y.ctx, &tesselv1.GetOutcomeRequest{Subject: tr.subject, RequestId: "lost"})
+					_, err = tr.ownAPI().GetOutcome(y.ctx, &tesselv1.GetOutcomeRequest{Subject: tr.subject, RequestId: "lost"})
 					refused, _ := apiwire.FromStatus(err)
 					require.EqualValues(t, refusal.Superseded, refused.GetCode())
 					tr.reboot()

@@ -194,13 +194,17 @@ func (t *Tractor) start(site string) (err error) {
 }
 
 func (t *Tractor) serve(site string, connections int) error {
+	access, err := openAccess(t.data, t.cfg.Name, t.cfg.Log)
+	if err != nil {
+		return err
+	}
 	listener, err := t.cfg.Env.Net.Listen(t.cfg.APIListen)
 	if err != nil {
 		return fmt.Errorf("listening for the API: %w", err)
 	}
 	api, err := gateway.Start(gateway.Config{
 		Site: site, Shards: 1, Backend: backend{t}, Listener: listener, Env: t.cfg.Env, Log: t.cfg.Log,
-		Addresses: []string{t.cfg.APIListen}, Hosts: t.cfg.APIHosts, Connections: connections, OnBoard: t.cfg.Subject,
+		Addresses: []string{t.cfg.APIListen, pki.TractorName}, Hosts: t.cfg.APIHosts, Connections: connections, OnBoard: t.cfg.Subject, Access: access,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())

@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/pki/pkitest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
@@ -250,12 +251,13 @@ func TestARetryWithAQuotedKeyDoesNotRunAgainOffline(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		post := func(key string) int {
-			transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: pkitest.AccessTLS(t), DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 				return tr.Net.Boot("screen").Dial(ctx, tr.machine+":2")
 			}}
 			body := `{"command":"append","data":{"events":[{"type":"retried"}]}}`
-			req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://localhost/v1/subjects/"+tr.subject, strings.NewReader(body))
+			req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://localhost/v1/subjects/"+tr.subject, strings.NewReader(body))
 			require.NoError(t, err)
+			req.Header.Set("Authorization", "Bearer "+pkitest.APIToken)
 			req.Header.Set("Idempotency-Key", key)
 			answer, err := transport.RoundTrip(req)
 			require.NoError(t, err)

@@ -25,6 +25,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/pki/pkitest"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
@@ -185,6 +186,7 @@ func (tr *tractor) config() edge.Config {
 		Env: env.Env{Machine: tr.machine, Hardware: tr.machine, FS: fault.Clonable{MemFS: tr.disk}, Net: tr.Net.Boot(tr.machine), Clock: fault.NewFakeClock()},
 		Log: slog.New(slog.NewTextHandler(tr.T.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("tractor", tr.machine),
 	}
+	pkitest.InstallAccess(tr.T, tr.disk, cfg.DataDir)
 	if tr.Authority != nil {
 		cfg.TLS = tr.Authority.Install(tr.disk, tr.enrol())
 	}
@@ -253,8 +255,11 @@ func (tr *tractor) awaitAshore() {
 }
 
 // onBoard returns a client of the tractor's own API.
-func (tr *tractor) onBoard() *client.Client {
-	c, err := client.New([]string{tr.machine + ":2"}, client.WithDialer(tr.Net.Boot("cab").Dial))
+func (tr *tractor) onBoard() *client.Client { return tr.calledFrom("cab") }
+
+func (tr *tractor) calledFrom(machine string) *client.Client {
+	token, certificate := pkitest.AccessFiles(tr.T)
+	c, err := client.New([]string{tr.machine + ":2"}, client.WithDialer(tr.Net.Boot(machine).Dial), client.WithAPIToken(token), client.WithAPICertificate(certificate))
 	require.NoError(tr.T, err)
 	tr.T.Cleanup(func() { _ = c.Close() })
 	return c
@@ -414,7 +419,9 @@ func (tr *tractor) call(id string, calls ...*tesselv1.Call) *tesselv1.Receipt {
 func (y *yard) direct() tesselv1.SubjectsClient { return y.apiOf(y.Servers()[0]) }
 
 // ownAPI calls the tractor, with no retries.
-func (tr *tractor) ownAPI() tesselv1.SubjectsClient { return tr.apiOf(tr.machine) }
+func (tr *tractor) ownAPI() tesselv1.SubjectsClient {
+	return tr.apiOf(tr.machine, pkitest.AccessOptions(tr.T)...)
+}
 
 func (tr *tractor) lookUp(id string) (*tesselv1.Receipt, error) {
 	receipt, err := tr.ownAPI().GetOutcome(tr.ctx, &tesselv1.GetOutcomeRequest{Subject: tr.subject, RequestId: id})
@@ -425,9 +432,9 @@ func (tr *tractor) lookUp(id string) (*tesselv1.Receipt, error) {
 	return receipt, nil
 }
 
-func (y *yard) apiOf(machine string) tesselv1.SubjectsClient {
-	conn, err := grpc.NewClient("passthrough:///"+machine+":2",
-		grpc.WithContextDialer(y.Net.Boot("client").Dial), grpc.WithTransportCredentials(insecure.NewCredentials()))
+func (y *yard) apiOf(machine string, options ...grpc.DialOption) tesselv1.SubjectsClient {
+	plain := []grpc.DialOption{grpc.WithContextDialer(y.Net.Boot("client").Dial), grpc.WithTransportCredentials(insecure.NewCredentials())}
+	conn, err := grpc.NewClient("passthrough:///"+machine+":2", append(plain, options...)...)
 	require.NoError(y.T, err)
 	y.T.Cleanup(func() { _ = conn.Close() })
 	return tesselv1.NewSubjectsClient(conn)

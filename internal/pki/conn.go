@@ -22,6 +22,9 @@ const (
 	FirstByte = 0x16
 )
 
+// apiProtocols gives HTTP/1.1 to whoever can speak it, since the API's HTTP/2 is for gRPC alone. gRPC offers only h2.
+var apiProtocols = []string{"http/1.1", "h2"}
+
 // ErrRejected marks a server whose credential the dialler does not accept.
 var ErrRejected = errors.New("the server is not trusted")
 
@@ -101,8 +104,7 @@ func (d *Door) Admit(ctx context.Context, raw net.Conn) (*Conn, error) {
 		}
 		config := c.config()
 		config.ClientAuth, config.ClientCAs = tls.RequestClientCert, d.keys.current.Load().authorities
-		// gRPC offers only h2. Whoever can speak HTTP/1.1 gets it, since the API's HTTP/2 is for gRPC alone.
-		config.NextProtos = []string{"http/1.1", "h2"}
+		config.NextProtos = apiProtocols
 		config.VerifyConnection = func(state tls.ConnectionState) error {
 			c.identify(state)
 			return nil

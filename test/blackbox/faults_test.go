@@ -167,7 +167,7 @@ func (m *machine) harmTractor(ctx context.Context, rng *rand.Rand, tr *tractor) 
 	}
 	reboot := func() { p.restartAfter(syscall.SIGKILL, func() {}) }
 	forget := func(empty bool) func() {
-		return cut(func() { p.restartAfter(syscall.SIGKILL, func() { p.forget(empty) }); while() })
+		return cut(func() { p.restartAfter(syscall.SIGKILL, func() { p.forget(empty); giveAPIToken(p.dir) }); while() })
 	}
 	blows := []blow{
 		{"cut", cut(func() {})},

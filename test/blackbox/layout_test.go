@@ -132,6 +132,7 @@ func (l *layout) prepare(tessel, dir string) {
 		}
 		write(p.Name, object{"subject": l.carriedBy(p.Name), "uplinks": l.apis(home), "lease": lease,
 			"targets": targets, "data_dir": p.Name, "api_listen": p.API})
+		giveAPIToken(filepath.Join(dir, p.Name))
 	}
 }
 

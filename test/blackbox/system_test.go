@@ -68,24 +68,24 @@ func connect(t *testing.T, l *layout, dir string, crane net.Listener) *system {
 	}
 	s.subjects = slices.Clone(s.boxes)
 	for _, p := range l.Tractors {
-		tr := &tractor{s.dial(p, home, nil), l.carriedBy(p.Name)}
+		tr := &tractor{s.dial(p, home, onBoardTLS, grpc.WithPerRPCCredentials(bearer(apiToken))), l.carriedBy(p.Name)}
 		s.tractors, s.subjects = append(s.tractors, tr), append(s.subjects, tr.subject)
 	}
 	s.crane = startCrane(s, crane)
 	return s
 }
 
-func (s *system) dial(p place, site string, config *tls.Config) *node {
+func (s *system) dial(p place, site string, config *tls.Config, options ...grpc.DialOption) *node {
 	transport := insecure.NewCredentials()
 	if config != nil {
 		transport = credentials.NewTLS(config)
 	}
-	conn, err := grpc.NewClient("passthrough:///"+p.API, grpc.WithTransportCredentials(transport),
+	conn, err := grpc.NewClient("passthrough:///"+p.API, append(options, grpc.WithTransportCredentials(transport),
 		grpc.WithNoProxy(), grpc.WithDisableRetry(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)),
 		// This sends no pings. It ends a connection whose bytes go unacknowledged, as when a machine has vanished.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 24 * time.Hour, Timeout: 10 * time.Second}),
 		grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: 5 * time.Second,
-			Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: 300 * time.Millisecond}}))
+			Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: 300 * time.Millisecond}}))...)
 	must(err)
 	s.t.Cleanup(func() { _ = conn.Close() })
 	return &node{p.Name, site, p.API, pb.NewSubjectsClient(conn), pb.NewAdminClient(conn)}

@@ -127,7 +127,7 @@ func (s *scriptedSite) answer(req *tesselv1.SendRequest) *tesselv1.Receipt {
 type sender func(again bool) string
 
 func goSender(t *testing.T, address string) sender {
-	c := rig{T: t}.dial(address)
+	c := rig{T: t}.dial([]string{address})
 	first := &tesselv1.SendRequest{Subject: "yard/probe/p", Command: "run", RequestId: "r"}
 	var receipt *tesselv1.Receipt
 	return func(again bool) string {

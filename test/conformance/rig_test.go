@@ -92,7 +92,7 @@ func startRig(t *testing.T, command string) rig {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
 	r := rig{T: t, subject: "yard/probe/p/é", onBoard: command == "edge"}
-	r.client = r.dial(cluster.Addresses()...)
+	r.client = r.dial(cluster.Addresses())
 	r.sender = r.client
 	switch command {
 	case "work":
@@ -103,15 +103,15 @@ func startRig(t *testing.T, command string) rig {
 	case "edge":
 		tractor, err := cluster.NewTractor("t1", command, 0, func(settings *config.Tractor) { settings.Subject = r.subject })
 		require.NoError(t, err)
-		r.host, r.sender = tractor.Process, r.dial(tractor.API)
+		r.host, r.sender = tractor.Process, r.dial([]string{tractor.API}, client.WithAPIToken(tractor.TokenFile))
 		require.NoError(t, r.host.Start())
 		require.NoError(t, tractor.AwaitHolding(t.Context()))
 	}
 	return r
 }
 
-func (r rig) dial(addresses ...string) *client.Client {
-	c, err := client.New(addresses)
+func (r rig) dial(addresses []string, options ...client.Option) *client.Client {
+	c, err := client.New(addresses, options...)
 	require.NoError(r, err)
 	r.Cleanup(func() { _ = c.Close() })
 	return c

@@ -102,7 +102,7 @@ func TestVersion4IsKeptFromLongTargets(t *testing.T) {
 		require.Equal(t, tesselv1.Status_REFUSED, receipt.Status)
 		return strings.Contains(receipt.Refusal.Reason, "truck runs version 4")
 	})
-	cab := s.dial(tractor.API)
+	cab := s.dialOnBoard(tractor)
 	keyed := s.sendVia(cab, drive(truck, "keyed", "box")).Commitments[0]
 	awaitWarning("the site does not let an action start")
 	unkeyed := s.sendVia(cab, drive(truck, "unkeyed", "")).Commitments[0]

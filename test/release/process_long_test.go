@@ -159,6 +159,13 @@ func (s *realSite) dial(addresses ...string) *client.Client {
 	return c
 }
 
+func (s *realSite) dialOnBoard(tractor *devcluster.Tractor) *client.Client {
+	c, err := tractor.Dial()
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
 func (s *realSite) log(host string) string {
 	text, err := os.ReadFile(s.hosts[host].LogPath)
 	require.NoError(s.t, err)
@@ -174,7 +181,7 @@ func (s *realSite) addTractor(name, build string) {
 	install(s.t, s.Dir, name, build)
 	tractor, err := s.AddTractor(name, 0, nil)
 	require.NoError(s.t, err)
-	s.tractors[name], s.hosts[name], s.onBoard[name] = tractor, tractor.Process, s.dial(tractor.API)
+	s.tractors[name], s.hosts[name], s.onBoard[name] = tractor, tractor.Process, s.dialOnBoard(tractor)
 }
 
 // start starts hosts that do not run.

@@ -3,6 +3,7 @@ package console
 
 import (
 	"embed"
+	"io/fs"
 	"net/http"
 	"path"
 )
@@ -24,6 +25,12 @@ var contentTypes = map[string]string{
 	".css":  "text/css; charset=utf-8",
 	".js":   "text/javascript; charset=utf-8",
 	".svg":  "image/svg+xml",
+}
+
+// Has reports whether the console has a file of that name.
+func Has(name string) bool {
+	_, err := fs.Stat(files, "web/"+name)
+	return err == nil
 }
 
 // Serve answers with one of the console's files, and reports whether there is one of that name.

@@ -26,6 +26,8 @@ type conn struct {
 	// proof is nil on a server without TLS, and frames is nil unless this is gRPC.
 	proof  *proof
 	frames *frameMeter
+	// exposed says that a tractor's caller is beyond loopback, and has no TLS.
+	exposed bool
 	// calls and probes are guarded by the gate.
 	calls, probes int
 	welcomed      atomic.Bool

@@ -102,6 +102,8 @@ type Config struct {
 	Backup TakeBackup
 	// OnBoard is the subject of the tractor that this gateway is on, if it is on one.
 	OnBoard string
+	// Access guards a tractor's API, in place of Keys.
+	Access *pki.OnBoard
 	// Monitor may be nil.
 	Monitor *Monitor
 	// Listener is closed by Close.
@@ -139,7 +141,7 @@ func Start(config Config) (*Gateway, error) {
 	}
 	log := cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	g := &Gateway{splitter: newSplitter(config.Listener, cmp.Or(config.Connections, maxConnections), config.Keys.NewDoor(), config.Uplink, log)}
-	g.awaiting = syncx.NewGroup()
+	g.awaiting, g.splitter.onBoard = syncx.NewGroup(), config.Access
 	subjects := &service{
 		polls:       newPolls(),
 		freezes:     newFreezes(config.Env.Clock),

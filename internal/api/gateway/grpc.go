@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
@@ -71,6 +72,9 @@ func admitCall(ctx context.Context, method string, calls *gate) (context.Context
 	}
 	probe := access[method] == anyone
 	if !probe {
+		if refused := from.allowOnBoard(metadata.ValueFromIncomingContext(ctx, "authorization")); refused != nil {
+			return ctx, refused
+		}
 		if refused := from.welcome(); refused != nil {
 			return ctx, refused
 		}

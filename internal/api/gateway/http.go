@@ -27,7 +27,11 @@ func newHTTPServer(ctx context.Context, routes http.Handler, pages origins, call
 		if refused := pages.check(r); refused != nil {
 			return refused
 		}
-		if !isProbe(r) {
+		if !isProbe(r) && !from.asksForToken(r) {
+			if refused := from.allowOnBoard(r.Header.Values("Authorization")); refused != nil {
+				w.Header().Set("WWW-Authenticate", "Bearer")
+				return refused
+			}
 			if refused := from.welcome(); refused != nil {
 				return refused
 			}
@@ -51,7 +55,7 @@ func newHTTPServer(ctx context.Context, routes http.Handler, pages origins, call
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			w.Header().Set("Cache-Control", "no-store")
 			from := connOf(r.Context())
-			if err := calls.pass(from, isProbe(r), func() error { return serve(w, r) }); err != nil {
+			if err := calls.pass(from, isProbe(r) || from.asksForToken(r), func() error { return serve(w, r) }); err != nil {
 				// Otherwise the refusal would wait for the rest of the body.
 				if r.ContentLength != 0 {
 					w.Header().Set("Connection", "close")

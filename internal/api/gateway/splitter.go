@@ -25,6 +25,7 @@ type splitter struct {
 	// most bounds the connections that are not strangers.
 	most       int
 	door       *pki.Door
+	onBoard    *pki.OnBoard
 	uplink     func(context.Context, *uplink.Wire) error
 	log        *slog.Logger
 	grpc, http *branch
@@ -101,6 +102,8 @@ func (s *splitter) sort(ctx context.Context, c *conn) {
 	start, err := c.peek()
 	if err == nil && s.door != nil {
 		start, err = c.secure(ctx, start)
+	} else if err == nil && s.onBoard != nil {
+		start, err = c.secureOnBoard(ctx, start)
 	}
 	if err != nil {
 		_ = c.Close()

@@ -31,7 +31,7 @@ func (d *demo) drive(ctx context.Context) (err error) {
 	if err := trip.tractor.AwaitHolding(ctx); err != nil {
 		return err
 	}
-	if trip.onBoard, err = client.New([]string{trip.tractor.API}); err != nil {
+	if trip.onBoard, err = trip.tractor.Dial(); err != nil {
 		return err
 	}
 	defer trip.onBoard.Close()

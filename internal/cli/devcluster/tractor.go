@@ -11,14 +11,15 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/node/config"
+	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // Tractor is a process of `tessel edge`, which reaches the servers through a Wi-Fi that can be turned off.
 type Tractor struct {
 	*Process
-	// API is the address of its on-board API.
-	API, Subject string
+	// API is the address of its on-board API, and TokenFile has that API's token once the tractor has started.
+	API, TokenFile, Subject string
 
 	mu sync.Mutex
 	// signal ends when the Wi-Fi goes off.
@@ -43,7 +44,7 @@ func (c *Cluster) NewTractor(name, command string, port int, adjust func(*config
 	}
 	settings := config.Tractor{Name: name, Subject: Site + "/log/" + name, DataDir: filepath.Join(c.Dir, name), APIListen: api}
 	adjust(&settings)
-	t := &Tractor{API: api, Subject: settings.Subject}
+	t := &Tractor{API: api, TokenFile: filepath.Join(settings.DataDir, pki.APITokenFile), Subject: settings.Subject}
 	t.SetWiFi(true)
 	for _, s := range c.Servers {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -116,11 +117,16 @@ func (a signalWriter) Write(data []byte) (int, error) {
 	return a.to.Write(data)
 }
 
+// Dial returns a client of the on-board API.
+func (t *Tractor) Dial() (*client.Client, error) {
+	return client.New([]string{t.API}, client.WithAPIToken(t.TokenFile))
+}
+
 // AwaitHolding waits until the tractor runs its subject, which a new one needs the Wi-Fi for.
 func (t *Tractor) AwaitHolding(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
-	onBoard, err := client.New([]string{t.API})
+	onBoard, err := t.Dial()
 	if err != nil {
 		return err
 	}

@@ -31,8 +31,7 @@ type Tractor struct {
 	APIListen string `yaml:"api_listen"`
 	// APIHosts are further names, as NAME or NAME:PORT, under which the HTTP API is reached, such as a proxy's.
 	APIHosts []string `yaml:"api_hosts,omitempty"`
-	// InsecureNetwork allows listening beyond loopback, although traffic is
-	// neither encrypted nor authenticated.
+	// InsecureNetwork does not open the API, which needs its token, and TLS beyond loopback.
 	InsecureNetwork bool `yaml:"insecure_network"`
 	// Lease is for how long the tractor keeps its subject, and may start released
 	// actions, without reaching the site. It defaults to 30 minutes.
@@ -69,7 +68,7 @@ func (t Tractor) Complete() (Tractor, error) {
 	t.APIListen, t.Lease = cmp.Or(t.APIListen, DefaultTractorAPI), cmp.Or(t.Lease, limits.TractorLease)
 	t.SpoolMiB = cmp.Or(t.SpoolMiB, limits.SpoolBytes>>20)
 	_, badSubject := subject.Parse(t.Subject)
-	mistakes := []error{checkLabel("name", t.Name), badSubject, checkListen("api_listen", t.APIListen, t.InsecureNetwork), checkHosts(t.APIHosts), checkAppEnv(t.AppEnv)}
+	mistakes := []error{checkLabel("name", t.Name), badSubject, checkListen("api_listen", t.APIListen, true), checkHosts(t.APIHosts), checkAppEnv(t.AppEnv)}
 	if t.DataDir == "" {
 		mistakes = append(mistakes, errors.New("data_dir is not set"))
 	}
@@ -111,7 +110,7 @@ func (t *Tractor) settings() []Setting {
 		text("data_dir", "the folder for its spool", &t.DataDir),
 		text("api_listen", "where to listen for on-board software (default "+DefaultTractorAPI+")", &t.APIListen),
 		apiHosts(&t.APIHosts),
-		insecureNetwork(&t.InsecureNetwork),
+		toggle("insecure_network", "does not open the API, which needs its token, and TLS beyond loopback", &t.InsecureNetwork),
 		duration("lease", "how long it keeps its subject without reaching the site (default 30m)", &t.Lease),
 		number("spool_mib", "how much it may record before it syncs (default 256)", &t.SpoolMiB),
 		app(&t.App),

@@ -16,8 +16,8 @@ func TestATractorsSettings(t *testing.T) {
 		APIListen: DefaultTractorAPI, Lease: 30 * time.Minute, SpoolMiB: 256,
 	}, settings)
 
-	_, err = LoadTractor("", Flags{"subject": "t1", "uplinks": "a", "lease": "1s", "spool_mib": "-1", "api_listen": "0.0.0.0:1"})
-	for _, mistake := range []string{"name is not set", "not site/kind/name", "an uplink must be", "data_dir", "lease is 1s", "spool_mib is -1", "beyond loopback"} {
+	_, err = LoadTractor("", Flags{"subject": "t1", "uplinks": "a", "lease": "1s", "spool_mib": "-1", "api_listen": "0.0.0.0"})
+	for _, mistake := range []string{"name is not set", "not site/kind/name", "an uplink must be", "data_dir", "lease is 1s", "spool_mib is -1", "api_listen must be"} {
 		require.ErrorContains(t, err, mistake)
 	}
 }

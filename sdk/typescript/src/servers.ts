@@ -5,6 +5,7 @@ import type { Socket } from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { Basis } from './action.js';
 import { reset, resettable } from './delivery.js';
+import { bearer, tractorAgent } from './onboard.js';
 import { GuardedAgent } from './revocations.js';
 
 export interface ClientOptions {
@@ -14,6 +15,10 @@ export interface ClientOptions {
   credential?: string;
   /** The text of the cluster's list of revoked credentials. Servers pass on later ones. */
   revocations?: string;
+  /** The text of a tractor's file api-token. It goes beyond loopback only with `apiCertificate`. */
+  apiToken?: string;
+  /** The text of a tractor's file api.crt, which turns TLS on, to that tractor alone. */
+  apiCertificate?: string;
   /** How long a call keeps trying. The default is 30 s. */
   timeoutMs?: number;
 }
@@ -65,16 +70,21 @@ export class Servers {
   readonly #secure: boolean;
   readonly #agent: http.Agent;
   readonly #timeoutMs: number;
+  readonly #headersFor: (url: URL) => http.OutgoingHttpHeaders;
   #current = 0;
 
-  constructor({ servers, credential, revocations, timeoutMs = 30_000 }: ClientOptions) {
+  constructor({ servers, credential, revocations, apiToken, apiCertificate, timeoutMs = 30_000 }: ClientOptions) {
     const addresses = servers ?? (process.env.TESSEL_SERVER || devServers).split(',');
     if (addresses.length === 0 || addresses.some((address) => address.includes('/')))
       throw new TypeError('a client needs servers, as HOST:PORT');
-    this.#secure = !!credential;
-    this.#urls = addresses.map((address) => new URL(`${credential ? 'https' : 'http'}://${address.trim()}`));
+    if (credential && apiCertificate)
+      throw new TypeError("a client has a credential for servers, or a tractor's certificate, and not both");
+    this.#secure = !!(credential || apiCertificate);
+    this.#headersFor = bearer(apiToken, !!apiCertificate);
+    this.#urls = addresses.map((address) => new URL(`${this.#secure ? 'https' : 'http'}://${address.trim()}`));
     this.#timeoutMs = timeoutMs;
-    this.#agent = credential ? resettable(new GuardedAgent(credential, revocations)) : new http.Agent({ keepAlive: true });
+    if (credential) this.#agent = resettable(new GuardedAgent(credential, revocations));
+    else this.#agent = apiCertificate ? resettable(tractorAgent(apiCertificate)) : new http.Agent({ keepAlive: true });
   }
 
   /** Tries until it has a final answer or no more time, and gives the last one. */
@@ -116,7 +126,7 @@ export class Servers {
   /** Any failure becomes a refusal's body: `unavailable` if it never connected, and otherwise `unknown`. */
   async #attempt(url: URL, { request, waitMs, isAnswer }: Question, patience: number, end: number): Promise<Heard & { silent?: boolean }> {
     const [protocol, aborter] = [this.#secure ? https : http, new AbortController()];
-    const options = { agent: this.#agent, signal: aborter.signal };
+    const options = { agent: this.#agent, signal: aborter.signal, headers: this.#headersFor(url) };
     const giveUpAfter = (ms: number) => setTimeout(() => aborter.abort(), Math.min(ms, 2 ** 31 - 1));
     const text = request && JSON.stringify({ ...request, await_settlement_ms: waitMs });
     const [silence, deadline] = [giveUpAfter(patience + (text?.length ?? 0) / slowestBytesPerMs), giveUpAfter(msUntil(end))];

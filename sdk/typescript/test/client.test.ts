@@ -3,6 +3,7 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Client, Kind, OutcomeUnknown } from '@tessel-freight/sdk';
 import { z } from 'zod';
+import { bearer } from '../src/onboard.js';
 import { answer, hangUp, serve } from './server.js';
 
 const sum = new Kind('sum', {});
@@ -16,6 +17,18 @@ test('a lost answer is asked for again at the next server, as the very same requ
   assert.equal(new Set([a, b, c].map((server) => server.got[0]?.body)).size, 1);
   assert.equal(JSON.parse(c.got[0]?.body ?? '').request_id, receipt.requestId);
   assert.match(receipt.requestId, /^[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}$/);
+});
+
+test("a tractor's token goes to loopback, and beyond it only to the tractor of a certificate", async (t) => {
+  const token = 'a-token-of-twenty-characters';
+  const server = await serve(t, saved);
+  await new Client({ servers: [server.address], apiToken: `\uFEFF${token}\r\n` }).send(add, 'yard/sum/a', 3);
+  assert.equal(server.got[0]?.headers.authorization, `Bearer ${token}`);
+  for (const host of ['10.0.0.17', '127.0.0.1.example', 'localhost.example']) {
+    assert.deepEqual(bearer(token, false)(new URL(`http://${host}`)), {});
+    assert.deepEqual(bearer(token, true)(new URL(`https://${host}`)), { authorization: `Bearer ${token}` });
+  }
+  assert.throws(() => new Client({ apiToken: 't17/api-token' }), /not the text of/);
 });
 
 for (const code of ['offline', 'forbidden']) {

@@ -1,5 +1,6 @@
 // The public API's HTTP form, and nothing else. Paths are relative, so that a proxy can publish the console under one of its own.
 import { parseAnswer } from './json.js';
+import { authorization } from './token.js';
 
 const patienceMS = 10_000;
 
@@ -26,7 +27,7 @@ async function guarded(work) {
 }
 
 async function open(url, options) {
-  const response = await fetch(url, options);
+  const response = await fetch(url, { ...options, headers: authorization() });
   if (response.ok) return response;
   // An answer that is not JSON with a code is a proxy's, and counts as none.
   const refusal = await response.json();

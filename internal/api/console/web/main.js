@@ -7,6 +7,7 @@ import { fleetPage } from './fleet.js';
 import { searchPage } from './search.js';
 import { parkedPage } from './stalled.js';
 import { subjectPage } from './subject.js';
+import { tokenPage } from './token.js';
 import { address, refreshTimes } from './words.js';
 
 const pages = new Map([
@@ -20,8 +21,8 @@ const sites = document.getElementById('site');
 const find = document.getElementById('find');
 let leave = new AbortController();
 let searched = false;
-/** The subject of the tractor that serves this page, if one does. */
-const { subject: onBoard } = await get('console/place.json').catch(() => ({}));
+/** The subject of the tractor that serves this page, if one does. Only a tractor gives the page to a caller that it refuses. */
+const { subject: onBoard, locked } = await get('console/place.json').catch(({ code }) => ({ locked: code === 'unauthenticated' }));
 
 function place() {
   const [, page = '', rest] = location.hash.match(/^#\/([^?]*)\??(.*)$/) ?? [];
@@ -50,7 +51,7 @@ function draw() {
   leave.abort();
   leave = new AbortController();
   main.replaceChildren();
-  fill(main, (pages.get(page) ?? missingPage)({ query, site, onBoard, signal: leave.signal, go: next => go(page, next) }));
+  fill(main, (locked ? tokenPage : (pages.get(page) ?? missingPage))({ query, site, onBoard, signal: leave.signal, go: next => go(page, next) }));
   document.title = `${main.querySelector('h1').textContent} · Tessel`;
   for (const tab of document.querySelectorAll('nav a')) {
     tab.href = address(tab.dataset.page ?? '', { site });
@@ -80,7 +81,7 @@ addEventListener('keydown', event => {
 });
 addEventListener('hashchange', arrive);
 setInterval(refreshTimes, 1000);
-if (onBoard) {
+if (onBoard || locked) {
   fill(document.querySelector('nav'), el('a', 'This tractor'));
   find.hidden = true;
 } else {
