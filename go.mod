@@ -2,6 +2,9 @@ module github.com/tessel-freight/tessel
 
 go 1.26.0
 
+// npm rewrites these folders while other checks list the packages.
+ignore node_modules
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/KimMachineGun/automemlimit v1.0.2

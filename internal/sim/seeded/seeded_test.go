@@ -68,7 +68,7 @@ func TestSeeds(t *testing.T) {
 			if err == nil {
 				return
 			}
-			t.Errorf("seed %d failed (%v). To run it again:\n\tgo test ./internal/sim/seeded -run OneSeed -cpu 1 -count 20 -failfast %s\n%s",
+			t.Errorf("seed %d failed (%v). To find a schedule that repeats it:\n\t.ci/shake ./internal/sim/seeded TestOneSeed %s\n%s",
 				number, err, strings.Join(day, " "), logLine.ReplaceAll(output, nil))
 			if *logs != "" {
 				require.NoError(t, os.WriteFile(filepath.Join(*logs, fmt.Sprintf("seed-%d.log", number)), output, 0o600))
