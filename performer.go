@@ -19,6 +19,7 @@ type Performer[A any] struct {
 	// cancels it, [NotSent] or [TryLater] has it tried again, and [Accepted] awaits a report. Any other error
 	// leaves it in doubt. Do is then called for it again only after proof that
 	// it never ran, or if the action is declared Deduplicated or Harmless.
+	// Its ctx ends when it returns. Call an HTTP service with [Post], or through [Transport].
 	Do func(ctx context.Context, call Call[A]) (answer []byte, err error)
 	// Check asks the outside system about a commitment in doubt. A nil error
 	// fulfils it. [Failed] says that it never ran, and is right only if the outside
@@ -63,12 +64,14 @@ func TryLater(err error, wait time.Duration) error {
 }
 
 // CheckLease returns nil if this host may still start the action whose Do was given ctx. The
-// host checks that before it calls Do. A Do that first connects or waits should check again
-// just before it sends, and return any error as it is, which has the action tried again.
+// host checks that before it calls Do, and so do [Post] and [Transport] once they have connected. A Do that sends by other
+// means should check just before it sends, and return any error as it is. That has the action tried again, or cancelled if
+// someone has asked for that. If Do has passed a check or made an HTTP request before, the error leaves it in doubt instead.
 func CheckLease(ctx context.Context) error {
 	if err := kind.CheckLease(ctx); err != nil {
-		return NotSent(err)
+		return &classified{ending: kind.NotSent, cause: err, partial: true}
 	}
+	noteSend(ctx)
 	return nil
 }
 
@@ -76,23 +79,34 @@ type classified struct {
 	ending kind.Ending
 	cause  error
 	wait   time.Duration
+	// refused is as in kind.Result.
+	refused bool
+	// A partial one speaks only for one request or look at the lease, which counts for so many of its call's sends.
+	partial bool
+	sends   int32
 }
 
 func (c *classified) Error() string { return fmt.Sprint(c.cause) }
 func (c *classified) Unwrap() error { return c.cause }
 
-// classify does not look inside joined errors, as errors.As would: that one
+// markOf does not look inside joined errors, as errors.As would: that one
 // part was not sent says nothing of the others.
+func markOf(err error) *classified {
+	for ; err != nil; err = errors.Unwrap(err) {
+		if marked, ok := err.(*classified); ok { //nolint:errorlint // see above
+			return marked
+		}
+	}
+	return nil
+}
+
 func classify(answer []byte, err error) kind.Result {
 	if err == nil {
 		return kind.Result{Ending: kind.Done, Data: answer}
 	}
 	result := kind.Result{Reason: refusal.Clip(err.Error()), Data: answer}
-	for ; err != nil; err = errors.Unwrap(err) {
-		if marked, ok := err.(*classified); ok { //nolint:errorlint // see above
-			result.Ending, result.RetryAfter = marked.ending, marked.wait
-			break
-		}
+	if marked := markOf(err); marked != nil {
+		result.Ending, result.RetryAfter, result.Refused = marked.ending, marked.wait, marked.refused
 	}
 	return result
 }
@@ -113,16 +127,19 @@ func (b boundPerformer[A]) Do(ctx context.Context, c *Commitment) kind.Result {
 	if err != nil {
 		return kind.Result{Ending: kind.NotSent, Reason: refusal.Clip(err.Error()), Unreadable: true}
 	}
-	var guard resendGuard
-	if c.Promise.GetRepeat() == tesselv1.Repeat_NEVER {
-		ctx = guard.watch(ctx)
-	}
-	result := classify(b.performer.Do(ctx, call))
-	switch {
-	case result.Ending == kind.Accepted && call.Token == "":
+	doing := &callContext{Context: ctx, once: c.Promise.GetRepeat() == tesselv1.Repeat_NEVER}
+	defer doing.end(context.Canceled)
+	answer, err := b.performer.Do(doing, call)
+	doing.end(context.Canceled) // Only then is it known what was sent.
+	result := classify(answer, err)
+	if result.Ending == kind.Accepted && call.Token == "" {
 		result.Reason = "its performer returned Accepted, but the action is not declared ReportsWithin"
-	case result.Ending != kind.Done && result.Ending != kind.Accepted && guard.intervened():
-		return kind.Result{Reason: refusal.Clip("the connection broke under its request, which was not sent again: " + result.Reason)}
+	}
+	if result.Ending == kind.Done || result.Ending == kind.Accepted {
+		return result
+	}
+	if why := doing.doubts(markOf(err)); why != nil {
+		return kind.Result{Reason: refusal.Clip(why.Error() + ": " + result.Reason), RetryAfter: result.RetryAfter}
 	}
 	return result
 }

@@ -57,6 +57,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 ## Requests and handlers
 
 - [Request ids](request-ids.md): how ids are remembered.
+- [Sending a call once](sending-once.md): one sender for targets and Go, and a guard on `net/http`.
 - [Idempotency-Key](idempotency-key.md): its quoted and bare forms.
 - [Late commands](late-commands.md): commands that outlive their callers.
 - [Queued requests](said-to-be-queued.md): when a caller may be told that a request is queued.

@@ -204,6 +204,17 @@ func (d slowDialler) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result
 	return d.crane.Do(ctx, c)
 }
 
+func TestACallThatIsCancelledWhileItConnectsIsNotSent(t *testing.T) {
+	run(t, func(t *testing.T, s *site) {
+		a := s.start("a", func(c *host.Config) { c.Kinds[0].Performers["lift"] = slowDialler{s.crane} })
+		id := a.owe()
+		synctest.Wait()
+		a.save(box, script{Cancels: []string{id}})
+		pass(time.Minute)
+		requireSettled(t, s, id, cancelled, tesselv1.Basis_UNSTARTED, 0)
+	})
+}
+
 func TestAPerformerThatWasSlowToConnectSendsOnlyWithALease(t *testing.T) {
 	for _, caller := range []string{"a", "b"} {
 		t.Run(caller, func(t *testing.T) {

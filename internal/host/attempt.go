@@ -29,7 +29,9 @@ type attempt struct {
 	action             *action
 	// claimed decides between starting the action and withdrawing it: the first to set it wins.
 	claimed atomic.Bool
-	call    executor.Call
+	// overtaken means that a cancel, a ruling or a report has come since. A performer that has yet to send must not.
+	overtaken atomic.Bool
+	call      executor.Call
 	lease
 	// trial is nil unless its first try is suspected.
 	trial *callTrial

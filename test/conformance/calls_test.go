@@ -5,11 +5,9 @@ package conformance
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"runtime"
@@ -21,10 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/host/builtin"
-	"github.com/tessel-freight/tessel/internal/host/child"
 )
 
 // A move is what a target does next, once it has read a call's headers. After its last it hangs up.
@@ -79,7 +74,8 @@ var callCases = map[string]callCase{
 	"done, with a large body":   {[]move{reads, gives(200)}, kind.Done, inBuffer},
 	"refused":                   {[]move{reads, gives(422)}, kind.Failed, 0},
 	"later":                     {[]move{reads, gives(429)}, kind.NotSent, 0},
-	"a redirect":                {[]move{reads, gives(307)}, kind.Unknown, 0},
+	"a redirect":                {[]move{reads, gives(302)}, kind.Unknown, 0},
+	"not done here":             {[]move{reads, gives(307)}, kind.NotSent, 0},
 	"a proxy's error":           {[]move{reads, gives(502)}, kind.Unknown, 0},
 	"interim replies":           {[]move{says("HTTP/1.1 100 Continue\r\n\r\n"), reads, says("HTTP/1.1 103 Early Hints\r\n\r\n"), gives(200)}, kind.Done, 0},
 	"a reply with no length":    {[]move{reads, says("HTTP/1.0 200 OK\r\n\r\nok")}, kind.Done, 0},
@@ -100,38 +96,6 @@ var callCases = map[string]callCase{
 	"an early yes and a cut":    {[]move{gives(200), readsHalf}, kind.Unknown, overBuffers},
 	"an early yes, and no read": {[]move{gives(200)}, kind.Unknown, map[bool]int{true: inBuffer, false: overBuffers}[runtime.GOOS == "linux"]},
 	"an early no":               {[]move{gives(422), stays}, kind.Failed, overBuffers},
-}
-
-// poster makes one call that has the URL's text as its body, under a lease.
-type poster func(t *testing.T, url string, lease func(context.Context) error) kind.Result
-
-// startPoster gives the built-in kind's, or that of the app's action "call".
-func startPoster(t *testing.T) poster {
-	performer := func(url string) kind.Performer {
-		return builtin.Log(map[string]builtin.Target{"call": {URL: url, Timeout: patience}}).Hosted().Performers["call"]
-	}
-	if *app != "" {
-		started, err := child.Start(child.Config{Path: *app, Log: slog.New(slog.DiscardHandler)})
-		require.NoError(t, err)
-		t.Cleanup(started.Close)
-		performer = func(string) kind.Performer { return started.Kinds()[0].Performers["call"] }
-	}
-	return func(t *testing.T, url string, lease func(context.Context) error) kind.Result {
-		data, err := json.Marshal(url)
-		require.NoError(t, err)
-		owed := &tesselv1.Commitment{Subject: "yard/probe/p", Id: "1", IdempotencyKey: "yard/c/1", Promise: &tesselv1.Promise{Action: "call", Version: 1, Data: data}}
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
-		defer cancel()
-		ended := make(chan kind.Result, 1)
-		go func() { ended <- performer(url).Do(kind.WithLease(t.Context(), lease), owed) }()
-		select {
-		case result := <-ended:
-			return result
-		case <-ctx.Done():
-			require.FailNow(t, "the call did not end")
-			return kind.Result{}
-		}
-	}
 }
 
 // playTarget returns its URL, and a function that stops it and counts the calls that it got.
@@ -166,11 +130,18 @@ func playTarget(t *testing.T, moves ...move) (url string, stop func() int) {
 
 func TestACallEndsAlikeWhateverItsTargetDoes(t *testing.T) {
 	t.Parallel()
-	post, granted := startPoster(t), func(context.Context) error { return nil }
+	for _, p := range startPosters(t) {
+		if p.ownConnections {
+			t.Run(p.name, p.meetEveryReply)
+		}
+	}
+}
+
+func (p poster) meetEveryReply(t *testing.T) {
 	for name, c := range callCases {
 		t.Run(name, func(t *testing.T) {
 			url, stop := playTarget(t, c.moves...)
-			result := post(t, url+"#"+strings.Repeat("x", c.bytes), granted)
+			result := p.post(t.Context(), t, url+"#"+strings.Repeat("x", c.bytes))
 			require.Equal(t, 1, stop())
 			require.Equal(t, c.want, result.Ending, result.Reason)
 			if c.want == kind.Done {
@@ -180,8 +151,9 @@ func TestACallEndsAlikeWhateverItsTargetDoes(t *testing.T) {
 	}
 	t.Run("nothing is sent", func(t *testing.T) {
 		url, stop := playTarget(t, reads, gives(200))
-		require.Equal(t, kind.NotSent, post(t, url, func(context.Context) error { return errors.New("lapsed") }).Ending)
-		require.Equal(t, kind.NotSent, post(t, "no address", granted).Ending)
+		lapsed := kind.WithLease(t.Context(), func(context.Context) error { return errors.New("lapsed") })
+		require.Equal(t, kind.NotSent, p.post(lapsed, t, url).Ending)
+		require.Equal(t, kind.NotSent, p.post(t.Context(), t, "no address").Ending)
 		require.Zero(t, stop())
 	})
 }

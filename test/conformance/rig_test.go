@@ -45,7 +45,9 @@ const (
 func TestMain(m *testing.M) {
 	switch {
 	case len(os.Args) < 2 || strings.HasPrefix(os.Args[1], "-"):
+		undo := trustTargets()
 		m.Run()
+		undo()
 	case !strings.Contains(os.Getenv(goHosts), os.Args[1]):
 		os.Exit(cli.Main(os.Args[1:]))
 	case os.Args[1] == "serve":

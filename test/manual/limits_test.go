@@ -99,7 +99,7 @@ var limitSources = map[string]string{
 	"What a commitment keeps of its last failure":                    "core/limits.FailureBytes",
 	"The time within which a long action reports":                    "core/limits.MinReportWithin core/limits.MaxReportWithin",
 	"A performer's answer":                                           "core/limits.RequestBytes",
-	"A [target's](log-kind.md#calls) reply":                          "host/builtin.replyBytes",
+	"A [target's](log-kind.md#calls) reply":                          "host/sender.ReplyBytes",
 	"Different takeovers of one epoch that the site makes by itself": "shard.maxTakeovers",
 	"One `Check`": "host.checkTimeout",
 

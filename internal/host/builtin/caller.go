@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -9,11 +10,11 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/host/sender"
 )
-
-const defaultTimeout = 30 * time.Second
 
 // Target is an outside system that the operator lets commitments call.
 type Target struct {
@@ -25,7 +26,7 @@ type Target struct {
 	Counts bool
 	// CheckURL, if set, is asked about commitments in doubt.
 	CheckURL string
-	// Timeout bounds a call or a check, connecting included. 0 means 30 seconds.
+	// Timeout is as in sender.Options, for a call or a check.
 	Timeout time.Duration
 	// ReportWithin is as in kind.Hosted. With it, a 202 awaits a report.
 	ReportWithin time.Duration
@@ -44,6 +45,8 @@ type Target struct {
 	TryLater []int
 	// CancelOn lists more statuses that the target gives only if it did nothing, and never will.
 	CancelOn []int
+	// DoubtOn lists statuses that the target may give though it has acted.
+	DoubtOn []int
 	// Repeat says whether a call may be sent again after an unknown outcome.
 	Repeat tesselv1.Repeat
 	// StartsOffline is as for a Go action, and overrides Repeat.
@@ -63,97 +66,92 @@ func (t Target) spelling() uint32 {
 // caller performs the commitments to one target.
 type caller struct {
 	target        Target
-	calls, checks *endpoint
+	calls, checks *sender.Endpoint
 }
 
 func newCaller(target Target) *caller {
-	return &caller{target: target, calls: newEndpoint(target.URL, target, target.ReuseConnections), checks: newEndpoint(target.CheckURL, target, false)}
+	return &caller{
+		target: target,
+		calls:  sender.New(target.URL, sender.Options{Timeout: target.Timeout, Reuse: target.ReuseConnections}),
+		checks: sender.New(target.CheckURL, sender.Options{Timeout: target.Timeout}),
+	}
 }
 
-func (c *caller) Do(ctx context.Context, commitment *tesselv1.Commitment) kind.Result {
-	answer, sent, err := c.calls.post(ctx, commitment, commitment.Promise.GetData())
+func (c *caller) request(owed *tesselv1.Commitment, body []byte) sender.Request {
+	return sender.Request{
+		IdempotencyKey: owed.IdempotencyKey, QuoteKey: cmp.Or(owed.KeySpelling, c.target.spelling()) == quotedKey,
+		Subject: owed.Subject, Commitment: owed.Id, Epoch: owed.Release.GetEpoch(),
+		Destination: owed.Promise.GetDestination(), Token: commitment.TokenOf(owed), Body: body,
+	}
+}
+
+func (c *caller) Do(ctx context.Context, owed *tesselv1.Commitment) kind.Result {
+	request := c.request(owed, owed.Promise.GetData())
+	answer, sent, err := c.calls.Post(ctx, &request)
 	switch {
 	case err != nil && !sent:
 		return kind.Result{Ending: kind.NotSent, Reason: refusal.Clip(err.Error())}
 	case err != nil:
 		return kind.Result{Reason: refusal.Clip(err.Error())}
 	}
-	result := kind.Result{Ending: ending(answer.status), Reason: answer.String(), Data: answer.body}
+	result := kind.Result{Ending: answer.Ending(), Reason: refusal.Clip(answer.String()), Data: answer.Body}
 	switch {
-	case answer.status == http.StatusAccepted && commitment.ReportWithinMs > 0:
+	case answer.Status == http.StatusAccepted && owed.ReportWithinMs > 0:
 		result.Ending = kind.Accepted
-	case answer.status == http.StatusAccepted && !c.target.AcceptedIsDone:
+	case answer.Status == http.StatusAccepted && !c.target.AcceptedIsDone:
 		result.Ending, result.Reason = kind.Accepted, "HTTP 202; give the target report_within, or accepted_is_done if that is as good as done"
-	case slices.Contains(c.target.TryLater, answer.status):
+	case slices.Contains(c.target.DoubtOn, answer.Status):
+		result.Ending = kind.Unknown
+	case slices.Contains(c.target.TryLater, answer.Status):
 		result.Ending = kind.NotSent
-	case slices.Contains(c.target.CancelOn, answer.status):
+	case slices.Contains(c.target.CancelOn, answer.Status):
 		result.Ending = kind.Failed
 	}
-	if result.Ending == kind.NotSent || answer.status == http.StatusServiceUnavailable {
-		result.RetryAfter = answer.retryAfter
+	if result.Ending == kind.NotSent || answer.Status == http.StatusServiceUnavailable || answer.Status == http.StatusTooManyRequests {
+		result.RetryAfter = answer.RetryAfter()
 	}
-	result.Refused = result.Ending == kind.NotSent && (answer.status == http.StatusBadRequest || answer.status == http.StatusNotFound)
+	result.Refused = result.Ending == kind.NotSent && answer.MayBlamePayload()
 	return result
-}
-
-// ending lists the refusals one by one, since other 4xx codes (408, 409, 423,
-// a proxy's 499) are also given while the action is under way.
-func ending(status int) kind.Ending {
-	switch status {
-	case http.StatusTooManyRequests, http.StatusUnauthorized, http.StatusForbidden, http.StatusProxyAuthRequired:
-		return kind.NotSent // A limit or a credential is at fault, and not the call.
-	case http.StatusBadRequest, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusMisdirectedRequest, http.StatusUpgradeRequired:
-		return kind.NotSent // A proxy that lacks a route or a certificate gives these to every call.
-	case http.StatusPaymentRequired, http.StatusNotAcceptable,
-		http.StatusGone, http.StatusLengthRequired, http.StatusPreconditionFailed, http.StatusRequestEntityTooLarge,
-		http.StatusRequestURITooLong, http.StatusUnsupportedMediaType, http.StatusExpectationFailed,
-		http.StatusUnprocessableEntity, http.StatusPreconditionRequired, http.StatusRequestHeaderFieldsTooLarge,
-		http.StatusUnavailableForLegalReasons:
-		return kind.Failed
-	}
-	if status >= 200 && status < 300 {
-		return kind.Done
-	}
-	return kind.Unknown
 }
 
 func (c *caller) KeySpelling() uint32 { return c.target.spelling() }
 
 func (c *caller) CanCheck() bool { return c.target.CheckURL != "" }
 
-func (c *caller) Check(ctx context.Context, commitment *tesselv1.Commitment) kind.Result {
+func (c *caller) Check(ctx context.Context, owed *tesselv1.Commitment) kind.Result {
 	if c.target.CheckURL == "" {
 		return kind.Result{Reason: "the target has no check URL"}
 	}
-	result, _ := c.ask(ctx, commitment)
-	if result.Ending != kind.Failed || !c.target.QuoteKey || commitment.KeySpelling != 0 {
+	result, _ := c.ask(ctx, owed)
+	if result.Ending != kind.Failed || !c.target.QuoteKey || owed.KeySpelling != 0 {
 		return result
 	}
 	// A release that recorded no spelling may be from before the setting. A target that refuses the bare key has not run it.
-	bare := commitment.CloneVT()
+	bare := owed.CloneVT()
 	bare.KeySpelling = bareKey
-	if other, status := c.ask(ctx, bare); status != http.StatusBadRequest && status != http.StatusNotFound && ending(status) != kind.Failed {
+	if other, status := c.ask(ctx, bare); status != http.StatusBadRequest && status != http.StatusNotFound && (sender.Reply{Status: status}).Ending() != kind.Failed {
 		return other
 	}
 	return result
 }
 
 // ask makes one check. The status is 0 if no reply came.
-func (c *caller) ask(ctx context.Context, commitment *tesselv1.Commitment) (_ kind.Result, status int) {
-	answer, _, err := c.checks.post(ctx, commitment, nil)
+func (c *caller) ask(ctx context.Context, owed *tesselv1.Commitment) (_ kind.Result, status int) {
+	request := c.request(owed, nil)
+	answer, _, err := c.checks.Post(ctx, &request)
 	if err != nil {
-		return kind.Result{Reason: refusal.Clip(err.Error())}, answer.status
+		return kind.Result{Reason: refusal.Clip(err.Error())}, answer.Status
 	}
 	var verdict struct{ Outcome string }
-	if answer.status == http.StatusOK && json.Unmarshal(answer.body, &verdict) == nil {
+	if answer.Status == http.StatusOK && json.Unmarshal(answer.Body, &verdict) == nil {
 		switch verdict.Outcome {
 		case "done":
-			return kind.Result{Ending: kind.Done, Reason: "the target says that it was done", Data: answer.body}, answer.status
+			return kind.Result{Ending: kind.Done, Reason: "the target says that it was done", Data: answer.Body}, answer.Status
 		case "working":
-			return kind.Result{Ending: kind.Accepted, Reason: "the target says that it is at work"}, answer.status
+			return kind.Result{Ending: kind.Accepted, Reason: "the target says that it is at work"}, answer.Status
 		case "closed":
-			return kind.Result{Ending: kind.Failed, Reason: "the target says that it never ran, and has closed the key", Data: answer.body}, answer.status
+			return kind.Result{Ending: kind.Failed, Reason: "the target says that it never ran, and has closed the key", Data: answer.Body}, answer.Status
 		}
 	}
-	return kind.Result{Reason: fmt.Sprintf(`the check got %s, with no outcome of "done" or "closed"`, answer)}, answer.status
+	return kind.Result{Reason: refusal.Clip(fmt.Sprintf(`the check got %s, with no outcome of "done" or "closed"`, answer))}, answer.Status
 }

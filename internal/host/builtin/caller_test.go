@@ -8,18 +8,16 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/platform/proptest"
+	"github.com/tessel-freight/tessel/internal/host/sender"
 )
 
 func owedWith(body string) *tesselv1.Commitment {
@@ -96,26 +94,13 @@ func TestATargetMayAskForItsKeyInQuotes(t *testing.T) {
 	require.Equal(t, `"a/k/job%2B88%20100%25"`, string(result.Data))
 }
 
-func TestAnyTextSurvivesAHeader(t *testing.T) {
-	proptest.Check(t, func(t *rapid.T) {
-		text := rapid.OneOf(rapid.String(), rapid.StringMatching(`[%2F+ /\r\n]*`)).Draw(t, "text")
-		escaped := string(appendEscaped(nil, text))
-		require.Regexp(t, `^[A-Za-z0-9_.~/%-]*$`, escaped)
-		for _, unescape := range []func(string) (string, error){url.PathUnescape, url.QueryUnescape} {
-			back, err := unescape(escaped)
-			require.NoError(t, err)
-			require.Equal(t, text, back)
-		}
-	})
-}
-
 func TestStatusDecidesTheEndingAndNoRedirectIsFollowed(t *testing.T) {
 	for want, statuses := range map[kind.Ending][]int{
 		kind.Done:     {200, 201, 204},
 		kind.Accepted: {202},
 		kind.Failed:   {410, 412, 422},
-		kind.NotSent:  {400, 401, 403, 404, 405, 407, 421, 426, 429},
-		kind.Unknown:  {301, 302, 303, 307, 308, 408, 409, 423, 499, 500, 502, 503, 504},
+		kind.NotSent:  {307, 308, 400, 401, 403, 404, 405, 407, 421, 426, 429},
+		kind.Unknown:  {301, 302, 303, 408, 409, 423, 499, 500, 502, 503, 504},
 	} {
 		for _, status := range statuses {
 			server, calls := serve(t, func(w http.ResponseWriter, _ *http.Request) {
@@ -140,6 +125,20 @@ func TestATargetSaysWhichRefusalsAreFinal(t *testing.T) {
 		server, _ := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
 		require.Equal(t, want, newCaller(Target{URL: server.URL, CancelOn: []int{400, 403}}).Do(t.Context(), owedWith("x")).Ending, status)
 	}
+}
+
+func TestATargetSaysWhichStatusesMayFollowItsWork(t *testing.T) {
+	for status, want := range map[int]kind.Ending{308: kind.Unknown, 404: kind.Unknown, 422: kind.Unknown, 400: kind.NotSent} {
+		server, _ := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
+		require.Equal(t, want, newCaller(Target{URL: server.URL, DoubtOn: []int{308, 404, 422}}).Do(t.Context(), owedWith("x")).Ending, status)
+	}
+}
+
+func TestARedirectNamesItsLocationWithoutSecrets(t *testing.T) {
+	server, _ := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		http.Redirect(w, r, "https://kim:secret@crane.invalid/move?token=secret", http.StatusPermanentRedirect)
+	})
+	require.Equal(t, "HTTP 308 to https://crane.invalid/move", newCaller(Target{URL: server.URL}).Do(t.Context(), owedWith("x")).Reason)
 }
 
 func TestADoubtNamesTheStatusThatWasRead(t *testing.T) {
@@ -178,7 +177,7 @@ func TestBrokenRepliesAreUnknown(t *testing.T) {
 	for _, text := range []string{
 		"nonsense\r\n\r\n",
 		"HTTP/1.1 200 OK\r\nContent-Length: 10\r\n\r\nshort",
-		"HTTP/1.1 200 OK\r\nPadding: " + strings.Repeat("x", 2*replyBytes) + "\r\n\r\n",
+		"HTTP/1.1 200 OK\r\nPadding: " + strings.Repeat("x", 2*sender.ReplyBytes) + "\r\n\r\n",
 		"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: other\r\n\r\n",
 	} {
 		server, calls := serve(t, answerRaw(text))
@@ -237,7 +236,7 @@ func TestTLSNeverNegotiatesHTTP2(t *testing.T) {
 func TestACallDialsItsTargetWhateverProxyTheEnvironmentNames(t *testing.T) {
 	t.Setenv("HTTP_PROXY", "http://proxy.invalid:3128")
 	c := newCaller(Target{URL: "http://crane.invalid/offer"})
-	c.calls.dial = func(_ context.Context, address string) (net.Conn, error) { return nil, errors.New(address) }
+	c.calls.Dial = func(_ context.Context, address string) (net.Conn, error) { return nil, errors.New(address) }
 	require.Equal(t, kind.Result{Ending: kind.NotSent, Reason: "crane.invalid:80"}, c.Do(t.Context(), owedWith("x")))
 }
 
@@ -300,8 +299,8 @@ func TestNoByteLeavesIfTheLeaseLapsesWhileConnecting(t *testing.T) {
 	server, calls := serve(t, func(http.ResponseWriter, *http.Request) {})
 	c := newCaller(Target{URL: server.URL})
 	var lapsed atomic.Bool
-	dial := c.calls.dial
-	c.calls.dial = func(ctx context.Context, address string) (net.Conn, error) {
+	dial := c.calls.Dial
+	c.calls.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		defer lapsed.Store(true)
 		return dial(ctx, address)
 	}

@@ -51,7 +51,7 @@ func startEchoing(t *testing.T, secure, reuse bool) *echoing {
 }
 
 func trust(c *caller, server *httptest.Server) {
-	c.calls.tls.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	c.calls.TLS.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
 }
 
 func (e *echoing) call(t *testing.T, body string) {

@@ -79,8 +79,8 @@ func (c cutOff) Write(data []byte) (int, error) {
 func TestAnAcceptanceAfterASmallBodyFailedToLeaveIsUnknown(t *testing.T) {
 	server, _ := serve(t, answerEarly(accepted, func(*bufio.Reader, int64) {}))
 	c := newCaller(Target{URL: server.URL})
-	dial := c.calls.dial
-	c.calls.dial = func(ctx context.Context, address string) (net.Conn, error) {
+	dial := c.calls.Dial
+	c.calls.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := dial(ctx, address)
 		return cutOff{conn}, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/host/sender"
 )
 
 const (
@@ -28,7 +29,7 @@ func Log(targets map[string]Target) tessel.Hostable {
 	l.within = map[string]time.Duration{}
 	for name, target := range targets {
 		l.targets[name], l.repeats[name] = newCaller(target), target.Repeat
-		l.limits[name] = kind.Limits{MinCalls: target.MinCalls, MaxCalls: target.MaxCalls, Timeout: cmp.Or(target.Timeout, defaultTimeout)}
+		l.limits[name] = kind.Limits{MinCalls: target.MinCalls, MaxCalls: target.MaxCalls, Timeout: cmp.Or(target.Timeout, sender.DefaultTimeout)}
 		l.within[name] = target.ReportWithin
 		if target.StartsOffline {
 			l.offline[name], l.repeats[name] = true, tesselv1.Repeat_HARMLESS

@@ -88,10 +88,10 @@ func TestNoUsualMistakeInAProxyCancelsACommitment(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			socket, caller := startNginx(t, c.settings, certified), newCaller(Target{URL: c.url})
-			caller.calls.dial = func(ctx context.Context, _ string) (net.Conn, error) {
+			caller.calls.Dial = func(ctx context.Context, _ string) (net.Conn, error) {
 				return new(net.Dialer).DialContext(ctx, "unix", socket)
 			}
-			if config := caller.calls.tls; config != nil {
+			if config := caller.calls.TLS; config != nil {
 				config.RootCAs = x509.NewCertPool()
 				config.RootCAs.AddCert(certified.Certificate())
 			}

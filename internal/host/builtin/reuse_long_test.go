@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/host/sender"
 )
 
 var (
@@ -44,7 +45,7 @@ func BenchmarkDoubts(b *testing.B) {
 				}
 				if rand.N(longestBurst/2) == 0 {
 					pauses.Add(1)
-					time.Sleep([]time.Duration{maxIdle, *targetIdle}[rand.N(2)] + rand.N(10*time.Millisecond) - 5*time.Millisecond)
+					time.Sleep([]time.Duration{sender.MaxIdle, *targetIdle}[rand.N(2)] + rand.N(10*time.Millisecond) - 5*time.Millisecond)
 				}
 			}
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/host/sender"
 	"github.com/tessel-freight/tessel/internal/pki"
 )
 
@@ -176,11 +177,19 @@ func (t Target) check(name string) error {
 	if !(kind.Limits{MinCalls: t.MinCalls, MaxCalls: t.MaxCalls}).Valid() {
 		mistakes = append(mistakes, fmt.Errorf("the min_calls and max_calls of target %q must not be negative, nor the first above the second", name))
 	}
-	if slices.ContainsFunc(t.TryLater, func(status int) bool { return status < 400 || status > 599 }) {
-		mistakes = append(mistakes, fmt.Errorf("the try_later of target %q takes only statuses from 400 to 599", name))
+	if slices.ContainsFunc(t.TryLater, func(status int) bool { return status < 300 || status > 599 }) {
+		mistakes = append(mistakes, fmt.Errorf("the try_later of target %q takes only statuses from 300 to 599", name))
 	}
 	if slices.ContainsFunc(t.CancelOn, func(status int) bool { return status < 400 || status > 499 || slices.Contains(t.TryLater, status) }) {
 		mistakes = append(mistakes, fmt.Errorf("the cancel_on of target %q takes only statuses from 400 to 499 that are not in its try_later", name))
+	}
+	if slices.ContainsFunc(t.DoubtOn, func(status int) bool {
+		return status < 300 || status > 599 || slices.Contains(t.TryLater, status) || slices.Contains(t.CancelOn, status)
+	}) {
+		mistakes = append(mistakes, fmt.Errorf("the doubt_on of target %q takes only statuses from 300 to 599 that are in neither its try_later nor its cancel_on", name))
+	}
+	if !t.InsecurePassword {
+		mistakes = append(mistakes, checkPassword(name, "url", t.URL), checkPassword(name, "check_url", t.CheckURL))
 	}
 	if _, known := Repeats[t.Repeat]; !known {
 		mistakes = append(mistakes, fmt.Errorf("the repeat of target %q must be never, deduplicated or harmless, not %q", name, t.Repeat))
@@ -195,6 +204,13 @@ func (t Target) check(name string) error {
 		mistakes = append(mistakes, fmt.Errorf("target %q starts offline, so its repeat can only be harmless", name))
 	}
 	return errors.Join(mistakes...)
+}
+
+func checkPassword(target, key, text string) error {
+	if u, err := url.Parse(text); err == nil && sender.ExposesPassword(u) {
+		return fmt.Errorf("the %s of target %q would send its password unencrypted, beyond loopback. Use https://, or give the target insecure_password: true", key, target)
+	}
+	return nil
 }
 
 // checkURL leaves the URL out of its error, since it may hold a password.

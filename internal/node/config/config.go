@@ -126,6 +126,10 @@ type Target struct {
 	TryLater []int `yaml:"try_later,omitempty"`
 	// CancelOn lists statuses, such as 400, that the target gives only if it did nothing and never will.
 	CancelOn []int `yaml:"cancel_on,omitempty"`
+	// DoubtOn lists statuses, such as 404, that the target may give though it has acted.
+	DoubtOn []int `yaml:"doubt_on,omitempty"`
+	// InsecurePassword allows a user and password in an http:// URL beyond loopback, although anyone on the way can read them.
+	InsecurePassword bool `yaml:"insecure_password,omitempty"`
 	// Repeat is a key of Repeats.
 	Repeat string `yaml:"repeat,omitempty"`
 	// StartsOffline has a tractor, and no server, call it with no link and no lease.

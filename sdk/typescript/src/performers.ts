@@ -2,7 +2,7 @@
 import { setImmediate } from 'node:timers/promises';
 import { accepted, type Call, type Owed } from './action.js';
 import { hasHalfCharacter } from './decision.js';
-import { explain, Failed, NotSent, PartNotSent, TryLater, Undeclared } from './errors.js';
+import { explain, Failed, NotSent, PartNotSent, Redirected, TryLater, Undeclared } from './errors.js';
 import { find, type Kind } from './kind.js';
 import type { Answer, Perform, Result } from './protocol.js';
 
@@ -24,8 +24,8 @@ export class Performance {
   #leasing?: Promise<void>;
   #onLease?: (denied?: string) => void;
   #ended = false;
-  /** The app's code or a post has been told that it may send. */
-  #cleared = false;
+  /** How often the app's code or a post has been told that it may send. */
+  #cleared = 0;
 
   constructor(
     private readonly request: Perform,
@@ -54,7 +54,8 @@ export class Performance {
       // Only then is it known what was sent: no more is granted, and a post that had its grant has used it.
       await this.#end();
       await setImmediate();
-      return classify(error, tally.posts > earlierPosts || (error instanceof PartNotSent && this.#cleared));
+      const own = error instanceof Redirected ? 1 : 0;
+      return classify(error, tally.posts - earlierPosts > own || (error instanceof PartNotSent && this.#cleared > own));
     } finally {
       await this.#end();
       if (--tally.calls === 0) underWay.delete(commitment.id);
@@ -88,7 +89,7 @@ export class Performance {
       token,
       checkLease: async () => {
         await this.#checkLease();
-        this.#cleared = true;
+        this.#cleared++;
       },
       get signal() {
         return signal();

@@ -1,5 +1,6 @@
+import { isIPv4 } from 'node:net';
 import type { Call } from './action.js';
-import { PartNotSent, Undeclared } from './errors.js';
+import { PartNotSent, Redirected, Undeclared } from './errors.js';
 import { Exchange, type Posted } from './exchange.js';
 import { notePost } from './performers.js';
 
@@ -7,7 +8,7 @@ export interface PostOptions {
   /** Defaults to the call's payload as JSON. */
   body?: string;
   headers?: Record<string, string>;
-  /** Defaults to 10 s. A call that was sent is then in doubt. */
+  /** Bounds the connecting, and then the wait for the whole reply, after which the call is in doubt. Defaults to 10 s. */
   timeoutMs?: number;
   /** Says that this target's 202 is as good as done. Otherwise that throws, unless the action has `reportsWithinMs`. */
   acceptedIsDone?: boolean;
@@ -18,12 +19,14 @@ const longestMs = 2 ** 31 - 1;
 
 /**
  * Makes one HTTP POST for an action, with its idempotency key, on a new connection. It never retries or follows a redirect.
- * It checks the lease once it has connected, and throws NotSent if nothing was sent. The caller judges the status.
+ * It checks the lease once it has connected, and throws NotSent if nothing was sent, or on a 307 or 308. The caller judges any other status.
  */
 export async function post(call: Call<unknown>, url: string | URL, options: PostOptions = {}): Promise<Posted> {
   const { exchange, body } = prepare(call, url, options);
   const { timeoutMs = 10_000 } = options;
-  const timer = setTimeout(() => exchange.end(new Error(`no answer within ${timeoutMs} ms`)), Math.min(timeoutMs, longestMs));
+  const giveUpOn = (what: string) =>
+    setTimeout(() => exchange.end(new Error(`no ${what} within ${timeoutMs} ms`)), Math.min(timeoutMs, longestMs));
+  let timer = giveUpOn('connection');
   const abort = () => exchange.end(new Error('the call was aborted', { cause: call.signal.reason }));
   call.signal.addEventListener('abort', abort);
   try {
@@ -33,8 +36,11 @@ export async function post(call: Call<unknown>, url: string | URL, options: Post
     } catch (cause) {
       throw notSent(cause);
     }
+    clearTimeout(timer);
+    timer = giveUpOn('answer');
     notePost(call.id);
     const reply = await exchange.send(body);
+    if (reply.status === 307 || reply.status === 308) throw new Redirected(`HTTP ${reply.status}${destinationOf(reply)}`);
     if (reply.status === 202 && !call.token && !options.acceptedIsDone)
       throw new Undeclared(
         'HTTP 202 says that the target has taken the work on, and not that it is done; give the action reportsWithinMs, or the post acceptedIsDone',
@@ -45,6 +51,19 @@ export async function post(call: Call<unknown>, url: string | URL, options: Post
     call.signal.removeEventListener('abort', abort);
     exchange.end();
   }
+}
+
+/** It leaves out the user and the query, which may hold secrets. */
+function destinationOf({ headers: { location } }: Posted): string {
+  return location ? ` to ${String(location).replace(/[?#].*|(?<=\/\/)[^/?#]*@/g, '')}` : '';
+}
+
+function refuseExposedPassword(to: URL): URL {
+  const { protocol, username, password, hostname } = to;
+  const loopback = hostname === 'localhost' || hostname === '[::1]' || (isIPv4(hostname) && hostname.startsWith('127.'));
+  if (protocol === 'http:' && (username || password) && !loopback)
+    throw new Error("the URL's password would go unencrypted, beyond loopback; use https://, or set the Authorization header yourself");
+  return to;
 }
 
 function notSent(cause: unknown): PartNotSent {
@@ -60,7 +79,7 @@ function prepare(call: Call<unknown>, url: string | URL, options: PostOptions) {
   try {
     call.signal.throwIfAborted();
     const body = Buffer.from(options.body ?? JSON.stringify(call.payload));
-    const exchange = new Exchange(new URL(url), {
+    const exchange = new Exchange(refuseExposedPassword(new URL(url)), {
       'Content-Type': 'application/json',
       'Idempotency-Key': escaped(call.idempotencyKey),
       'Tessel-Subject': escaped(call.subject),

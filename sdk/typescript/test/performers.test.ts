@@ -172,3 +172,22 @@ test('a post that is given up as its handshake ends does not crash its process',
   const checkLease = () => Promise.reject(new Error('the call has ended'));
   assert.deepEqual(await perform((call) => post({ ...call, checkLease }, url)), { ending: 'notSent', reason: 'the call has ended' });
 });
+
+test('a 307 or 308 did nothing, which says nothing of an earlier post', async (t) => {
+  const crane = await serve(t, answer(200, ''));
+  const moved = await serve(t, (response) =>
+    response.writeHead(308, { Location: 'https://kim:secret@crane.invalid/move?token=secret' }).end(),
+  );
+  const redirected = (call: Call<unknown>) => post(call, `http://${moved.address}`);
+  assert.deepEqual(await perform(redirected), { ending: 'notSent', reason: 'HTTP 308 to https://crane.invalid/move' });
+  assert.equal((await perform((call) => post(call, `http://${crane.address}`).then(() => redirected(call)))).ending, 'unknown');
+  assert.equal((await perform((call) => call.checkLease().then(() => redirected(call)))).ending, 'unknown');
+});
+
+test('a password is not posted in the clear beyond loopback', async (t) => {
+  const result = await perform((call) => post(call, 'http://kim:secret@crane.invalid/move'));
+  assert.equal(result.ending, 'notSent');
+  assert.match(result.reason ?? '', /^the URL's password would go unencrypted/);
+  const crane = await serve(t, answer(200, ''));
+  assert.equal((await perform(async (call) => (await post(call, `http://kim:secret@${crane.address}`)).body)).ending, 'done');
+});

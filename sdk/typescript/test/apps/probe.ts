@@ -37,7 +37,8 @@ const noted = probe.event('noted', (state, note: string) => {
 });
 
 const ask = (query: string) => async (call: Call<string>) => {
-  const { status, body } = await post(call, call.payload + query, { timeoutMs: 120_000 });
+  const timeoutMs = Number(/timeout=(\d+)/.exec(call.payload)?.[1] ?? 120_000);
+  const { status, body } = await post(call, call.payload + query, { timeoutMs });
   if (status === 200) return body;
   if (status === 202) return accepted;
   throw new (status === 422 ? Failed : status === 429 ? TryLater : Error)(`status ${status}`);

@@ -1,7 +1,8 @@
-package builtin
+package sender
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -17,8 +18,8 @@ import (
 )
 
 const (
-	// maxIdle is far below any server's limit on an idle connection, so none is used as that closes it.
-	maxIdle = 250 * time.Millisecond
+	// MaxIdle is far below any server's limit on an idle connection, so none is used as that closes it.
+	MaxIdle = 250 * time.Millisecond
 	// readerBytes is net/http's own size. Its parser fails on trailers that do not fit.
 	readerBytes = 4 << 10
 	unlimited   = math.MaxInt64
@@ -36,9 +37,9 @@ var network = sync.OnceValue(func() env.Network { return env.Real().Net })
 // It dials only when it has none, so it never has more than there were calls at once.
 type conns struct {
 	address string
-	dial    func(ctx context.Context, address string) (net.Conn, error)
-	// tls is nil for plain HTTP.
-	tls   *tls.Config
+	Dial    func(ctx context.Context, address string) (net.Conn, error)
+	// TLS is nil for plain HTTP.
+	TLS   *tls.Config
 	reuse bool
 
 	mu sync.Mutex
@@ -64,10 +65,11 @@ type conn struct {
 	unwatch func() bool
 }
 
-func (p *conns) open(address string, secure, reuse bool) {
-	p.address, p.dial, p.reuse = address, network().Dial, reuse
+func (p *conns) open(address string, secure bool, options Options) {
+	p.address, p.Dial, p.reuse = address, network().Dial, options.Reuse
 	if host, _, _ := net.SplitHostPort(address); secure {
-		p.tls = &tls.Config{ServerName: host, MinVersion: tls.VersionTLS12}
+		p.TLS = cmp.Or(options.TLS.Clone(), &tls.Config{MinVersion: tls.VersionTLS12})
+		p.TLS.ServerName, p.TLS.NextProtos = cmp.Or(p.TLS.ServerName, host), nil
 	}
 }
 
@@ -78,16 +80,16 @@ func (p *conns) take(ctx context.Context, deadline time.Time) (*conn, error) {
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	socket, err := p.dial(ctx, p.address)
+	socket, err := p.Dial(ctx, p.address)
 	if err != nil {
 		return nil, err
 	}
 	c := &conn{Conn: socket, socket: socket, unwatch: func() bool { return true }}
-	if p.tls != nil {
-		config := p.tls.Clone()
-		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+	if p.TLS != nil {
+		config := p.TLS.Clone()
+		config.GetClientCertificate = func(asked *tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			c.challenged = true
-			return new(tls.Certificate), nil
+			return p.certificate(asked)
 		}
 		secure := tls.Client(socket, config)
 		if err := secure.HandshakeContext(ctx); err != nil {
@@ -99,6 +101,19 @@ func (p *conns) take(ctx context.Context, deadline time.Time) (*conn, error) {
 	c.limit.R = c.Conn
 	c.reader = bufio.NewReaderSize(&c.limit, readerBytes)
 	return c, nil
+}
+
+// certificate chooses as package tls does when it is left to.
+func (p *conns) certificate(asked *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+	if p.TLS.GetClientCertificate != nil {
+		return p.TLS.GetClientCertificate(asked)
+	}
+	for _, own := range p.TLS.Certificates {
+		if asked.SupportsCertificate(&own) == nil {
+			return &own, nil
+		}
+	}
+	return new(tls.Certificate), nil
 }
 
 func (p *conns) takeIdle() (c *conn) {
@@ -117,7 +132,7 @@ func (c *conn) sound() bool {
 		return c.Conn != c.socket || !env.Readable(c.socket) // After its handshake, TLS has more to say.
 	}
 	// Anything that a server sends unasked is a goodbye: the end of the stream, a TLS alert or a 408.
-	return time.Since(c.idleSince) < maxIdle && c.reader.Buffered() == 0 && !env.Readable(c.socket)
+	return time.Since(c.idleSince) < MaxIdle && c.reader.Buffered() == 0 && !env.Readable(c.socket)
 }
 
 // turnedAway reports whether a call's error is the target's refusal of the handshake. In TLS 1.3 the client speaks last,
@@ -126,7 +141,7 @@ func (c *conn) turnedAway(err error) bool {
 	failed, _ := errors.AsType[*net.OpError](err)
 	// Package tls gives an alert that it has read only as text.
 	is := func(alert tls.AlertError) bool { return failed.Err.Error() == alert.Error() }
-	first := c.idleSince.IsZero() && c.limit.N == replyBytes
+	first := c.idleSince.IsZero() && c.limit.N == ReplyBytes
 	return c.challenged && first && failed != nil && failed.Op == "remote error" && (is(badCertificate) || is(certificateRequired))
 }
 
@@ -187,20 +202,20 @@ func (p *conns) keep(c *conn) {
 	c.idleSince, p.idle = time.Now(), append(p.idle, c)
 	if !p.closing {
 		p.closing = true
-		time.AfterFunc(maxIdle, p.closeStale)
+		time.AfterFunc(MaxIdle, p.closeStale)
 	}
 }
 
 func (p *conns) closeStale() {
 	p.mu.Lock()
 	count := 0
-	for count < len(p.idle) && time.Since(p.idle[count].idleSince) >= maxIdle {
+	for count < len(p.idle) && time.Since(p.idle[count].idleSince) >= MaxIdle {
 		count++
 	}
 	stale := slices.Clone(p.idle[:count])
 	p.idle = slices.Delete(p.idle, 0, count)
 	if p.closing = len(p.idle) > 0; p.closing {
-		time.AfterFunc(maxIdle, p.closeStale)
+		time.AfterFunc(MaxIdle, p.closeStale)
 	}
 	p.mu.Unlock()
 	for _, c := range stale {
