@@ -60,12 +60,15 @@ func (k keyRows) expect(key rowKey) {
 }
 
 func (k keyRows) live(key rowKey) (value []byte, found bool) {
-	g := &k.history.keys
+	return k.history.keys.live(k.rows.rowReader, key)
+}
+
+func (g *KeyGenerations) live(rows *rowReader, key rowKey) (value []byte, found bool) {
 	for generation := g.Open; generation > g.Sealed && !found; generation-- {
-		value, found = k.rows.get(keyRoom().inGeneration(generation, key))
+		value, found = rows.get(keyRoom().inGeneration(generation, key))
 	}
 	if !found && (g.Open == 0 || g.Sheds()) {
-		return k.rows.get(key)
+		return rows.get(key)
 	}
 	return value, found
 }

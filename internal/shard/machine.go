@@ -30,6 +30,8 @@ type Applied struct {
 	Results [][]*pb.Result
 	// Hashes is indexed alike. It has the hash of each step that was accepted.
 	Hashes [][]chain.Hash
+	// Trails has the trail after each batch.
+	Trails []uint64
 	// Appended lists the subjects whose journals grew, perhaps with repeats.
 	Appended []string
 	// Settled has the hashes of the ids of the commitments that were settled, perhaps with repeats.
@@ -61,7 +63,7 @@ func roomFor(batches []*pb.Batch) Applied {
 	for _, batch := range batches {
 		commands += len(batch.GetCommands())
 	}
-	a := Applied{Results: make([][]*pb.Result, len(batches)), Hashes: make([][]chain.Hash, len(batches))}
+	a := Applied{Results: make([][]*pb.Result, len(batches)), Hashes: make([][]chain.Hash, len(batches)), Trails: make([]uint64, len(batches))}
 	a.Appended = slices.Grow(a.Appended, commands)
 	results, hashes := make([]*pb.Result, commands), make([]chain.Hash, commands)
 	for i, batch := range batches {
@@ -188,6 +190,7 @@ func (m *Machine) ApplyDeferring(tables Tables, batches []*pb.Batch, cacheBytes 
 		m.applied = roomFor(batches)
 		for i, batch := range batches {
 			m.applyBatch(batch, m.applied.Results[i], m.applied.Hashes[i], cacheBytes)
+			m.applied.Trails[i] = m.trail.sum
 		}
 		// Replicas differ in how many batches they apply at once, so these writes leave no trail.
 		m.trail.follow(0)

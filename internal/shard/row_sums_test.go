@@ -10,7 +10,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -64,12 +63,28 @@ func TestARowThatChangedInAMachinesCacheGivesNoWrongAnswer(t *testing.T) {
 	}
 }
 
+// The leader's answer then stands only on a second replica's, whose rows show the comparison what is missing.
 func TestARowThatVanishedGivesNoWrongAnswer(t *testing.T) {
-	knownbug.Expect(t, "it was handled")
-	r := handled(t, "right")
-	for _, key := range slices.Clone(r.tables.between([]byte("r"), []byte("s"))) {
-		r.tables.Delete([]byte(key))
+	leader, second := handled(t, "right"), handled(t, "right")
+	for _, key := range slices.Clone(leader.tables.between([]byte("r"), []byte("s"))) {
+		leader.tables.Delete([]byte(key))
 	}
-	answer, err := shard.Query(r.tables, &pb.Query{Query: &pb.Query_Outcome{Outcome: &tesselv1.GetOutcomeRequest{Subject: job, RequestId: "right"}}})
-	require.True(t, err != nil || answer.GetOutcome().GetReceipt() != nil, "it was handled")
+	q := &pb.Query{Query: &pb.Query_Outcome{Outcome: &tesselv1.GetOutcomeRequest{Subject: job, RequestId: "right"}}}
+	rows, err := shard.RowsFound(second.tables, q)
+	require.NoError(t, err)
+	nothing := &pb.Bookmark{Row: []byte("z")}
+	ask := func(r *rig) (misses int, unaided, withRows uint64) {
+		answer, err := shard.Query(r.tables, q)
+		require.NoError(t, err)
+		without, err := shard.Digest(r.tables, &pb.Slice{From: nothing, To: nothing})
+		require.NoError(t, err)
+		with, err := shard.Digest(r.tables, &pb.Slice{From: nothing, To: nothing, Keys: rows})
+		require.NoError(t, err)
+		return shard.Misses(q, answer), without.Sum, with.Sum
+	}
+	leaderMisses, leaderUnaided, leaderWithRows := ask(leader)
+	secondMisses, secondUnaided, secondWithRows := ask(second)
+	require.Equal(t, []int{1, 0}, []int{leaderMisses, secondMisses})
+	require.Equal(t, secondUnaided, leaderUnaided)
+	require.NotEqual(t, secondWithRows, leaderWithRows)
 }

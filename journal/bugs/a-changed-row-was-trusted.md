@@ -31,3 +31,5 @@ Three tests read or forge stored rows, and now strip or add the sum: `TestARetir
 `store.TestDamageIsNeverServed` chose the tables of heads by their size, which those of rows now reached too. It has a higher bound, and damages the same files as before.
 
 CI's `release.TestTheLastReleaseOnAFinishedSite` found that earlier releases read the summed row of the format as 4127195136. That row's sum now lies in the number's high half, which they ignore.
+
+**Since version 7** [a second replica confirms](../second-opinions.md) such an answer, and that test passes with one.

@@ -19,3 +19,5 @@ With 100 claims a second and one replica 40 ms away, each comparison overtook th
 A follower could instead confirm its reading by a message of its own. That adds a round to every claim, and was not built.
 
 **Tests.** `store.TestALeaderThatMisreadsItsSealedKeysGrantsNoUsedOne`, `store.TestTheTrailsShowALeaderThatMisreadItsSealedKeys`. Both failed without the fix.
+
+**Since version 7** [a second replica confirms](../second-opinions.md) such an answer, and that test passes with one.

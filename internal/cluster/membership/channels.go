@@ -40,6 +40,9 @@ const (
 	StateAnswerChannel
 	// RevocationsChannel carries the signed list of revoked credentials. It is from version 6.
 	RevocationsChannel
+	// QuestionChannel carries what a leader asks another replica to confirm. It is from version 7.
+	QuestionChannel
+	OpinionChannel
 )
 
 // OpenChannels says who besides the site's own servers may send on a channel. Raft and the site map are not among them.

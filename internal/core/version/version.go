@@ -65,4 +65,6 @@ const (
 	DatesAbandonments = 5
 	// PassesRevocations is that processes give each other the list of revoked credentials.
 	PassesRevocations = 6
+	// GivesOpinions is that a second replica confirms a leader's grants of keys, and what it does not find.
+	GivesOpinions = 7
 )

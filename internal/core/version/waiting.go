@@ -19,6 +19,7 @@ var gainsOf7 = []string{
 	// Snapshots.
 
 	// Replicas.
+	"A second replica confirms each grant of a key, and each answer that nothing was found.",
 
 	// Recovery.
 

@@ -10,7 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
-// A follower lets this much gather, for this long. Nobody waits for its
+// A follower lets this much gather, for this long. Unless it is hurried nobody waits for its
 // machine, and one large call costs far less than many small ones.
 const (
 	lazyApplyBytes = 32 << 10
@@ -34,6 +34,8 @@ type applier struct {
 	changes []members
 	// unannounced is the size of the jobs queued since the last wake-up. It belongs to the loop.
 	unannounced int
+	// wanted, which does too, is the last index that somebody waits for.
+	wanted uint64
 
 	// turn keeps Apply and Import apart, and guards mark.
 	turn semaphore
@@ -49,7 +51,7 @@ func (a *applier) enqueue(request *raftpb.Message, waiters []proposal) {
 	a.mu.Lock()
 	a.queue = append(a.queue, applyJob{request, waiters})
 	a.mu.Unlock()
-	awaited := a.group.leads() || len(waiters) > 0
+	awaited := a.group.leads() || len(waiters) > 0 || request.GetEntries()[0].GetIndex() <= a.wanted
 	for _, e := range request.GetEntries() {
 		a.unannounced += 1 + len(e.GetData())
 		awaited = awaited || e.GetType() != raftpb.EntryNormal

@@ -38,6 +38,10 @@ type comparison struct {
 	hurry   *rate.Limiter
 	// keysDoubted rings when the next slice is to cover all the keys that are not sealed.
 	keysDoubted syncx.Bell
+	// rowsDoubted has rows for the next slice, which another replica has and this one may lack.
+	rowsDoubted chan [][]byte
+	// trailDoubtedAt is the uptime at which this leader last had the trails compared for a grant.
+	trailDoubtedAt atomic.Int64
 	// agreedAt is the last index at which another replica gave the same digest, and agreed fires when that moves.
 	agreedAt atomic.Uint64
 	agreed   syncx.Signal
@@ -57,6 +61,7 @@ type comparison struct {
 func (c *comparison) open(rules uint32) {
 	c.busy, c.doubted, c.weighed, c.hurried = make(chan struct{}, 1), syncx.NewBell(), syncx.NewBell(), syncx.NewBell()
 	c.compared, c.keysDoubted = map[multiraft.NodeID]uint64{}, syncx.NewBell()
+	c.rowsDoubted = make(chan [][]byte, 1)
 	c.unvouched.Store(shard.LeavesTrail(rules))
 }
 
@@ -74,6 +79,7 @@ func (r *Replica) CompareKeys() { r.comparison.keysDoubted.Ring() }
 type haste struct {
 	copied, keys bool
 	broken       *pb.Stretch
+	rows         [][]byte
 }
 
 // awaitSlice reports false if the tenure ends before the next slice is due.
@@ -89,6 +95,7 @@ func (r *Replica) awaitSlice(ctx context.Context) (why haste, due bool) {
 	case <-c.keysDoubted:
 		why.keys = true
 	case why.broken = <-r.state.Broken():
+	case why.rows = <-c.rowsDoubted:
 	}
 	return why, c.hurry.Wait(ctx) == nil
 }
@@ -103,6 +110,7 @@ func (r *Replica) compareSlices(ctx context.Context, _ *tenure) {
 		}) != nil {
 			return // The store has failed, or the shard was dropped.
 		}
+		slice.Keys = append(slice.Keys, why.rows...)
 		if why.broken != nil {
 			slice.Stretches = append(slice.Stretches, why.broken)
 		}

@@ -15,6 +15,10 @@ func (r *Replica) query(ctx context.Context, q *pb.Query) *pb.Answer {
 	if t == nil || !q.Relaxed && r.group.Barrier(ctx) != nil {
 		return nil
 	}
+	return r.confirmAbsence(ctx, t, q, r.ownAnswer(ctx, t, q))
+}
+
+func (r *Replica) ownAnswer(ctx context.Context, t *tenure, q *pb.Query) *pb.Answer {
 	if q.GetOutcome() != nil && q.WaitMs > 0 {
 		return r.awaitOutcome(ctx, t, q)
 	}

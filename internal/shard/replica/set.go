@@ -44,6 +44,8 @@ type Config struct {
 	Log          *slog.Logger
 	// AskClock sends a frame to another server's HearClock, or reports false if that server is silent.
 	AskClock func(to multiraft.NodeID, frame []byte) bool
+	// Question sends one to another server's HearQuestion, or reports false if that server is silent.
+	Question func(to multiraft.NodeID, frame []byte) bool
 	// Map returns the newest site map.
 	Map func() *pb.SiteMap
 	// Wake finds a host for a subject that has work pending. It must not block.
@@ -99,6 +101,7 @@ type Set struct {
 	replicas   []atomic.Pointer[Replica]
 	feedReads  chan struct{}
 	looks      chan struct{}
+	opinions   chan struct{}
 	readers    *readers
 	claims     claimBatches
 	sweepTurns turns
@@ -115,7 +118,7 @@ type Set struct {
 func NewSet(shards int, otherSites []string) *Set {
 	return &Set{
 		replicas: make([]atomic.Pointer[Replica], shards), readers: newReaders(), claims: make(claimBatches, shards), otherSites: otherSites,
-		feedReads: make(chan struct{}, feedReadsAtOnce), looks: make(chan struct{}, looksAtOnce),
+		feedReads: make(chan struct{}, feedReadsAtOnce), looks: make(chan struct{}, looksAtOnce), opinions: make(chan struct{}, opinionsAtOnce),
 		hurry: rate.NewLimiter(rate.Every(hurriedEvery), 1), sweepTurns: make(turns, 1), vetTurns: make(turns, 2),
 		listTurns: make(turns, usedKeysAtOnce), rechecks: rate.NewLimiter(recheckRate, 1+recheckPage/listedPerClaim),
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -29,6 +30,15 @@ func Damaged(err error) bool {
 func (s *Shard) Inspect(look func(shard.Reader) error) error {
 	_, err := readWithin(s.store.ended, s, shard.Everything, func(tables shard.Reader) (struct{}, error) { return struct{}{}, look(tables) })
 	return err
+}
+
+// RowsFound is shard.RowsFound, as far as it comes with what is on this server.
+func (s *Shard) RowsFound(q *pb.Query) (rows [][]byte) {
+	_, _ = readWithin(Near, s, shard.ScopeOf(q), func(tables shard.Reader) (_ struct{}, err error) { // The store reports its own failure.
+		rows, err = shard.RowsFound(tables, q)
+		return struct{}{}, err
+	})
+	return rows
 }
 
 // InspectLive is Inspect, but sealed entries that have left the tape give look a shard.SealedError.

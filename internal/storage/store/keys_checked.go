@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"slices"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
@@ -11,39 +12,72 @@ import (
 // The log has the leader's reading of the sealed keys, so that a replica without their files can apply it. One that has them
 // reads them too, and goes by its own reading. Replicas then differ only if one has misread, and their trails show which.
 
-// withOwnReadings leaves its argument as it was.
-func (s *Shard) withOwnReadings(now *state, batches []*pb.Batch) []*pb.Batch {
+// withOwnReadings leaves the batches as they were. unread says that some digests could not be read.
+func (s *Shard) withOwnReadings(now *state, batches []*pb.Batch) (_ []*pb.Batch, unread bool) {
 	for i, batch := range batches {
 		if now.generations.Sealed == 0 || !shard.ChecksReadings(batch.GetFormat()) {
 			continue
 		}
-		if own := s.withOwnRows(now, s.withOwnFindings(now, batch)); own != batch {
+		if own := s.withOwnRows(now, s.withOwnFindings(now, batch, &unread)); own != batch {
 			s.store.config.Log.Error("this replica reads the sealed keys otherwise than its leader did; a used key may have been granted", "shard", s.id)
 			batches = slices.Clone(batches)
 			batches[i] = own
 		}
 	}
-	return batches
+	return batches, unread
 }
 
 // withOwnFindings may be behind a seal in the same call of Apply. What is in no generation is in none of the earlier ones.
-func (s *Shard) withOwnFindings(now *state, batch *pb.Batch) *pb.Batch {
+func (s *Shard) withOwnFindings(now *state, batch *pb.Batch, unread *bool) *pb.Batch {
 	for i, logged := range batch.Findings {
 		if g := now.generations; logged.CutId != g.SealedID && logged.CutId != g.CutID || int(logged.Command) >= len(batch.Commands) {
 			continue
 		}
-		keys := s.store.sealed.Keys(Near, now.keys)
-		own := now.generations.Find(batch.Commands[logged.Command], func(key []byte) bool { return !keys.Listed(key) })
-		missed := slices.DeleteFunc(own.Except, func(claim uint32) bool {
-			_, excepted := slices.BinarySearch(logged.Except, claim)
-			return excepted
-		})
-		if len(missed) > 0 {
+		if missed := s.missedBy(logged, now, batch, unread); len(missed) > 0 {
 			batch = batch.CloneVT()
 			batch.Findings[i].Except = slices.Sorted(slices.Values(append(missed, logged.Except...)))
 		}
 	}
 	return batch
+}
+
+// missedBy lists the claims that a finding speaks for, and that this replica's digests name.
+func (s *Shard) missedBy(logged *pb.Finding, now *state, batch *pb.Batch, unread *bool) []uint32 {
+	keys := s.store.sealed.Keys(Near, now.keys)
+	own := now.generations.Find(batch.Commands[logged.Command], func(key []byte) bool {
+		listed, err := keys.Listed(key)
+		*unread = *unread || err != nil
+		return !listed
+	})
+	return slices.DeleteFunc(own.Except, func(claim uint32) bool {
+		_, excepted := slices.BinarySearch(logged.Except, claim)
+		return excepted
+	})
+}
+
+// checksAfterSeal reports whether the findings bear out that followed a seal in the same call of Apply. Its files were not listed before.
+func (s *Shard) checksAfterSeal(before, after *state, batches []*pb.Batch) bool {
+	sealed := after.generations.Sealed - before.generations.Sealed
+	if sealed == 0 {
+		return true
+	}
+	unread := sealed > 1
+	for _, batch := range batches {
+		for _, logged := range batch.Findings {
+			if logged.CutId == after.generations.SealedID && int(logged.Command) < len(batch.Commands) && len(s.missedBy(logged, after, batch, &unread)) > 0 {
+				return false
+			}
+		}
+	}
+	return !unread
+}
+
+// ChecksFindingsAfter is the index after which this replica has checked every batch of claims against its own digests.
+func (s *Shard) ChecksFindingsAfter() uint64 { return s.state.Load().checksFindingsAfter }
+
+// MayHold is shard.MayHold. It reads the sealed keys wherever they are.
+func (s *Shard) MayHold(ctx context.Context, claimant *pb.KeyHolder) (bool, error) {
+	return readWithin(ctx, s, shard.Scope{}, func(tables shard.Reader) (bool, error) { return shard.MayHold(tables, claimant) })
 }
 
 func (s *Shard) withOwnRows(now *state, batch *pb.Batch) *pb.Batch {

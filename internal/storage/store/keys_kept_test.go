@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 	"github.com/tessel-freight/tessel/internal/storage/store/segment"
@@ -102,15 +101,69 @@ func TestTheTrailsShowALeaderThatMisreadItsSealedKeys(t *testing.T) {
 	}
 }
 
+// A second replica with its files has another trail, as above. This one lacks them as it applies, and so has the same.
 func TestALeaderThatMisreadsItsSealedKeysTwiceGrantsNoUsedOne(t *testing.T) {
-	knownbug.Expect(t, "granted twice")
-	s := keySealer{open(t, vfs.NewMem())}
-	s.supplied(claimAlone(1, "first"))
-	s.sealAll()
-	again := st.Batch(0, 0, st.Claims(claimOf(1, "second")))
-	again.Findings = []*pb.Finding{{CutId: s.KeyGenerations().SealedID}}
-	for _, file := range s.Segments() { // So it does not find the key as it applies either.
-		require.NoError(t, s.store.Segments().Remove(file))
+	leader, second := keyedPair(t, false)
+	second.replay(leader.log)
+	require.NoError(t, second.Flush())
+	sound := keySealer{open(t, vfs.NewMem())}
+	sound.replay(leader.log)
+	require.NoError(t, sound.Flush())
+	for _, file := range leader.Segments() {
+		require.NoError(t, leader.store.Segments().Remove(file))
+		require.NoError(t, second.store.Segments().Remove(file))
 	}
-	require.NotContains(t, s.Do(again, false).Granted, true, "granted twice")
+	claim := claimOf(1, "second")
+	again := st.Batch(0, 0, st.Claims(claim))
+	again.Findings = []*pb.Finding{{CutId: leader.KeyGenerations().SealedID}}
+	require.Contains(t, leader.Do(again, false).Granted, true, "the leader should be misled")
+	second.replay(leader.log)
+	require.GreaterOrEqual(t, second.ChecksFindingsAfter(), leader.Mark().Index, "it would confirm the batch")
+
+	// The claim comes again by itself, and both now have a live row for it.
+	claimant := &pb.KeyHolder{Key: claim.Key, Subject: claim.From, Commitment: claim.Commitment}
+	_, err := second.MayHold(t.Context(), claimant)
+	require.Error(t, err)
+	second.store.SetSources(func(segment.Info) []segment.Source { return []segment.Source{sound.store.Segments()} })
+	may, err := second.MayHold(t.Context(), claimant)
+	require.NoError(t, err)
+	require.False(t, may, "granted twice")
+}
+
+func TestASecondReplicaConfirmsAKeyThatIsNewOrKeptOrWasGivenUp(t *testing.T) {
+	s := keySealer{open(t, vfs.NewMem())}
+	mayHold := func(key int, id string) bool {
+		claim := claimOf(key, id)
+		may, err := s.MayHold(t.Context(), &pb.KeyHolder{Key: claim.Key, Subject: claim.From, Commitment: claim.Commitment})
+		require.NoError(t, err)
+		return may
+	}
+	s.supplied(claimAlone(1, "first"))
+	require.True(t, mayHold(1, "first"))
+	s.sealAll()
+	require.True(t, mayHold(1, "first"))
+	require.True(t, mayHold(2, "second"))
+	require.False(t, mayHold(1, "second"))
+	first := claimOf(1, "first")
+	unclaim := first.Front()
+	unclaim.Parcels[0].Position++
+	unclaim.Parcels[0].Content = &pb.Parcel_Unclaim{Unclaim: first.Commitment}
+	s.supplied(st.Batch(0, 0, st.Deliver(unclaim)))
+	require.True(t, mayHold(1, "second"))
+	s.supplied(claimAlone(1, "second"))
+	s.sealAll()
+	require.True(t, mayHold(1, "second"))
+	require.False(t, mayHold(1, "third"))
+}
+
+func TestAReplicaWithItsDigestsChecksEveryBatchOfClaims(t *testing.T) {
+	leader, second := keyedPair(t, false)
+	second.replay(leader.log)
+	require.NoError(t, second.Flush())
+	checked := second.ChecksFindingsAfter()
+	fresh := st.Batch(0, 0, st.Claims(claimOf(9, "first")))
+	fresh.Findings = []*pb.Finding{{CutId: leader.KeyGenerations().SealedID}}
+	require.Equal(t, []bool{true}, leader.Do(fresh, false).Granted)
+	second.replay(leader.log)
+	require.Equal(t, checked, second.ChecksFindingsAfter())
 }

@@ -84,6 +84,8 @@ type state struct {
 	small          smallTables
 	// unfiled, if set, is where the generations begin that are sealed, and whose files are yet to be made here.
 	unfiled *keyMark
+	// Up to checksFindingsAfter it may have taken a leader's word on sealed keys.
+	checksFindingsAfter uint64
 	// still, if set, is read in place of the database.
 	still *still
 	// beforeActive counts the entries that are older than the active table.
@@ -130,6 +132,7 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 	next.runs, next.small, next.unfiled = d.runs, d.small, unfiled
 	next.front, next.history = saved.front, history
 	next.keys = next.keys.In(next.history)
+	next.checksFindingsAfter = saved.mark.Index
 	s.summarize(next, saved.mark)
 	return nil
 }
@@ -205,7 +208,8 @@ func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err e
 	err = s.unlessGone(func() error {
 		next := *s.state.Load()
 		d, active := s.store.diskOf(&next), next.active.Table
-		result, err := s.machine.ApplyDeferring(next.writable(d), s.withOwnReadings(&next, batches), int(s.store.headRoom()))
+		checked, unread := s.withOwnReadings(&next, batches)
+		result, err := s.machine.ApplyDeferring(next.writable(d), checked, int(s.store.headRoom()))
 		if err = errors.Join(err, d.close()); err != nil {
 			return err
 		}
@@ -216,6 +220,9 @@ func (s *Shard) Apply(batches []*pb.Batch, through Mark) (applied Applied, err e
 			s.noteUnfiled(s.state.Load(), &next)
 		}
 		s.summarize(&next, through)
+		if unread || !s.checksAfterSeal(s.state.Load(), &next, checked) {
+			next.checksFindingsAfter = through.Index
+		}
 		s.publish(&next)
 		applied, s.unsaved = result, true
 		return nil

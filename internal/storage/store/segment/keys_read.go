@@ -102,17 +102,12 @@ func (r *Reader) Keys(ctx context.Context, keys Keys) KeysReader { return KeysRe
 
 // Absent reports whether the digests could be read, and show that no generation has a row.
 func (k KeysReader) Absent(key []byte) bool {
-	listed, err := k.listed(key)
+	listed, err := k.Listed(key)
 	return !listed && err == nil
 }
 
-// Listed reports whether digests that could be read name a generation for a row.
-func (k KeysReader) Listed(key []byte) bool {
-	listed, _ := k.listed(key)
-	return listed
-}
-
-func (k KeysReader) listed(key []byte) (listed bool, err error) {
+// Listed reports whether digests that could be read name a generation for a row. With an error, others may.
+func (k KeysReader) Listed(key []byte) (listed bool, err error) {
 	err = k.eachGeneration(key, func(Info) (bool, error) {
 		listed = true
 		return false, nil
