@@ -16,7 +16,7 @@ const confirmTime = time.Second
 
 var unconfirmedGrant = &pb.Result{Verdict: pb.Verdict_REFUSED, Refusal: refusal.New(refusal.Unavailable, "no second replica has confirmed that the key is free")}
 
-// granting holds back all the results of one call of Apply.
+// granting holds back the results of one call of Apply that grant keys.
 type granting struct {
 	needed      bool
 	held        []heldResults
@@ -35,7 +35,7 @@ func grants(result *pb.Result) bool {
 
 // holds reports whether it has taken over the answer to a submission, which was logged at an index.
 func (g *granting) holds(index uint64, results []*pb.Result, done func([]*pb.Result)) bool {
-	if !g.needed {
+	if !g.needed || !slices.ContainsFunc(results, grants) {
 		return false
 	}
 	for _, result := range results {
@@ -67,9 +67,7 @@ func (r *Replica) confirmGrants(g granting) {
 
 func release(held []heldResults, confirmed bool) {
 	for _, h := range held {
-		if !confirmed && slices.ContainsFunc(h.results, func(result *pb.Result) bool { return !grants(result) }) {
-			h.results = nil // Its sender repeats it.
-		} else if !confirmed {
+		if !confirmed {
 			h.results = slices.Clone(h.results)
 			for i, result := range h.results {
 				if grants(result) {
