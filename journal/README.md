@@ -121,6 +121,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 ## Backup, restore and abandonment
 
 - [Backup and restore](backup.md): a consistent cut, and work that could run twice.
+- [Safe defaults for a site](safe-defaults-for-a-site.md): a backup, a founding and a relaxed rule that passed unasked.
 - [Continuous backup](continuous-backup.md): backups that resume, and never end.
 - [Retries across a restore](retries-across-restores.md): keeping a retry from running again.
 - [The end of an echo](a-departure-handed-down.md): why only an operator ends one.

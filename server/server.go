@@ -37,9 +37,8 @@ type (
 // checks the result. With an empty path it uses the environment alone.
 func LoadConfig(path string) (Config, error) { return config.LoadServer(path, nil) }
 
-// Found says that the server's site is new. A server with a credential or insecure_network founds its site only after this call,
+// Found says that the server's site is new. A server founds its site only after this call,
 // which must be for the first founder by name, and may come before or after its start. The founding uses the call up.
-// A server on loopback needs it only if its data folder has held a site before.
 // Make it on an operator's order and never at each start, or founders that have lost their disks begin a second, empty site.
 func Found(cfg Config) error {
 	cfg, err := cfg.Complete()
@@ -59,13 +58,13 @@ func Run(ctx context.Context, cfg Config, kinds ...tessel.Hostable) error {
 	own := node.Config{
 		DataDir: cfg.DataDir, Rack: cfg.Rack, Room: cfg.Room, Far: cfg.FarRoom, Others: map[string]node.OtherSite{}, HistoryWait: cfg.HistoryWait, SegmentBytes: int64(cfg.SegmentKiB) << 10,
 		PeerListen: cfg.PeerListen, PeerAdvertise: cfg.PeerAdvertise, APIListen: cfg.APIListen, APIAdvertise: cfg.APIAdvertise, APIHosts: cfg.APIHosts,
-		FoundsOnWord: cfg.SpansMachines(), FoundsOnce: !cfg.SpansMachines(),
+		FoundsOnWord: true, BackupUndecided: cfg.Archive == "",
 	}
-	if cfg.Archive != "" {
+	if cfg.HasArchive() {
 		if own.Archive, err = s3.Open(ctx, cfg.Archive); err != nil {
 			return err
 		}
-		own.LocalHistoryBytes, own.ContinuousBackup = int64(cfg.LocalHistoryMiB)<<20, cfg.ContinuousBackup
+		own.LocalHistoryBytes, own.ContinuousBackup = int64(cfg.LocalHistoryMiB)<<20, *cfg.ContinuousBackup
 	}
 	for name, site := range cfg.Sites {
 		own.Others[name] = node.OtherSite{Servers: launch.Members(site.Servers), Contacts: launch.Members(site.Contacts), Shards: site.Shards, Host: site.Host}

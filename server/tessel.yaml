@@ -21,9 +21,12 @@ data_dir: data/s1
 api_listen: 127.0.0.1:7411
 
 # With no credential (`tessel cluster init` makes them) nobody is checked, so a
-# server listens only on loopback unless this is true. With either, a new site
-# waits for `tessel server found`.
+# server listens only on loopback unless this is true.
 insecure_network: false
+
+# Where the site keeps its backup: file:///FOLDER or s3://BUCKET/PREFIX. The
+# status warns until this is set. For no backup, write none.
+# archive: s3://tessel/terminals
 
 log_level: info
 

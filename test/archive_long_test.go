@@ -37,8 +37,8 @@ const (
 func startSealingSite(t *testing.T, flags ...string) *site {
 	s := startSite(t)
 	s.loseDisks()
+	require.NoError(t, s.FoundIfEmpty())
 	for _, server := range s.Servers {
-		require.NoError(t, os.RemoveAll(filepath.Join(s.Dir, server.Name+".founded")))
 		server.Args = slices.Concat(server.Args, []string{"--segment-kib", "256"}, flags)
 	}
 	s.startServers()
@@ -46,7 +46,7 @@ func startSealingSite(t *testing.T, flags ...string) *site {
 }
 
 func startArchivingSite(t *testing.T, address string) *site {
-	return startSealingSite(t, "--shards", "2", "--archive", address, "--local-history-mib", fmt.Sprint(localHistoryMiB), "--continuous-backup")
+	return startSealingSite(t, "--shards", "2", "--archive", address, "--local-history-mib", fmt.Sprint(localHistoryMiB))
 }
 
 func bulkSubject(i int) string { return fmt.Sprint(devcluster.Site, "/log/bulk-", i%bulkSubjects) }
@@ -293,7 +293,7 @@ func TestTheNewestBackupIsRestoredFromABucketFullOfDeleteMarkers(t *testing.T) {
 	s := startSealingSite(t, "--shards", "2")
 	for _, one := range s.Servers {
 		one.Kill()
-		one.Args = append(one.Args, "--archive", server.Address, "--continuous-backup")
+		one.Args = append(one.Args, "--archive", server.Address)
 		require.NoError(t, one.Start())
 	}
 	s.fillBulk(1)

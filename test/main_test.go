@@ -67,7 +67,7 @@ func startSite(t testing.TB) *site {
 func startSiteWith(t testing.TB, targets map[string]config.Target) *site {
 	s := &site{t: t}
 	var err error
-	s.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{Targets: targets, TLS: *withTLS})
+	s.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{Targets: targets, TLS: *withTLS, Adjust: devcluster.WithoutBackup})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		for _, server := range s.Servers {

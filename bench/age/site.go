@@ -46,6 +46,7 @@ func (p *plan) startSite(ctx context.Context) (_ *site, err error) {
 			Prepare: func(cmd *exec.Cmd) { cmd.Path = s.program },
 			Adjust: func(c *config.Server) {
 				c.Archive, c.LocalHistoryMiB, c.CacheMiB, c.SegmentKiB = "file://"+s.archive, localHistoryMiB, p.cacheMiB, p.segmentKiB
+				c.ContinuousBackup = new(false)
 			},
 		})
 	}

@@ -195,7 +195,7 @@ func restoreCommand() *cobra.Command {
 	}
 	return readCommand(cmd, catalog, func(ctx context.Context, from *backup.Reader) error {
 		s, err := settings()
-		if err == nil && own == nil && s.Archive != "" {
+		if err == nil && own == nil && s.HasArchive() {
 			own, err = s3.Open(ctx, s.Archive)
 		}
 		if err != nil {

@@ -79,6 +79,7 @@ func (d *dev) run(ctx context.Context, laneTime time.Duration) (err error) {
 	defer d.crane.Close()
 	d.options.Targets = d.crane.Targets()
 	d.options.Prepare = func(cmd *exec.Cmd) { cmd.Env = append([]string{"CRANE_URL=" + d.crane.URL}, cmd.Env...) }
+	d.options.Adjust = devcluster.WithoutBackup
 	if d.cluster, err = devcluster.Start(ctx, d.options); errors.Is(err, devcluster.ErrPort) {
 		return fmt.Errorf("%w; --port moves the servers", err)
 	} else if err != nil {

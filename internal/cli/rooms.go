@@ -13,7 +13,7 @@ import (
 func roomsCommand() *cobra.Command {
 	return group("rooms", "See what the loss of each server room would do, and say whether replicas may share one",
 		roomsSubcommand("status", "Say which shards would not survive which room", nil),
-		roomsSubcommand("relax", "Let replicas share a room if no other can take them; steps may then be saved in one room alone", new(true)),
+		roomsSubcommand("relax", "Let replicas share a room until there are three again; steps may then be saved in one room alone", new(true)),
 		roomsSubcommand("enforce", "Make no more replicas that share a room", new(false)))
 }
 

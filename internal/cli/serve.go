@@ -47,7 +47,7 @@ func foundCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "found", Short: "Say that a site is new, on the machine of its first founder", Args: cobra.NoArgs,
 		Long: "Say that a site is new, on the machine of its first founder by name, and with that server's settings.\n" +
-			"Servers with a credential or insecure_network wait for this, since founders that have lost their disks look just like new ones.\n" +
+			"Every new site waits for this, since founders that have lost their disks look just like new ones.\n" +
 			"The founding uses it up. Never put it in a script that runs at each start.",
 		Example: "  tessel server found --config tessel.yaml",
 	}

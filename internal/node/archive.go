@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/archiver"
@@ -168,6 +169,9 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 	}
 	all := status.Archive
 	if all == nil {
+		if n.cfg.BackupUndecided && !m.GetDrill() {
+			status.Warnings = append(status.Warnings, "the site keeps no backup, so all is lost if its disks are; give every server an archive, or set archive: none")
+		}
 		return
 	}
 	for _, name := range without {
@@ -190,7 +194,8 @@ func (n *lifetime) reportArchive(status *tesselv1.SiteStatus, m *pb.SiteMap, vie
 	why := cmp.Or(all.BackupFailure, "it is under way")
 	switch age := now.Sub(all.BackedUp.AsTime()); {
 	case !all.ContinuousBackup:
-	case all.BackedUp == nil && (awaitsKeeper || len(without) > 0):
+	// Version 6 keeps none by default, and a roll must not wait for it.
+	case all.BackedUp == nil && (awaitsKeeper || len(without) > 0), awaitsKeeper && m.Active() < version.Current:
 		status.Warnings = append(status.Warnings, "there is no continuous backup until every server has the settings for it")
 	case all.BackedUp == nil:
 		problem("no continuous backup is known yet: %s", why)

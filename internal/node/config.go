@@ -39,10 +39,10 @@ type Config struct {
 	Servers []Member
 	// Contacts are later servers to find the site through, in case no founder is left. No site is founded while one is silent.
 	Contacts []Member
-	// FoundsOnWord keeps a server from founding its site until AllowFounding is called.
+	// FoundsOnWord keeps a server from founding its site until AllowFounding is called. Only simulations and tests go without.
 	FoundsOnWord bool
-	// FoundsOnce does so only if its data folder has belonged to a site before.
-	FoundsOnce bool
+	// BackupUndecided has the status warn of a site with no archive, since the settings do not say that none is wanted.
+	BackupUndecided bool
 	// FoundsAt is for tests: a site that this server founds starts at that format, as if an earlier release had founded it.
 	FoundsAt uint32
 	// SaysVersion is for tests too: the process tells its site that it runs that version, and digests keys as that does.

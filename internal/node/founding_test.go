@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -385,33 +384,4 @@ func TestASealDoesNotMakeOldDisksTheChosenHistory(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestASiteOnLoopbackIsFoundedUnaskedOnlyOnce(t *testing.T) {
-	inNewSite(t, func(cfg *node.Config) { cfg.FoundsOnce = true }, func(t *testing.T, s *nodetest.Site) {
-		save(t, s.Found().Client(), "saved", precious)
-		s.Kill(founders...)
-		for _, name := range founders {
-			require.NoError(t, s.Disks[name].RemoveAll("/data"))
-		}
-		s.Start(founders...)
-		requireNoSite(t, s, "tessel server found")
-		require.NoError(t, node.AllowFounding(node.Config{Name: "s1", Servers: s.Founders, DataDir: "/data", Env: env.Env{FS: s.Disks["s1"]}}))
-		s.AwaitHealth()
-	})
-}
-
-func TestAFounderThatCanLeaveNoTraceNeedsTheWord(t *testing.T) {
-	readOnlyParent := errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, "/data.") {
-			return fs.ErrPermission
-		}
-		return nil
-	})
-	inNewSite(t, func(cfg *node.Config) { cfg.FoundsOnce, cfg.Env.FS = true, errorfs.Wrap(cfg.Env.FS, readOnlyParent) }, func(t *testing.T, s *nodetest.Site) {
-		s.Start(founders...)
-		requireNoSite(t, s, "tessel server found")
-		require.NoError(t, node.AllowFounding(node.Config{Name: "s1", Servers: s.Founders, DataDir: "/data", Env: env.Env{FS: s.Disks["s1"]}}))
-		s.AwaitHealth()
-	})
 }

@@ -202,7 +202,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 		Founders: cfg.founders(), Addresses: cfg.addresses(), Shards: cfg.Shards,
 		Folder: data, Mesh: n.mesh, Roster: n.roster, Log: cfg.Log, Fatal: n.failed.Report,
 		Remains:  func() (*pb.SiteMap, bool, error) { return n.remains(data) },
-		FoundsAt: cmp.Or(cfg.FoundsAt, version.Peers.Newest), NeedsWord: cfg.FoundsOnWord, LeavesTrace: cfg.FoundsOnce, Archived: cfg.archived, HoldsNothing: n.holdsNothing, Clock: cfg.Env.Clock,
+		FoundsAt: cmp.Or(cfg.FoundsAt, version.Peers.Newest), NeedsWord: cfg.FoundsOnWord, Archived: cfg.archived, HoldsNothing: n.holdsNothing, Clock: cfg.Env.Clock,
 	})
 	if err != nil {
 		return err

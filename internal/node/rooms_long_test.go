@@ -76,7 +76,13 @@ func TestNoRepairPutsAQuorumInOneRoomUntilAnOperatorAllowsIt(t *testing.T) {
 		_, err = admin.SetRoomRule(t.Context(), &tesselv1.SetRoomRuleRequest{Relaxed: true, MapVersion: before.MapVersion})
 		require.ErrorContains(t, err, "was set again", "a late copy of the first call")
 
+		_, err = admin.SetRoomRule(t.Context(), &tesselv1.SetRoomRuleRequest{Relaxed: true})
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
 		s.around("z", s.Net.HealBoth)
+		healed := time.Now()
+		s.Await("the rule to hold again", func(status *tesselv1.SiteStatus) bool { return !status.RoomsRelaxed })
+		require.Less(t, time.Since(healed), 10*time.Second)
 		s.awaitSafety()
 		load.Verify()
 	})

@@ -82,10 +82,8 @@ func startMachine(t *testing.T, built programs, dir string, sh shape) *machine {
 	l.prepare(built.tessel, dir)
 	m.system = connect(t, l, dir, crane)
 	for site := range sizes {
-		if l.TLS {
-			_, err := m.command("server", "found", "-c", dir+"/"+site+"1.yaml")
-			must(err)
-		}
+		_, err := m.command("server", "found", "-c", dir+"/"+site+"1.yaml")
+		must(err)
 	}
 	m.crane.openShaky()
 	t.Cleanup(m.crane.closeShaky)

@@ -65,7 +65,7 @@ func startTwoSites(t *testing.T, old release) *twoSites {
 			name := member.Name
 			s.add(name, "serve", config.Server{
 				Process: as(name), DataDir: filepath.Join(s.Dir, name), APIListen: s.apis[name], Sites: map[string]config.Site{other: sites[other]}, Targets: targets,
-				Archive: "file://" + s.archive(), ContinuousBackup: true, SegmentKiB: 64,
+				Archive: "file://" + s.archive(), ContinuousBackup: new(true), SegmentKiB: 64,
 			})
 			if site == "yard" {
 				s.Servers = append(s.Servers, &devcluster.Server{Process: s.hosts[name], API: s.apis[name]})

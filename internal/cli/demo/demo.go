@@ -53,7 +53,7 @@ func Run(ctx context.Context, out io.Writer) (err error) {
 		return err
 	}
 	defer d.crane.Close()
-	if d.cluster, err = devcluster.Start(ctx, devcluster.Options{Targets: d.crane.Targets()}); err != nil {
+	if d.cluster, err = devcluster.Start(ctx, devcluster.Options{Targets: d.crane.Targets(), Adjust: devcluster.WithoutBackup}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.cluster.Close()) }()

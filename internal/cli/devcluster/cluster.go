@@ -48,6 +48,9 @@ type Options struct {
 	Adjust func(*config.Server)
 }
 
+// WithoutBackup is an Adjust for a cluster whose status should not ask for an archive.
+func WithoutBackup(s *config.Server) { s.Archive = config.NoArchive }
+
 // Server is one server of a cluster.
 type Server struct {
 	*Process
@@ -113,12 +116,25 @@ func (c *Cluster) start(ctx context.Context, options Options) (err error) {
 			return err
 		}
 	}
+	if err := c.FoundIfEmpty(); err != nil {
+		return err
+	}
 	for _, s := range c.Servers {
 		if err := s.Start(); err != nil {
 			return err
 		}
 	}
 	return c.AwaitReady(ctx)
+}
+
+// FoundIfEmpty says that the site is new, unless any server has a data folder.
+func (c *Cluster) FoundIfEmpty() error {
+	for _, s := range c.Servers {
+		if _, err := os.Stat(s.dataDir); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return datadir.GiveWord(vfs.Default, c.Servers[0].dataDir)
 }
 
 func (c *Cluster) makeDir(dir string) (err error) {
@@ -168,12 +184,6 @@ func (c *Cluster) addServer(i int, options Options) error {
 	}
 	if settings.Credential, settings.Revocations, err = c.enrol(pki.Identity{Role: pki.Server, Name: name, Site: Site}); err != nil {
 		return err
-	}
-	// A cluster with TLS is always a new one, since its authority is.
-	if options.TLS && i == 0 {
-		if err := datadir.GiveWord(vfs.Default, settings.DataDir); err != nil {
-			return err
-		}
 	}
 	process, err := c.newProcess(name, "serve", settings)
 	if err != nil {

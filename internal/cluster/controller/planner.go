@@ -47,6 +47,7 @@ func (r *Replica) run(ctx context.Context) {
 	tick := time.NewTicker(planEvery)
 	defer tick.Stop()
 	var sightings sightings
+	var relaxation placement.Relaxation
 	var resumed time.Time
 	tokens := tokenKeeper{r, map[string]issue{}}
 	var held *command // It waits for shards' leaders, and later commands wait behind it.
@@ -77,6 +78,7 @@ func (r *Replica) run(ctx context.Context) {
 			}
 			current, leads := r.current()
 			survey := sightings.survey(current, r.Roster.View(), r.Clock.Uptime())
+			roomsAreBack := relaxation.IsOver(current, survey, r.Clock.Uptime())
 			if !leads {
 				continue
 			}
@@ -86,6 +88,8 @@ func (r *Replica) run(ctx context.Context) {
 			} else if time.Since(resumed) > resumeEvery && mayResumeFinish(current, r.Roster.View()) {
 				r.finishUpgrade(ctx, current)
 				resumed = time.Now()
+			} else if roomsAreBack {
+				r.setRoomRule(ctx, current, &tesselv1.SetRoomRuleRequest{Relaxed: false})
 			} else if next := placement.Plan(current, survey); next != nil {
 				r.propose(ctx, next)
 			}

@@ -125,7 +125,7 @@ func roomWarnings(m *pb.SiteMap, view *membership.View, rooms []*tesselv1.RoomSt
 		warnings = append(warnings, "some shards have no witnesses, so a restart waits for every replica; witnesses need two near rooms of two servers each")
 	}
 	if m.GetRoomsRelaxed() {
-		warnings = append(warnings, "replicas may share a room, until tessel rooms enforce")
+		warnings = append(warnings, "replicas may share a room, until there are three rooms again, or tessel rooms enforce")
 	}
 	return append(warnings, labelWarnings(m, view)...)
 }

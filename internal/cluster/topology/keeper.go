@@ -47,8 +47,6 @@ type Config struct {
 	Remains func() (_ *pb.SiteMap, used bool, _ error)
 	// NeedsWord keeps a server from founding its site until datadir.GiveWord is called.
 	NeedsWord bool
-	// LeavesTrace has it need that word from its second founding on; see datadir.Folder.LeaveTrace.
-	LeavesTrace bool
 	// FoundsAt is the newest format at which a new site may start.
 	FoundsAt uint32
 	// Archived names something that the site's archive has of it, or nothing.
@@ -176,7 +174,6 @@ func (k *Keeper) bind(siteID uint64) error {
 	if k.cfg.Folder == nil || k.Map() != nil {
 		return nil
 	}
-	k.leaveTrace()
 	if err := k.cfg.Folder.Remove(datadir.WordFile); err != nil || k.siteID.Swap(siteID) == siteID {
 		return err
 	}

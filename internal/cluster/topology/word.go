@@ -24,10 +24,6 @@ func (k *Keeper) forbidden(ctx context.Context) string {
 		return fmt.Sprintf("the site is not founded again, since its archive has %s; restore a backup, or give a new site another archive", object)
 	case k.awaitsWord():
 		return k.lacksWord()
-	case k.cfg.LeavesTrace && !k.cfg.Folder.Has(datadir.WordFile):
-		if err := k.cfg.Folder.CheckTrace(); err != nil {
-			return fmt.Sprintf("no file can be kept beside the data folder (%v), so %s", err, k.lacksWord())
-		}
 	}
 	return ""
 }
@@ -37,15 +33,5 @@ func (k *Keeper) lacksWord() string {
 }
 
 func (k *Keeper) awaitsWord() bool {
-	return (k.cfg.NeedsWord || k.cfg.LeavesTrace && k.cfg.Folder.Trace() != "") && !k.cfg.Folder.Has(datadir.WordFile)
-}
-
-// leaveTrace stops no server that may write only in its own folder.
-func (k *Keeper) leaveTrace() {
-	if !k.cfg.LeavesTrace || !k.isFounder() {
-		return
-	}
-	if err := k.cfg.Folder.LeaveTrace(); err != nil {
-		k.cfg.Log.Warn("if the founders lose their data folders, they will found a new site unasked", "error", err)
-	}
+	return k.cfg.NeedsWord && !k.cfg.Folder.Has(datadir.WordFile)
 }

@@ -32,13 +32,10 @@ func CheckWorker(w Worker) error {
 	return errors.Join(w.check(), checkTLS(w.TLSFiles(), pki.Identity{Role: pki.Worker, Name: w.Name, Site: w.Site}))
 }
 
-// SpansMachines reports whether the server may listen beyond loopback.
-func (s Server) SpansMachines() bool { return s.Credential != "" || s.InsecureNetwork }
-
 // Complete returns the settings with their defaults filled in, or every mistake in them.
 func (s Server) Complete() (Server, error) {
 	mistakes := []error{s.check(), checkTLS(s.TLSFiles(), pki.Identity{Role: pki.Server, Name: s.Name, Site: s.Site})}
-	anywhere := s.SpansMachines()
+	anywhere := s.Credential != "" || s.InsecureNetwork
 	if s.DataDir == "" {
 		mistakes = append(mistakes, errors.New("data_dir is not set"))
 	}
@@ -66,6 +63,10 @@ func (s Server) Complete() (Server, error) {
 	s.APIListen = cmp.Or(s.APIListen, DefaultAPI)
 	s.APIAdvertise = cmp.Or(s.APIAdvertise, s.APIListen)
 	mistakes = append(mistakes, cmp.Or(checkListen("api_listen", s.APIListen, anywhere), checkReachable("api_advertise", s.APIAdvertise)), checkHosts(s.APIHosts))
+
+	if s.HasArchive() {
+		s.ContinuousBackup = cmp.Or(s.ContinuousBackup, new(true))
+	}
 
 	var badTargets error
 	s.Targets, badTargets = completeTargets(s.Targets)

@@ -81,13 +81,12 @@ type Server struct {
 	HistoryWait time.Duration `yaml:"history_wait,omitempty"`
 	// SegmentKiB is how much of a shard's entries is sealed at a time. 0 means 8 to 32 MiB.
 	SegmentKiB int `yaml:"segment_kib,omitempty"`
-	// Archive is where sealed history and backups go: file:///FOLDER or s3://BUCKET/PREFIX.
+	// Archive is where sealed history and backups go: file:///FOLDER or s3://BUCKET/PREFIX. "none" says that the site is meant to have no backup.
 	Archive string `yaml:"archive,omitempty"`
 	// LocalHistoryMiB bounds the sealed history that stays on this server once it is archived. 0 keeps all.
 	LocalHistoryMiB int `yaml:"local_history_mib,omitempty"`
-	// ContinuousBackup keeps a backup in the archive that is seconds old. It is off because it uploads every step a second
-	// time, in many small calls. Turn it on wherever a site's disks could all be lost together. See journal/continuous-backup.md.
-	ContinuousBackup bool `yaml:"continuous_backup,omitempty"`
+	// ContinuousBackup keeps a backup in the archive that is seconds old. nil means true if there is an archive.
+	ContinuousBackup *bool `yaml:"continuous_backup,omitempty"`
 	// Sites names the cluster's other sites, whose requests this server forwards.
 	Sites map[string]Site `yaml:"sites,omitempty"`
 	// Targets names the outside systems that the built-in kind may call.

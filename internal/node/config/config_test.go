@@ -67,7 +67,7 @@ func TestFlagsOutrankTheEnvironmentWhichOutranksTheFile(t *testing.T) {
 func TestMistakesAreNamed(t *testing.T) {
 	for _, c := range []struct{ old, new, want string }{
 		{"site: yard", "sight: yard", `line 6: unknown key "sight"`},
-		{"check_url:", "check:", `line 35: unknown key "check"`},
+		{"check_url:", "check:", `line 38: unknown key "check"`},
 		{"site: yard", "site: yard\nsite: dock", `line 7: mapping key "site" already defined`},
 		{"site: yard", "site: a/b", `site "a/b" must be`},
 		{"name: s1\n", "name: s9\n", `"s9" is not among the servers`},
@@ -75,7 +75,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{`  - {name: s3, address: "127.0.0.1:7423"}`, "", "at least 3"},
 		{":7422", "", "must be host:port"},
 		{"data_dir: data/s1", "", "data_dir is not set"},
-		{"20s", "20", "line 37"},
+		{"20s", "20", "line 40"},
 		{"20s", "-1s", "negative"},
 		{"http://127.0.0.1:7400/move", "crane/move", "http:// or https://"},
 		{"127.0.0.1:7400/move", ":7400/move", "URL with a host"},

@@ -6,30 +6,11 @@ import (
 	"strconv"
 )
 
-// A folder that is lost, or not mounted, looks new. So a file beside it says that it has belonged to a site.
-
-func (f *Folder) trace() (parent *Folder, name string) { return f.beside(".founded") }
+// A folder that is lost, or not mounted, looks new. So the time of the site's last loss is kept beside it.
 
 func (f *Folder) beside(suffix string) (parent *Folder, name string) {
 	dir := filepath.Clean(f.dir)
 	return &Folder{fs: f.fs, dir: filepath.Dir(dir)}, filepath.Base(dir) + suffix
-}
-
-// Trace returns the path of that file, or "" if there is none.
-func (f *Folder) Trace() string {
-	if parent, name := f.trace(); parent.Has(name) {
-		return parent.Path(name)
-	}
-	return ""
-}
-
-// LeaveTrace writes it, unless it is there.
-func (f *Folder) LeaveTrace() error {
-	if f.Trace() != "" {
-		return nil
-	}
-	parent, name := f.trace()
-	return parent.Write(name, fmt.Appendf(nil, "%s has held a Tessel site. If it is empty, its server founds no other until `tessel server found`.\n", f.dir))
 }
 
 // lossRecord is inside a folder of its name, if one was made for a server that may not write beside its own.

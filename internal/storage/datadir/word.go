@@ -23,12 +23,6 @@ func GiveWord(disk vfs.FS, dir string) error {
 	return f.Write(WordFile, nil)
 }
 
-// CheckTrace fails if LeaveTrace would. No trace then shows an earlier site, so only the word can say that there was none.
-func (f *Folder) CheckTrace() error {
-	parent, name := f.trace()
-	return parent.checkWritable(name)
-}
-
 func (f *Folder) checkWritable(name string) error {
 	if err := f.Write(name+".probe", []byte("\n")); err != nil {
 		return err

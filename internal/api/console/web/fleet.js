@@ -46,7 +46,7 @@ function withoutRoom({ would_lose: lose, would_stop: stop, would_stop_control: c
 const roomTable = ({ rooms, rooms_relaxed: relaxed }) => rooms && [
   table(['Room', 'Servers heard', 'Without it'], rooms.map(r => row(`room ${r.name}`,
     [said(r.name), ' ', r.far && soft('far')], `${number(r.heard ?? 0)} of ${number(r.servers.length)}`, withoutRoom(r)))),
-  relaxed && el('p.more', badge('relaxed', 'warn'), 'Replicas may share a room, until ', el('code', 'tessel rooms enforce'), '.'),
+  relaxed && el('p.more', badge('relaxed', 'warn'), 'Replicas may share a room, until there are three rooms again, or ', el('code', 'tessel rooms enforce'), '.'),
 ];
 
 const saves = group => group.leader && group.copies > copies / 2;
