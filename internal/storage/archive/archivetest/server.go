@@ -109,7 +109,9 @@ func StartServer(t *testing.T) *Server {
 }
 
 func runWeed(t *testing.T) (endpoint string) {
-	dir := t.TempDir()
+	dir, err := os.MkdirTemp("", "weed-") // A test's own folder may be too long a path for a socket.
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	identities := fmt.Sprintf(`{"identities":[{"name":"test","credentials":[{"accessKey":%q,"secretKey":%q}],"actions":["Admin"]}]}`, AccessKey, SecretKey)
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "s3.json"), []byte(identities), 0o600))
 	args := []string{
