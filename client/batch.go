@@ -160,7 +160,7 @@ func (c *Client) receive(l *link, batch *tesselv1.ReceiptBatch) error {
 	l.outflow.links = len(c.servers)
 	l.outflow.arrived(batch.Arrived, c.ticks)
 	if batch.Routes != nil {
-		l.version, l.outflow.told = batch.Version, batch.Version >= tellsArrivals
+		l.version = batch.Version
 		if err := c.takeRoutes(l, batch.Routes); err != nil {
 			return err
 		}

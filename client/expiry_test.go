@@ -24,7 +24,7 @@ func TestALinkEndsWhenItsServersCredentialExpires(t *testing.T) {
 		listener, err := c.net.Boot("old").Listen("old:1")
 		require.NoError(c, err)
 		server := grpc.NewServer()
-		tesselv1.RegisterSubjectsServer(server, new(fifthServer))
+		tesselv1.RegisterSubjectsServer(server, new(previousServer))
 		go func() {
 			_ = server.Serve(tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{pair}}))
 		}()

@@ -38,7 +38,7 @@ type link struct {
 
 	// routes is nil until the server has spoken.
 	routes *tesselv1.Routes
-	// version is its server's, or 0 before version 5.
+	// version is its server's, or 0 until that has spoken.
 	version uint32
 	// era is the latest that any link has told for the same site. A survivor of an earlier site may still answer.
 	era uint64
@@ -137,7 +137,7 @@ func (c *Client) runLink(l *link) (err error) {
 	for first := true; ; first = false {
 		batch, err := stream.Recv()
 		if err == nil && first {
-			err = l.checkVersion(batch)
+			err = checkVersion(batch)
 		}
 		if err != nil {
 			return err

@@ -21,14 +21,9 @@ const (
 	mostSharers = 8
 )
 
-// tellsArrivals is the first version that sets ReceiptBatch.Arrived.
-const tellsArrivals = 6
-
 // outflow follows what a link has sent, until it arrives.
 type outflow struct {
 	// told says that the server tells what has arrived.
-	told bool
-	// batches are on their way, and take so many bytes of the room.
 	batches     fifo.Queue[sentBatch]
 	bytes, room int
 	lastArrived uint64
@@ -55,10 +50,7 @@ func (out *outflow) full() bool { return out.bytes >= out.share() }
 
 // batchBytes crosses the slowest line within a first attempt's patience, since a server answers none of a batch before it has all.
 func (out *outflow) batchBytes() int {
-	if out.told {
-		return min(out.share()/2, mostBatchBytes)
-	}
-	return mostBatchBytes
+	return min(out.share()/2, mostBatchBytes)
 }
 
 // queueTicks is how long an attempt that has yet to arrive may have waited for the line.
@@ -70,7 +62,7 @@ func (out *outflow) queueTicks(tag uint64) int {
 }
 
 func (out *outflow) sent(lastTag uint64, bytes, now int) {
-	if out.told && bytes > 0 {
+	if bytes > 0 {
 		out.bytes += bytes
 		out.batches.Push(sentBatch{lastTag, bytes, out.bytes, now})
 	}

@@ -132,13 +132,13 @@ func (t *tour) tryNext(ctx context.Context) (*stay, <-chan struct{}, *tesselv1.R
 	if l == nil || (t.sited && l.routes.Site != t.to.site) {
 		return nil, c.changed, c.denial()
 	}
-	if t.newer != "" && l.version < version.Previous {
+	if t.newer != "" && l.version < version.Current {
 		site := l.routes.Site
 		if l = c.pickAmong(t.to, func(l *link) bool { return l.upgradedAt(site) }); l == nil {
 			if c.mayReachUpgraded(site) {
 				return nil, c.changed, nil
 			}
-			return nil, nil, refusal.AwaitsServer(string(t.newer.Name()), version.Previous)
+			return nil, nil, refusal.AwaitsServer(string(t.newer.Name()), version.Current)
 		}
 	}
 	s := &stay{conn: l.conn, inflow: &l.inflow}

@@ -26,7 +26,7 @@ const (
 type PendingWork int32
 
 const (
-	// It runs again, though lost steps may have done it. The site's upgrade to version 5 is not finished.
+	// The group has none, as the control group, or cannot go on.
 	PendingWork_PENDING_WORK_REPEATS PendingWork = 0
 	// It is an echo, as after a restore, so its actions are in doubt.
 	PendingWork_PENDING_WORK_ECHOES PendingWork = 1
@@ -319,8 +319,6 @@ type AbandonRequest struct {
 	NothingLost bool `protobuf:"varint,4,opt,name=nothing_lost,json=nothingLost,proto3" json:"nothing_lost,omitempty"`
 	// The operator knows that the silent rooms of these servers are down, and not just cut off. Two such rooms could be saving on their own.
 	RoomsDown bool `protobuf:"varint,5,opt,name=rooms_down,json=roomsDown,proto3" json:"rooms_down,omitempty"`
-	// The operator accepts that actions may run twice, and messages be lost. A site that still uses format 4 needs this, unless all its programs are upgraded.
-	MayRepeat bool `protobuf:"varint,6,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	// The operator accepts going on from the disks of survivors that have restarted, which may be old copies.
 	OldDisks      bool `protobuf:"varint,7,opt,name=old_disks,json=oldDisks,proto3" json:"old_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -392,13 +390,6 @@ func (x *AbandonRequest) GetRoomsDown() bool {
 	return false
 }
 
-func (x *AbandonRequest) GetMayRepeat() bool {
-	if x != nil {
-		return x.MayRepeat
-	}
-	return false
-}
-
 func (x *AbandonRequest) GetOldDisks() bool {
 	if x != nil {
 		return x.OldDisks
@@ -408,12 +399,10 @@ func (x *AbandonRequest) GetOldDisks() bool {
 
 // Abandonment lists the shards that are stuck.
 type Abandonment struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Shards []*ShardLoss           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
-	// The site still uses format 4, so its upgrade is finished as they go on.
-	FinishesUpgrade bool `protobuf:"varint,2,opt,name=finishes_upgrade,json=finishesUpgrade,proto3" json:"finishes_upgrade,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []*ShardLoss           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Abandonment) Reset() {
@@ -451,13 +440,6 @@ func (x *Abandonment) GetShards() []*ShardLoss {
 		return x.Shards
 	}
 	return nil
-}
-
-func (x *Abandonment) GetFinishesUpgrade() bool {
-	if x != nil {
-		return x.FinishesUpgrade
-	}
-	return false
 }
 
 type ShardLoss struct {
@@ -1070,7 +1052,7 @@ type SiteStatus struct {
 	MapVersion uint64 `protobuf:"varint,171,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// In the answer to a drain, undrain, removal or finish: the first version that has this decision.
 	DecidedIn uint64 `protobuf:"varint,172,opt,name=decided_in,json=decidedIn,proto3" json:"decided_in,omitempty"`
-	// Absent if the server that answers has no site map, or runs version 4.
+	// Absent if the server that answers has no site map.
 	Upgrade *Upgrade `protobuf:"bytes,500,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	// Empty unless the site keeps its replicas in different server rooms.
 	Rooms []*RoomStatus `protobuf:"bytes,510,rep,name=rooms,proto3" json:"rooms,omitempty"`
@@ -2068,20 +2050,17 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\rServerRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x04R\x05token\"\xee\x01\n" +
+	"\x05token\x18\x03 \x01(\x04R\x05token\"\xcb\x01\n" +
 	"\x0eAbandonRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x10\n" +
 	"\x03yes\x18\x03 \x01(\bR\x03yes\x12'\n" +
 	"\fnothing_lost\x18\x04 \x01(\bB\x04\xf8\xf3(\x05R\vnothingLost\x12#\n" +
 	"\n" +
-	"rooms_down\x18\x05 \x01(\bB\x04\xf8\xf3(\x05R\troomsDown\x12'\n" +
-	"\n" +
-	"may_repeat\x18\x06 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\tmayRepeat\x12%\n" +
-	"\told_disks\x18\a \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\boldDisks\"l\n" +
+	"rooms_down\x18\x05 \x01(\bB\x04\xf8\xf3(\x05R\troomsDown\x12%\n" +
+	"\told_disks\x18\a \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\boldDisksJ\x04\b\x06\x10\a\"A\n" +
 	"\vAbandonment\x12,\n" +
-	"\x06shards\x18\x01 \x03(\v2\x14.tessel.v1.ShardLossR\x06shards\x12/\n" +
-	"\x10finishes_upgrade\x18\x02 \x01(\bB\x04\xf8\xf3(\x06R\x0ffinishesUpgrade\"\x94\x02\n" +
+	"\x06shards\x18\x01 \x03(\v2\x14.tessel.v1.ShardLossR\x06shardsJ\x04\b\x02\x10\x03\"\x94\x02\n" +
 	"\tShardLoss\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\acontrol\x18\x02 \x01(\bR\acontrol\x12\x12\n" +

@@ -68,7 +68,6 @@ func (m *AbandonRequest) CloneVT() *AbandonRequest {
 	r.Yes = m.Yes
 	r.NothingLost = m.NothingLost
 	r.RoomsDown = m.RoomsDown
-	r.MayRepeat = m.MayRepeat
 	r.OldDisks = m.OldDisks
 	if rhs := m.Servers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -91,7 +90,6 @@ func (m *Abandonment) CloneVT() *Abandonment {
 		return (*Abandonment)(nil)
 	}
 	r := new(Abandonment)
-	r.FinishesUpgrade = m.FinishesUpgrade
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardLoss, len(rhs))
 		for k, v := range rhs {
@@ -700,16 +698,6 @@ func (m *AbandonRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.MayRepeat {
-		i--
-		if m.MayRepeat {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.RoomsDown {
 		i--
 		if m.RoomsDown {
@@ -788,16 +776,6 @@ func (m *Abandonment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.FinishesUpgrade {
-		i--
-		if m.FinishesUpgrade {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x10
 	}
 	if len(m.Shards) > 0 {
 		for iNdEx := len(m.Shards) - 1; iNdEx >= 0; iNdEx-- {
@@ -2340,9 +2318,6 @@ func (m *AbandonRequest) SizeVT() (n int) {
 	if m.RoomsDown {
 		n += 2
 	}
-	if m.MayRepeat {
-		n += 2
-	}
 	if m.OldDisks {
 		n += 2
 	}
@@ -2361,9 +2336,6 @@ func (m *Abandonment) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.FinishesUpgrade {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3375,26 +3347,6 @@ func (m *AbandonRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RoomsDown = bool(v != 0)
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayRepeat", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayRepeat = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldDisks", wireType)
@@ -3500,26 +3452,6 @@ func (m *Abandonment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinishesUpgrade", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FinishesUpgrade = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8008,26 +7940,6 @@ func (m *AbandonRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RoomsDown = bool(v != 0)
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayRepeat", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayRepeat = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldDisks", wireType)
@@ -8133,26 +8045,6 @@ func (m *Abandonment) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinishesUpgrade", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FinishesUpgrade = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,7 +40,7 @@ type TractorStatus struct {
 	BacklogBytes uint64 `protobuf:"varint,7,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	// Set while it starts no action, because an earlier run still may. Its subject's description says which.
 	ActionsWaitUntil *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=actions_wait_until,json=actionsWaitUntil,proto3" json:"actions_wait_until,omitempty"`
-	// As in Host, or 0 if it is not known. Servers refuse a tractor before version 4.
+	// As in Host, or 0 if it is not known. Servers refuse a tractor from before the last release.
 	Version uint32 `protobuf:"varint,77,opt,name=version,proto3" json:"version,omitempty"`
 	// Why its code cannot run its subject, if it cannot. The subject then stays on a server.
 	CannotRead string `protobuf:"bytes,78,opt,name=cannot_read,json=cannotRead,proto3" json:"cannot_read,omitempty"`

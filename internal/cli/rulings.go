@@ -293,33 +293,5 @@ func (r *remote) sendRuling(ctx context.Context, one *ruling, by string) (*tesse
 	if request.Abandonments = one.abandonments; one.state == tesselv1.CommitmentState_CANCELLED {
 		request.ReportBy = one.reportBy // It guards only a cancel.
 	}
-	decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request)
-	if !refusal.IsAwaitingServer(err) {
-		return decided, err
-	}
-	if err := r.checkNoLaterReport(ctx, one); err != nil {
-		return nil, err
-	}
-	request.ReportBy = nil
 	return paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request)
-}
-
-// checkNoLaterReport does what version 5 cannot. The inbox comes first, since a report leaves it for the commitment.
-func (r *remote) checkNoLaterReport(ctx context.Context, one *ruling) error {
-	subject, id := one.commitment.Subject, one.commitment.Id
-	d, err := paging.Call(ctx, r.Timeout, r.API.Describe, &tesselv1.DescribeRequest{Subject: subject})
-	if err != nil {
-		return err
-	}
-	if waits := commitment.CheckNoReportWaits(d, id); waits != nil {
-		return waits
-	}
-	c, err := paging.Call(ctx, r.Timeout, r.API.GetCommitment, &tesselv1.GetCommitmentRequest{Subject: subject, Id: id})
-	if err != nil {
-		return err
-	}
-	if outdated := commitment.CheckRuledReport(c, one.state, one.reportBy); outdated != nil {
-		return outdated
-	}
-	return nil
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -12,11 +13,32 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/controller"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	coreversion "github.com/tessel-freight/tessel/internal/core/version"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
 func upgradeCommand() *cobra.Command {
-	return group("upgrade", "See how a site's upgrade stands, and finish it", upgradeStatusCommand(), upgradeFinishCommand())
+	return group("upgrade", "See how a site's upgrade stands, and finish it", upgradeStatusCommand(), upgradeFinishCommand(), upgradeFolderCommand())
+}
+
+func upgradeFolderCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "folder DATA_DIR...", Args: cobra.MinimumNArgs(1),
+		Short: "Let this version open a stopped server's data folder from before the last release",
+		Long: "Let this version open a stopped server's data folder from before the last release.\n" +
+			"Stop all of the site's servers first, and run this for each. The site can then go back no further than the last release.",
+		RunE: action(func(cmd *cobra.Command, dirs []string) error {
+			for _, dir := range dirs {
+				from, err := datadir.Upgrade(env.Real().FS, dir)
+				if err != nil {
+					return err
+				}
+				fmt.Fprintf(cmd.OutOrStdout(), "%s had format %d, and has format %d.\n", dir, from, max(from, coreversion.Oldest))
+			}
+			return nil
+		}),
+	}
 }
 
 func upgradeStatusCommand() *cobra.Command {

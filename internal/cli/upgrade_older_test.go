@@ -24,16 +24,3 @@ func TestAnOlderServersAnswerPromisesNoWayBack(t *testing.T) {
 	require.NotContains(t, shown(0), "any server can go back")
 	require.NotContains(t, shown(coreversion.Previous, "it has no site map"), "any server can go back")
 }
-
-func TestNoOlderServerIsAskedToAbandonInFormat4(t *testing.T) {
-	check := func(format, answers, other uint32) error {
-		code := []*tesselv1.CodeInUse{{Code: &tesselv1.Code{Version: other}, Servers: []string{"s2"}}}
-		return checkNoRepeats(&tesselv1.SiteStatus{Upgrade: &tesselv1.Upgrade{Format: format, Version: answers}, Code: code})
-	}
-	require.ErrorContains(t, check(0, 0, 0), "--may-repeat")
-	require.NoError(t, check(0, 0, coreversion.Current), "a server with no map tells no format")
-	require.Error(t, check(4, 5, 5))
-	require.Error(t, check(4, coreversion.Current, 5))
-	require.NoError(t, check(4, coreversion.Current, coreversion.Current))
-	require.NoError(t, check(5, 5, 5))
-}

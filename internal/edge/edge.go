@@ -220,16 +220,9 @@ func (t *Tractor) sync(life context.Context) {
 	for session := t.uplink.Await(life); session != nil && life.Err() == nil; {
 		ctx, cancel := context.WithCancel(life)
 		stop := context.AfterFunc(session.Context(), cancel)
-		t.ledger.setOnline(true)
-		t.ledger.learnDue.Ring()
-		var others sync.WaitGroup
-		others.Go(func() { st.run(ctx, session) })
-		others.Go(func() { t.learn(ctx, session) })
-		if err := (&uploader{Tractor: t, session: session}).run(ctx); err != nil {
-			t.failed.Report(err)
-			<-ctx.Done()
+		if t.awaitFinishedSite(ctx, session) {
+			t.syncOver(ctx, session, st)
 		}
-		others.Wait()
 		stop()
 		// A change of links is no reason to give up on the steps that wait to be saved.
 		if session = t.uplink.Current(); session == nil || life.Err() != nil {
@@ -238,6 +231,19 @@ func (t *Tractor) sync(life context.Context) {
 			session = t.uplink.Await(life)
 		}
 	}
+}
+
+func (t *Tractor) syncOver(ctx context.Context, session *uplink.Session, st *steward) {
+	t.ledger.setOnline(true)
+	t.ledger.learnDue.Ring()
+	var others sync.WaitGroup
+	others.Go(func() { st.run(ctx, session) })
+	others.Go(func() { t.learn(ctx, session) })
+	if err := (&uploader{Tractor: t, session: session}).run(ctx); err != nil {
+		t.failed.Report(err)
+		<-ctx.Done()
+	}
+	others.Wait()
 }
 
 // endRun gives up the run of a chain that was lost.

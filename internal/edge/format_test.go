@@ -25,6 +25,7 @@ func TestATractorShowsAHandedBackCommitmentAsItsShardDoes(t *testing.T) {
 }
 
 func TestATractorHearsOfAFinishAtOnceAndRemembersItOffline(t *testing.T) {
+	t.Skip("needs a feature of format 7")
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		call := &tesselv1.Call{Target: "crane", Destination: "north", Data: []byte("lift")}
@@ -44,6 +45,7 @@ func TestATractorHearsOfAFinishAtOnceAndRemembersItOffline(t *testing.T) {
 }
 
 func TestASiteRestoredToBeforeItsFinishListsATractorsNewerSteps(t *testing.T) {
+	t.Skip("needs a feature of format 7")
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		tr.record(tesselv1.Status_SAVED, "before")
@@ -68,6 +70,7 @@ func TestASiteRestoredToBeforeItsFinishListsATractorsNewerSteps(t *testing.T) {
 }
 
 func TestARetryOnATractorThatMissedTheFinishUsesUpNoQueuedRequest(t *testing.T) {
+	t.Skip("needs a feature of format 7")
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		tr.goOffline()

@@ -243,14 +243,3 @@ func TestAHaltInDoubtIsGivenUpAtItsLatestStart(t *testing.T) {
 		})
 	}
 }
-
-func TestAHaltInDoubtIsGivenUpOnlyOnceTheUpgradeIsFinished(t *testing.T) {
-	inYard(t, 7, func(t *testing.T, y *yard) {
-		tr, id := y.crashDuringHalt(&flaky{Performer: y.crane})
-		tr.heal()
-		time.Sleep(15 * time.Second)
-		require.Equal(t, inDoubt, tr.awaitHolding().commitment(id).State)
-		y.Finish()
-		require.Equal(t, tesselv1.Basis_GIVEN_UP, tr.awaitState(id, cancelled).Settlement.Basis)
-	}, func(y *yard) { y.UnfinishedAt(5) })
-}

@@ -83,34 +83,6 @@ func TestACheckThatDisprovesARulingShowsAfterAMove(t *testing.T) {
 	})
 }
 
-func TestBeforeTheFinishAFindingPassesForAnAnswerOnlyAgainstARuling(t *testing.T) {
-	for name, ruled := range map[string]bool{"in doubt": false, "ruled": true} {
-		t.Run(name, func(t *testing.T) {
-			inPuppetsYard(t, func(t *testing.T, y *yard, p *puppet) {
-				job := y.park("job")
-				id := job.call("owe", &tesselv1.Call{Target: "drive"}).Commitments[0]
-				(<-p.calls).answer <- kind.Result{}
-				check := <-p.checks
-				if ruled {
-					job.ruleCancelled(id)
-				}
-				job.takeOver()
-				job.call("on the next host")
-				time.Sleep(time.Second)
-				check.answer <- kind.Result{Ending: kind.Done}
-				time.Sleep(time.Second)
-				if ruled {
-					require.NotNil(t, job.commitment(id).Contradiction)
-					return
-				}
-				require.Equal(t, inDoubt, job.commitment(id).State)
-				(<-p.checks).answer <- kind.Result{Ending: kind.Done}
-				require.Equal(t, tesselv1.Basis_LOOKUP, job.awaitState(id, fulfilled).Settlement.Basis)
-			}, func(y *yard) { y.UnfinishedAt(5) })
-		})
-	}
-}
-
 func TestACallsAnswerThatContradictsAReportShows(t *testing.T) {
 	withPuppet(t, func(_ *testing.T, job *tractor, id string, p *puppet) {
 		call := <-p.calls

@@ -63,9 +63,8 @@ type ledger struct {
 	// heardFloor is the site's latest word on which history it has.
 	heardFloor uint64
 	// heardFormat is its latest word on its format, as in pb.Standing. format is that of the next step, for the host.
-	heardFormat    uint32
-	hasHeardFormat bool
-	format         atomic.Uint32
+	heardFormat uint32
+	format      atomic.Uint32
 	// heardTime says that this process has looked at its inbox, and knows the site's time.
 	heardTime bool
 }

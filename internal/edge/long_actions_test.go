@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/schema"
-	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/pki"
 	"github.com/tessel-freight/tessel/internal/pki/pkitest"
 )
@@ -308,39 +306,12 @@ func (y *yard) setReportWithin(span time.Duration) {
 	}
 }
 
-func TestALongActionIsNotOwedWhileAHostOfTheLastReleaseCouldCallIt(t *testing.T) {
-	inYard(t, 1, func(t *testing.T, y *yard) {
-		ashore := y.park("job")
-		_, err := y.client.Send(y.ctx, ashore.request("early", &tesselv1.Call{Target: "drive"}))
-		require.True(t, refusal.IsAwaitingFinish(err), err)
-		require.Empty(t, ashore.describe().Owes)
-		y.Finish()
-		ashore.accepted("to the crane", "")
-	}, func(y *yard) { y.Unfinished() })
-}
-
-func TestAnOwedActionThatBecomesLongWaitsForTheUpgradesFinish(t *testing.T) {
-	inYard(t, 1, func(t *testing.T, y *yard) {
-		ashore := y.park("job")
-		id := ashore.call("job", &tesselv1.Call{Target: "drive"}).Commitments[0]
-		y.vehicle = &vehicle{tokens: map[string][]string{}}
-		y.setReportWithin(reportWithin)
-		y.await("the status says why", func() bool {
-			status, _ := y.client.Admin().GetSite(y.ctx, new(tesselv1.GetSiteRequest))
-			return strings.Contains(status.String(), "a long action needs version 5")
-		})
-		require.Empty(t, y.vehicle.calls(id))
-		y.Finish()
-		ashore.awaitAccepted(id)
-	}, func(y *yard) { y.Unfinished(); y.vehicle, y.reportWithin = nil, 0 })
-}
-
 func TestAnActionThatWasPromisedAsLongIsLongOnEveryHost(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		ashore := y.park("job")
 		id := ashore.call("job", &tesselv1.Call{Target: "drive"}).Commitments[0]
 		promise := ashore.commitment(id).Promise
-		require.NotEmpty(t, schema.ForHost(promise, version.Oldest).Newer(pb.Encode(promise)), "an older tractor could be given it")
+		require.NotEmpty(t, schema.ForHost(promise, schema.FirstScreened).Newer(pb.Encode(promise)), "an older tractor could be given it")
 		y.vehicle = &vehicle{tokens: map[string][]string{}}
 		y.setReportWithin(0)
 		y.await("it is released", func() bool { return ashore.commitment(id).Release != nil })

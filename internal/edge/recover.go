@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/edge/dedup"
 	"github.com/tessel-freight/tessel/internal/edge/spool"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -23,6 +24,7 @@ func openLedger(cfg *Config, self *tesselv1.Host, data *datadir.Folder, clock *s
 	if err := l.recoverOrSalvage(); err != nil {
 		return nil, err
 	}
+	l.raiseFormat(version.Oldest) // The spool's steps were judged by their own.
 	if l.mirror != nil && l.mirror.Holder() != 0 {
 		image, _ := l.mirror.Export()
 		if err := l.begin(image.Authority.Holder); err != nil {

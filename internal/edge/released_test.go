@@ -90,7 +90,7 @@ func TestReleasedDisksOpenWhole(t *testing.T) {
 	require.NotEmpty(t, archives)
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
-			inYard(t, 1, checkReleasedDisks, func(y *yard) { y.Disks = nodetest.Unpack(y.T, archive) })
+			inYard(t, 1, checkReleasedDisks, func(y *yard) { y.Disks = nodetest.UnpackUpgraded(y.T, archive, "yard1", "yard2", "yard3") })
 		})
 	}
 }

@@ -96,12 +96,8 @@ func (l *ledger) commitment(id string) *tesselv1.Commitment { return l.mirror.Co
 // Keep implements gateway.Board.
 func (b backend) Keep(ctx context.Context, report *tesselv1.Report) error {
 	l, flushed := b.ledger, make(chan *pb.Result, 1)
-	needs := uint32(commitment.KnowsLongActions)
 	if outside := report.GetOutside(); !outside.State.Settled() {
-		needs, outside.KeptUnixMs = commitment.KeepsEvidence, l.clock.Now().UnixMilli()
-	}
-	if max(l.Format(), l.data.Format()) < needs { // A tractor that has not held its subject on this disk has only the folder's.
-		return refusal.New(refusal.Offline, "this tractor is offline, and has not heard that its site takes such reports")
+		outside.KeptUnixMs = l.clock.Now().UnixMilli()
 	}
 	l.mu.Lock()
 	refused := l.refuseIfFull()

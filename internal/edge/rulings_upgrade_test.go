@@ -8,17 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 )
 
 // It is not parallel, since it has the whole process write an earlier format.
 func TestARulingOnADoubtFromBeforeAnUpgradeDoesNotLandOnTheNext(t *testing.T) {
-	current := version.Peers
-	defer func() { version.Peers = current }()
+	upgrade := nodetest.WriteFormat(t, 3)
 	synctest.Test(t, func(t *testing.T) {
-		version.Peers = version.Range{Oldest: 3, Newest: 3}
 		y := &yard{Site: nodetest.NewSite(t, nodetest.NewNetwork(22), "yard", 3), ctx: t.Context(), crane: newCrane()}
 		y.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = y.kinds(), 1 }
 		y.Found()
@@ -40,11 +37,11 @@ func TestARulingOnADoubtFromBeforeAnUpgradeDoesNotLandOnTheNext(t *testing.T) {
 			})
 			return err
 		}
-		for _, next := range []version.Range{version.Peers, current} {
+		for _, next := range []func(){func() {}, upgrade} {
 			servers := y.Servers()
 			y.Kill(servers...)
 			time.Sleep(time.Second)
-			version.Peers = next
+			next()
 			y.Start(servers...)
 			tr.awaitState(twice, inDoubt)
 			require.ErrorContains(t, cancel(twice, 0), "released again")

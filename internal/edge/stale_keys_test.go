@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -94,7 +95,7 @@ func TestATractorsKeptStepCancelsNothingThatAbandonedStepsCarriedOut(t *testing.
 }
 
 func TestAKeyThatAStaleStepLeftUsedOutlastsTheNextAbandonment(t *testing.T) {
-	for _, format := range []uint32{5, shard.BatchFormat} {
+	for _, format := range []uint32{version.Previous, version.Current} {
 		for _, inTouch := range []bool{false, true} {
 			t.Run(fmt.Sprintf("format %d, opened in touch: %t", format, inTouch), func(t *testing.T) {
 				staleCancel{format, []tessel.OweOption{tessel.Key("box")}, inTouch}.run(t, func(t *testing.T, tr *tractor, id string) {

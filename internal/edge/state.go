@@ -6,9 +6,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
-	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
 // readState answers from the tractor's own copy only if the reader allows that, since it may not be the saved one.
@@ -21,29 +19,10 @@ func (t *Tractor) readState(ctx context.Context, q *pb.Query) (*pb.Answer, error
 	}
 	var answer *pb.Answer
 	err := t.uplink.Try(ctx, func(session *uplink.Session) (err error) {
-		// A new link has yet to bring the site's word.
-		if t.ledger.checkSiteReadsStates() != nil {
-			syncx.Sleep(ctx, linkWait)
-		}
-		if refused := t.ledger.checkSiteReadsStates(); refused != nil {
-			return refused
-		}
 		answer, err = session.Query(ctx, q)
 		return err
 	})
 	return answer, err
-}
-
-func (l *ledger) checkSiteReadsStates() *tesselv1.Refusal {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch {
-	case !l.hasHeardFormat:
-		return refusal.New(refusal.Unavailable, "this tractor has yet to hear from its shard")
-	case l.heardFormat < version.ReadsStates:
-		return refusal.AwaitsFinish("reading a state", version.ReadsStates)
-	}
-	return nil
 }
 
 // heldRun is 0 unless the tractor holds its subject.

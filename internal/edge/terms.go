@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/commitment"
 )
 
 // AwaitPrior implements host.Provisional.
@@ -60,5 +59,5 @@ func (t *Tractor) wakeForWork() {
 func (l *ledger) hasWork() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.holds() && l.Format() >= commitment.KnowsTerms && l.mirror.HasWork()
+	return l.holds() && l.mirror.HasWork()
 }

@@ -245,28 +245,6 @@ func TestWrongTermsAreRefused(t *testing.T) {
 	})
 }
 
-func TestUntilTheFinishTermsAreRefusedAndDeadlinesWaitForTheLink(t *testing.T) {
-	inYard(t, 10, func(t *testing.T, y *yard) {
-		tr := y.tractor("t1")
-		for i, call := range []*tesselv1.Call{within("lift", time.Second, 0), within("lift", 0, time.Second), {Target: "crane", After: "c"}, {Target: "brake"}} {
-			_, err := tr.Send(y.ctx, tr.request(fmt.Sprint(i), call))
-			require.ErrorContains(t, err, "upgrade finish")
-		}
-		y.crane.set(func() { y.crane.slow["drive"] = true })
-		for steps := range uint64(2) {
-			tr.record(tesselv1.Status_SAVED, fmt.Sprint("drive", steps), &tesselv1.Call{Target: "crane", Data: []byte("drive"), Deadline: timestamppb.New(time.Now().Add(5 * time.Second))})
-			tr.awaitHolding().goOffline()
-			time.Sleep(10 * time.Second)
-			require.Equal(t, steps, tr.Status().Backlog)
-			tr.heal()
-			if tr.awaitHolding(); steps == 0 {
-				y.Finish()
-				time.Sleep(time.Second)
-			}
-		}
-	}, func(y *yard) { y.Unfinished() })
-}
-
 func TestASubjectThatIsIdleForLongStillHaltsOnTime(t *testing.T) {
 	longtest.Only(t)
 	inYard(t, 11, func(t *testing.T, y *yard) {

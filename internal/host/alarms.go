@@ -30,7 +30,7 @@ type alarm struct {
 
 func (a *incarnation) onBoard() bool {
 	h := a.table.host
-	return h.provisional != nil && h.Format() >= commitment.KnowsTerms || h.onBoard != nil && h.onBoard(a.id)
+	return h.provisional != nil || h.onBoard != nil && h.onBoard(a.id)
 }
 
 // stepAlarm takes a step that only time calls for, or arranges a turn for the next.

@@ -27,7 +27,7 @@ type catchUpCause struct {
 
 func (a *incarnation) stepCatchUp() bool {
 	p := a.table.host.provisional
-	if p == nil || a.Format() < commitment.RetriesOnBoard || a.table.endingActions.Load() {
+	if p == nil || a.table.endingActions.Load() {
 		return false
 	}
 	ids := p.PutOffHandlers()

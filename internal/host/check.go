@@ -199,7 +199,7 @@ func (a *incarnation) checked(call *executor.Call, c *tesselv1.Commitment, resul
 	if found != nil {
 		a.addFinding(c.Id, found)
 	} else if result != nil && worthSaving(r.fruitless, checksUnsaved) {
-		a.noteSetback(c.Id, setback{failure: a.table.host.failureOf(kind.Result{Reason: "its check: " + executor.Reason(*result)})})
+		a.noteSetback(c.Id, setback{failure: executor.Reason(kind.Result{Reason: "its check: " + executor.Reason(*result)})})
 	}
 }
 

@@ -346,23 +346,3 @@ func TestAWaitHoldsOnlyTheDestinationThatAskedForIt(t *testing.T) {
 		require.Equal(t, "busy", a.Breakers()[0].Destination)
 	})
 }
-
-func TestADestinationIsRefusedUntilTheUpgradeIsFinished(t *testing.T) {
-	run(t, func(t *testing.T, s *site) {
-		var format atomic.Uint32
-		format.Store(4)
-		s.crane.ends(kind.NotSent)
-		a := s.start("a", func(cfg *host.Config) { cfg.Format = format.Load })
-		named := script{Opens: []*tesselv1.Promise{{Action: "lift", Destination: "crane 7"}}}
-		require.Contains(t, a.send(named.to(box)).Refusal.GetReason(), "tessel upgrade finish")
-		id := a.owe()
-		pass(time.Minute)
-		require.Empty(t, s.commitment(box, id).LastFailure)
-		require.Equal(t, id, a.Breakers()[0].Commitment)
-
-		format.Store(5)
-		a.save(box, named)
-		pass(time.Minute)
-		require.NotEmpty(t, s.commitment(box, id).LastFailure)
-	})
-}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
-	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/host/decide"
 )
 
@@ -43,19 +42,6 @@ type foundEnded struct {
 
 func (f foundEnded) record(d *decide.Draft, c *tesselv1.Commitment) { d.Evidence(c, f.ending) }
 
-// report returns nil if a format cannot keep it. An earlier one takes work that was found done only as its call's answer.
-func (f foundEnded) report(format uint32) *tesselv1.Report {
-	switch {
-	case format >= commitment.KeepsFindings:
-		return commitment.FromCheck(f.id, f.key, f.ending)
-	case f.ending.State != tesselv1.CommitmentState_FULFILLED || f.release == nil:
-		return nil
-	}
-	answer := f.ending.CloneVT()
-	answer.Basis, answer.Reason = tesselv1.Basis_REPORT, "a check found it done"
-	return &tesselv1.Report{Commitment: f.id, Release: f.release, Outcome: &tesselv1.Report_Settled{Settled: answer}}
-}
-
 // foundAtWork is a check's word that the work is under way.
 type foundAtWork struct {
 	checkedCall
@@ -80,26 +66,9 @@ func (h heardOnBoard) record(d *decide.Draft, c *tesselv1.Commitment) { d.Report
 // passOn sends an ending that no step of this host will have to the inbox. e may be nil.
 // Work under way is told again, and so is a report that has had no answer.
 func (a *incarnation) passOn(e evidence) {
-	found, ended := e.(foundEnded)
-	if !ended {
-		return
+	if found, ended := e.(foundEnded); ended {
+		a.post(commitment.FromCheck(found.id, found.key, found.ending))
 	}
-	if report := found.report(a.Format()); report.GetChecked() != nil {
-		a.post(report)
-	} else if report != nil {
-		a.table.postIfSettled(a.id, report)
-	}
-}
-
-// postIfSettled keeps a finding that passes for an answer from giving a doubt a false basis. The next holder checks that again.
-func (t *table) postIfSettled(subject string, report *tesselv1.Report) {
-	t.host.goroutines.Go(func() {
-		answer, _ := t.query(&pb.Query{Query: &pb.Query_Commitment{Commitment: &tesselv1.GetCommitmentRequest{Subject: subject, Id: report.Commitment}}})
-		if answer.GetCommitment().GetState().Settled() {
-			t.ending.releases.Add(1)
-			t.postReport(subject, report)
-		}
-	})
 }
 
 func (a *incarnation) addFinding(id string, e evidence) {

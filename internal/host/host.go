@@ -44,8 +44,6 @@ type Config struct {
 	Memory  Memory
 	// Format returns the newest that the site accepts. It must be quick. Nil means this version's.
 	Format func() uint32
-	// AwaitsDates is as in membership.View. It may be nil.
-	AwaitsDates func() int64
 	// HostOfCommand names a host of the site that has a kind's command, or returns "". It may be nil.
 	HostOfCommand func(kind, command string) string
 	// MayCall says why no performer may be called now, or returns nil. It must be quick, and may be nil.
@@ -108,7 +106,6 @@ type Host struct {
 	self          *tesselv1.Host
 	cluster       Cluster
 	format        func() uint32
-	awaitsDates   func() int64
 	hostOfCommand func(kind, command string) string
 	// provisional is nil unless the cluster is one.
 	provisional Provisional
@@ -188,7 +185,7 @@ type Host struct {
 // New starts a host.
 func New(config Config) *Host {
 	h := &Host{
-		self: config.Self, cluster: config.Cluster, format: config.Format, awaitsDates: config.AwaitsDates, hostOfCommand: config.HostOfCommand, clock: config.Clock,
+		self: config.Self, cluster: config.Cluster, format: config.Format, hostOfCommand: config.HostOfCommand, clock: config.Clock,
 		log:   cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		kinds: map[string]*hostedKind{},
 		memory: Memory{

@@ -132,7 +132,7 @@ func (a *incarnation) EarlierWait(promise *tesselv1.Promise) *timestamppb.Timest
 
 // reportEarlierWaits is for a tractor that has rebooted in a lane. It may be taken over before it records that doubt.
 func (a *incarnation) reportEarlierWaits() {
-	if !a.onBoard() || a.Format() < commitment.KeepsLateAnswers {
+	if !a.onBoard() {
 		return
 	}
 	for _, c := range a.view.Owed(commitment.Released.Has) {

@@ -8,7 +8,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // ReportWithin implements decide.Host.
@@ -17,17 +16,6 @@ func (a *incarnation) ReportWithin(c *tesselv1.Commitment) time.Duration {
 		return 0
 	}
 	return a.kind.actions[c.Promise.Action].reportWithin
-}
-
-var errLongActionsWait = refusal.AwaitsFinish("a long action", commitment.KnowsLongActions)
-
-// awaitsFinish holds back an action that became long after it was promised, while its acceptance could not be saved.
-func (a *incarnation) awaitsFinish(c *tesselv1.Commitment, action *action) bool {
-	if action.reportWithin == 0 || a.Format() >= commitment.KnowsLongActions {
-		return false
-	}
-	a.noteUnperformed(c, errLongActionsWait.Reason)
-	return true
 }
 
 // accepts reports whether a call or a check has found the outside system at work. That needs a release whose token it was given.

@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 // A read runs the kind's code, which may end the process, and its reader then goes to the next. So it too runs on trial; see trial.go.
@@ -63,9 +62,6 @@ func (r *stateRead) beginTrial(ctx context.Context) (end func(cleared bool), _ e
 	}
 	last := unendedTrialOf(r.image.Trials, note.Input, note.Suspect)
 	blamed := r.suspected || h.diedIn != nil && h.diedIn(suspectDigest(r.id, note.Input))
-	if blamed && r.image.Authority.GetRetired() && h.Format() < shard.KeepsRetiredReadable {
-		return nil, refusal.AwaitsFinish("reading a retired subject's state again, after a process died during that,", shard.KeepsRetiredReadable)
-	}
 	if last.Deaths() == 0 && !blamed {
 		if local := h.localTrial(note); local != nil {
 			return func(bool) { local.unmark() }, nil

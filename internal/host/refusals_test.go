@@ -8,11 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/host"
-	"github.com/tessel-freight/tessel/internal/shard"
 )
 
 func TestAQueuedRequestThatDoesNotFitItsSubjectsStateIsRefused(t *testing.T) {
@@ -43,20 +41,6 @@ func TestAQueuedRequestThatDoesNotFitItsSubjectsStateIsRefused(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestBeforeTheFinishNoParkedRequestRetires(t *testing.T) {
-	run(t, func(t *testing.T, s *site) {
-		began := time.Now()
-		s.start("a", func(config *host.Config) {
-			config.Format = func() uint32 { return shard.Retires }
-			config.Kinds[0].Kind = elsewhere{away: func(*kind.Input) bool { return time.Since(began) < 2*time.Second }}
-		})
-		s.post(queued("q", script{Retire: true}, time.Hour))
-		pass(time.Minute)
-		require.False(t, s.describe(box).Retired)
-		require.Empty(t, s.describe(box).Parked)
-	})
 }
 
 // stalls is given up as hung.

@@ -8,8 +8,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
-	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/host/executor"
 )
 
 // A hand-back or a doubt says why its call failed, and what wait was asked for. A check that decides nothing, and a call whose
@@ -19,14 +17,6 @@ import (
 type setback struct {
 	failure   string
 	notBefore *timestamppb.Timestamp
-}
-
-// failureOf is empty until the site's format has room for it.
-func (h *Host) failureOf(result kind.Result) string {
-	if h.Format() < commitment.NotesFailures {
-		return ""
-	}
-	return executor.Reason(result)
 }
 
 // worthSaving spaces setbacks at gaps that double, since a reason may differ each time, as by a port's number.

@@ -143,8 +143,6 @@ func (a *incarnation) giveUpForlorn() (done bool) {
 		unchecked := action == nil || action.canCheck && a.retries[c.Id].fruitless == 0
 		called := a.attempts.has(c.Id) || a.ended.find(func(at *attempt) bool { return at.commitment.Id == c.Id }) != nil
 		switch {
-		case a.Format() < commitment.GivesUpDoubts:
-			a.lookAgainIn(longestAlarm)
 		case unchecked || a.awaitsWord(c):
 		case called || slices.ContainsFunc(a.findings, func(f *finding) bool { return f.commitment == c.Id }), !a.mayEnd(c):
 			a.lookAgainIn(recheck)

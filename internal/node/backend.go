@@ -13,7 +13,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/core/subject"
-	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/routing/dispatch"
 	"github.com/tessel-freight/tessel/internal/routing/route"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -91,17 +90,6 @@ func (n *lifetime) eraOf(site string) uint64 {
 		return guest.roster.View().Routes.GetEra()
 	}
 	return 0
-}
-
-// formatOf is as in replica.Config.
-func (n *lifetime) formatOf(site string) uint32 {
-	if site == n.cfg.Site {
-		return n.roster.Format()
-	}
-	if guest := n.visits.to(site); guest != nil {
-		return guest.roster.Format()
-	}
-	return version.Oldest
 }
 
 // forcingsOf is as in replica.Config.

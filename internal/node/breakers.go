@@ -124,9 +124,6 @@ func onBoardWarnings(links []*pb.TractorLink) (warnings []string) {
 		if link.UploadRefused != "" {
 			note(link, "the site refuses the upload, so nothing is saved", link.UploadRefused)
 		}
-		if link.StartRefused != "" {
-			note(link, "the site does not let an action start", link.StartRefused)
-		}
 		if link.FailingApp != "" {
 			note(link, "a child of the app was started again", link.FailingApp)
 		}

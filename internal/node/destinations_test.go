@@ -44,14 +44,12 @@ func TestWhatKeepsFailingShowsBeforeAndAfterAnUpgradeIsFinished(t *testing.T) {
 			_, err := c.Send(t.Context(), &tesselv1.SendRequest{Subject: subject, Command: "append", Data: order})
 			return err
 		}
-		require.ErrorContains(t, owe("north", "done"), "tessel upgrade finish")
 		require.NoError(t, owe("", "barred"))
 		require.NoError(t, owe("", "unclear"))
 		s.Await("the calls' warning", warns("calls of log/office keep failing on s"))
 		s.Await("the checks' warning", warns("checks of log/office keep failing on s"))
 		before := describe(t, c, subject).Owes
 		require.Contains(t, before[0].Wait.GetReason(), "barred")
-		require.Empty(t, before[0].LastFailure+before[1].LastFailure)
 
 		s.Finish()
 		time.Sleep(time.Minute)

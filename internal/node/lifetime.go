@@ -189,7 +189,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 		}
 	}
 	n.mesh = transport.New(transport.Config{
-		Cluster: cfg.meshName(), OtherCluster: n.meetOtherSite, WentBack: n.failed.Report,
+		Cluster: cfg.meshName(), OtherCluster: n.meetOtherSite, WentBack: n.failed.Report, CheckOlder: membership.CheckFinished,
 		Name: cfg.Name, Boot: n.boot, Worker: !cfg.isServer(), Listener: peers, MaxInbound: cfg.shares.Accepted, Env: cfg.Env, Log: cfg.Log,
 		Keys: cfg.keys, Site: cfg.Site, OpenTo: membership.OpenChannels(),
 	})
@@ -221,7 +221,6 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.host = host.New(host.Config{
 		Inquire: n.inquiries.ask, Build: kind.Describe(cfg.Kinds).Build, MarkTrial: markTrial, MarkSuspect: markSuspect, DiedIn: n.aServerDiedIn, Replicas: replicas, WarmFiles: warmFiles, Cores: cfg.Env.Cores,
 		KeepsTarget: func(matches func(uint64) bool) bool { return n.roster.View().KeepsTarget(matches) },
-		AwaitsDates: func() int64 { return n.roster.View().AwaitsDates() },
 		Format:      n.roster.Format, HostOfCommand: func(kind, command string) string { return n.roster.View().HostOfCommand(kind, command) },
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake}, MayCall: n.mayReachOut,
@@ -233,7 +232,7 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.states.listen(n)
 	n.dispatcher = dispatch.New(dispatch.Config{
 		Mesh: n.mesh, Roster: n.roster, Host: n.host, Leader: n.groups.shards, Fleet: n.fleet, Shards: n.router,
-		Clock: n.clock, ConfirmTime: n.clock.Confirm, LongTargets: kind.LongTargetsOf(cfg.Kinds),
+		Clock: n.clock, ConfirmTime: n.clock.Confirm,
 	})
 	n.parts.AddStop(n.router.Close)
 	n.parts.AddStop(n.host.Close)

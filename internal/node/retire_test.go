@@ -72,18 +72,3 @@ func TestRetiredSubjectsLeaveEveryHostsMemory(t *testing.T) {
 		require.Zero(t, inMemory())
 	})
 }
-
-func TestRetiringWaitsForTheFinish(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
-		c := s.Unfinished().Found().Client()
-		_, err := c.Send(t.Context(), lastAppend("s/log/a"))
-		require.True(t, refusal.IsAwaitingFinish(err), err)
-		_, err = c.Admin().RetireSubject(t.Context(), retirementOf("s/log/a"))
-		require.True(t, refusal.IsAwaitingFinish(err), err)
-		s.Finish()
-		_, err = c.Send(t.Context(), lastAppend("s/log/a"))
-		require.NoError(t, err)
-	})
-}

@@ -2,12 +2,9 @@ package node
 
 import (
 	"context"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
-	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -36,28 +33,13 @@ func (n *lifetime) shareRevocations() {
 	})
 }
 
-// revocationWarnings names the only hosts that can stay behind. Any other has the list within a second of being heard.
-func (n *lifetime) revocationWarnings(view *membership.View) []string {
-	var behind []string
-	for name := range view.Heard {
-		if speaks := n.mesh.Version(name); speaks != 0 && speaks < version.PassesRevocations {
-			behind = append(behind, name)
-		}
-	}
-	if behind == nil || n.cfg.keys.Edition() == "" {
-		return nil
-	}
-	slices.Sort(behind)
-	return []string{"revocations are not passed on to " + strings.Join(behind, ", ") + ", of an earlier release; until the upgrade, copy revocations.pem to each"}
-}
-
 func (n *lifetime) passRevocations(ctx context.Context) {
 	for given := map[membership.Link][]byte{}; syncx.Sleep(ctx, revocationsEvery); {
 		next := map[membership.Link][]byte{}
 		for name, member := range n.roster.View().Heard {
 			next[member.Link] = given[member.Link]
 			list := n.cfg.keys.NewsAfter(given[member.Link])
-			if list != nil && n.mesh.Version(name) >= version.PassesRevocations && n.mesh.Offer(name, membership.RevocationsChannel, list) {
+			if list != nil && n.mesh.Offer(name, membership.RevocationsChannel, list) {
 				next[member.Link] = list
 			}
 		}

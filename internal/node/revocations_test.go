@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
-	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/pki"
@@ -45,31 +43,5 @@ func TestARevocationReachesEveryServerAndOutlastsItsFile(t *testing.T) {
 		s.Start("yard3")
 		require.Error(t, ask("yard3", lost))
 		require.NoError(t, ask("yard3", sound))
-	})
-}
-
-// It changes version.Peers, and so is not parallel.
-func TestTheStatusNamesServersThatTakeNoRevocations(t *testing.T) {
-	current := version.Peers
-	defer func() { version.Peers = current }()
-	version.Peers.Newest = version.PassesRevocations - 1
-	synctest.Test(t, func(t *testing.T) {
-		s := secureSite(t, nodetest.NewNetwork(1), pkitest.New(t), "yard").Found()
-		credential := pkitest.File(t, s.Authority.Issue(pki.Identity{Role: pki.Read, Name: "lee"}))
-		c, err := client.New([]string{"yard1:2"}, client.WithCredential(credential), client.WithDialer(s.Net.Boot("office").Dial))
-		require.NoError(t, err)
-		defer c.Close()
-		warnings := func() string {
-			status, err := c.Admin().GetSite(t.Context(), new(tesselv1.GetSiteRequest))
-			require.NoError(t, err)
-			return strings.Join(status.Warnings, "\n")
-		}
-		require.NotContains(t, warnings(), "revocations")
-		s.Authority.Revoke(s.Authority.Issue(pki.Identity{Role: pki.Read, Name: "kim"}))
-		for _, disk := range s.Disks {
-			s.Authority.Install(disk, nil)
-		}
-		time.Sleep(8 * time.Second)
-		require.Contains(t, warnings(), "revocations are not passed on to yard")
 	})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -229,20 +228,6 @@ func TestARoomThatWasOnlyCutOffWaitsForNoOther(t *testing.T) {
 			return len(status.Rooms) > 0 && len(status.Rooms[0].WouldStop) == 0
 		})
 		load.Verify()
-	})
-}
-
-func TestRoomsWaitForTheFinishOfAnUpgrade(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		s := newRoomedSite(t, "aabc")
-		s.Unfinished().Found()
-		require.Empty(t, s.awaitWarning("the site does not go by rooms until its upgrade is finished").Rooms)
-		_, err := s.Client().Admin().SetRoomRule(t.Context(), &tesselv1.SetRoomRuleRequest{Relaxed: true})
-		require.True(t, refusal.Is(err, refusal.WrongState), "%v", err)
-		require.ErrorContains(t, err, "upgrade finish")
-		s.Finish()
-		s.awaitSafety()
 	})
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
-	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/host"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -85,11 +84,8 @@ func (s *stateReaders) serve(ctx context.Context, from string, ask *pb.Ask) {
 // read prefers this process.
 func (s *stateReaders) read(ctx context.Context, id string) (state *tesselv1.SubjectState, err error) {
 	n := s.node
-	if view := n.roster.View(); view.Format < version.ReadsStates {
-		if view.Heard[n.roster.Name()].GetSiteId() == 0 {
-			return nil, refusal.New(refusal.Unavailable, "%s has not reached its site yet", n.roster.Name())
-		}
-		return nil, refusal.AwaitsFinish("reading a state", version.ReadsStates)
+	if n.roster.View().Heard[n.roster.Name()].GetSiteId() == 0 {
+		return nil, refusal.New(refusal.Unavailable, "%s has not reached its site yet", n.roster.Name())
 	}
 	if n.cfg.guest { // It hears no workers, so it leaves the choice to the shard's leader.
 		return s.ask(ctx, n.roster.View().Leaders[subject.Shard(id, n.cfg.Shards)].Link.Name, id)
@@ -98,9 +94,9 @@ func (s *stateReaders) read(ctx context.Context, id string) (state *tesselv1.Sub
 	if len(view.Heard) == 0 {
 		return nil, refusal.New(refusal.Unavailable, "the shard of %s did not answer", id)
 	}
-	err = refusal.New(refusal.NoHost, "no running server or worker of version %d or later has the kind %q", version.ReadsStates, kindName)
+	err = refusal.New(refusal.NoHost, "no running server or worker has the kind %q", kindName)
 	// A shard does not list a retired subject's events. So where one build fails on a journal, each other is asked.
-	for view = view.Since(version.ReadsStates); ; {
+	for {
 		name := n.roster.Name()
 		if view.Heard[name].Runs(kindName) {
 			state, err = n.host.ReadState(ctx, id)

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -183,20 +182,6 @@ func TestCodeThatFailsOrHangsKeepsNoOtherStateFromItsReaders(t *testing.T) {
 		}
 		require.EqualValues(t, 1, hanging.Load())
 		_, code = getState(t, api, "s/notebook/sound")
-		require.Empty(t, code)
-	})
-}
-
-func TestReadingAStateWaitsForTheFinish(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3).Unfinished().Found()
-		save(t, s.Client(), "e", precious)
-		_, code := getState(t, s.Direct("s1"), precious)
-		require.Equal(t, refusal.WrongState, code)
-		s.Finish()
-		time.Sleep(time.Second)
-		_, code = getState(t, s.Direct("s1"), precious)
 		require.Empty(t, code)
 	})
 }

@@ -35,7 +35,7 @@ func retireDiary(t *testing.T, c *client.Client, id string) {
 
 func TestAReadThatKeepsKillingServersIsSetAside(t *testing.T) {
 	longtest.Only(t)
-	for _, subject := range []string{"held", "retired", "retired before the finish"} {
+	for _, subject := range []string{"held", "retired"} {
 		t.Run(subject, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
@@ -53,9 +53,6 @@ func TestAReadThatKeepsKillingServersIsSetAside(t *testing.T) {
 						return data
 					}
 					cfg.Kinds = append(cfg.Kinds, hosted)
-				}
-				if subject == "retired before the finish" {
-					s.UnfinishedAt(5)
 				}
 				c := s.Found().Client()
 				_, _, err := note.Send(t.Context(), c, diary, "x")
@@ -89,14 +86,10 @@ func TestAReadThatKeepsKillingServersIsSetAside(t *testing.T) {
 					deaths++
 					require.LessOrEqual(t, deaths, 1+limits.Trials)
 				}
-				if victim.Store(""); subject == "retired before the finish" {
-					require.Equal(t, refusal.WrongState, code)
-					s.Finish()
-				} else {
-					require.Equal(t, refusal.Stopped, code)
-					s.Await("the status to say so", func(status *tesselv1.SiteStatus) bool { return status.Stalled.GetNotRunning() == 1 })
-					time.Sleep(30 * time.Second)
-				}
+				victim.Store("")
+				require.Equal(t, refusal.Stopped, code)
+				s.Await("the status to say so", func(status *tesselv1.SiteStatus) bool { return status.Stalled.GetNotRunning() == 1 })
+				time.Sleep(30 * time.Second)
 				time.Sleep(time.Second)
 				require.Empty(t, read(), "it was sound after all")
 			})

@@ -101,7 +101,7 @@ func (n *lifetime) status(ctx context.Context, mapVersion uint64) *tesselv1.Site
 	n.reportArchive(status, m, view)
 	status.Code = codeInUse(view, n.fleet.Code())
 	status.Warnings = append(status.Warnings, codeWarnings(view, status.Tractors)...)
-	status.Warnings = slices.Concat(status.Warnings, commandWarnings(view), n.expiryWarnings(), n.revocationWarnings(view))
+	status.Warnings = slices.Concat(status.Warnings, commandWarnings(view), n.expiryWarnings())
 	status.Warnings = append(status.Warnings, oldTractorWarnings(n.fleet.AwaitingUpgrade())...)
 	status.Warnings = append(status.Warnings, fullTractorWarnings(status.Tractors)...)
 	status.Warnings = append(status.Warnings, strayReportWarnings(status.Hosts)...)

@@ -139,7 +139,7 @@ func ruleAcrossAnAbandonment(t *testing.T, unfinished bool, ahead time.Duration)
 			s.Start("s3")
 		}
 		awaitProblem(s, "no leader")
-		_, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true, MayRepeat: unfinished, NothingLost: setBack})
+		_, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true, NothingLost: setBack})
 		require.NoError(t, err)
 		time.Sleep(5 * time.Second)
 		_, err = c.API().ResolveCommitment(t.Context(), before)

@@ -46,7 +46,7 @@ func TestANewSiteStartsAtTheCurrentFormat(t *testing.T) {
 		status := s.AwaitHealth()
 		require.EqualValues(t, version.Current, status.Upgrade.Format)
 		require.Empty(t, status.Warnings)
-		require.Equal(t, []uint32{6, 6, 6}, folderFormats(t, s))
+		require.Equal(t, []uint32{7, 7, 7}, folderFormats(t, s))
 	})
 }
 
@@ -64,12 +64,12 @@ func TestASiteKeepsItsFormatUntilAnOperatorFinishes(t *testing.T) {
 		status := s.AwaitHealth()
 		require.EqualValues(t, version.Oldest, status.Upgrade.Format)
 		require.Contains(t, status.Warnings[0], "is not finished")
-		require.Equal(t, []uint32{4, 4, 4}, folderFormats(t, s))
+		require.Equal(t, []uint32{6, 6, 6}, folderFormats(t, s))
 
 		s.Finish()
 		s.Finish()
 		require.Empty(t, s.AwaitHealth().Warnings)
-		require.Equal(t, []uint32{6, 6, 6}, folderFormats(t, s))
+		require.Equal(t, []uint32{7, 7, 7}, folderFormats(t, s))
 		load.Verify()
 	})
 }
@@ -93,11 +93,11 @@ func TestAFinishSurvivesAPowerCutAtAnyPoint(t *testing.T) {
 				s.Start("s1", "s2", "s3")
 				time.Sleep(3 * time.Second)
 				if status := s.AwaitHealth(); !decided && status.Upgrade.Format == version.Oldest {
-					require.Equal(t, []uint32{4, 4, 4}, folderFormats(t, s), "a finish that did not happen leaves the way back open")
+					require.Equal(t, []uint32{6, 6, 6}, folderFormats(t, s), "a finish that did not happen leaves the way back open")
 					s.Finish()
 				}
 				require.EqualValues(t, version.Current, s.AwaitHealth().Upgrade.Format)
-				require.Equal(t, []uint32{6, 6, 6}, folderFormats(t, s))
+				require.Equal(t, []uint32{7, 7, 7}, folderFormats(t, s))
 				load.Verify()
 			})
 		})
@@ -112,7 +112,7 @@ func TestARestoreKeepsItsBackupsFormat(t *testing.T) {
 		after := s.Backup()
 		s.Restore(before)
 		require.EqualValues(t, version.Oldest, s.AwaitHealth().Upgrade.Format)
-		require.Equal(t, []uint32{4, 4, 4}, folderFormats(t, s))
+		require.Equal(t, []uint32{6, 6, 6}, folderFormats(t, s))
 		s.Restore(after)
 		require.EqualValues(t, version.Current, s.AwaitHealth().Upgrade.Format)
 	})
@@ -121,7 +121,7 @@ func TestARestoreKeepsItsBackupsFormat(t *testing.T) {
 func TestAnUpgradeIsFinishedOverHTTP(t *testing.T) {
 	inUnfinishedSite(t, func(t *testing.T, s *nodetest.Site) {
 		_, site := get(t, s, "http://s1:2/v1/site")
-		require.Regexp(t, `"upgrade":\s*{\s*"format":\s*4,\s*"version":\s*6,\s*"waiting"`, site)
+		require.Regexp(t, `"upgrade":\s*{\s*"format":\s*6,\s*"version":\s*7,\s*"waiting"`, site)
 		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
 			return s.Net.Boot("client").Dial(ctx, address)
 		}

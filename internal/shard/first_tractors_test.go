@@ -71,12 +71,12 @@ func TestATractorOfTheFirstReleaseIsNotToldThatARepeatedActionNeverRan(t *testin
 	}
 }
 
-func TestATractorBeforeVersion4IsGivenNoSubject(t *testing.T) {
+func TestATractorBeforeTheLastReleaseIsGivenNoSubject(t *testing.T) {
 	r := newRig(t)
 	r.ok(r.begin(job, runA))
 	for tractor := range uint32(version.Current + 1) {
 		answer := r.Query(&pb.Query{Query: &pb.Query_Base{Base: &pb.GetBase{Subject: job, Version: tractor}}})
-		require.Equal(t, tractor < 4, refusal.Is(answer.GetRefusal(), refusal.Invalid), tractor)
-		require.Equal(t, tractor < 4, answer.GetBase() == nil, tractor)
+		require.Equal(t, tractor < 6, refusal.Is(answer.GetRefusal(), refusal.Invalid), tractor)
+		require.Equal(t, tractor < 6, answer.GetBase() == nil, tractor)
 	}
 }

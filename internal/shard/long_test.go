@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/core/schema"
 	"github.com/tessel-freight/tessel/internal/core/version"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -86,7 +87,7 @@ func TestWordThatWaitsForATractorTakesNoRoomAndStillCounts(t *testing.T) {
 }
 
 func TestATractorOfTheLastReleaseIsGivenOnlyTheItemsThatItCanRead(t *testing.T) {
-	for runs, given := range map[uint32]int{version.Oldest: 1, version.Current: 2} {
+	for runs, given := range map[uint32]int{schema.FirstScreened: 1, version.Current: 2} {
 		r, tractor := newRig(t), hostOf(firstBoot)
 		tractor.Version = runs
 		r.ok(r.step(job, &entry{Run: firstBoot, Epoch: 1, Begin: &tesselv1.Begin{Host: tractor}, Commitments: changes{plain("c"), st.Release("c")}}))
@@ -109,7 +110,7 @@ func TestAnUpgradedTractorIsGivenTheItemsThatItWentPast(t *testing.T) {
 	given := func(after uint64) []*tesselv1.InboxItem {
 		return r.Query(&pb.Query{Query: &pb.Query_Standing{Standing: &pb.GetStanding{Subject: job, InboxAfter: after}}}).GetStanding().Inbox.Items
 	}
-	boot(firstBoot, 1, version.Oldest, plain("c"))
+	boot(firstBoot, 1, schema.FirstScreened, plain("c"))
 	r.ok(posted(commitment.FromOutside("c", &tesselv1.OutsideReport{Token: &tesselv1.Token{Release: new(tesselv1.Release)}, State: fulfilled})))
 	r.ok(st.Wish(job, "c"))
 	stocked := given(0)[0].Sequence

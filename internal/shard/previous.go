@@ -11,7 +11,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/schema"
-	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 // An older tractor may go on after its site's upgrade is finished. It would
@@ -42,7 +41,7 @@ func itemScreenFor(tractor *tesselv1.Host) *schema.Screen { return newerItem.Of(
 // requeueScreened puts the items that an older tractor was not given at the inbox's end, since it never reads behind those that it has had.
 // No step can have taken one: they are screened until the step that begins a newer run is saved.
 func (ib *inboxStore) requeueScreened(h *head, before, now *tesselv1.Host) {
-	if !before.IsTractor() || itemScreenFor(before) == nil || now.Version <= max(before.Version, version.Oldest) {
+	if !before.IsTractor() || itemScreenFor(before) == nil || now.Version <= max(before.Version, schema.FirstScreened) {
 		return
 	}
 	var screened []*tesselv1.InboxItem

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/schema"
 	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
@@ -16,14 +17,14 @@ func TestALeaderScreensOutANewerFieldInsideAnEntry(t *testing.T) {
 	step := pb.Encode(&pb.Command{Command: &pb.Command_Step{Step: &pb.Step{Entry: entry}}})
 	upload := pb.Encode(&pb.Command{Command: &pb.Command_Upload{Upload: &pb.Upload{Entries: [][]byte{entry}}}})
 	for _, command := range [][]byte{step, upload} {
-		require.Contains(t, Screen(command, version.Oldest).GetRefusal().GetReason(), "Promise.destination")
+		require.Contains(t, Screen(command, schema.FirstScreened).GetRefusal().GetReason(), "Promise.destination")
 		require.Nil(t, Screen(command, version.Current))
 	}
-	require.Equal(t, step, ListOnly(step, version.Oldest))
+	require.Equal(t, step, ListOnly(step, schema.FirstScreened))
 
 	var listed pb.Command
-	require.NoError(t, listed.UnmarshalVT(ListOnly(upload, version.Oldest)))
-	require.Nil(t, Screen(pb.Encode(&listed), version.Oldest))
+	require.NoError(t, listed.UnmarshalVT(ListOnly(upload, schema.FirstScreened)))
+	require.Nil(t, Screen(pb.Encode(&listed), schema.FirstScreened))
 	require.NotNil(t, listed.GetUpload().Forbidden, "what was changed must never be saved")
 }
 
@@ -32,7 +33,7 @@ func TestAnUploadIsListedWithoutItsNewerValues(t *testing.T) {
 		settle := &tesselv1.CommitmentChange_Settle{Settle: &tesselv1.Settlement{State: tesselv1.CommitmentState_CANCELLED, Basis: basis}}
 		entry := pb.Encode(&tesselv1.Entry{Commitments: []*tesselv1.CommitmentChange{{Id: "c", Change: settle}}})
 		upload := pb.Encode(&pb.Command{Command: &pb.Command_Upload{Upload: &pb.Upload{Entries: [][]byte{entry}}}})
-		require.NotNil(t, Screen(upload, version.Oldest), basis)
-		require.Nil(t, Screen(ListOnly(upload, version.Oldest), version.Oldest), basis)
+		require.NotNil(t, Screen(upload, schema.FirstScreened), basis)
+		require.Nil(t, Screen(ListOnly(upload, schema.FirstScreened), schema.FirstScreened), basis)
 	}
 }

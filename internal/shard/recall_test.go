@@ -11,6 +11,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
 
@@ -25,7 +26,7 @@ func TestATractorIsToldEachIDOfTheLastDayOnce(t *testing.T) {
 		r.ok(r.step(job, &entry{Time: timestamppb.New(at), Request: &tesselv1.Handled{Id: &tesselv1.RequestID{Name: name(position)}}}))
 	}
 	told := func(ask *pb.GetBase) (ids int) {
-		ask.Subject, ask.Version = job, 4
+		ask.Subject, ask.Version = job, version.Previous
 		next := func(id *tesselv1.RequestID) {
 			require.Equal(t, name(head-ids), id.Name)
 			ids++

@@ -80,11 +80,6 @@ func (rc *recovery) endStaleChain(d *draft) {
 	}
 }
 
-// KeepsUnsoundSteps reports whether a format has stale steps, and does not check their settlements.
-func KeepsUnsoundSteps(format uint32) bool {
-	return abandonmentsEcho.isIn(format) && !staleStepsSettleSoundly.isIn(format)
-}
-
 // checkStale judges a stale step's settlements.
 func (rc *recovery) checkStale(d *draft) (denied *pb.Result) {
 	if !rc.follows(staleStepsSettleSoundly) {

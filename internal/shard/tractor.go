@@ -39,7 +39,7 @@ func (v *view) standing(h *head, q *pb.GetStanding) *pb.Answer {
 	} else if s.Authority.Holder.GetHost().IsTractor() {
 		s.Inbox = v.screenedInbox(h, q.InboxAfter, pageOf(0), itemScreenFor(s.Authority.Holder.Host))
 		v.addSettled(h, s)
-		s.MoveWaits = q.Version >= 5 && v.waiting(h, aboutMove()) != nil
+		s.MoveWaits = v.waiting(h, aboutMove()) != nil
 	}
 	if q.Tractor != "" {
 		s.Runs = v.runsOf(h, q.Tractor)
@@ -93,7 +93,7 @@ func (v *view) awaitedTractors(h *head) (runs []*pb.Run) {
 }
 
 func (v *view) base(h *head, q *pb.GetBase) *pb.Answer {
-	// A server of version 4 still passes such a tractor's calls on.
+	// A server of the last release still passes such a tractor's calls on.
 	if runs := version.Of(q.Version); version.TooOld(runs) {
 		return Refused(invalid("a tractor of version %d is given no subject; upgrade it", runs))
 	}

@@ -24,7 +24,7 @@ func forEachArchive(t *testing.T, test func(t *testing.T, s *memorySite, kept *r
 		t.Run(release, func(t *testing.T) {
 			inMemory(t, func(t *testing.T, s *memorySite) {
 				kept := s.resume(release + ".archived")
-				s.Disks = nodetest.Unpack(t, "testdata/"+release+".archived.zip")
+				s.Disks = nodetest.UnpackUpgraded(t, "testdata/"+release+".archived.zip", servers...)
 				objects, adjust := archive.Folder(s.Disks["archive"], "/data"), s.Adjust
 				s.Adjust = func(cfg *node.Config) {
 					adjust(cfg)

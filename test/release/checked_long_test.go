@@ -39,11 +39,11 @@ import (
 // One tractor of that release is offline from before the first restart until after the last finish.
 
 func TestTwoSitesRollForwardBackAndForwardAndFinishUnnoticed(t *testing.T) {
-	withEachLinkingRelease(t, func(t *testing.T, old release) { playUpgrade(t, old, "rolling.yaml", false) })
+	playUpgrade(t, lastRelease(t), "rolling.yaml", false)
 }
 
 func TestEveryPromiseHoldsThroughARoughUpgrade(t *testing.T) {
-	withEachLinkingRelease(t, func(t *testing.T, old release) { playUpgrade(t, old, "rough.yaml", true) })
+	playUpgrade(t, lastRelease(t), "rough.yaml", true)
 }
 
 // rounds are forward, back and forward.

@@ -24,8 +24,8 @@ import (
 )
 
 func TestAnOldTractorIsRefusedAndSyncsOnceItIsUpgraded(t *testing.T) {
-	for version, commit := range map[int]string{1: firstRelease, 3: "72dbc1e"} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { upgradeUnderOldTractors(t, version, buildRelease(t, commit)) })
+	for _, version := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { upgradeUnderOldTractors(t, version, buildRelease(t, version)) })
 	}
 }
 
@@ -47,6 +47,11 @@ func upgradeUnderOldTractors(t *testing.T, version int, old release) {
 
 	for _, name := range servers {
 		s.hosts[name].Stop()
+	}
+	s.requireLeftAlone(servers[0])
+	for _, name := range servers {
+		var out strings.Builder
+		require.Zero(t, cli.Run(t.Context(), []string{"upgrade", "folder", filepath.Join(s.Dir, name)}, nil, &out, &out), &out)
 	}
 	s.start("1", servers...)
 	s.await("the site is whole", s.serversAreWhole)
@@ -98,7 +103,7 @@ func (s *realSite) sendToOld(tractor string, order depot.Order) tesselv1.Status 
 }
 
 func (s *realSite) requireRefusedAsTooOld() {
-	const reason = "the server runs version 3 of Tessel or an earlier one"
+	const reason = "the server runs a version of Tessel before 6"
 	_, err := s.client.API().ListCommitments(s.t.Context(), &tesselv1.ListCommitmentsRequest{Action: "no such action"})
 	require.ErrorContains(s.t, err, reason)
 	_, err = s.client.Send(s.t.Context(), request("box", depot.Order{Note: "never sent"}))
@@ -129,14 +134,20 @@ func TestAPowerCutAtAnyEarlyWriteOfTheFirstStartLosesNothing(t *testing.T) {
 }
 
 func TestAnOldTractorKeepsItsSubjectWhileTheLastReleaseLeadsItsShard(t *testing.T) {
+	last := lastRelease(t)
+	for _, version := range []int{4, 5} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { rollUnderAnOldTractor(t, buildRelease(t, version), last) })
+	}
+}
+
+func rollUnderAnOldTractor(t *testing.T, old, last release) {
 	const lease = 10 * time.Second
-	third, last := buildRelease(t, "72dbc1e"), buildRelease(t, fourthRelease)
 	s := startSite(t, last.depot)
-	s.addTractor("t1", third.depot)
+	s.addTractor("t1", old.depot)
 	s.await("its first run has begun", func() bool { return s.describe("t1").GetHolder().IsTractor() })
 	s.hosts["t1"].Stop()
 	s.hosts["t1"].Prepare = func(cmd *exec.Cmd) { cmd.Env = append(cmd.Env, "TESSEL_LEASE="+lease.String()) }
-	s.start(third.depot, "t1")
+	s.start(old.depot, "t1")
 	s.awaitOldHolder("t1", lease)
 	orders := []depot.Order{{Note: "before"}, {Note: "refused", Lift: true}}
 	s.await("it is linked", func() bool { return s.sendToOld("t1", orders[0]) == tesselv1.Status_SAVED })

@@ -4,38 +4,30 @@ package release
 
 import (
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/test/release/depot"
 )
 
-func TestTheLastReleaseOnAFinishedSite(t *testing.T) { withEachLinkingRelease(t, runOnAFinishedSite) }
-
-func runOnAFinishedSite(t *testing.T, old release) {
+func TestTheLastReleaseOnAFinishedSite(t *testing.T) {
+	old := lastRelease(t)
 	t.Run("it refuses folders and backups, and changes nothing", func(t *testing.T) { refuseFinishedData(t, old) })
 	t.Run("its tractor meets parked work, rulings and a takeover", func(t *testing.T) { workOldTractor(t, old) })
-	if old.version < commitment.HasDestinations {
-		t.Run("its tractor parks a destination until it is upgraded", func(t *testing.T) { parkNewerWork(t, old) })
-	}
 }
 
 func refuseFinishedData(t *testing.T, old release) {
-	reason := old.says("it has format 6, and this version reads formats 1 to %d")
+	reason := old.says("it has format 7, and this version reads formats 1 to %d")
 	s := startSite(t, old.depot)
 	s.addTractor("t1", old.depot)
 	s.awaitOnBoard("t1")
@@ -68,7 +60,7 @@ func refuseFinishedData(t *testing.T, old release) {
 	for _, args := range [][]string{{"backup", "verify"}, {"backup", "restore", "--config", settings}} {
 		out, err := exec.Command(old.tessel, append(args, after)...).CombinedOutput()
 		require.Error(t, err, "%s", out)
-		require.Contains(t, string(out), old.says("format 6, and this version knows only up to %d"))
+		require.Contains(t, string(out), old.says("format 7, and this version knows only up to %d"))
 		out, err = exec.Command(old.tessel, append(args, before)...).CombinedOutput()
 		require.NoError(t, err, "%s", out)
 	}
@@ -100,7 +92,7 @@ func workOldTractor(t *testing.T, old release) {
 	s := startSite(t, "buggy")
 	s.addTractor("t1", old.depot)
 	s.awaitOnBoard("t1")
-	require.EqualValues(t, 6, s.status().Upgrade.Format)
+	require.EqualValues(t, version.Current, s.status().Upgrade.Format)
 	require.EqualValues(t, old.version, s.describe("t1").Tractor.Version)
 	names := []string{"t1", "box", "box2"}
 	onBoard := func(order depot.Order) *tesselv1.Receipt { return s.sendVia(s.onBoard["t1"], request("t1", order)) }
@@ -189,45 +181,4 @@ func workOldTractor(t *testing.T, old release) {
 	undock()
 	requireWorking()
 	require.NotContains(t, s.log("t1"), "a subject stopped")
-}
-
-func parkNewerWork(t *testing.T, old release) {
-	const (
-		subject = "yard/log/logger"
-		waits   = "the tractor logger runs version 4 of Tessel, and a field of version 5 waits until that is upgraded or taken over"
-	)
-	var calls atomic.Int32
-	target := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { calls.Add(1) }))
-	t.Cleanup(target.Close)
-	s := startSite(t, current)
-	install(t, s.Dir, "logger", old.tessel)
-	tractor, err := s.AddTractor("logger", 0, map[string]config.Target{"crane": {URL: target.URL}})
-	require.NoError(t, err)
-	s.hosts["logger"] = tractor.Process
-	s.await("it holds its subject", func() bool {
-		d, _ := s.client.API().Describe(t.Context(), &tesselv1.DescribeRequest{Subject: subject})
-		return d.GetHolder().IsTractor() && d.Tractor.GetHolds()
-	})
-
-	binary, err := proto.Marshal(&tesselv1.Append{Commitments: []*tesselv1.Call{{Target: "crane", Destination: "south"}}})
-	require.NoError(t, err)
-	for _, req := range []*tesselv1.SendRequest{
-		{RequestId: "json", Command: "append", Data: []byte(`{"commitments":[{"target":"crane","destination":"north"}]}`)},
-		{RequestId: "binary", Command: "append.proto", Data: binary},
-		{RequestId: "wrong", Command: "append", Data: []byte(`{"commitments":[{"target":"nowhere"}]}`)},
-	} {
-		req.Subject, req.QueueSeconds = subject, 600
-		require.Equal(t, tesselv1.Status_QUEUED, s.sendVia(s.client, req).Status)
-	}
-	parked := func() string { return s.tessel("", "parked", "list") }
-	s.await("all are parked", func() bool { return strings.Count(parked(), "failed") == 3 })
-	for _, args := range [][]string{{"parked", "list"}, {"subject", "describe", subject}} {
-		out := s.tessel("", args...)
-		require.Equal(t, 2, strings.Count(out, waits), out)
-	}
-	require.Zero(t, calls.Load())
-
-	s.deploy(stock, "logger")
-	s.await("both have run", func() bool { return calls.Load() == 2 && strings.Count(parked(), subject) == 1 })
-	require.NotContains(t, parked(), waits)
 }

@@ -29,7 +29,8 @@ import (
 	"github.com/tessel-freight/tessel/test/release/depot"
 )
 
-const firstRelease, fourthRelease, fifthRelease = "09dcc66", "6b0192b", "44e844a"
+// commits has each release's, by its version.
+var commits = map[int]string{1: "09dcc66", 3: "72dbc1e", 4: "6b0192b", 5: "44e844a", 6: "79a66c72"}
 
 // stock names this release's tessel program as a host's build.
 const stock = "stock"
@@ -59,25 +60,20 @@ func TestMain(m *testing.M) {
 // release is the programs of an earlier release.
 type release struct {
 	depot, tessel, simulator string
-	// version is set for those that can run beside this one.
-	version int
+	version                  int
 }
 
 // says puts the release's version into a text.
 func (r release) says(format string) string { return fmt.Sprintf(format, r.version) }
 
-// withEachLinkingRelease runs a test for each release that can run beside this one.
-func withEachLinkingRelease(t *testing.T, test func(*testing.T, release)) {
-	for i, commit := range []string{fourthRelease, fifthRelease} {
-		t.Run(fmt.Sprint("version ", version.Oldest+i), func(t *testing.T) {
-			old := buildRelease(t, commit)
-			old.version = version.Oldest + i
-			test(t, old)
-		})
-	}
+// lastRelease is the only one that can run beside this one.
+func lastRelease(t *testing.T) release { return buildRelease(t, version.Previous) }
+
+func buildRelease(t *testing.T, number int) release {
+	return buildCommit(t, commits[number], number)
 }
 
-func buildRelease(t *testing.T, commit string) release {
+func buildCommit(t *testing.T, commit string, number int) release {
 	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
 		t.Fatalf("this test builds commit %s, which this clone lacks (a shallow one needs git fetch --unshallow): %v", commit, err)
 	}
@@ -88,7 +84,7 @@ func buildRelease(t *testing.T, commit string) release {
 		go build -C "$2" -trimpath -o bin/ ./cmd/tessel ./cmd/tessel-sim ./test/release/depot/cmd`
 	out, err := exec.Command("bash", "-c", script, "build", commit, dir).CombinedOutput()
 	require.NoError(t, err, "%s", out)
-	return release{depot: filepath.Join(dir, "bin", "cmd"), tessel: filepath.Join(dir, "bin", "tessel"), simulator: filepath.Join(dir, "bin", "tessel-sim")}
+	return release{depot: filepath.Join(dir, "bin", "cmd"), tessel: filepath.Join(dir, "bin", "tessel"), simulator: filepath.Join(dir, "bin", "tessel-sim"), version: number}
 }
 
 // realSite is some servers and tractors, each a process.

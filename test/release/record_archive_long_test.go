@@ -23,7 +23,7 @@ func TestRecordArchive(t *testing.T) {
 	if *recordCommit == "" {
 		t.Skip("needs -commit and -name")
 	}
-	old := buildRelease(t, *recordCommit)
+	old := buildCommit(t, *recordCommit, 0)
 	folder := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(folder, "archive.confirmed"), nil, 0o600))
 	s := startSite(t, old.depot)

@@ -32,7 +32,7 @@ func TestRecord(t *testing.T) {
 	if *recordCommit == "" {
 		t.Skip("needs -commit and -name")
 	}
-	old := buildRelease(t, *recordCommit)
+	old := buildCommit(t, *recordCommit, 0)
 	s := startSite(t, old.depot)
 	for _, name := range []string{"t1", "t2"} {
 		s.addTractor(name, old.depot)

@@ -128,7 +128,7 @@ func forEachRelease(t *testing.T, test func(t *testing.T, s *memorySite, release
 func TestAReleasesDisksOpenWhole(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, s *memorySite, release string) {
 		kept := s.resume(release)
-		s.Disks = nodetest.Unpack(t, "testdata/"+release+".zip")
+		s.Disks = nodetest.UnpackUpgraded(t, "testdata/"+release+".zip", servers...)
 		s.startServers()
 		s.startTractor("t1")
 		s.requireWhole(kept)
@@ -193,7 +193,7 @@ func cutPowerDuringFirstStart(t *testing.T, beforeWrites ...int) {
 		t.Run(fmt.Sprint("before write ", before), func(t *testing.T) {
 			forEachRelease(t, func(t *testing.T, s *memorySite, release string) {
 				kept := s.resume(release)
-				cut := &powerCut{before: before, live: nodetest.Unpack(t, "testdata/"+release+".zip")}
+				cut := &powerCut{before: before, live: nodetest.UnpackUpgraded(t, "testdata/"+release+".zip", servers...)}
 				s.Disks, s.wrap = maps.Clone(cut.live), func(disk vfs.FS) vfs.FS { return errorfs.Wrap(disk, errorfs.InjectorFunc(cut.inject)) }
 				// The crane is out of this life's reach, which goes on for a moment after its disks were copied.
 				s.crane = newCrane()

@@ -20,7 +20,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/api/paging"
 	"github.com/tessel-freight/tessel/internal/cli"
 	"github.com/tessel-freight/tessel/internal/cli/devcluster"
-	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/node/config"
 	"github.com/tessel-freight/tessel/test/release/depot"
 )
@@ -148,13 +147,11 @@ func (s *twoSites) awaitProbe(server, path string) {
 	})
 }
 
-// replace follows the manual. A server of this release is asked only by its probes.
+// replace follows the manual. A server is asked only by its probes.
 func (s *twoSites) replace(build string, hosts ...string) {
 	s.t.Helper()
 	for _, name := range hosts {
-		was, err := os.ReadFile(filepath.Join(s.Dir, name+".runs"))
-		require.NoError(s.t, err)
-		if s.apis[name] != "" && string(was) == current {
+		if s.apis[name] != "" {
 			s.awaitProbe(name, "/safe-to-stop")
 		} else {
 			s.awaitWhole()
@@ -182,10 +179,7 @@ func (s *twoSites) pin(name, host string) {
 }
 
 func TestSitesWithWorkersGuestsAndTractorsUpgradeAsTheManualSays(t *testing.T) {
-	withEachLinkingRelease(t, upgradeAsTheManualSays)
-}
-
-func upgradeAsTheManualSays(t *testing.T, old release) {
+	old := lastRelease(t)
 	s := startTwoSites(t, old)
 	for _, name := range []string{"renewed", "kept", "away"} {
 		s.addTractor(name, old.depot)
@@ -234,7 +228,7 @@ func upgradeAsTheManualSays(t *testing.T, old release) {
 	s.requireBlocked("the server s5 is silent")
 	s.start(current, "s5")
 	s.awaitOutput("ready to finish", "upgrade", "status")
-	s.awaitOutput("finished: the site uses format 6", "upgrade", "finish")
+	s.awaitOutput("finished: the site uses format 7", "upgrade", "finish")
 
 	// The quay can still go back, and exchanges messages meanwhile. Neither its guest nor an old worker gets a subject of the yard's.
 	s.awaitOutput("is not finished", "status", "quay")
@@ -246,12 +240,9 @@ func upgradeAsTheManualSays(t *testing.T, old release) {
 	}
 	s.requireCarriedOut([]string{"a", "quay:b"}, s.exchange("a", "quay:b")...)
 	s.replace(current, slices.Concat(quayServers, []string{workers["yard"]})...)
-	s.awaitOutput("finished: the site uses format 6", "upgrade", "finish", "--site", "quay")
+	s.awaitOutput("finished: the site uses format 7", "upgrade", "finish", "--site", "quay")
 
 	s.requireKeptOut("s5")
-	if old.version < commitment.HasDestinations {
-		s.requireWithheldFromOldTractor()
-	}
 	offline.end()
 	s.tractors["away"].SetWiFi(true)
 	s.judge(traffic, names)
@@ -261,7 +252,7 @@ func upgradeAsTheManualSays(t *testing.T, old release) {
 	s.tessel("", "backup", "take", finished)
 	out, err := exec.Command(old.tessel, "backup", "verify", finished).CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(out), "format 6")
+	require.Contains(t, string(out), "format 7")
 	require.Empty(t, s.crane.checked, "these were put in doubt")
 }
 
@@ -283,7 +274,7 @@ func (s *twoSites) requireKeptOut(server string) {
 	}
 	before := files()
 	s.start(s.old.depot, server)
-	s.awaitLog(server, s.old.says("it has format 6, and this version reads formats 1 to %d"))
+	s.awaitLog(server, s.old.says("it has format 7, and this version reads formats 1 to %d"))
 	s.hosts[server].Kill()
 	require.Equal(s.t, before, files())
 
@@ -298,27 +289,4 @@ func (s *twoSites) requireKeptOut(server string) {
 	require.NoError(s.t, os.Rename(folder+".kept", folder))
 	s.start(current, server)
 	s.awaitWhole()
-}
-
-// requireWithheldFromOldTractor docks one of the last release, and gives its subject a commitment that needs this one.
-func (s *twoSites) requireWithheldFromOldTractor() {
-	const subject = "yard/log/logger"
-	s.addTractor("logger", s.old.tessel)
-	holder := func() *tesselv1.Host {
-		d, _ := s.client.API().Describe(s.t.Context(), &tesselv1.DescribeRequest{Subject: subject})
-		return d.GetHolder()
-	}
-	s.await("it holds its subject", func() bool { return holder().IsTractor() })
-	s.awaitOutput("", "subject", "move", subject, "--any-server")
-	s.await("it has docked", func() bool { return holder().GetClass() == tesselv1.HostClass_SERVER })
-	owed := s.sendVia(s.client, &tesselv1.SendRequest{Subject: subject, Command: "append", Data: []byte(`{"commitments":[{"target":"absent","destination":"north"}]}`)})
-
-	out, moved := s.try("subject", "move", subject, "logger")
-	require.False(s.t, moved, out)
-	require.Contains(s.t, out, "work that needs version 5 (tessel.v1.Promise.destination)")
-
-	s.awaitOutput("", "commitment", "cancel", subject, owed.Commitments[0], "--reason", "it is not needed")
-	s.awaitOutput("", "subject", "move", subject, "logger")
-	s.await("it has its subject back", func() bool { return holder().IsTractor() })
-	delete(s.tractors, "logger") // It is no depot.
 }

@@ -70,9 +70,6 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 			if err := s.checkUnnamedReport(ctx, seen, req); err != nil {
 				return err
 			}
-			if err := s.checkWaitingReport(ctx, seen, req); err != nil {
-				return err
-			}
 			if req.ReleasedAt != 0 || !seen.HandBacksUnnoted {
 				return nil
 			}

@@ -80,12 +80,6 @@ func mayYetSync(d *tesselv1.Description, release *tesselv1.Release) bool {
 	return d.Holder.IsTractor() && sameRunOrLater && release.Position > d.Position
 }
 
-// takesOfflineCalls is false for an echo, whose release may have been saved and lost, and for a holder that would only show the report.
-func takesOfflineCalls(seen *pb.Answer, holder *tesselv1.Host) bool {
-	olderTractor := holder.IsTractor() && holder.Version < commitment.KeepsEvidence
-	return seen.JudgedBy >= commitment.KeepsEvidence && seen.GetCommitment().EchoMs == 0 && !olderTractor
-}
-
 func (s *service) reportAtSite(ctx context.Context, subject string, report *tesselv1.Report) (*tesselv1.ReportCommitmentResponse, error) {
 	about, outside := &tesselv1.GetCommitmentRequest{Subject: subject, Id: report.Commitment}, report.GetOutside()
 	strays := func(seen *pb.Answer, err error) bool {
@@ -97,7 +91,7 @@ func (s *service) reportAtSite(ctx context.Context, subject string, report *tess
 		if d, err = s.Describe(ctx, &tesselv1.DescribeRequest{Subject: subject}); err == nil {
 			seen, err = s.lookAt(ctx, about, true) // It may have synced meanwhile.
 		}
-		if err == nil && takesOfflineCalls(seen, d.Holder) {
+		if err == nil && seen.GetCommitment().EchoMs == 0 { // An echo's release may have been saved and lost.
 			commitment.VouchForOfflineCall(seen.GetCommitment(), outside, seen.JudgedBy)
 		}
 		if d != nil && strays(seen, err) && mayYetSync(d, outside.Token.Release) {

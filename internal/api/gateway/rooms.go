@@ -7,7 +7,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 // SetRoomRule lets a site's replicas share a room, or forbids that again.
@@ -18,8 +17,6 @@ func (a admin) SetRoomRule(ctx context.Context, req *tesselv1.SetRoomRuleRequest
 	}
 	if before := status(ctx, at, 1); before.MapVersion == 0 {
 		return nil, refusal.New(refusal.Unavailable, "this server does not know the site yet")
-	} else if before.Upgrade.GetFormat() < version.KnowsRooms {
-		return nil, refusal.AwaitsFinish("a rule for rooms", version.KnowsRooms)
 	}
 	return decide(ctx, at, &pb.Command{Command: &pb.Command_RoomRule{RoomRule: req}})
 }

@@ -36,19 +36,3 @@ func (s *service) checkUnnamedReport(ctx context.Context, seen *pb.Answer, req *
 	}
 	return err
 }
-
-// checkWaitingReport covers a shard whose format lets a ruling overtake a report.
-func (s *service) checkWaitingReport(ctx context.Context, seen *pb.Answer, req *tesselv1.ResolveCommitmentRequest) error {
-	c := seen.GetCommitment()
-	if seen.JudgedBy >= commitment.HoldsForReports || req.State != tesselv1.CommitmentState_CANCELLED || c.Acceptance == nil || c.PendingRuling != nil {
-		return nil
-	}
-	d, err := s.Describe(ctx, &tesselv1.DescribeRequest{Subject: req.Subject})
-	if err != nil {
-		return err
-	}
-	if waits := commitment.CheckNoReportWaits(d, req.Id); waits != nil {
-		return waits
-	}
-	return nil
-}

@@ -22,12 +22,6 @@ func Abandonment(a *tesselv1.Abandonment) string {
 		lines = append(lines, name+": "+shardLoss(loss))
 	}
 	lines = append(lines, "Steps saved only on the lost disks vanish, though they were acknowledged. Their positions will be used again.")
-	if a.FinishesUpgrade {
-		lines = append(lines, "The site still uses format 4, which cannot put pending work in doubt. So this finishes its upgrade too, and no server can go back.")
-	}
-	if some(a, tesselv1.PendingWork_PENDING_WORK_REPEATS) {
-		lines = append(lines, "The site's upgrade to version 5 is not finished, so an outside action that those steps released may run a second time.")
-	}
 	if some(a, tesselv1.PendingWork_PENDING_WORK_ECHOES) {
 		lines = append(lines, "An echo starts only harmless actions. Afterwards, see to `tessel commitment list --state in-doubt`, `tessel parked list`",
 			"and `tessel subject end-echo --all`. A retry of a lost request runs again, unless it says when it was first sent.")

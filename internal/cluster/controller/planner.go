@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
 )
 
@@ -181,7 +180,7 @@ type sighting struct {
 
 func (s *sightings) survey(m *pb.SiteMap, view *membership.View, now time.Duration) placement.Survey {
 	survey := placement.Survey{Servers: map[string]placement.Sighting{}, Leaders: make([]*pb.GroupReport, len(m.Groups))}
-	survey.LedBy, survey.Unfinished = map[int]string{}, view.Format < version.KnowsRooms
+	survey.LedBy = map[int]string{}
 	earlier := *s
 	*s = sightings{}
 	// Equal disks fill at about the same pace, and one's stand-ins must not fill the rest.

@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 // setRoomRule returns nil if the outcome is unknown.
@@ -149,11 +148,7 @@ func labelWarnings(m *pb.SiteMap, view *membership.View) (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("%s names no room, and still counts as in %s", server.Name, server.Room))
 		}
 	}
-	switch {
-	case !labelled || m.HasRooms():
-	case m.Active() < version.KnowsRooms:
-		warnings = append(warnings, "the site does not go by rooms until its upgrade is finished")
-	case awaited != nil:
+	if labelled && !m.HasRooms() && awaited != nil {
 		warnings = append(warnings, "the site does not go by rooms until it has heard one from "+strings.Join(awaited, ", "))
 	}
 	return warnings

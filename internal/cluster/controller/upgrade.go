@@ -188,6 +188,10 @@ func followUpgrade(current *pb.SiteMap, view *membership.View) *pb.SiteMap {
 	}
 	next := current.CloneVT()
 	next.Version++
+	if current.ActiveFormat < version.Oldest { // The last release must be told what this one takes for granted.
+		next.StartAt(version.Oldest)
+		return next
+	}
 	for format := uint32(version.Current); format > current.Logs(); format-- {
 		if len(shardsBefore(format, view)) < view.Shards() {
 			next.LogFormat = format

@@ -29,7 +29,7 @@ func TestWhatBlocksAFinish(t *testing.T) {
 		"the server b runs version 4":                                   func(v *membership.View) { v.Heard["b"].Code.Version = 4 },
 		"the worker w runs version 4":                                   func(v *membership.View) { v.Heard["w"].Code.Version = 4 },
 		"the guest quay.q runs version 4":                               func(v *membership.View) { v.Heard["quay.q"].Code.Version = 4 },
-		"the tractor t1 holds its subject, and is older than version 4": func(v *membership.View) { v.Heard["a"].Upgrades[0].OldTractors = []string{"t1"} },
+		"the tractor t1 holds its subject, and is older than version 6": func(v *membership.View) { v.Heard["a"].Upgrades[0].OldTractors = []string{"t1"} },
 		"shard 0: no leader has said which tractors hold subjects":      func(v *membership.View) { v.Leaders[0] = membership.Leader{} },
 	} {
 		m, view := upgradedSite()
@@ -42,21 +42,23 @@ func TestAShardsOldTractorsAreAllAccountedFor(t *testing.T) {
 	m, view := upgradedSite()
 	view.Heard["a"].Upgrades[0] = &pb.ShardUpgrade{OldTractors: []string{"t1", "t2"}, MoreOldTractors: true}
 	require.Equal(t, []string{
-		"the tractor t1 holds its subject, and is older than version 4",
-		"the tractor t2 holds its subject, and is older than version 4",
+		"the tractor t1 holds its subject, and is older than version 6",
+		"the tractor t2 holds its subject, and is older than version 6",
 		"shard 0: more such tractors hold subjects; see tessel host list",
 	}, blockers(m, view, nil))
 }
 
 func TestAFormatBecomesActiveOnlyOnceEveryShardHasIt(t *testing.T) {
 	m, view := upgradedSite()
+	m = followUpgrade(m, view)
+	require.Equal(t, []uint32{6, 6}, []uint32{m.LogFormat, m.ActiveFormat}, "an older map names the least format that is written")
 	require.Nil(t, followUpgrade(m, view))
-	m.LogFormat = 5
+	m.LogFormat = 7
 	require.Nil(t, followUpgrade(m, view))
-	view.Heard["a"].Upgrades[0].Format = 5
-	require.EqualValues(t, 5, followUpgrade(m, view).Active())
+	view.Heard["a"].Upgrades[0].Format = 7
+	require.EqualValues(t, 7, followUpgrade(m, view).Active())
 
-	m.LogFormat = 0
+	m.LogFormat = 6
 	next := followUpgrade(m, view)
-	require.Equal(t, []uint32{5, 4}, []uint32{next.Logs(), next.Active()}, "a map that has lost the decision takes it up again")
+	require.Equal(t, []uint32{7, 6}, []uint32{next.Logs(), next.Active()}, "a map that has lost the decision takes it up again")
 }

@@ -60,11 +60,6 @@ func (v *View) Readers(kindName string, needs kind.Forms) *View {
 	return v.without(func(m Member) bool { return m.CannotRead(kindName, needs) != "" })
 }
 
-// Since narrows the view to the hosts that run a version of Tessel, or a later one.
-func (v *View) Since(version uint32) *View {
-	return v.without(func(m Member) bool { return m.GetCode().GetVersion() < version })
-}
-
 // Unlike narrows the view to the hosts whose code differs from that of one.
 func (v *View) Unlike(host string) *View {
 	return v.without(func(m Member) bool { return proto.Equal(m.GetCode(), v.Heard[host].GetCode()) })

@@ -16,7 +16,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/platform/threads"
@@ -110,10 +109,7 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 	}
 	view.Strangers, view.Routes.Cluster = strangers, r.cfg.Cluster
 	if own.SiteId != 0 {
-		view.Routes.Era = own.Era + 1
-	}
-	if own.SiteId != 0 && view.Format >= version.DatesAbandonments {
-		view.Routes.AbandonedUnixMs = view.lastAbandonment()
+		view.Routes.Era, view.Routes.AbandonedUnixMs = own.Era+1, view.lastAbandonment()
 	}
 	if proto.Equal(view.Routes, old.Routes) {
 		view.Routes = old.Routes

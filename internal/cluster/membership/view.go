@@ -142,20 +142,6 @@ func (v *View) lastAbandonment() (unixMS int64) {
 	return unixMS
 }
 
-// AwaitsDates gives the time of an abandonment that is finishing the site's upgrade, while nobody may yet tell a shard a retry's date. Otherwise it is 0.
-// Whoever knows of a forced shard's leader has heard this from it.
-func (v *View) AwaitsDates() int64 {
-	if v.Format >= version.DatesAbandonments {
-		return 0
-	}
-	for _, member := range v.Heard {
-		if member.FolderFormat >= version.DatesAbandonments {
-			return v.lastAbandonment()
-		}
-	}
-	return 0
-}
-
 func newView(site, self string, shards int, heard map[string]Member) *View {
 	view := &View{Heard: heard, Leaders: make([]Leader, shards+1), Routes: &tesselv1.Routes{Site: site}}
 	view.mixedKinds = sync.OnceValue(view.findMixedKinds)

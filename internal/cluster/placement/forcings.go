@@ -37,11 +37,8 @@ func (p planner) followForcings() {
 	}
 }
 
-// abandonedSince is the first format whose maps say which servers were abandoned.
-const abandonedSince = 6
-
 func (p planner) noteAbandoned(forced *pb.Placement) {
 	for _, id := range slices.Concat(forced.Want, forced.Leaving) {
-		p.Server(id).Abandoned = p.Logs() >= abandonedSince && !p.sighting(id).Heard
+		p.Server(id).Abandoned = !p.sighting(id).Heard
 	}
 }

@@ -60,8 +60,6 @@ type Survey struct {
 	Leaders []*pb.GroupReport
 	// LedBy names the server that leads each group now, if that is known.
 	LedBy map[int]string
-	// Unfinished says that the next planner may be of version 4, which gives every server as many replicas.
-	Unfinished bool
 	// HistoryWait is how long a server may be silent before its history is rebuilt elsewhere.
 	HistoryWait time.Duration
 }

@@ -21,7 +21,7 @@ func (p planner) noteRooms() {
 		})
 	}
 	none := all(false)
-	if p.survey.Unfinished || !p.HasRooms() && !all(true) {
+	if !p.HasRooms() && !all(true) {
 		return
 	}
 	renaming := map[string]bool{}

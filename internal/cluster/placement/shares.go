@@ -23,7 +23,7 @@ type spreader func(group int, from, to uint64) int
 // coarse reports whether a large site has so few shards for each server that it must even out work, and not just replicas.
 func (p planner) coarse() bool {
 	servers := len(p.keepers())
-	return servers > smallSite && len(p.Groups) <= sparseGroups*servers && !p.survey.Unfinished && len(p.pools()) >= Copies
+	return servers > smallSite && len(p.Groups) <= sparseGroups*servers && len(p.pools()) >= Copies
 }
 
 func (p planner) keepers() []uint64 {

@@ -11,9 +11,6 @@ import (
 // A replica that moves within its room makes two of four voters there. So it is promoted in its predecessor's place, which leaves the other two a quorum.
 // An earlier format has no such membership. So whatever can be is done before the promotion, and the removal comes straight after.
 
-// replacesJointly is the first format whose servers all read a joint membership.
-const replacesJointly = 6
-
 func (s steering) far(id multiraft.NodeID) bool { return s.m.Server(uint64(id)).GetFar() }
 
 // makesWay reports whether the leader should go to a near server: it is far, or its successor is about to be promoted.
@@ -35,7 +32,7 @@ func (s steering) promote(ctx context.Context, group *multiraft.Group, learner m
 
 // predecessor returns the unwanted voter in a learner's room, or zero.
 func (s steering) predecessor(learner multiraft.NodeID) multiraft.NodeID {
-	if s.view.Format < replacesJointly || len(s.status.Voters) < placement.Copies {
+	if len(s.status.Voters) < placement.Copies {
 		return 0
 	}
 	for _, id := range s.status.Voters {

@@ -2,8 +2,6 @@ package reconciler
 
 import (
 	"time"
-
-	"github.com/tessel-freight/tessel/internal/core/commitment"
 )
 
 // strayLife is how long a stray report stays in the status. Its commitment, if it has one, shows it for good.
@@ -20,7 +18,7 @@ func (k *Keeper) NoteStrayReport(subject, id string) {
 }
 
 func (k *Keeper) lastStrayReport() string {
-	if last := k.stray.Load(); last != nil && k.Clock.Uptime() < last.at+strayLife && k.Roster.Format() >= commitment.KnowsLongActions {
+	if last := k.stray.Load(); last != nil && k.Clock.Uptime() < last.at+strayLife {
 		return last.on
 	}
 	return ""

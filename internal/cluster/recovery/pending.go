@@ -8,24 +8,15 @@ import (
 
 // Shard is a replica whose pending work the lost steps may have done.
 type Shard interface {
-	// Marks reports whether the shard's format lets it make echoes of that work.
-	Marks() bool
-	// Abandoned returns the entry that has it do so, unless the time is 0, and go on in at least some format.
-	Abandoned(unixMS int64, format uint32) []byte
+	// Abandoned returns the entry that has it make echoes of that work.
+	Abandoned(unixMS int64) []byte
 }
 
 // pending decides what becomes of a group's pending work.
 type pending struct {
-	// shard is nil if nothing can be marked.
+	// shard is nil for the control group.
 	shard Shard
 	ask   *pb.Rescue
-}
-
-func (r *Rescuer) pendingIn(group uint32, ask *pb.Rescue) pending {
-	if shard := r.Shard(group); shard != nil && (shard.Marks() || ask.Format != 0) {
-		return pending{shard, ask}
-	}
-	return pending{}
 }
 
 // after does not take the operator's word against that of a server which knows of a lost entry.
@@ -43,11 +34,8 @@ func (p pending) after(loss multiraft.Loss) tesselv1.PendingWork {
 }
 
 func (p pending) lastEntry(loss multiraft.Loss) []byte {
-	switch {
-	case p.after(loss) == tesselv1.PendingWork_PENDING_WORK_ECHOES:
-		return p.shard.Abandoned(p.ask.Abandonments.Last(), p.ask.Format)
-	case p.ask.GetFormat() != 0:
-		return p.shard.Abandoned(0, p.ask.Format)
+	if p.after(loss) != tesselv1.PendingWork_PENDING_WORK_ECHOES {
+		return nil
 	}
-	return nil
+	return p.shard.Abandoned(p.ask.Abandonments.Last())
 }

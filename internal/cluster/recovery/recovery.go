@@ -18,7 +18,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/raft/multiraft"
@@ -73,21 +72,16 @@ func (r *Rescuer) Close() { r.tasks.Stop() }
 
 // Abandon says what each stuck group would lose without some servers, and with Yes has it go on.
 func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*tesselv1.Abandonment, error) {
-	finishes, unsafe := r.finishes(req)
-	marks := finishes || r.Roster.Format() >= version.DatesAbandonments
 	m, servers := r.Maps.Map(), req.Servers
 	without, err := r.lostIDs(m, servers)
 	if err == nil && req.Yes && !req.RoomsDown {
 		err = checkRooms(m, r.Roster.View(), without)
 	}
-	if err = cmp.Or(err, unsafe); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	asks, rescue := map[string]*pb.Rescue{}, rand.Uint64()|1
-	how := &pb.Rescue{Turn: rescue, Without: without, NothingLost: req.NothingLost && marks}
-	if finishes {
-		how.Format = version.Current
-	}
+	how := &pb.Rescue{Turn: rescue, Without: without, NothingLost: req.NothingLost}
 	for name, member := range r.Roster.View().Heard {
 		if member.Class == tesselv1.HostClass_SERVER {
 			asks[name] = how.CloneVT()
@@ -108,14 +102,7 @@ func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*t
 	if len(servers) == 0 && len(losses) == 0 {
 		return nil, refusal.New(refusal.Invalid, "name the lost servers: no shard is stuck without a leader")
 	}
-	result := &tesselv1.Abandonment{FinishesUpgrade: finishes && slices.ContainsFunc(slices.Collect(maps.Values(losses)), func(loss *tesselv1.ShardLoss) bool {
-		return loss.Obstacle == "" && int(loss.Shard) < len(m.Groups)-1
-	})}
-	if req.Yes && result.FinishesUpgrade {
-		if err := r.closeFolders(ctx, m); err != nil {
-			return nil, err
-		}
-	}
+	result := new(tesselv1.Abandonment)
 	if req.Yes {
 		how.Abandonments = r.Maps.NextAbandonment(r.Clock.Now())
 		r.forceInOrder(ctx, how, losses, readings)
@@ -130,9 +117,12 @@ func (r *Rescuer) Abandon(ctx context.Context, req *tesselv1.AbandonRequest) (*t
 // checkOutgrown is for survivors that have restarted. Their disks cannot show that they are the latest, and a record
 // can only show that they are not: it may have gone back with them, or missed the growth.
 func (r *Rescuer) checkOutgrown(ctx context.Context, surveyed []string, yes bool) error {
-	restarted := those(r.Roster.View(), func(m membership.Member) bool { // Version 5 says so only in its presence.
-		return slices.ContainsFunc(slices.Collect(maps.Values(m.Groups)), (*pb.GroupReport).GetAwaitsAbandon)
-	})
+	var restarted []string
+	for name, member := range r.Roster.View().Heard { // One that missed the survey still says so.
+		if slices.ContainsFunc(slices.Collect(maps.Values(member.Groups)), (*pb.GroupReport).GetAwaitsAbandon) {
+			restarted = append(restarted, name)
+		}
+	}
 	if r.MissedLoss() { // Its disk is from before it was a survivor.
 		restarted = append(restarted, r.Roster.Name())
 	}

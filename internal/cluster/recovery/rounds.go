@@ -156,7 +156,7 @@ func (r *Rescuer) survey(ctx context.Context, group uint32, raft *multiraft.Grou
 	for _, id := range ask.Without {
 		without = append(without, multiraft.NodeID(id))
 	}
-	act, forcing, work := raft.Assess, len(ask.Force) > 0, r.pendingIn(group, ask)
+	act, forcing, work := raft.Assess, len(ask.Force) > 0, pending{r.Shard(group), ask}
 	if forcing {
 		act = func(ctx context.Context, without []multiraft.NodeID) (multiraft.Loss, error) {
 			return raft.Force(ctx, without, work.lastEntry)

@@ -21,8 +21,6 @@ const (
 	unusedFile = "unused"
 	// foundAfter is how long the founders listen for a site that exists. Its servers dial them ten times in that span.
 	foundAfter = time.Second
-	// namesFounding is the first format in which every server knows of SiteMap.founding.
-	namesFounding = 6
 )
 
 // markUnused gives the disk an id. A site's first map repeats those of its
@@ -102,7 +100,7 @@ func (k *Keeper) found(ctx context.Context) {
 			Name: name, Address: member.PeerAddress, Rack: member.Rack, State: tesselv1.ServerState_ACTIVE, FoundingDisk: member.UnusedDisk,
 		})
 	}
-	if format >= version.KnowsRooms && !slices.ContainsFunc(k.cfg.Founders, func(name string) bool { return view.Heard[name].Room == "" }) {
+	if !slices.ContainsFunc(k.cfg.Founders, func(name string) bool { return view.Heard[name].Room == "" }) {
 		for _, founder := range founders {
 			founder.Room, founder.Far = view.Heard[founder.Name].Room, view.Heard[founder.Name].Far
 		}
@@ -110,9 +108,8 @@ func (k *Keeper) found(ctx context.Context) {
 	k.cfg.Log.Info("founding the site", "servers", k.cfg.Founders)
 	m := placement.Found(rand.Uint64()|1, founders, k.cfg.Shards+1)
 	m.Begin(k.cfg.Clock.Now().UnixMilli())
-	if m.StartAt(format); format >= namesFounding {
-		m.Founding = rand.Uint32() | 1
-	}
+	m.StartAt(max(format, version.Oldest))
+	m.Founding = rand.Uint32() | 1
 	k.Offer(m)
 }
 

@@ -22,10 +22,6 @@ const (
 	haltFile = "halted"
 	// tellTime bounds the wait for the others to have heard.
 	tellTime = time.Second
-	// tellsSince is the first version that has the StrangerChannel.
-	tellsSince = 5
-	// saysDormant is the first that has Presence.Dormant. An earlier one goes by the clocks, so the other side must too.
-	saysDormant = 6
 )
 
 const givenUp = " went on after an operator abandoned servers, and this server's disk is of the history that was given up"
@@ -69,7 +65,7 @@ func (k *Keeper) whyGiveWay(m *pb.SiteMap, name string, other *pb.Presence) stri
 
 // whyYield judges two abandonments that know nothing of each other. A clock may be wrong, so no stored disk stops a site that is in use.
 func whyYield(own, other *pb.Presence) string {
-	byClocks := own.Dormant == other.Dormant || other.GetCode().GetVersion() < saysDormant
+	byClocks := own.Dormant == other.Dormant
 	switch {
 	case byClocks && own.Abandonments.Last() <= other.Abandonments.Last():
 		return givenUp + ", if the wall clocks were right: " + time.UnixMilli(own.Abandonments.Last()).UTC().Format(time.RFC3339) +
@@ -88,7 +84,7 @@ func (k *Keeper) halt(ctx context.Context, by *pb.Stranger, reason string) error
 	k.halting.Store(true)
 	frame := pb.Encode(by)
 	for name, member := range k.cfg.Roster.View().Heard {
-		if member.Class == tesselv1.HostClass_SERVER && member.SiteId == k.Map().SiteId && k.cfg.Mesh.Version(name) >= tellsSince {
+		if member.Class == tesselv1.HostClass_SERVER && member.SiteId == k.Map().SiteId {
 			k.cfg.Mesh.Send(name, membership.StrangerChannel, frame)
 		}
 	}

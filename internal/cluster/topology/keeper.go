@@ -14,14 +14,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/platform/env"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/tessel-freight/tessel/internal/platform/env"
 
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
@@ -110,8 +112,9 @@ func Start(cfg Config) (*Keeper, error) {
 			return nil, err
 		}
 	}
-	cfg.Mesh.Handle(membership.MapChannel, func(_ string, frame []byte) {
-		if m := new(pb.SiteMap); m.UnmarshalVT(frame) == nil {
+	cfg.Mesh.Handle(membership.MapChannel, func(from string, frame []byte) {
+		// An older server may have linked before it had a site. See membership.CheckFinished.
+		if m := new(pb.SiteMap); m.UnmarshalVT(frame) == nil && (m.ActiveFormat >= version.Oldest || cfg.Mesh.Version(from) >= version.Peers.Newest) {
 			k.Offer(m)
 		}
 	})
@@ -352,7 +355,7 @@ func (k *Keeper) publish(m *pb.SiteMap) error {
 	k.storeDue.Ring()
 	k.cfg.Roster.Announce(func(p *pb.Presence) {
 		p.SiteId, p.MapVersion, p.Era, p.Lineage = m.SiteId, m.Version, m.Era, m.LineageNow()
-		p.ActiveFormat, p.LogFormat = m.ActiveFormat, m.LogFormat
+		p.ActiveFormat, p.LogFormat = m.Active(), m.Logs()
 	})
 	k.changes.Fire()
 	return nil
@@ -372,8 +375,7 @@ func (k *Keeper) spread(view *membership.View, told map[membership.Link]uint64) 
 	return stillBehind
 }
 
-// fitTo hides a newer format from an older worker or guest. Version 5 would take all servers for too old, and end its links.
-// Neither stores a map or passes one on.
+// fitTo hides a newer format from an older worker or guest, neither of which stores a map or passes one on.
 func fitTo(m *pb.SiteMap, peer uint32) *pb.SiteMap {
 	if peer == 0 || peer >= m.LogFormat {
 		return m

@@ -156,6 +156,11 @@ func (m *Mesh) checkHello(conn net.Conn, h *hello) error {
 	if err := m.checkProof(conn, h); err != nil {
 		return err
 	}
+	if !h.Worker && agreed < version.Current && m.cfg.CheckOlder != nil {
+		if err := m.cfg.CheckOlder(h.Status); err != nil {
+			return fmt.Errorf("%w: %w: the server %q: %w", errProtocol, errVersion, h.Name, err)
+		}
+	}
 	return m.checkTally(h)
 }
 

@@ -41,6 +41,8 @@ type Config struct {
 	Cluster string
 	// OtherCluster, if set, is told the cluster and status of each server that is refused for its cluster. It must not block.
 	OtherCluster func(cluster string, status []byte)
+	// CheckOlder, if set, may refuse a server of an earlier version for its status.
+	CheckOlder func(status []byte) error
 	// WentBack, if set, is given ErrWentBack once. It must not block.
 	WentBack func(error)
 	// Name is unique among the live processes of the site.

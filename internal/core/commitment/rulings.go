@@ -1,7 +1,6 @@
 package commitment
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -144,18 +143,4 @@ func CheckRuledReport(c *tesselv1.Commitment, state tesselv1.CommitmentState, re
 	}
 	return wrongState("the work of commitment %s was reported under way by %s; find out what became of it, and name its report_by, %s, in the ruling",
 		c.Id, c.Acceptance.By, c.Acceptance.ReportBy.AsTime().Format(time.RFC3339Nano))
-}
-
-// HoldsForReports is the first format whose shard refuses to cancel work on which a report waits.
-const HoldsForReports = 6
-
-// CheckNoReportWaits stands in for that rule under earlier formats.
-func CheckNoReportWaits(d *tesselv1.Description, id string) *tesselv1.Refusal {
-	if len(d.Inbox) < int(d.InboxCount) {
-		return wrongState("a report on commitment %s may wait for its holder, whose inbox is too long to check; cancel it once that is shorter, as after a takeover, or the upgrade is finished", id)
-	}
-	if slices.ContainsFunc(d.Inbox, func(item *tesselv1.InboxItem) bool { return item.GetReport().GetCommitment() == id }) {
-		return wrongState("commitment %s cannot be cancelled now, since a report on it may wait for its holder", id)
-	}
-	return nil
 }

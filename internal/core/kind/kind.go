@@ -148,8 +148,6 @@ type Hosted struct {
 	Repeats map[string]tesselv1.Repeat
 	// ReportWithin says how long each action's accepted work may go without a report. It is zero unless the action is long.
 	ReportWithin map[string]time.Duration
-	// TargetsIn names the actions that a request asks for. It is nil unless callers choose those.
-	TargetsIn func(command string, data []byte) []string
 	// Show turns a snapshot's data into what readers get. It is nil if that is the same.
 	Show func(snapshot []byte) []byte
 	// ForReaders builds the copies of states that readers get, and lets steps go first. It is nil if Kind will do.

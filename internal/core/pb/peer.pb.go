@@ -1098,9 +1098,7 @@ type Rescue struct {
 	TakesTurn bool `protobuf:"varint,7,opt,name=takes_turn,json=takesTurn,proto3" json:"takes_turn,omitempty"`
 	EndsTurn  bool `protobuf:"varint,8,opt,name=ends_turn,json=endsTurn,proto3" json:"ends_turn,omitempty"`
 	// As in tessel.v1.AbandonRequest.
-	NothingLost bool `protobuf:"varint,9,opt,name=nothing_lost,json=nothingLost,proto3" json:"nothing_lost,omitempty"`
-	// If not 0, a shard goes on in this format, which finishes the site's upgrade.
-	Format        uint32 `protobuf:"varint,10,opt,name=format,proto3" json:"format,omitempty"`
+	NothingLost   bool `protobuf:"varint,9,opt,name=nothing_lost,json=nothingLost,proto3" json:"nothing_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1196,13 +1194,6 @@ func (x *Rescue) GetNothingLost() bool {
 		return x.NothingLost
 	}
 	return false
-}
-
-func (x *Rescue) GetFormat() uint32 {
-	if x != nil {
-		return x.Format
-	}
-	return 0
 }
 
 // Stranger is a server of another history, or of another site of the same name. One that it halts tells the rest of its own.
@@ -1702,7 +1693,7 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\areceipt\x18\x02 \x01(\v2\x12.tessel.v1.ReceiptR\areceipt\x12\x14\n" +
 	"\x05place\x18\x03 \x01(\tR\x05place\x12\x1b\n" +
 	"\tuptime_ms\x18\x04 \x01(\x04R\buptimeMs\x12\x14\n" +
-	"\x05stale\x18\x05 \x01(\bR\x05stale\"\xc2\x02\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\"\xaa\x02\n" +
 	"\x06Rescue\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\x04R\awithout\x12\x14\n" +
@@ -1713,9 +1704,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
 	"takes_turn\x18\a \x01(\bR\ttakesTurn\x12\x1b\n" +
 	"\tends_turn\x18\b \x01(\bR\bendsTurn\x12'\n" +
-	"\fnothing_lost\x18\t \x01(\bB\x04\xf8\xf3(\x05R\vnothingLost\x12\x1c\n" +
-	"\x06format\x18\n" +
-	" \x01(\rB\x04\xf8\xf3(\x06R\x06format\"Z\n" +
+	"\fnothing_lost\x18\t \x01(\bB\x04\xf8\xf3(\x05R\vnothingLostJ\x04\b\n" +
+	"\x10\v\"Z\n" +
 	"\bStranger\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\bpresence\x18\x02 \x01(\v2\x18.tessel.cluster.PresenceR\bpresence:\x04\xf8\xf3(\x05\"'\n" +

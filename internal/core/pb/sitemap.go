@@ -1,6 +1,10 @@
 package pb
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tessel-freight/tessel/internal/core/version"
+)
 
 // ID returns a server's Raft id, or zero if the map does not list it.
 func (m *SiteMap) ID(name string) uint64 {
@@ -64,18 +68,11 @@ func (p *Placement) Awaited(by uint64) *Former {
 // Moving reports whether the group has yet to become what is wanted.
 func (p *Placement) Moving() bool { return len(p.Leaving) > 0 }
 
-// unmarkedFormat is that of a site whose map names none.
-const unmarkedFormat = 4
-
-// Logs is the format of the site's new batches.
-func (m *SiteMap) Logs() uint32 { return max(m.GetLogFormat(), unmarkedFormat) }
+// Logs is the format of the site's new batches. A stored map may name an earlier one than is still written.
+func (m *SiteMap) Logs() uint32 { return max(m.GetLogFormat(), version.Oldest) }
 
 // Active is the format that all of the site's shards accept.
-func (m *SiteMap) Active() uint32 { return max(m.GetActiveFormat(), unmarkedFormat) }
+func (m *SiteMap) Active() uint32 { return max(m.GetActiveFormat(), version.Oldest) }
 
 // StartAt gives a new or restored site its format.
-func (m *SiteMap) StartAt(format uint32) {
-	if format > unmarkedFormat {
-		m.LogFormat, m.ActiveFormat = format, format
-	}
-}
+func (m *SiteMap) StartAt(format uint32) { m.LogFormat, m.ActiveFormat = format, format }

@@ -587,8 +587,6 @@ type TractorLink struct {
 	FailingApp string `protobuf:"bytes,360,opt,name=failing_app,json=failingApp,proto3" json:"failing_app,omitempty"`
 	// In a server's report: why the site keeps refusing its upload, if it does.
 	UploadRefused string `protobuf:"bytes,16,opt,name=upload_refused,json=uploadRefused,proto3" json:"upload_refused,omitempty"`
-	// Likewise for leave to start an action.
-	StartRefused string `protobuf:"bytes,17,opt,name=start_refused,json=startRefused,proto3" json:"start_refused,omitempty"`
 	// As in Loss. It held its subject until its site was restored, whatever the backup says.
 	LostEpoch     uint64 `protobuf:"varint,221,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -754,13 +752,6 @@ func (x *TractorLink) GetFailingApp() string {
 func (x *TractorLink) GetUploadRefused() string {
 	if x != nil {
 		return x.UploadRefused
-	}
-	return ""
-}
-
-func (x *TractorLink) GetStartRefused() string {
-	if x != nil {
-		return x.StartRefused
 	}
 	return ""
 }
@@ -1792,7 +1783,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\bTimeWord\x12\x19\n" +
 	"\basked_ms\x18\x01 \x01(\x04R\aaskedMs\x12&\n" +
 	"\x0freached_unix_ms\x18\x02 \x01(\x03R\rreachedUnixMs\x12*\n" +
-	"\x11unreached_unix_ms\x18\x03 \x01(\x03R\x0funreachedUnixMs:\x04\xf8\xf3(\x05\"\xb0\x05\n" +
+	"\x11unreached_unix_ms\x18\x03 \x01(\x03R\x0funreachedUnixMs:\x04\xf8\xf3(\x05\"\x87\x05\n" +
 	"\vTractorLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -1818,10 +1809,9 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\astopped\x18\x0e \x01(\tR\astopped\x12*\n" +
 	"\vfailing_app\x18\xe8\x02 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\n" +
 	"failingApp\x12%\n" +
-	"\x0eupload_refused\x18\x10 \x01(\tR\ruploadRefused\x12-\n" +
-	"\rstart_refused\x18\x11 \x01(\tB\b\xf8\xf3(\x06\x80\xf4(\x01R\fstartRefused\x12\x1e\n" +
+	"\x0eupload_refused\x18\x10 \x01(\tR\ruploadRefused\x12\x1e\n" +
 	"\n" +
-	"lost_epoch\x18\xdd\x01 \x01(\x04R\tlostEpoch\"v\n" +
+	"lost_epoch\x18\xdd\x01 \x01(\x04R\tlostEpochJ\x04\b\x11\x10\x12\"v\n" +
 	"\fTractorLinks\x121\n" +
 	"\x05links\x18\x01 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x05links\x123\n" +
 	"\x06silent\x18\x02 \x03(\v2\x1b.tessel.cluster.TractorLinkR\x06silent\"@\n" +

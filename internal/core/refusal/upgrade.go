@@ -13,14 +13,6 @@ func AwaitsFinish(feature string, since uint32) *tesselv1.Refusal {
 
 const awaitsFinish = "waits until the site's upgrade is finished with `tessel upgrade finish`"
 
-// AwaitsDates refuses a retry that an abandonment may have lost, until its shard can be told its date. Otherwise it returns nil.
-func AwaitsDates(abandonedUnixMS, firstSentUnixMS int64) *tesselv1.Refusal {
-	if firstSentUnixMS == 0 || abandonedUnixMS == 0 || firstSentUnixMS >= abandonedUnixMS {
-		return nil
-	}
-	return New(Unavailable, "an abandonment is finishing the site's upgrade")
-}
-
 // AwaitsTractor refuses it after the finish, for a subject whose tractor runs an earlier one.
 func AwaitsTractor(feature string, since uint32, tractor string, runs uint32) *tesselv1.Refusal {
 	return New(WrongState, "%s needs version %d, and %s runs version %d; upgrade it, or take its subject over", feature, since, tractor, runs)
@@ -33,14 +25,7 @@ func IsAwaitingFinish(err error) bool {
 
 // AwaitsServer is a client's refusal of a feature that every server in its reach would ignore.
 func AwaitsServer(feature string, since uint32) *tesselv1.Refusal {
-	return New(WrongState, "%s needs version %d, %s", feature, since, awaitsServer)
-}
-
-const awaitsServer = "which no server in reach runs; upgrade one, or use the site's own release"
-
-// IsAwaitingServer reports whether AwaitsServer made the refusal in err.
-func IsAwaitingServer(err error) bool {
-	return Is(err, WrongState) && strings.HasSuffix(From(err).Reason, awaitsServer)
+	return New(WrongState, "%s needs version %d, which no server in reach runs; upgrade one, or use the site's own release", feature, since)
 }
 
 // FinishBlocked refuses to finish an upgrade.

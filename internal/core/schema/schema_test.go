@@ -88,7 +88,7 @@ func BenchmarkScreen(b *testing.B) {
 		Position: 1000, Epoch: 2, Run: 1 << 60, Request: &tesselv1.Handled{Id: &tesselv1.RequestID{Name: "lane", Sequence: 7}},
 		Events: []*tesselv1.Event{{Data: make([]byte, 100)}}, Commitments: []*tesselv1.CommitmentChange{{Id: "c-1"}},
 	})
-	for name, format := range map[string]uint32{"three": 3, "previous": version.Oldest, "current": version.Current} {
+	for name, format := range map[string]uint32{"three": 3, "previous": FirstScreened, "current": version.Current} {
 		b.Run(name, func(b *testing.B) {
 			s := ForLog(new(pb.Command), format)
 			for b.Loop() {

@@ -141,16 +141,19 @@ func (f *field) find(wire protowire.Type, value []byte, depth int) protoreflect.
 	return ""
 }
 
-// Screens has a Screen for each version that may still run.
+// FirstScreened is the oldest version that a site has run beside a later format. Its logs are judged by what that was given.
+const FirstScreened = 4
+
+// Screens has a Screen for each version from FirstScreened on.
 type Screens [version.Current + 1]*Screen
 
 // Each makes them with ForLog or ForHost.
 func Each(build func(proto.Message, uint32) *Screen, of proto.Message) (all Screens) {
-	for v := uint32(version.Oldest); v < version.Current; v++ {
+	for v := uint32(FirstScreened); v < version.Current; v++ {
 		all[v] = build(of, v)
 	}
 	return all
 }
 
 // Of takes a version that is older or newer than all for the nearest.
-func (s *Screens) Of(v uint32) *Screen { return s[min(max(v, version.Oldest), version.Current)] }
+func (s *Screens) Of(v uint32) *Screen { return s[min(max(v, FirstScreened), version.Current)] }

@@ -10,10 +10,10 @@ const (
 	// Current is this release's. Raise it with any change to a verdict, a stored
 	// row or a message that the last release would misread.
 	Current = 7
-	// Previous is the last release's. A site that it founded keeps to it until an operator finishes the upgrade.
+	// Previous is the last release's. A site that it ran keeps to it until an operator finishes the upgrade.
 	Previous = 6
-	// Oldest is the least format that a site still writes, if it never finished an upgrade, and the oldest program that may link.
-	Oldest = 4
+	// Oldest is the least format that a site still writes, and the oldest program that may link.
+	Oldest = Previous
 	// ExactSnapshots is the first whose snapshots of a Go kind cannot differ from the journal.
 	ExactSnapshots = 4
 )
@@ -55,16 +55,6 @@ func (r Range) String() string {
 
 // The first version that has each of these.
 const (
-	// ReadsStates is that hosts give a subject's state to readers.
-	ReadsStates = 5
-	// KnowsRooms is that replicas are placed by server rooms.
-	KnowsRooms = 5
-	// SparesRefusedTractors is that a leader lets no lease lapse of a tractor that is too old to link.
-	SparesRefusedTractors = 5
-	// DatesAbandonments is that an abandonment puts pending work in doubt, and refuses the retries that were first sent before it.
-	DatesAbandonments = 5
-	// PassesRevocations is that processes give each other the list of revoked credentials.
-	PassesRevocations = 6
 	// GivesOpinions is that a second replica confirms a leader's grants of keys, and what it does not find.
 	GivesOpinions = 7
 )

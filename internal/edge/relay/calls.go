@@ -19,9 +19,9 @@ const queryTime = 5 * time.Second
 
 // caller is the tractor that a call came from.
 type caller struct {
-	name, subject  string
-	version, shard uint32
-	onCredit       bool
+	name, subject string
+	shard         uint32
+	onCredit      bool
 }
 
 // serve starts a call. An error ends the link.
@@ -41,7 +41,7 @@ func (l *link) serve(call *pb.Call, from caller, answer func(*pb.Down)) error {
 	case *pb.Call_Command:
 		return l.command(call.Command, from, answer)
 	case *pb.Call_Query:
-		l.tasks.Go(func(context.Context) { l.query(call.Query, from, answer) })
+		l.tasks.Go(func(context.Context) { l.query(call.Query, answer) })
 	case *pb.Call_Send:
 		done := func(receipt *tesselv1.Receipt) { answer(&pb.Down{Receipt: receipt}) }
 		if _, refused := l.shardOf(call.Send.Subject); refused != nil {
@@ -68,19 +68,11 @@ func (l *link) command(c *pb.Command, from caller, answer func(*pb.Down)) error 
 			return refusal.New(refusal.Forbidden, "a tractor uploads only to its own subject")
 		}
 		refused, inner.Upload.AnchorsTruly = checkSizes(inner.Upload), true
-		if l.misreadsLongTargets(from) && l.startsLongTarget(inner.Upload) {
-			inner.Upload.Forbidden = from.lacksLongActions()
-		}
 		answer = l.watchUpload(l.showStrays(inner.Upload, from, answer))
 	case *pb.Command_Post:
 		l.tasks.Go(func(context.Context) { answer(&pb.Down{Result: l.post(c)}) })
 		return nil
-	case *pb.Command_Confirm:
-		if l.misreadsLongTargets(from) && inner.Confirm.GetCommitment() != "" {
-			l.tasks.Go(func(context.Context) { l.confirmUnlessLong(c, from, answer) })
-			return nil
-		}
-	case *pb.Command_Fence:
+	case *pb.Command_Confirm, *pb.Command_Fence:
 	default:
 		// The on-board API forwards what its callers ask for, so this is no fault of the link.
 		refused = refusal.New(refusal.Forbidden, "a tractor may not send that command; ask a server")
@@ -163,7 +155,7 @@ func (l *link) submit(to uint32, c *pb.Command, onCredit bool, answer func(*pb.D
 	})
 }
 
-func (l *link) query(q *pb.Query, from caller, answer func(*pb.Down)) {
+func (l *link) query(q *pb.Query, answer func(*pb.Down)) {
 	ctx, cancel := context.WithTimeout(l.ctx, queryTime)
 	defer cancel()
 	done, err := l.quota.Load().awaitTurn(ctx, q)
@@ -172,7 +164,7 @@ func (l *link) query(q *pb.Query, from caller, answer func(*pb.Down)) {
 		return
 	}
 	defer done()
-	answer(&pb.Down{Answer: from.withoutCrossedRuling(l.ask(ctx, q))})
+	answer(&pb.Down{Answer: l.ask(ctx, q)})
 }
 
 func (l *link) ask(ctx context.Context, q *pb.Query) *pb.Answer {

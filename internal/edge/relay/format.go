@@ -30,8 +30,8 @@ func (r *Relay) announceFinish(ctx context.Context) {
 
 // addFormat goes by this server's word, which is the one that woke the tractor. The shard's leader may hear of a finish later.
 func (r *Relay) addFormat(answer *pb.Answer) *pb.Answer {
-	if format := r.Roster.Format(); answer.GetStanding() != nil && format > version.Oldest {
-		answer.GetStanding().SiteFormat = format
+	if standing := answer.GetStanding(); standing != nil {
+		standing.SiteFormat = r.Roster.Format()
 	}
 	return answer
 }

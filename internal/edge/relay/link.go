@@ -46,7 +46,7 @@ type link struct {
 	heardAt, usedAt time.Duration
 	calls           int
 	// refused is of uploads that were neither saved nor listed as rejected.
-	refused, refusedStarts refusals
+	refused refusals
 	// askedMS is that of a heartbeat which has yet to be told the time, or 0.
 	askedMS uint64
 	// spoke says that something was sent since the last beat, or a call began.
@@ -242,7 +242,7 @@ func (l *link) standing(now time.Duration) *pb.TractorLink {
 	}
 	standing := l.tractor.CloneVT()
 	standing.UnheardMs = uint32(max(now-l.usedAt, 0).Milliseconds())
-	standing.UploadRefused, standing.StartRefused = l.refused.lasting(now), l.refusedStarts.lasting(now)
+	standing.UploadRefused = l.refused.lasting(now)
 	return standing
 }
 

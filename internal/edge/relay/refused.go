@@ -17,11 +17,11 @@ const (
 	refusedRenewals = 5
 )
 
-// keepRefusedLeases renews the leases of tractors that are too old, for as long as a server of version 4 may come to lead their shards.
-// That would take one that this server refuses for lost, and reject its steps. A later leader spares it by itself.
+// keepRefusedLeases renews the leases of tractors that are too old, for as long as a server of the last release may come to lead their shards.
+// That would take one that this server refuses for lost, and reject its steps. A leader of this one spares it by itself.
 func (r *Relay) keepRefusedLeases(ctx context.Context) {
 	due := map[string]time.Duration{}
-	for r.Roster.Format() < version.SparesRefusedTractors && syncx.Sleep(ctx, refusedRecheck) {
+	for r.Roster.Format() < version.Current && syncx.Sleep(ctx, refusedRecheck) {
 		shards, next := r.Roster.View().Shards(), map[string]time.Duration{}
 		for _, tractor := range r.Fleet.List() {
 			if !tractor.Holds || tractor.Server != "" || tractor.Version >= version.WithTractors.Oldest {

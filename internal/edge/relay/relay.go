@@ -9,7 +9,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
-	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/reply"
 	"github.com/tessel-freight/tessel/internal/edge/liveness"
@@ -47,8 +46,6 @@ type Config struct {
 	StrayReport func(subject string, report *tesselv1.Report)
 	// Keys has the revocations that tractors are given. It is nil without TLS.
 	Keys *pki.Keys
-	// LongTargets are kept from tractors of version 4.
-	LongTargets kind.LongTargets
 }
 
 // Relay serves tractors' links.

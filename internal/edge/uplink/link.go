@@ -28,6 +28,8 @@ type link struct {
 	wire *Wire
 	// server is its name, once it has said.
 	server string
+	// version is what the link speaks, from the server's first word on.
+	version uint32
 	// lively says that the server has spoken and has not fallen silent since.
 	lively, everLively bool
 	// introduced says that the server has been told the tractor's code.
@@ -157,7 +159,7 @@ func (l *link) receive(down *pb.Down) {
 		c.patience = min(maxPatience, c.patience+1)
 	}
 	l.lively, l.everLively, l.owed, l.owedBytes, l.quiet = true, true, false, 0, 0
-	l.uptimeMS = max(l.uptimeMS, down.UptimeMs)
+	l.uptimeMS, l.version = max(l.uptimeMS, down.UptimeMs), max(l.version, down.Version)
 	if down.Server != "" {
 		l.server = down.Server
 		c.noteRoom(l.address, down.Room)

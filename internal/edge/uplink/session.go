@@ -54,6 +54,13 @@ func newSession(l *link, attachment uint64) *Session {
 // Context ends with the session.
 func (s *Session) Context() context.Context { return s.ctx }
 
+// Version is the one that the session's link speaks.
+func (s *Session) Version() uint32 {
+	s.client.mu.Lock()
+	defer s.client.mu.Unlock()
+	return s.link.version
+}
+
 func (s *Session) receive(down *pb.Down) (done func(*pb.Down)) {
 	if s.wantsCredit {
 		s.credit += down.Credit

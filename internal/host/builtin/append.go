@@ -50,16 +50,6 @@ func (s *logState) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 	return nil
 }
 
-func targetsIn(command string, data []byte) (targets []string) {
-	request := new(tesselv1.Append)
-	if command == appendProto && request.UnmarshalVTUnsafe(data) == nil || command == appendJSON && apijson.Unmarshal(data, request) == nil {
-		for _, call := range request.Commitments {
-			targets = append(targets, call.Target)
-		}
-	}
-	return targets
-}
-
 func (s *logState) accept(in *kind.Input, request *tesselv1.Append, out *kind.Output) {
 	out.Events, out.Retire = request.Events, request.Retire
 	for _, call := range request.Commitments {

@@ -52,7 +52,7 @@ type logKind struct {
 
 func (l *logKind) Hosted() kind.Hosted {
 	present, former := l.addresses()
-	return kind.Hosted{Addresses: present, FormerAddresses: former, Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, TargetsIn: targetsIn, Show: show}
+	return kind.Hosted{Addresses: present, FormerAddresses: former, Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, Show: show}
 }
 
 func (*logKind) Name() string { return subject.LogKind }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -29,12 +28,6 @@ const (
 func (d *Draft) admit(out *kind.Output) *tesselv1.Refusal {
 	if err := d.checkForm(out); err != nil {
 		return refusal.New(refusal.HandlerFailed, "%v", err)
-	}
-	if slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Destination != "" }) && d.host.Format() < commitment.HasDestinations {
-		return refusal.AwaitsFinish("a commitment's destination", commitment.HasDestinations)
-	}
-	if slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.ReportWithinMs > 0 }) && d.host.Format() < commitment.KnowsLongActions {
-		return refusal.AwaitsFinish("a long action", commitment.KnowsLongActions) // An older host would call it, and take its acceptance for success.
 	}
 	bytes := d.bytes + size(out)
 	if bytes > decisionBytes {

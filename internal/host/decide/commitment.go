@@ -134,9 +134,7 @@ func (d *Draft) release(c *tesselv1.Commitment) {
 	})
 	if change != nil {
 		change.ReportWithinMs = cmp.Or(uint32(d.host.ReportWithin(c).Milliseconds()), c.Promise.ReportWithinMs)
-		if d.host.Format() >= commitment.NotesSpellings {
-			change.KeySpelling, change.SentTo = d.host.KeySpelling(c), d.host.SendsTo(c)
-		}
+		change.KeySpelling, change.SentTo = d.host.KeySpelling(c), d.host.SendsTo(c)
 		d.take(change)
 	}
 }

@@ -134,11 +134,7 @@ func (d *Draft) Start(view *View, host Host, now time.Time) {
 }
 
 func (d *Draft) makeID() string {
-	id := d.host.NewID(d.step.Entry.Run)
-	if d.host.Format() < commitment.HasOrigins {
-		return id
-	}
-	return commitment.WithOrigin(id, d.view.subject, d.step.Entry.Position)
+	return commitment.WithOrigin(d.host.NewID(d.step.Entry.Run), d.view.subject, d.step.Entry.Position)
 }
 
 // Step is the step that was last started.

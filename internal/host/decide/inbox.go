@@ -28,7 +28,6 @@ func (d *Draft) Take(item *tesselv1.InboxItem, needed *tesselv1.Commitment) {
 	d.wasParked = item.ParkedId != 0
 	switch item := item.Item.(type) {
 	case *tesselv1.InboxItem_Request:
-		d.barParkedRetirement()
 		d.queued(item.Request, answeredAt, discard)
 	case *tesselv1.InboxItem_Message:
 		d.delivered(item.Message, discard)

@@ -12,14 +12,11 @@ func (d *Draft) checkRetirement(out *kind.Output) *tesselv1.Refusal {
 		return nil
 	}
 	timers, _ := d.timersAfter(out.Timers)
-	if d.in.Timer != "" && d.wasParked && d.host.Format() >= shard.DefersRetirements {
+	if d.in.Timer != "" && d.wasParked {
 		timers = 0 // The others may be parked for this one.
 	}
 	if obstacle := shard.Obstacle(d.host.OnTractor(), int64(d.view.owed.count+len(out.Opens)), int64(timers)); obstacle != "" {
 		return shard.CannotRetire(d.view.subject, obstacle)
-	}
-	if d.host.Format() < shard.Retires {
-		return shard.RetiringAwaitsFinish()
 	}
 	if d.defersRetirement() {
 		return nil
@@ -37,12 +34,5 @@ func (d *Draft) retire() {
 		d.step.Entry.RetiresLater = true
 	} else {
 		d.step.Entry.Retires = new(tesselv1.Retirement)
-	}
-}
-
-// barParkedRetirement is for a request. An earlier release may have parked it for failing to retire, and its item does not say.
-func (d *Draft) barParkedRetirement() {
-	if d.wasParked && d.host.Format() < shard.EndsParkedRequests {
-		d.BarRetirement(shard.CannotRetire(d.view.subject, "its site's upgrade is unfinished, by a request that was parked; send a new one"))
 	}
 }

@@ -37,9 +37,6 @@ func (d *Draft) checkTerms(opens []kind.Open) *tesselv1.Refusal {
 		if !commitment.HasTerms(p) {
 			continue
 		}
-		if d.host.Format() < commitment.KnowsTerms {
-			return refusal.AwaitsFinish("an action that starts after another, within times or offline", commitment.KnowsTerms)
-		}
 		if wrong := commitment.CheckTerms(p); wrong != "" {
 			return refusal.New(refusal.HandlerFailed, "%s", wrong)
 		}

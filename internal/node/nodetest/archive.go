@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/platform/env"
+	"github.com/tessel-freight/tessel/internal/storage/datadir"
 )
 
 // Unpack makes a disk of each folder at the top of a zip file, with everything flushed.
@@ -34,6 +35,16 @@ func Unpack(t *testing.T, archive string) map[string]*vfs.MemFS {
 		require.NoError(t, err)
 		require.NoError(t, to.Sync())
 		require.NoError(t, env.SyncDir(disk, dir))
+	}
+	return disks
+}
+
+// UnpackUpgraded is Unpack, and then an operator's step for the data folders of some servers.
+func UnpackUpgraded(t *testing.T, archive string, servers ...string) map[string]*vfs.MemFS {
+	disks := Unpack(t, archive)
+	for _, server := range servers {
+		_, err := datadir.Upgrade(disks[server], "/data")
+		require.NoError(t, err)
 	}
 	return disks
 }

@@ -1,6 +1,8 @@
 package nodetest
 
 import (
+	"testing"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -20,6 +22,16 @@ func (s *Site) UnfinishedAt(format uint32) *Site {
 		}
 	}
 	return s
+}
+
+// WriteFormat has the leaders that start from now on write an earlier format than a site may have, so that a test can make such a log.
+// That holds for the whole process, until it is undone or the test ends.
+func WriteFormat(t *testing.T, format uint32) (undo func()) {
+	usual := version.Peers
+	undo = func() { version.Peers = usual }
+	t.Cleanup(undo)
+	version.Peers = version.Range{Oldest: format, Newest: format}
+	return undo
 }
 
 // Finish finishes the site's upgrade as soon as nothing blocks that, and waits for its end.

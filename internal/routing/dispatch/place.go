@@ -12,15 +12,13 @@ type spot struct {
 	host string
 	// A tractor is not in the mesh, and may be known to be silent.
 	tractor, silent bool
-	// version is that of a tractor which holds the subject.
-	version uint32
 	// A retired subject has no host.
 	retired bool
 }
 
 func (d *Dispatcher) spotOf(holder *tesselv1.Host) (spot, *tesselv1.Refusal) {
 	if holder.IsTractor() {
-		return spot{host: holder.Name, tractor: true, silent: d.Fleet.Silent(holder), version: holder.Version}, nil
+		return spot{host: holder.Name, tractor: true, silent: d.Fleet.Silent(holder)}, nil
 	}
 	if !d.Roster.View().Hears(holder) {
 		return spot{}, refusal.New(refusal.Moving, "its host %s is silent, and is being replaced", holder.Name)

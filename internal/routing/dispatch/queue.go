@@ -8,11 +8,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
-	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
-	"github.com/tessel-freight/tessel/internal/core/version"
 )
 
 // queueTime is how long a request waits to be saved in an inbox.
@@ -56,9 +54,6 @@ func (d *Dispatcher) askShard(v visit) {
 
 // post puts a request in its subject's inbox, unless its id is known. It gives the sequence of one that it queued.
 func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrived time.Duration) (_ *tesselv1.Receipt, sequence uint64) {
-	if d.Roster.Format() < commitment.KnowsLongActions && d.LongTargets.AskedBy(req) { // Any host may come to take it.
-		return d.refuseUnlessKnown(ctx, req, errLongActionsWait), 0
-	}
 	shard := subject.Shard(req.Subject, len(d.desks))
 	d.ConfirmTime(ctx)
 	clock, err := d.Shards.Query(ctx, shard, &pb.Query{Relaxed: true, WantsValidity: true})
@@ -77,12 +72,7 @@ func (d *Dispatcher) post(ctx context.Context, req *tesselv1.SendRequest, arrive
 		Seconds: seconds,
 		Caller:  req.Caller,
 	}}}}
-	post.Item.Refusable = req.QueueSeconds == 0
-	if view := d.Roster.View(); view.Format >= version.DatesAbandonments {
-		post.FirstSentUnixMs = req.FirstSentUnixMs
-	} else if refused := refusal.AwaitsDates(view.AwaitsDates(), req.FirstSentUnixMs); refused != nil {
-		return refusal.Receipt(refused), 0
-	}
+	post.Item.Refusable, post.FirstSentUnixMs = req.QueueSeconds == 0, req.FirstSentUnixMs
 	result, err := d.Shards.Command(ctx, shard, &pb.Command{Command: &pb.Command_Post{Post: post}})
 	switch {
 	case err != nil:

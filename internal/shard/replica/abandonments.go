@@ -11,14 +11,11 @@ import (
 
 func (r *Replica) forcings() uint64 { return multiraft.Forcings(r.state.Mark().Index) }
 
-// Marks reports whether an abandonment would mark the shard's pending work. That waits for the finish of the upgrade to version 5.
-func (r *Replica) Marks() bool { return r.formatToWrite() >= 5 }
-
-// Abandoned returns the entry that tells the shard of its loss, as it is forced to go on in at least some format. With no time, it marks nothing.
-func (r *Replica) Abandoned(unixMS int64, format uint32) []byte {
+// Abandoned returns the entry that tells the shard of its loss, as it is forced to go on.
+func (r *Replica) Abandoned(unixMS int64) []byte {
 	site := r.Map()
 	return pb.Encode(&pb.Batch{
-		Format: max(r.formatToWrite(), format), SiteEra: site.GetEra(), BackupUnixMs: site.GetBackupUnixMs(), AbandonedUnixMs: unixMS, MostAlarms: new(uint32(0)),
+		Format: r.formatToWrite(), SiteEra: site.GetEra(), BackupUnixMs: site.GetBackupUnixMs(), AbandonedUnixMs: unixMS, MostAlarms: new(uint32(0)),
 	})
 }
 

@@ -68,7 +68,7 @@ func (c *courier) watchEras() {
 
 // watchForcings does the same for a shard that was forced to go on, here or in a site that this one has sent to.
 func (c *courier) watchForcings() {
-	if c.ForcingsOf == nil || c.tenure.format.Load() < 4 {
+	if c.ForcingsOf == nil {
 		return
 	}
 	c.mu.Lock()

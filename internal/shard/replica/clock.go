@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/env"
 )
@@ -74,8 +73,8 @@ func (r *Replica) withExpiries(t *tenure, answer *pb.Answer) *pb.Answer {
 }
 
 // withBounds tells a tractor the site's time.
-func (r *Replica) withBounds(q *pb.Query, answer *pb.Answer) *pb.Answer {
-	if standing := answer.GetStanding(); standing != nil && q.GetStanding().GetVersion() >= commitment.KnowsTerms {
+func (r *Replica) withBounds(answer *pb.Answer) *pb.Answer {
+	if standing := answer.GetStanding(); standing != nil {
 		standing.ReachedUnixMs, standing.UnreachedUnixMs = env.BoundsOf(r.Clock).UnixMilli()
 	}
 	return answer

@@ -227,14 +227,6 @@ func (c *courier) front(q *outgoing) (*pb.Parcels, error) {
 }
 
 func (c *courier) send(q *outgoing, parcels *pb.Parcels) {
-	if c.tenure.format.Load() < 4 {
-		parcels.ToForcings = nil // This shard could not record a new count.
-	}
-	if parcels.GetToForcings() > 0 && c.FormatOf(shard.SiteOf(q.To)) < 5 {
-		for _, parcel := range parcels.Parcels {
-			parcel.WrittenUnixMs = 0 // That site would refuse it.
-		}
-	}
 	bytes := parcels.SizeVT()
 	c.mu.Lock()
 	c.routeOf(q).tripBytes += bytes

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// sealingSince is the first format of batch that may seal.
-	sealingSince = 3
 	// mostExcerptRounds allows for an upload that lacks entries, then its snapshot's, and for a head that moves meanwhile.
 	mostExcerptRounds = 4
 	// repairGap is how long after a repair's last piece saves are usual again.
@@ -27,11 +25,8 @@ func (r *Replica) IsCurrent() bool {
 	return !status.Recovering && !r.state.Importing() && slices.Contains(status.Voters, r.Self)
 }
 
-// MaySeal says that the replica leads, and that every server knows of segments.
-func (r *Replica) MaySeal() bool {
-	t := r.tenure.Load()
-	return t != nil && t.format.Load() >= sealingSince
-}
+// MaySeal says that the replica leads.
+func (r *Replica) MaySeal() bool { return r.tenure.Load() != nil }
 
 // Seal proposes a segment, and waits for the outcome. The shard's list then shows whether it was taken.
 func (r *Replica) Seal(ctx context.Context, info segment.Info) {

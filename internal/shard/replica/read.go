@@ -28,7 +28,7 @@ func (r *Replica) ownAnswer(ctx context.Context, t *tenure, q *pb.Query) *pb.Ans
 	read := q.GetJournal()
 	if read == nil || q.WaitMs == 0 {
 		answer := t.courier.explain(r.withSurvivors(ctx, q, r.withAbandonments(r.askWithRuns(ctx, t, r.inThisHistory(q)))))
-		return r.withBounds(q, r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, answer))))
+		return r.withBounds(r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, answer))))
 	}
 	grown, leave := r.followers.join(read.Subject)
 	defer leave()

@@ -3,17 +3,14 @@ package replica
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/schema"
-	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
@@ -45,7 +42,7 @@ func (r *Replica) raiseRules(ctx context.Context, t *tenure) {
 	defer r.reportUpgrade(nil)
 	for {
 		finished := r.Map().Active() >= version.Current
-		if r.reviewRules(t); t.format.Load() > max(r.state.Rules(), version.Oldest) {
+		if r.reviewRules(t); t.format.Load() > r.state.Rules() {
 			r.saveQueued(ctx, t) // An idle shard must have a batch too, or its backup would not show the format.
 		}
 		if finished {
@@ -100,28 +97,8 @@ func (r *Replica) needsNewer(id string, tractor uint32) string {
 	return fmt.Sprintf("it runs version %d of Tessel, and the subject has work that needs version %d (%s)", tractor, schema.Since(protoreflect.FullName(needs.Newer)), needs.Newer)
 }
 
-// explainParked says what a log's item waits for if its tractor, of version 4, cannot know that.
-func (r *Replica) explainParked(id string, failure *tesselv1.Refusal) {
-	// That release words it so for both forms of an append.
-	if !refusal.Is(failure, refusal.Invalid) || !strings.Contains(failure.Reason, "unknown field") {
-		return
-	}
-	parsed, _ := subject.Parse(id)
-	authority, _ := r.state.Authority(id) // A failure of the store is reported by the store.
-	if host := authority.GetHolder().GetHost(); parsed.Kind == subject.LogKind && host.IsTractor() && host.Version == version.Oldest {
-		failure.Reason += fmt.Sprintf("; the tractor %s runs version %d of Tessel, and a field of version %d waits until that is upgraded or taken over",
-			host.Name, host.Version, version.Oldest+1)
-	}
-}
-
-// fitToTractor keeps from an older tractor what it would misread, and explains what it has parked.
+// fitToTractor keeps from an older tractor what it would misread.
 func (r *Replica) fitToTractor(q *pb.Query, answer *pb.Answer) *pb.Answer {
-	for _, p := range answer.GetParked().GetParked() {
-		r.explainParked(p.Subject, p.Failure)
-	}
-	for _, p := range answer.GetDescription().GetParked() {
-		r.explainParked(answer.GetDescription().Subject, p.Failure)
-	}
 	if answer.GetBase() != nil {
 		if why := r.needsNewer(q.GetBase().Subject, q.GetBase().Version); why != "" {
 			return shard.Refused(refusal.New(refusal.WrongState, "%s", why))

@@ -79,8 +79,6 @@ type Config struct {
 	Reachable func(shard.Queue) *tesselv1.Refusal
 	// EraOf returns the era of another site, or 0 if that is not known. It must be quick.
 	EraOf func(site string) uint64
-	// FormatOf returns the newest format that a site, which may be this one, is known to accept. It must be quick.
-	FormatOf func(site string) uint32
 	// ForcingsOf returns those of each shard of a site, which may be this one. It keeps what is known of a shard
 	// that has no leader, and returns nil if none was ever forced. It must be quick, and may be nil.
 	ForcingsOf func(site string, known []uint64) []uint64

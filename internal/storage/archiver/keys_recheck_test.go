@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/shard/shardtest"
 	"github.com/tessel-freight/tessel/internal/storage/store"
@@ -59,8 +59,9 @@ func (s *keyedSite) useKeyAndSeal(id string, key int) {
 func isFirst(info segment.Info) bool { return info.Level == 0 && info.After == 0 }
 
 func TestKeysArePutBackPastALostSegment(t *testing.T) {
-	onKeyedSite(t, false, func(t *testing.T, s *keyedSite) {
-		s.client = s.UnfinishedAt(5).Found().Client()
+	upgrade := nodetest.WriteFormat(t, 5)
+	onKeyedSiteAlone(t, false, func(t *testing.T, s *keyedSite) {
+		s.client = s.Unfinished().Found().Client()
 		s.useKeyAndSeal("s/log/a", 0)
 		s.useKeyAndSeal("s/log/b", 1)
 		lost := "/data/segments/" + s.files("s1", isFirst)[0].Name()
@@ -68,11 +69,10 @@ func TestKeysArePutBackPastALostSegment(t *testing.T) {
 		for _, server := range servers {
 			require.NoError(t, s.Disks[server].Rename(lost, "/data/aside"))
 		}
+		upgrade()
 		s.Start(servers...)
 		time.Sleep(10 * time.Second)
 		s.client = s.Client()
-		_, err := s.client.Admin().FinishUpgrade(t.Context(), new(tesselv1.FinishUpgradeRequest))
-		require.NoError(t, err)
 		time.Sleep(time.Minute)
 		s.requireClaims(1, 2, cancelled)
 
@@ -83,8 +83,9 @@ func TestKeysArePutBackPastALostSegment(t *testing.T) {
 }
 
 func TestTheFinishPutsBackKeysThatVersionFiveLeftOut(t *testing.T) {
-	onKeyedSite(t, true, func(_ *testing.T, s *keyedSite) {
-		s.client = s.UnfinishedAt(5).Found().Client()
+	upgrade := nodetest.WriteFormat(t, 5)
+	onKeyedSiteAlone(t, true, func(_ *testing.T, s *keyedSite) {
+		s.client = s.Unfinished().Found().Client()
 		s.requireClaims(0, 3, fulfilled)
 		time.Sleep(5 * time.Second)
 		s.Start(s.forgetKeys()...)
@@ -92,7 +93,12 @@ func TestTheFinishPutsBackKeysThatVersionFiveLeftOut(t *testing.T) {
 		s.client = s.Client()
 		s.requireClaims(0, 1, fulfilled) // So the keys are forgotten.
 
-		s.Finish()
+		servers := s.Servers()
+		s.Kill(servers...)
+		upgrade()
+		s.Start(servers...)
+		s.AwaitHealth()
+		s.Finish() // At once, which must not skip the recheck.
 		time.Sleep(time.Minute)
 		s.AwaitHealth()
 		s.requireClaims(0, 3, cancelled)

@@ -42,6 +42,10 @@ type keyedSite struct {
 
 func onKeyedSite(t *testing.T, archived bool, test func(*testing.T, *keyedSite)) {
 	t.Parallel()
+	onKeyedSiteAlone(t, archived, test)
+}
+
+func onKeyedSiteAlone(t *testing.T, archived bool, test func(*testing.T, *keyedSite)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &keyedSite{newSite(t, 1), archived}
 		adjust := s.Adjust

@@ -76,47 +76,25 @@ func (y *yard) abandonWithTimers(req *tesselv1.AbandonRequest) (work map[tesselv
 	return work, jobs
 }
 
-func TestASiteThatCannotPutPendingWorkInDoubtAbandonsNothingUnasked(t *testing.T) {
-	inYard(t, func(t *testing.T, y *yard) {
-		y.holdBack()
-		y.found()
-		lost := y.Servers()[:2]
-		y.Kill(lost...)
-		time.Sleep(3 * time.Second)
-		for _, nothingLost := range []bool{false, true} {
-			_, err := y.client.Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: lost, Yes: true, NothingLost: nothingLost})
-			require.ErrorContains(t, err, "--may-repeat")
-		}
-		preview, err := y.client.Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: lost})
-		require.NoError(t, err)
-		require.Len(t, preview.Shards, nodetest.Shards+1, "every group is still stuck")
-	})
-}
-
-func TestPendingWorkGoesOnOnlyIfNothingWasLostOrRepeatsAreAccepted(t *testing.T) {
+func TestPendingWorkGoesOnOnlyIfNothingWasLost(t *testing.T) {
 	for _, c := range []struct {
 		work        tesselv1.PendingWork
 		servers     int
-		unfinished  bool
 		nothingLost bool
 		state       tesselv1.CommitmentState
 	}{
 		{work: tesselv1.PendingWork_PENDING_WORK_ECHOES, servers: 3, state: inDoubt},
 		{work: tesselv1.PendingWork_PENDING_WORK_RULED_NEW, servers: 3, nothingLost: true, state: fulfilled},
 		{work: tesselv1.PendingWork_PENDING_WORK_PROVED_NEW, servers: 5, state: fulfilled},
-		{work: tesselv1.PendingWork_PENDING_WORK_REPEATS, servers: 3, unfinished: true, state: fulfilled},
 	} {
 		t.Run(c.work.String(), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				y := newYard(nodetest.NewSite(t, nodetest.NewNetwork(1), "yard", c.servers))
-				if c.unfinished {
-					y.holdBack()
-				}
 				y.found()
 				time.Sleep(5 * time.Second) // for the witnesses to be chosen
 				lost := y.AwaitHealth().Shards[subject.Shard(named("0"), nodetest.Shards)].Replicas[:2]
-				work, jobs := y.abandonWithTimers(&tesselv1.AbandonRequest{Servers: lost, NothingLost: c.nothingLost, MayRepeat: c.unfinished})
+				work, jobs := y.abandonWithTimers(&tesselv1.AbandonRequest{Servers: lost, NothingLost: c.nothingLost})
 				require.Equal(t, map[tesselv1.PendingWork]bool{c.work: true}, work)
 				for _, job := range jobs {
 					y.awaitState(job, c.state)

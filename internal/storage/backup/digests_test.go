@@ -8,24 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/storage/backup"
 )
 
-// Version 4 reports each such record as lost history.
 func TestASoundSitesBackupMarksNothingAsLost(t *testing.T) {
 	longtest.Only(t)
 	inYard(t, backUpMergedDigests)
-}
-
-func TestASoundSitesBackupMarksNothingAsLostAtFormatFive(t *testing.T) {
-	longtest.Only(t)
-	knownbug.Expect(t, "files are marked as lost")
-	inYard(t, func(t *testing.T, y *yard) {
-		y.UnfinishedAt(5)
-		backUpMergedDigests(t, y)
-	})
 }
 
 func backUpMergedDigests(t *testing.T, y *yard) {

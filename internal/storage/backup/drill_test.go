@@ -132,7 +132,7 @@ func TestARestoreOfADrillsBackupSaysWhenTheLiveSitesHistoryEnded(t *testing.T) {
 
 func TestADrillIsClosedToProgramsThatKnowOfNone(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
-		y.UnfinishedAt(5)
+		y.Unfinished()
 		y.found().send(named("a"), order{Note: "real"})
 		file := y.Backup()
 		y.RestoresUnasked = true

@@ -56,16 +56,11 @@ func TestAWaitingCommitmentIsPutInDoubt(t *testing.T) {
 
 func TestWorkThatFailedInLostStepsIsCancelledAndNotCompensatedAgain(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
-		y.UnfinishedAt(5)
 		y.found().send(named("a"), order{After: 5 * time.Second, Then: &order{Job: "lift", Else: &order{Job: "refund"}}})
 		y.Restore(y.Backup())
 		lift := y.awaitState("lift", inDoubt)
 		ruling := &tesselv1.ResolveCommitmentRequest{Subject: lift.Subject, Id: lift.Id, State: cancelled, By: "ops", Reason: "it failed", EchoMs: lift.EchoMs, KeepsEcho: true}
 		_, err := y.client.API().ResolveCommitment(t.Context(), ruling)
-		require.ErrorContains(t, err, "upgrade finish")
-
-		y.Finish()
-		_, err = y.client.API().ResolveCommitment(t.Context(), ruling)
 		require.NoError(t, err)
 		y.awaitState("lift", cancelled)
 		require.True(t, y.awaitState("refund", inDoubt).Reopened)

@@ -211,7 +211,7 @@ func (y *yard) abandonDisks(servers ...string) {
 	}
 	y.Start(servers...)
 	y.await("the site goes on", func() bool {
-		_, _ = y.client.Admin().AbandonServers(y.T.Context(), &tesselv1.AbandonRequest{Yes: true, MayRepeat: true, OldDisks: true})
+		_, _ = y.client.Admin().AbandonServers(y.T.Context(), &tesselv1.AbandonRequest{Yes: true, OldDisks: true})
 		_, err := y.client.API().Describe(y.T.Context(), &tesselv1.DescribeRequest{Subject: named("voice")})
 		return err == nil || refusal.Is(err, refusal.NotFound)
 	})

@@ -243,11 +243,8 @@ func (st *stream) readSegment(ctx context.Context, list segment.List, info segme
 	return st.ReadSegment(ctx, info)
 }
 
-// hasStandIns is the first format whose every restorer knows pb.SegmentPart.StandsFor.
-const hasStandIns = 6
-
 func (st *stream) leftOut(info segment.Info) *pb.SegmentPart {
-	if !info.IsDigests() || st.progress.Format < hasStandIns {
+	if !info.IsDigests() {
 		return &pb.SegmentPart{Name: info.Name(), Lost: true}
 	}
 	return &pb.SegmentPart{Name: segment.Info{Bytes: 1}.Name(), Data: []byte{0}, StandsFor: info.Name()}

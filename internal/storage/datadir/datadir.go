@@ -87,15 +87,23 @@ func OpenOn(machine env.Env, dir string, owner Owner, boot uint64) (*Folder, err
 	if err := env.MakeDir(disk, dir, 0o700); err != nil {
 		return nil, err
 	}
-	lock, err := disk.Lock(disk.PathJoin(dir, lockFile))
+	held, err := lock(disk, dir)
 	if err != nil {
-		return nil, fmt.Errorf("the data folder %s is in use by another process: %w", dir, err)
+		return nil, err
 	}
-	f := &Folder{fs: disk, dir: dir, lock: lock, amending: syncx.NewLock(), aside: fmt.Sprintf("%s%016x", asidePrefix, boot)}
+	f := &Folder{fs: disk, dir: dir, lock: held, amending: syncx.NewLock(), aside: fmt.Sprintf("%s%016x", asidePrefix, boot)}
 	if err := f.claim(machine, owner, boot); err != nil {
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", dir, err), f.Close())
 	}
 	return f, nil
+}
+
+func lock(disk vfs.FS, dir string) (io.Closer, error) {
+	held, err := disk.Lock(disk.PathJoin(dir, lockFile))
+	if err != nil {
+		return nil, fmt.Errorf("the data folder %s is in use by another process: %w", dir, err)
+	}
+	return held, nil
 }
 
 func (f *Folder) claim(machine env.Env, owner Owner, boot uint64) error {
