@@ -209,7 +209,7 @@ func (l *link) piece(joiner *uplink.Joiner, up *pb.Up) error {
 		down.Tag = tag
 		l.send(down)
 	}
-	if err = l.serve(call, caller{tractor.Name, tractor.Subject, tractor.Version, shard, up.OnCredit}, answer); err != nil {
+	if err = l.serve(call, caller{tractor.Name, tractor.Subject, shard, up.OnCredit}, answer); err != nil {
 		q.give(1, size)
 	}
 	return err
