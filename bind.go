@@ -95,5 +95,5 @@ func (k *Kind[S]) Unbound() Hosted {
 			aliases[name] = action.Name()
 		}
 	}
-	return Hosted{Kind: untypedKind[S]{k}, Code: k.code(), Performers: performers, Aliases: aliases, Repeats: repeats, ReportWithin: within, Show: k.show}
+	return Hosted{Kind: untypedKind[S]{k}, Code: k.code(), Performers: performers, Aliases: aliases, Repeats: repeats, ReportWithin: within, Show: k.show, Maker: kind.Executable(), SameState: k.sameState}
 }

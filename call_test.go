@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
 var (
@@ -92,13 +93,16 @@ func (j pagedJournal) ReadJournal(_ context.Context, r *tesselv1.ReadJournalRequ
 
 func TestLoadUsesOnlyASoundSnapshot(t *testing.T) {
 	data := []byte("100") // Not what the events add up to, so that its use shows.
+	own := &tesselv1.Provenance{Build: kind.Executable()}
 	for snapshot, want := range map[*tesselv1.Snapshot]int{
 		nil: 5,
-		{Position: 2, Version: 1, Data: data, Checksum: chain.Checksum(data)}:                       5,
-		{Position: 2, Version: 1, Data: data, TesselVersion: 4, Checksum: chain.Checksum(data)}:     103,
-		{Position: 5, Version: 1, Data: data, TesselVersion: 4, Checksum: chain.Checksum(data)}:     100,
-		{Position: 2, Version: 1, Data: data, TesselVersion: 4, Checksum: chain.Checksum(data) + 1}: 5,
-		{Position: 2, Version: 2, Data: data, TesselVersion: 4, Checksum: chain.Checksum(data)}:     5,
+		{Position: 2, Version: 1, Data: data, TesselVersion: 7, Checksum: chain.Checksum(data), Provenance: &tesselv1.Provenance{Build: 2}}: 5,
+		{Position: 2, Version: 1, Data: data, TesselVersion: 6, Checksum: chain.Checksum(data)}:                                             5,
+		{Position: 2, Version: 1, Data: data, Provenance: own, Checksum: chain.Checksum(data)}:                                              5,
+		{Position: 2, Version: 1, Data: data, TesselVersion: 4, Provenance: own, Checksum: chain.Checksum(data)}:                            103,
+		{Position: 5, Version: 1, Data: data, TesselVersion: 4, Provenance: own, Checksum: chain.Checksum(data)}:                            100,
+		{Position: 2, Version: 1, Data: data, TesselVersion: 4, Provenance: own, Checksum: chain.Checksum(data) + 1}:                        5,
+		{Position: 2, Version: 2, Data: data, TesselVersion: 4, Provenance: own, Checksum: chain.Checksum(data)}:                            5,
 	} {
 		total, position, err := counters.Load(t.Context(), pagedJournal{snapshot: snapshot}, "a/counter/x")
 		require.NoError(t, err)

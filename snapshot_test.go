@@ -12,7 +12,6 @@ import (
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // sameAfterRestore asks one question of a state that was built from its journal, and of one restored from that state's snapshot.
@@ -147,25 +146,4 @@ func TestASnapshotChangesNoAnswer(t *testing.T) {
 		sameAfterRestore(t, func(s *total) { s.Sum = new(big.Float).SetPrec(200).SetInt64(1) },
 			func(s total) any { return new(big.Float).Quo(s.Sum, big.NewFloat(3)).Text('f', 30) })
 	})
-}
-
-func TestASnapshotOfAnotherApplyIsPassedOver(t *testing.T) {
-	knownbug.Expect(t, "the snapshot and the replay differ")
-	release := func(fee int) (kind.Kind, uint32, []byte) {
-		k := tessel.Define[int]("k")
-		tessel.Event(k, "lifted", func(owed *int, boxes int) { *owed += boxes * fee })
-		hosted := k.Hosted().Kind
-		state := hosted.New()
-		require.NoError(t, state.Apply(1, &tesselv1.Event{Type: "lifted", Version: 1, Data: []byte("3")}))
-		version, data, err := state.Snapshot()
-		require.NoError(t, err)
-		return hosted, version, data
-	}
-	_, version, old := release(10)
-	next, _, replayed := release(12)
-	if state, err := next.Restore(version, old); err == nil {
-		_, restored, err := state.Snapshot()
-		require.NoError(t, err)
-		require.Equal(t, string(replayed), string(restored), "the snapshot and the replay differ")
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -113,4 +114,11 @@ func (k *Kind[S]) show(snapshot []byte) []byte {
 		return snapshot
 	}
 	return exactjson.JSON(snapshot)
+}
+
+// sameState looks past an encoding that varies, as one that ranges over a map does.
+func (k *Kind[S]) sameState(a, b []byte) bool {
+	first, errFirst := k.snapshots.decode(a)
+	second, errSecond := k.snapshots.decode(b)
+	return errFirst == nil && errSecond == nil && reflect.DeepEqual(first, second)
 }

@@ -28,6 +28,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Cliffs](cliffs.md): filters, copies, restores, drains and searches on an old site.
 - [Sealed keys](sealed-keys.md): taking old keys out of live state, and what that costs.
 - [Cold loads](cold-loads.md): reading a subject's tail from the disk.
+- [Snapshots and builds](snapshots-and-builds.md): what a snapshot means once the code has changed.
 - [Exact snapshots](exact-snapshots.md): a state that comes back as it was.
 - [The archive](archive.md): moving history to object storage, and checking it there.
 

@@ -1171,6 +1171,8 @@ type Snapshot struct {
 	Checksum uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The version of Tessel that took it, from 4 on.
 	TesselVersion uint32 `protobuf:"varint,6,opt,name=tessel_version,json=tesselVersion,proto3" json:"tessel_version,omitempty"`
+	// Absent for the kind `log`, and until the site has finished its upgrade to version 7.
+	Provenance    *Provenance `protobuf:"bytes,7,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,6 +1247,86 @@ func (x *Snapshot) GetTesselVersion() uint32 {
 		return x.TesselVersion
 	}
 	return 0
+}
+
+func (x *Snapshot) GetProvenance() *Provenance {
+	if x != nil {
+		return x.Provenance
+	}
+	return nil
+}
+
+// Provenance says whose reading of the journal a state is, since builds may differ in how they apply events.
+type Provenance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The build that made the state, or that checked another's and went on from it. 0 if it has not been checked.
+	Build uint64 `protobuf:"fixed64,1,opt,name=build,proto3" json:"build,omitempty"`
+	// That build has applied every entry, and not only the later ones.
+	Replayed bool `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// How often its kind had been found to have changed when its oldest entries were applied.
+	Generation uint32 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// It is known to be of other code. Only a tractor with no link goes on from such a state.
+	Outdated      bool `protobuf:"varint,4,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Provenance) Reset() {
+	*x = Provenance{}
+	mi := &file_tessel_v1_journal_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Provenance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Provenance) ProtoMessage() {}
+
+func (x *Provenance) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_journal_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Provenance.ProtoReflect.Descriptor instead.
+func (*Provenance) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Provenance) GetBuild() uint64 {
+	if x != nil {
+		return x.Build
+	}
+	return 0
+}
+
+func (x *Provenance) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
+}
+
+func (x *Provenance) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Provenance) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
 }
 
 var File_tessel_v1_journal_proto protoreflect.FileDescriptor
@@ -1334,14 +1416,25 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x04when\x18\x05 \x01(\v2\x1a.tessel.v1.TractorPresenceR\x04when\"C\n" +
 	"\x0fTractorPresence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
-	"\x06silent\x18\x02 \x01(\bR\x06silent\"\xab\x01\n" +
+	"\x06silent\x18\x02 \x01(\bR\x06silent\"\xec\x01\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\aR\bchecksum\x12%\n" +
-	"\x0etessel_version\x18\x06 \x01(\rR\rtesselVersion*L\n" +
+	"\x0etessel_version\x18\x06 \x01(\rR\rtesselVersion\x12?\n" +
+	"\n" +
+	"provenance\x18\a \x01(\v2\x15.tessel.v1.ProvenanceB\b\xf8\xf3(\a\x80\xf4(\x01R\n" +
+	"provenance\"\x80\x01\n" +
+	"\n" +
+	"Provenance\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\x06R\x05build\x12\x1a\n" +
+	"\breplayed\x18\x02 \x01(\bR\breplayed\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\rR\n" +
+	"generation\x12\x1a\n" +
+	"\boutdated\x18\x04 \x01(\bR\boutdated:\x04\xf8\xf3(\a*L\n" +
 	"\tHostClass\x12\x1a\n" +
 	"\x16HOST_CLASS_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1363,7 +1456,7 @@ func file_tessel_v1_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tessel_v1_journal_proto_goTypes = []any{
 	(HostClass)(0),                // 0: tessel.v1.HostClass
 	(*Entry)(nil),                 // 1: tessel.v1.Entry
@@ -1381,17 +1474,18 @@ var file_tessel_v1_journal_proto_goTypes = []any{
 	(*Timer)(nil),                 // 13: tessel.v1.Timer
 	(*TractorPresence)(nil),       // 14: tessel.v1.TractorPresence
 	(*Snapshot)(nil),              // 15: tessel.v1.Snapshot
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*CommitmentChange)(nil),      // 17: tessel.v1.CommitmentChange
-	(*RequestID)(nil),             // 18: tessel.v1.RequestID
-	(*Refusal)(nil),               // 19: tessel.v1.Refusal
+	(*Provenance)(nil),            // 16: tessel.v1.Provenance
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*CommitmentChange)(nil),      // 18: tessel.v1.CommitmentChange
+	(*RequestID)(nil),             // 19: tessel.v1.RequestID
+	(*Refusal)(nil),               // 20: tessel.v1.Refusal
 }
 var file_tessel_v1_journal_proto_depIdxs = []int32{
-	16, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	17, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
 	6,  // 1: tessel.v1.Entry.begin:type_name -> tessel.v1.Begin
 	9,  // 2: tessel.v1.Entry.request:type_name -> tessel.v1.Handled
 	5,  // 3: tessel.v1.Entry.events:type_name -> tessel.v1.Event
-	17, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
+	18, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
 	12, // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
 	13, // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
 	8,  // 7: tessel.v1.Entry.hand_over:type_name -> tessel.v1.HandOver
@@ -1402,18 +1496,19 @@ var file_tessel_v1_journal_proto_depIdxs = []int32{
 	1,  // 12: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
 	7,  // 13: tessel.v1.Begin.host:type_name -> tessel.v1.Host
 	0,  // 14: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
-	18, // 15: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
-	19, // 16: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
+	19, // 15: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
+	20, // 16: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
 	10, // 17: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
-	18, // 18: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
-	19, // 19: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
-	16, // 20: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	19, // 18: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
+	20, // 19: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
+	17, // 20: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
 	14, // 21: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 22: tessel.v1.Snapshot.provenance:type_name -> tessel.v1.Provenance
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_journal_proto_init() }
@@ -1430,7 +1525,7 @@ func file_tessel_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_journal_proto_rawDesc), len(file_tessel_v1_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

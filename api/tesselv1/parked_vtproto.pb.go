@@ -228,6 +228,7 @@ func (m *Stalled) CloneVT() *Stalled {
 	r.ColdKinds = m.ColdKinds
 	r.FailingApps = m.FailingApps
 	r.FailingAppExample = m.FailingAppExample
+	r.ChangedKind = m.ChangedKind
 	r.ParkedExample = m.ParkedExample
 	r.FailedHandlerExample = m.FailedHandlerExample
 	r.SetAsideExample = m.SetAsideExample
@@ -782,6 +783,15 @@ func (m *Stalled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ChangedKind) > 0 {
+		i -= len(m.ChangedKind)
+		copy(dAtA[i:], m.ChangedKind)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChangedKind)))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0x92
+	}
 	if len(m.FailingAppExample) > 0 {
 		i -= len(m.FailingAppExample)
 		copy(dAtA[i:], m.FailingAppExample)
@@ -1275,6 +1285,10 @@ func (m *Stalled) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailingApps))
 	}
 	l = len(m.FailingAppExample)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ChangedKind)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3220,6 +3234,38 @@ func (m *Stalled) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FailingAppExample = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 370:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedKind", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangedKind = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5289,6 +5335,42 @@ func (m *Stalled) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.FailingAppExample = stringValue
+			iNdEx = postIndex
+		case 370:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedKind", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ChangedKind = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -26,6 +26,7 @@ func (s *Stalled) Plus(more *Stalled) *Stalled {
 		ColdKindExample:      cmp.Or(s.GetColdKindExample(), more.GetColdKindExample()),
 		FailingApps:          s.GetFailingApps() + more.GetFailingApps(),
 		FailingAppExample:    cmp.Or(s.GetFailingAppExample(), more.GetFailingAppExample()),
+		ChangedKind:          cmp.Or(s.GetChangedKind(), more.GetChangedKind()),
 		ParkedExample:        cmp.Or(s.GetParkedExample(), more.GetParkedExample()),
 		FailedHandlerExample: cmp.Or(s.GetFailedHandlerExample(), more.GetFailedHandlerExample()),
 		SetAsideExample:      cmp.Or(s.GetSetAsideExample(), more.GetSetAsideExample()),

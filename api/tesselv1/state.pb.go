@@ -21,11 +21,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ReplayFinding is what a replay of a whole journal has shown.
+type ReplayFinding int32
+
+const (
+	ReplayFinding_REPLAY_FINDING_UNSPECIFIED ReplayFinding = 0
+	// The snapshot leads to the same state, or there is none.
+	ReplayFinding_SNAPSHOT_AGREES ReplayFinding = 1
+	// It does not, so hosts pass over it and the kind's other older snapshots.
+	ReplayFinding_SNAPSHOT_OUTDATED ReplayFinding = 2
+)
+
+// Enum value maps for ReplayFinding.
+var (
+	ReplayFinding_name = map[int32]string{
+		0: "REPLAY_FINDING_UNSPECIFIED",
+		1: "SNAPSHOT_AGREES",
+		2: "SNAPSHOT_OUTDATED",
+	}
+	ReplayFinding_value = map[string]int32{
+		"REPLAY_FINDING_UNSPECIFIED": 0,
+		"SNAPSHOT_AGREES":            1,
+		"SNAPSHOT_OUTDATED":          2,
+	}
+)
+
+func (x ReplayFinding) Enum() *ReplayFinding {
+	p := new(ReplayFinding)
+	*p = x
+	return p
+}
+
+func (x ReplayFinding) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReplayFinding) Descriptor() protoreflect.EnumDescriptor {
+	return file_tessel_v1_state_proto_enumTypes[0].Descriptor()
+}
+
+func (ReplayFinding) Type() protoreflect.EnumType {
+	return &file_tessel_v1_state_proto_enumTypes[0]
+}
+
+func (x ReplayFinding) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReplayFinding.Descriptor instead.
+func (ReplayFinding) EnumDescriptor() ([]byte, []int) {
+	return file_tessel_v1_state_proto_rawDescGZIP(), []int{0}
+}
+
 type GetStateRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	// On a tractor's own API: give the state as the tractor has it, offline too.
-	Provisional   bool `protobuf:"varint,2,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Provisional bool `protobuf:"varint,2,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// Build it from the whole journal, and compare that with what the snapshot leads to.
+	Replay        bool `protobuf:"varint,3,opt,name=replay,proto3" json:"replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +128,13 @@ func (x *GetStateRequest) GetProvisional() bool {
 	return false
 }
 
+func (x *GetStateRequest) GetReplay() bool {
+	if x != nil {
+		return x.Replay
+	}
+	return false
+}
+
 // SubjectState is what a subject's events add up to.
 type SubjectState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -89,8 +150,10 @@ type SubjectState struct {
 	Provisional bool `protobuf:"varint,6,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// With that: how many of its entries are not known to be saved.
 	ProvisionalCount uint64 `protobuf:"varint,7,opt,name=provisional_count,json=provisionalCount,proto3" json:"provisional_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if a replay was asked for.
+	Replay        ReplayFinding `protobuf:"varint,8,opt,name=replay,proto3,enum=tessel.v1.ReplayFinding" json:"replay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubjectState) Reset() {
@@ -172,14 +235,22 @@ func (x *SubjectState) GetProvisionalCount() uint64 {
 	return 0
 }
 
+func (x *SubjectState) GetReplay() ReplayFinding {
+	if x != nil {
+		return x.Replay
+	}
+	return ReplayFinding_REPLAY_FINDING_UNSPECIFIED
+}
+
 var File_tessel_v1_state_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/state.proto\x12\ttessel.v1\x1a\x15tessel/v1/since.proto\"S\n" +
+	"\x15tessel/v1/state.proto\x12\ttessel.v1\x1a\x15tessel/v1/since.proto\"q\n" +
 	"\x0fGetStateRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12 \n" +
-	"\vprovisional\x18\x02 \x01(\bR\vprovisional:\x04\xf8\xf3(\x05\"\xdb\x01\n" +
+	"\vprovisional\x18\x02 \x01(\bR\vprovisional\x12\x1c\n" +
+	"\x06replay\x18\x03 \x01(\bB\x04\xf8\xf3(\aR\x06replay:\x04\xf8\xf3(\x05\"\x93\x02\n" +
 	"\fSubjectState\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -187,7 +258,12 @@ const file_tessel_v1_state_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\rR\aversion\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12 \n" +
 	"\vprovisional\x18\x06 \x01(\bR\vprovisional\x12+\n" +
-	"\x11provisional_count\x18\a \x01(\x04R\x10provisionalCount:\x04\xf8\xf3(\x05B/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
+	"\x11provisional_count\x18\a \x01(\x04R\x10provisionalCount\x126\n" +
+	"\x06replay\x18\b \x01(\x0e2\x18.tessel.v1.ReplayFindingB\x04\xf8\xf3(\aR\x06replay:\x04\xf8\xf3(\x05*a\n" +
+	"\rReplayFinding\x12\x1e\n" +
+	"\x1aREPLAY_FINDING_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fSNAPSHOT_AGREES\x10\x01\x12\x15\n" +
+	"\x11SNAPSHOT_OUTDATED\x10\x02\x1a\x04\xf8\xf3(\aB/Z-github.com/tessel-freight/tessel/api/tesselv1b\x06proto3"
 
 var (
 	file_tessel_v1_state_proto_rawDescOnce sync.Once
@@ -201,17 +277,20 @@ func file_tessel_v1_state_proto_rawDescGZIP() []byte {
 	return file_tessel_v1_state_proto_rawDescData
 }
 
+var file_tessel_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_tessel_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_tessel_v1_state_proto_goTypes = []any{
-	(*GetStateRequest)(nil), // 0: tessel.v1.GetStateRequest
-	(*SubjectState)(nil),    // 1: tessel.v1.SubjectState
+	(ReplayFinding)(0),      // 0: tessel.v1.ReplayFinding
+	(*GetStateRequest)(nil), // 1: tessel.v1.GetStateRequest
+	(*SubjectState)(nil),    // 2: tessel.v1.SubjectState
 }
 var file_tessel_v1_state_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: tessel.v1.SubjectState.replay:type_name -> tessel.v1.ReplayFinding
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_state_proto_init() }
@@ -225,13 +304,14 @@ func file_tessel_v1_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_state_proto_rawDesc), len(file_tessel_v1_state_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_tessel_v1_state_proto_goTypes,
 		DependencyIndexes: file_tessel_v1_state_proto_depIdxs,
+		EnumInfos:         file_tessel_v1_state_proto_enumTypes,
 		MessageInfos:      file_tessel_v1_state_proto_msgTypes,
 	}.Build()
 	File_tessel_v1_state_proto = out.File

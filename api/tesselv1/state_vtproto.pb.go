@@ -27,6 +27,7 @@ func (m *GetStateRequest) CloneVT() *GetStateRequest {
 	r := new(GetStateRequest)
 	r.Subject = m.Subject
 	r.Provisional = m.Provisional
+	r.Replay = m.Replay
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -48,6 +49,7 @@ func (m *SubjectState) CloneVT() *SubjectState {
 	r.Version = m.Version
 	r.Provisional = m.Provisional
 	r.ProvisionalCount = m.ProvisionalCount
+	r.Replay = m.Replay
 	if rhs := m.Hash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -99,6 +101,16 @@ func (m *GetStateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Replay {
+		i--
+		if m.Replay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Provisional {
 		i--
 		if m.Provisional {
@@ -148,6 +160,11 @@ func (m *SubjectState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Replay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replay))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ProvisionalCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProvisionalCount))
@@ -211,6 +228,9 @@ func (m *GetStateRequest) SizeVT() (n int) {
 	if m.Provisional {
 		n += 2
 	}
+	if m.Replay {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -244,6 +264,9 @@ func (m *SubjectState) SizeVT() (n int) {
 	}
 	if m.ProvisionalCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProvisionalCount))
+	}
+	if m.Replay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -330,6 +353,26 @@ func (m *GetStateRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Provisional = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -558,6 +601,25 @@ func (m *SubjectState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replay", wireType)
+			}
+			m.Replay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Replay |= ReplayFinding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -665,6 +727,26 @@ func (m *GetStateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Provisional = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -887,6 +969,25 @@ func (m *SubjectState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProvisionalCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replay", wireType)
+			}
+			m.Replay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Replay |= ReplayFinding(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -22,7 +22,7 @@ import (
 
 func subjectCommand() *cobra.Command {
 	return group("subject", "Send to a subject, and see who it is, what it did and what it owes",
-		listSubjectsCommand(), sendCommand(), describeCommand(), stateCommand(), journalCommand(), outcomeCommand(), rejectedCommand(), moveCommand(), takeoverCommand(),
+		listSubjectsCommand(), sendCommand(), describeCommand(), stateCommand(), replayCommand(), journalCommand(), outcomeCommand(), rejectedCommand(), moveCommand(), takeoverCommand(),
 		endEchoCommand(), retireCommand())
 }
 

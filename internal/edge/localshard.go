@@ -137,6 +137,9 @@ func (s localShard) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answe
 	if q.GetAtWork() != nil {
 		return s.askIfLinked(ctx, q)
 	}
+	if q.GetLoad().GetChangesOnly() {
+		return s.askForChanges(ctx, q)
+	}
 	var older *tesselv1.Snapshot
 	if q.GetLoad().GetSnapshotBefore() != 0 {
 		// With no link, the spool may still have the whole journal.
@@ -168,6 +171,14 @@ func (s localShard) Query(ctx context.Context, _ uint32, q *pb.Query) (*pb.Answe
 }
 
 var errJournalAshore = refusal.New(refusal.Offline, "this tractor cannot use its subject's snapshot, and needs a link to fetch the journal")
+
+// askForChanges fails with no link, even on a site whose format records none.
+func (s localShard) askForChanges(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
+	if s.Format() < shard.NamesMakers {
+		q = &pb.Query{Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: q.Subject(), FromHead: true}}}
+	}
+	return s.askIfLinked(ctx, q)
+}
 
 // askIfLinked is askSite for a tractor that may have just started, and so waits a little for a link.
 func (s localShard) askIfLinked(ctx context.Context, q *pb.Query) (*pb.Answer, error) {

@@ -11,7 +11,7 @@ import (
 
 // readState answers from the tractor's own copy only if the reader allows that, since it may not be the saved one.
 func (t *Tractor) readState(ctx context.Context, q *pb.Query) (*pb.Answer, error) {
-	if req := q.GetState(); req.Provisional && req.Subject == t.cfg.Subject {
+	if req := q.GetState(); req.Provisional && !req.Replay && req.Subject == t.cfg.Subject {
 		if run := t.ledger.heldRun(); run != 0 {
 			state, err := t.ownState(ctx, run)
 			return &pb.Answer{Answer: &pb.Answer_State{State: state}}, err
@@ -38,7 +38,7 @@ func (l *ledger) heldRun() uint64 {
 // ownState shows no step before it is on the tractor's disk.
 func (t *Tractor) ownState(ctx context.Context, run uint64) (*tesselv1.SubjectState, error) {
 	l := t.ledger
-	state, err := t.host.ReadState(ctx, t.cfg.Subject)
+	state, err := t.host.ReadState(ctx, &tesselv1.GetStateRequest{Subject: t.cfg.Subject})
 	var same bool
 	var saved uint64
 	flushed := l.await(ctx, func() bool {

@@ -30,6 +30,7 @@ type hostedKind struct {
 	size           usualSize
 	standing       standing
 	allowance      allowance
+	lineage        *lineage
 }
 
 type action struct {

@@ -69,6 +69,7 @@ func (t *table) encode(calls *decide.Calls, id string, view *decide.View) (snaps
 	if calls.Do(func() { snapshot, err = view.Snapshot() }); p != nil {
 		p.Encoded()
 	}
+	t.host.stamp(snapshot, id, view)
 	return snapshot, err
 }
 

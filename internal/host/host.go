@@ -162,6 +162,8 @@ type Host struct {
 	diedIn      func(digest uint32) bool
 
 	readers *stateReaders
+	// auditor is nil unless a kind has a lineage.
+	auditor *auditor
 
 	// follower is nil without Replicas.
 	follower     *follower
@@ -209,11 +211,13 @@ func New(config Config) *Host {
 	h.keepsTarget = config.KeepsTarget
 	for _, hosted := range config.Kinds {
 		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted, h.executor, config.MayCall)
+		h.kinds[hosted.Kind.Name()].lineage = newLineage(hosted, h.provisional != nil)
 	}
 	for shard := range config.Shards {
 		h.tables = append(h.tables, newTable(h, uint32(shard), config.Shards))
 	}
 	h.sweptAt.Store(int64(h.clock.Uptime()))
+	h.startAuditor()
 	if config.Replicas != nil {
 		h.startFollowing(config.Replicas, config.WarmFiles)
 	}

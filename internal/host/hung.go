@@ -70,6 +70,7 @@ func (h *Host) watchHandlers() {
 		stalled.NotRunning, stalled.NotRunningExample = h.stopped.Summary(h.clock.Uptime())
 		stalled.ColdKinds, stalled.ColdKindExample = h.coldKinds()
 		stalled.FailingApps, stalled.FailingAppExample = h.failingApp()
+		stalled.ChangedKind = h.changedKind()
 		h.hung.Store(stalled)
 		h.logHung(named)
 	}

@@ -96,6 +96,9 @@ func (a *incarnation) receive(m mail) {
 
 // advance does what can be done now, and reports whether there is more.
 func (a *incarnation) advance() bool {
+	if a.view != nil && a.leaving == nil && a.view.Whole() && a.table.host.passesOver(a.kind, a.view.Provenance) {
+		a.discard()
+	}
 	switch {
 	case a.leaving != nil:
 		a.leave()

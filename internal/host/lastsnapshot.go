@@ -26,7 +26,8 @@ type sleeper struct {
 
 // fallAsleep takes the view of a subject that is about to be evicted.
 func (a *incarnation) fallAsleep(sleepers chan<- sleeper) {
-	if a.table.host.provisional != nil || a.view == nil || !a.view.Whole() || a.tail.entries == 0 || a.tail.stateBytes > min(a.tail.bytes, sleeperBytes) {
+	if a.table.host.provisional != nil || a.view == nil || !a.view.Whole() || a.kind.lineage.unchecked(a.view.Provenance) ||
+		a.tail.entries == 0 || a.tail.stateBytes > min(a.tail.bytes, sleeperBytes) {
 		return
 	}
 	select {

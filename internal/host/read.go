@@ -20,6 +20,9 @@ type stateRead struct {
 	table *table
 	id    string
 	kind  *hostedKind
+	// replays asks for the whole journal, and finding says what that showed.
+	replays bool
+	finding tesselv1.ReplayFinding
 
 	// The lock of stateReaders guards these, and suspected is as in Suspect.
 	audience  *audience
@@ -84,24 +87,24 @@ func (r *stateRead) fetch(ctx context.Context, snapshotBefore uint64) error {
 	if r.image = answer.GetImage(); r.image.GetPosition() == 0 {
 		return refusal.New(refusal.NotFound, "%s has no journal", r.id)
 	}
+	r.kind.lineage.hear(r.id, r.image)
 	return r.checkRunnable()
 }
 
-func (r *stateRead) build(ctx context.Context) error {
-	if err := r.restore(ctx); err != nil {
+func (r *stateRead) audit() audit {
+	return audit{table: r.table, id: r.id, kind: r.kind, onTrial: true}
+}
+
+func (r *stateRead) build(ctx context.Context) (err error) {
+	if r.replays {
+		r.finding, err = r.audit().replayAll(ctx, r)
+	} else {
+		err = r.rebuild(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	if err := r.replay(ctx); err != nil {
-		return err
-	}
-	view := r.built.view
-	var snapshot *tesselv1.Snapshot
-	err := r.errand(func(calls *decide.Calls) error {
-		return r.call(calls, EncoderSuspect, func() (err error) {
-			snapshot, err = r.kind.shown(view)
-			return err
-		})
-	})
+	snapshot, err := r.encode(r.kind.shown)
 	if _, large := errors.AsType[decide.StateTooLargeError](err); large {
 		return refusal.New(refusal.TooLarge, "%v", err)
 	} else if err != nil {
@@ -109,6 +112,27 @@ func (r *stateRead) build(ctx context.Context) error {
 	}
 	r.version, r.data, r.built.bytes = snapshot.Version, snapshot.Data, len(snapshot.Data)
 	return nil
+}
+
+func (r *stateRead) rebuild(ctx context.Context) error {
+	if err := r.restore(ctx); err != nil {
+		return err
+	}
+	return r.replay(ctx)
+}
+
+func (r *stateRead) encode(encoder func(*decide.View) (*tesselv1.Snapshot, error)) (*tesselv1.Snapshot, error) {
+	view := r.built.view
+	var snapshot *tesselv1.Snapshot
+	if err := r.errand(func(calls *decide.Calls) error {
+		return r.call(calls, EncoderSuspect, func() (err error) {
+			snapshot, err = encoder(view)
+			return err
+		})
+	}); err != nil {
+		return nil, err
+	}
+	return snapshot, nil
 }
 
 // shown encodes a state for readers, who do not need it to come back as it is.
@@ -127,26 +151,24 @@ func (k *hostedKind) shown(view *decide.View) (*tesselv1.Snapshot, error) {
 
 // restore starts from the newest snapshot that the code can use, or from an earlier read's state if that is newer.
 func (r *stateRead) restore(ctx context.Context) error {
+	h := r.table.host
 	for {
-		view, snapshot := new(decide.View), r.image.Snapshot
 		if resumes, err := r.resumes(ctx); resumes || err != nil {
 			r.built = r.earlier
 			return err
 		}
-		var unusable error
-		if err := r.errand(func(calls *decide.Calls) error {
-			return r.call(calls, snapshotSuspect(snapshot.GetPosition()), func() error {
-				unusable = view.Restore(r.kind.forReaders, snapshot)
+		snapshot := r.image.Snapshot
+		state := h.auditor.settle(ctx, r.audit(), r.kind.lineage.of(snapshot), snapshot)
+		if snapshot == nil || !h.passesOver(r.kind, state) {
+			switch unusable, err := r.start(); {
+			case err != nil:
+				return err
+			case unusable == nil:
+				r.built.view.Provenance = state
 				return nil
-			})
-		}); err != nil {
-			return r.stopped(err)
-		}
-		if unusable == nil {
-			r.built = built{view, snapshot.GetPosition(), snapshot.GetHash(), len(snapshot.GetData())}
-			return nil
-		} else if snapshot == nil {
-			return r.stopped(unusable)
+			case snapshot == nil:
+				return r.stopped(unusable)
+			}
 		}
 		if err := r.fetch(ctx, snapshot.Position); err != nil {
 			return err
@@ -154,10 +176,28 @@ func (r *stateRead) restore(ctx context.Context) error {
 	}
 }
 
+// start restores the image's snapshot, or says why that is of no use.
+func (r *stateRead) start() (unusable, _ error) {
+	view, snapshot := new(decide.View), r.image.Snapshot
+	var failure error
+	if err := r.errand(func(calls *decide.Calls) error {
+		return r.call(calls, snapshotSuspect(snapshot.GetPosition()), func() error {
+			failure = view.Restore(r.kind.forReaders, snapshot)
+			return nil
+		})
+	}); err != nil {
+		return nil, r.stopped(err)
+	}
+	if failure == nil {
+		r.built = built{view, snapshot.GetPosition(), snapshot.GetHash(), len(snapshot.GetData())}
+	}
+	return failure, nil
+}
+
 // resumes reports whether the earlier state is past the image's snapshot, and of the same history.
 func (r *stateRead) resumes(ctx context.Context) (bool, error) {
 	from := r.earlier
-	if len(from.hash) == 0 || from.position < r.image.Snapshot.GetPosition() || from.position > r.image.Position {
+	if len(from.hash) == 0 || r.kind.lineage.outdated(from.view.Provenance) || from.position < r.image.Snapshot.GetPosition() || from.position > r.image.Position {
 		return false, nil
 	} else if from.position == r.image.Position {
 		return bytes.Equal(from.hash, r.image.Hash), nil

@@ -28,12 +28,18 @@ type stateReaders struct {
 	cleared            clearedReads
 
 	mu        sync.Mutex
-	audiences map[string]*audience
+	audiences map[asked]*audience
 	keptBytes int
 }
 
 func newStateReaders() *stateReaders {
-	return &stateReaders{builds: make(chan struct{}, stateBuildsAtOnce), slowBuilds: make(chan struct{}, maxSlowBuilds), audiences: map[string]*audience{}}
+	return &stateReaders{builds: make(chan struct{}, stateBuildsAtOnce), slowBuilds: make(chan struct{}, maxSlowBuilds), audiences: map[asked]*audience{}}
+}
+
+// asked is what readers can share.
+type asked struct {
+	subject string
+	replay  bool
 }
 
 // audience is one subject's readers. All who come during a read share the next, which sees what was saved before each came.
@@ -52,7 +58,8 @@ func (a *audience) stir() {
 
 // ReadState builds a copy of a subject's state from what its cluster has accepted. It leaves the subject's incarnation
 // alone, since that runs ahead of what is saved. So any host that has the kind can answer; see journal/reading-state.md.
-func (h *Host) ReadState(ctx context.Context, id string) (*tesselv1.SubjectState, error) {
+func (h *Host) ReadState(ctx context.Context, req *tesselv1.GetStateRequest) (*tesselv1.SubjectState, error) {
+	id := req.GetSubject()
 	parsed, _ := subject.Parse(id)
 	t, k := h.table(id), h.kinds[parsed.Kind]
 	if k == nil {
@@ -62,7 +69,7 @@ func (h *Host) ReadState(ctx context.Context, id string) (*tesselv1.SubjectState
 	if t.stateReaders.Add(1) > maxStateReads {
 		return nil, h.tooManyReaders()
 	}
-	r := h.readers.join(t, id, k, ctx.Value(suspectKey{}) != nil)
+	r := h.readers.join(t, asked{id, req.GetReplay()}, k, ctx.Value(suspectKey{}) != nil)
 	if r == nil {
 		return nil, h.stillBuilding(id)
 	}
@@ -80,7 +87,7 @@ func (h *Host) ReadState(ctx context.Context, id string) (*tesselv1.SubjectState
 	if r.err != nil {
 		return nil, r.err
 	}
-	return &tesselv1.SubjectState{Subject: id, Position: r.image.Position, Hash: r.image.Hash, Version: r.version, Data: r.data}, nil
+	return &tesselv1.SubjectState{Subject: id, Position: r.image.Position, Hash: r.image.Hash, Version: r.version, Data: r.data, Replay: r.finding}, nil
 }
 
 func (h *Host) tooManyReaders() error {
@@ -92,7 +99,7 @@ func (h *Host) stillBuilding(id string) error {
 }
 
 // join returns nil while the subject has a build that has outlasted its readers.
-func (s *stateReaders) join(t *table, id string, k *hostedKind, suspected bool) *stateRead {
+func (s *stateReaders) join(t *table, id asked, k *hostedKind, suspected bool) *stateRead {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a := s.audiences[id]
@@ -106,7 +113,7 @@ func (s *stateReaders) join(t *table, id string, k *hostedKind, suspected bool) 
 	}
 	r := a.next
 	if r == nil {
-		r = &stateRead{table: t, id: id, kind: k, audience: a, done: make(chan struct{})}
+		r = &stateRead{table: t, id: id.subject, replays: id.replay, kind: k, audience: a, done: make(chan struct{})}
 		a.next = r
 	}
 	r.readers, r.suspected = r.readers+1, r.suspected || suspected
@@ -130,7 +137,7 @@ func (s *stateReaders) leave(r *stateRead) {
 }
 
 // advance begins an audience's next read, if it has one.
-func (s *stateReaders) advance(id string, a *audience) {
+func (s *stateReaders) advance(id asked, a *audience) {
 	r := a.next
 	if a.current, a.next = r, nil; r == nil {
 		if a.kept.view == nil {
@@ -163,7 +170,7 @@ func (s *stateReaders) swapKept(a *audience, next built) (last built) {
 func (s *stateReaders) outlast(r *stateRead) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	id, a := r.id, r.audience
+	id, a := asked{r.id, r.replays}, r.audience
 	if r.slow.Store(true); a.idle != nil {
 		return
 	}

@@ -147,7 +147,7 @@ func (b backend) Query(ctx context.Context, shard uint32, q *pb.Query) (*pb.Answ
 		return &pb.Answer{Answer: &pb.Answer_AtWork{AtWork: b.node.host.StillAtWork(ctx, ask) || ctx.Err() != nil}}, nil
 	}
 	if ask := q.GetState(); ask != nil {
-		state, err := b.node.states.read(ctx, ask.Subject)
+		state, err := b.node.states.read(ctx, ask)
 		return &pb.Answer{Answer: &pb.Answer_State{State: state}}, err
 	}
 	answer, err := b.queryInEra(ctx, shard, q)

@@ -70,7 +70,7 @@ func (s *stateReaders) serve(ctx context.Context, from string, ask *pb.Ask) {
 	if n.cfg.isServer() && n.roster.View().Heard[from].GetGuest() {
 		read = s.read
 	}
-	state, err := read(ctx, ask.Query.GetState().GetSubject())
+	state, err := read(ctx, ask.Query.GetState())
 	reply := &pb.Reply{Ticket: ask.Ticket, Answer: &pb.Answer{Answer: &pb.Answer_State{State: state}}}
 	if err != nil {
 		reply.Answer = shard.Refused(refusal.From(err))
@@ -82,13 +82,15 @@ func (s *stateReaders) serve(ctx context.Context, from string, ask *pb.Ask) {
 }
 
 // read prefers this process.
-func (s *stateReaders) read(ctx context.Context, id string) (state *tesselv1.SubjectState, err error) {
-	n := s.node
-	if n.roster.View().Heard[n.roster.Name()].GetSiteId() == 0 {
+func (s *stateReaders) read(ctx context.Context, req *tesselv1.GetStateRequest) (state *tesselv1.SubjectState, err error) {
+	n, id := s.node, req.GetSubject()
+	if view := n.roster.View(); view.Heard[n.roster.Name()].GetSiteId() == 0 {
 		return nil, refusal.New(refusal.Unavailable, "%s has not reached its site yet", n.roster.Name())
+	} else if req.GetReplay() && view.Format < shard.NamesMakers {
+		return nil, refusal.AwaitsFinish("comparing a snapshot with a full replay", shard.NamesMakers)
 	}
 	if n.cfg.guest { // It hears no workers, so it leaves the choice to the shard's leader.
-		return s.ask(ctx, n.roster.View().Leaders[subject.Shard(id, n.cfg.Shards)].Link.Name, id)
+		return s.ask(ctx, n.roster.View().Leaders[subject.Shard(id, n.cfg.Shards)].Link.Name, req)
 	}
 	view, kindName := n.viewFor(id)
 	if len(view.Heard) == 0 {
@@ -99,9 +101,9 @@ func (s *stateReaders) read(ctx context.Context, id string) (state *tesselv1.Sub
 	for {
 		name := n.roster.Name()
 		if view.Heard[name].Runs(kindName) {
-			state, err = n.host.ReadState(ctx, id)
+			state, err = n.host.ReadState(ctx, req)
 		} else if name = view.Choose(id, kindName, ""); name != "" {
-			state, err = s.ask(ctx, name, id)
+			state, err = s.ask(ctx, name, req)
 		}
 		if name == "" || !refusal.Is(err, refusal.Stopped) {
 			return state, err
@@ -110,11 +112,12 @@ func (s *stateReaders) read(ctx context.Context, id string) (state *tesselv1.Sub
 	}
 }
 
-func (s *stateReaders) ask(ctx context.Context, name, id string) (*tesselv1.SubjectState, error) {
+func (s *stateReaders) ask(ctx context.Context, name string, req *tesselv1.GetStateRequest) (*tesselv1.SubjectState, error) {
+	id := req.GetSubject()
 	n, key, answered := s.node, stateAsk{name, rand.Uint64()}, make(chan *pb.Answer, 1)
 	s.open.Store(key, answered)
 	defer s.open.Delete(key)
-	ask := &pb.Ask{Ticket: s.ticket(key.tag, id), Query: &pb.Query{Query: &pb.Query_State{State: &tesselv1.GetStateRequest{Subject: id}}}}
+	ask := &pb.Ask{Ticket: s.ticket(key.tag, id), Query: &pb.Query{Query: &pb.Query_State{State: req}}}
 	view, changed := n.roster.Watch()
 	link := view.Link(name)
 	for sent := n.mesh.Offer(name, membership.StateChannel, pb.Encode(ask)); sent; view, changed = n.roster.Watch() {

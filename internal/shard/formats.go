@@ -195,6 +195,8 @@ const (
 const (
 	// A snapshot that cannot differ from the journal is preferred to one that may.
 	exactSnapshotsWin rule = 4
+	// A kind's changes are recorded, and a snapshot replaces another build's of the same entry.
+	snapshotsNameMakers rule = NamesMakers
 	// A replica keeps a sum of all that it writes.
 	writesLeaveATrail rule = 4
 	// No timer or retry fires in the batch of a comparison.

@@ -32,6 +32,8 @@ const (
 	snapshotTable table = 'z' // subject, position → Snapshot
 	formsTable    table = 'v' // subject → FormsRow
 
+	kindChangesTable table = '%' // kind → KindChanges
+
 	rejectedTable table = 'j' // subject, epoch, position, start of the hash → RejectedStep
 
 	commitmentTable table = 'c' // subject, id → CommitmentRow, if it is lasting

@@ -301,6 +301,8 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 		return m.upload(c.Upload)
 	case *pb.Command_Snapshot:
 		return refuse(m.saveSnapshot(c.Snapshot))
+	case *pb.Command_KindChanges:
+		return refuse(m.noteKindChanges(c.KindChanges))
 	case *pb.Command_Post:
 		return m.post(c.Post)
 	case *pb.Command_Confirm:

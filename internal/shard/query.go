@@ -192,7 +192,7 @@ func (v *view) readJournal(h *head, q *tesselv1.ReadJournalRequest) *pb.Answer {
 	case len(q.AfterHash) > 0 && !v.hasHash(h, after, q.AfterHash):
 		return Refused(refusal.New(refusal.WrongCursor, "entry %d of %s has another hash than the cursor's", after, h.subject))
 	case q.FromSnapshot:
-		if journal.Snapshot = v.newestSnapshot(h, after, math.MaxUint64); journal.Snapshot.GetPosition() > after {
+		if journal.Snapshot = v.forAnyBuild(h, v.newestSnapshot(h, after, math.MaxUint64)); journal.Snapshot.GetPosition() > after {
 			after, previous = journal.Snapshot.Position, journal.Snapshot.Hash
 		}
 	}
@@ -237,6 +237,9 @@ func (v *view) getCommitment(h *head, q *tesselv1.GetCommitmentRequest) *pb.Answ
 }
 
 func (v *view) load(h *head, q *pb.Load) *pb.Answer {
+	if q.ChangesOnly {
+		return &pb.Answer{Answer: &pb.Answer_Image{Image: &pb.Image{Authority: v.authority(h.SubjectRow), KindChanges: v.kindChanges(h)}}}
+	}
 	image := &pb.Image{
 		Authority: v.authority(h.SubjectRow), Position: h.position, Hash: slices.Clone(h.hash[:]), QuietMs: v.quiet(h),
 		Inbox: v.inbox(h, 0, pageOf(0)), Takeover: h.Ouster.GetReason(),
@@ -250,6 +253,9 @@ func (v *view) load(h *head, q *pb.Load) *pb.Answer {
 	} else {
 		image.Snapshot = v.newestSnapshot(h, 0, cmp.Or(q.SnapshotBefore, math.MaxUint64))
 		previous = image.Snapshot.GetHash()
+	}
+	if image.Snapshot != nil {
+		image.KindChanges = v.kindChanges(h)
 	}
 	after := max(image.After, image.Snapshot.GetPosition())
 	if h.position > 0 && (image.After == 0 || after < h.position) {

@@ -79,6 +79,10 @@ func (m *Machine) supersedes(snapshot, kept *tesselv1.Snapshot) bool {
 	if m.follows(exactSnapshotsWin) && isExact(snapshot) != isExact(kept) {
 		return isExact(snapshot)
 	}
+	if by := snapshot.Provenance; m.follows(snapshotsNameMakers) && by.GetBuild() != 0 && snapshot.Version == kept.Version {
+		was := kept.Provenance
+		return by.Generation > was.GetGeneration() || by.Generation == was.GetGeneration() && (by.Build != was.GetBuild() || by.Replayed && !was.Replayed)
+	}
 	return snapshot.Version > kept.Version
 }
 

@@ -1,6 +1,6 @@
 # A Go kind's changed `apply` keeps its old snapshots
 
-This is open.
+Version 7 fixed this: see [snapshots and builds](../snapshots-and-builds.md). What follows is the earlier attempt.
 
 **Found by** a model's reading of the code.
 
@@ -13,4 +13,4 @@ This is open.
 **Not taken.** Using only the same build's snapshots, [as for TypeScript](outdated-snapshots-of-an-app-were-used.md), would be right. But every deploy would replay every journal, from the archive if need be.
 A subject with millions of entries could not then be restored in 2 s, and a state's upgrades would never run. Replaying the entries between two snapshots would catch only a change to the events among them.
 
-**Test.** `tessel.TestASnapshotOfAnotherApplyIsPassedOver` is expected to fail.
+**Test.** `tessel.TestASnapshotOfAnotherApplyIsPassedOver` was expected to fail. `host.TestAChangedApplyPassesOverItsOldSnapshots` replaces it.

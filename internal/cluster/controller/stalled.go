@@ -34,5 +34,8 @@ func stalledWarnings(s *tesselv1.Stalled) (warnings []string) {
 		"what an echo starts falls in doubt until you rule, so see tessel subject end-echo --all")
 	add(s.GetColdKinds(), "a kind lacks standbys on a server", "kinds lack standbys, counted on each server", s.GetColdKindExample(),
 		"its failovers are slower until the site has more memory or servers")
+	if changed := s.GetChangedKind(); changed != "" {
+		add(1, "a kind's apply has changed", "", changed, "its older snapshots are passed over, so each subject replays its journal once")
+	}
 	return warnings
 }

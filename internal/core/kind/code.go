@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -43,7 +44,7 @@ func Identified(code *tesselv1.Code) bool { return !strings.HasSuffix(code.Build
 // build names the executable. A commit alone would not tell apart builds of a changed tree, or outside a repository.
 var build = sync.OnceValue(func() string {
 	name := unknownBuild
-	if sum, err := hashExecutable(); err == nil {
+	if sum, err := executableHash(); err == nil {
 		name = fmt.Sprintf("%08x", sum>>32)
 	}
 	if info, ok := debug.ReadBuildInfo(); ok {
@@ -55,6 +56,17 @@ var build = sync.OnceValue(func() string {
 	}
 	return name
 })
+
+// Executable is the Hosted.Maker of a kind in Go. A commit would miss a value that the linker sets, and two programs of one repository.
+var Executable = sync.OnceValue(func() uint64 {
+	sum, err := executableHash()
+	if err != nil {
+		sum = rand.Uint64()
+	}
+	return sum | 1
+})
+
+var executableHash = sync.OnceValues(hashExecutable)
 
 func hashExecutable() (uint64, error) {
 	path, err := os.Executable()

@@ -150,6 +150,12 @@ type Hosted struct {
 	ReportWithin map[string]time.Duration
 	// Show turns a snapshot's data into what readers get. It is nil if that is the same.
 	Show func(snapshot []byte) []byte
+	// Maker names the code that applies events, so that another's snapshots are checked. It is 0 if no build can differ.
+	Maker uint64
+	// SameState compares two snapshots' data, of the present version, that differ in their bytes. It is nil if those decide.
+	SameState func(a, b []byte) bool
+	// OtherApply reports whether a snapshot's data itself shows that its events were applied by other code. It may be nil.
+	OtherApply func(snapshot []byte) bool
 	// ForReaders builds the copies of states that readers get, and lets steps go first. It is nil if Kind will do.
 	ForReaders Kind
 	// CopiesState says that each event takes time in proportion to the whole state.

@@ -474,6 +474,7 @@ type Command struct {
 	//	*Command_BeginDecision
 	//	*Command_Unpark
 	//	*Command_Trial
+	//	*Command_KindChanges
 	//	*Command_FireTimer
 	//	*Command_Archived
 	//	*Command_Sending
@@ -659,6 +660,15 @@ func (x *Command) GetTrial() *Trial {
 	return nil
 }
 
+func (x *Command) GetKindChanges() *KindChanges {
+	if x != nil {
+		if x, ok := x.Command.(*Command_KindChanges); ok {
+			return x.KindChanges
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetFireTimer() *FireTimer {
 	if x != nil {
 		if x, ok := x.Command.(*Command_FireTimer); ok {
@@ -800,6 +810,11 @@ type Command_Trial struct {
 	Trial *Trial `protobuf:"bytes,51,opt,name=trial,proto3,oneof"`
 }
 
+type Command_KindChanges struct {
+	// For every shard.
+	KindChanges *KindChanges `protobuf:"bytes,137,opt,name=kind_changes,json=kindChanges,proto3,oneof"`
+}
+
 type Command_FireTimer struct {
 	FireTimer *FireTimer `protobuf:"bytes,40,opt,name=fire_timer,json=fireTimer,proto3,oneof"`
 }
@@ -866,6 +881,8 @@ func (*Command_BeginDecision) isCommand_Command() {}
 func (*Command_Unpark) isCommand_Command() {}
 
 func (*Command_Trial) isCommand_Command() {}
+
+func (*Command_KindChanges) isCommand_Command() {}
 
 func (*Command_FireTimer) isCommand_Command() {}
 
@@ -1150,6 +1167,156 @@ func (x *SaveSnapshot) GetSnapshot() *tesselv1.Snapshot {
 	return nil
 }
 
+// KindChanges is what hosts have found of builds that apply a kind's events differently. Two are merged by taking the more of each part.
+type KindChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Each finding begins a generation. A state of an earlier one is outdated, unless its reader's own build has replayed it.
+	Generation uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// A state of a generation before this is outdated even then.
+	Floor uint32 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The latest, oldest first.
+	Changes       []*KindChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KindChanges) Reset() {
+	*x = KindChanges{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KindChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KindChanges) ProtoMessage() {}
+
+func (x *KindChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KindChanges.ProtoReflect.Descriptor instead.
+func (*KindChanges) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KindChanges) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *KindChanges) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *KindChanges) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *KindChanges) GetChanges() []*KindChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// KindChange is that one build's replay gave another state than a snapshot had.
+type KindChange struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Finder     uint64                 `protobuf:"fixed64,2,opt,name=finder,proto3" json:"finder,omitempty"`
+	// The snapshot's build, or 0 if it named none.
+	Other         uint64 `protobuf:"fixed64,3,opt,name=other,proto3" json:"other,omitempty"`
+	Subject       string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
+	UnixMs        int64  `protobuf:"varint,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KindChange) Reset() {
+	*x = KindChange{}
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KindChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KindChange) ProtoMessage() {}
+
+func (x *KindChange) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KindChange.ProtoReflect.Descriptor instead.
+func (*KindChange) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *KindChange) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *KindChange) GetFinder() uint64 {
+	if x != nil {
+		return x.Finder
+	}
+	return 0
+}
+
+func (x *KindChange) GetOther() uint64 {
+	if x != nil {
+		return x.Other
+	}
+	return 0
+}
+
+func (x *KindChange) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *KindChange) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // Post puts a request, report, ruling or wish in an inbox.
 type Post struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1171,7 +1338,7 @@ type Post struct {
 
 func (x *Post) Reset() {
 	*x = Post{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1350,7 @@ func (x *Post) String() string {
 func (*Post) ProtoMessage() {}
 
 func (x *Post) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[7]
+	mi := &file_tessel_cluster_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1363,7 @@ func (x *Post) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Post.ProtoReflect.Descriptor instead.
 func (*Post) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Post) GetSubject() string {
@@ -1262,7 +1429,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1441,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[8]
+	mi := &file_tessel_cluster_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1454,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Whereabouts) GetHolder() uint64 {
@@ -1327,7 +1494,7 @@ type Unpark struct {
 
 func (x *Unpark) Reset() {
 	*x = Unpark{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1506,7 @@ func (x *Unpark) String() string {
 func (*Unpark) ProtoMessage() {}
 
 func (x *Unpark) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[9]
+	mi := &file_tessel_cluster_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1519,7 @@ func (x *Unpark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpark.ProtoReflect.Descriptor instead.
 func (*Unpark) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unpark) GetSubject() string {
@@ -1405,7 +1572,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1584,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[10]
+	mi := &file_tessel_cluster_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1597,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Retire) GetSubject() string {
@@ -1482,7 +1649,7 @@ type Validity struct {
 
 func (x *Validity) Reset() {
 	*x = Validity{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1661,7 @@ func (x *Validity) String() string {
 func (*Validity) ProtoMessage() {}
 
 func (x *Validity) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[11]
+	mi := &file_tessel_cluster_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1674,7 @@ func (x *Validity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validity.ProtoReflect.Descriptor instead.
 func (*Validity) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Validity) GetFromMs() uint64 {
@@ -1553,7 +1720,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1732,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[12]
+	mi := &file_tessel_cluster_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1745,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Confirm) GetRun() uint64 {
@@ -1649,7 +1816,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1828,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[13]
+	mi := &file_tessel_cluster_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1841,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{13}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fence) GetRun() uint64 {
@@ -1730,7 +1897,7 @@ type FireTimer struct {
 
 func (x *FireTimer) Reset() {
 	*x = FireTimer{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1909,7 @@ func (x *FireTimer) String() string {
 func (*FireTimer) ProtoMessage() {}
 
 func (x *FireTimer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[14]
+	mi := &file_tessel_cluster_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1922,7 @@ func (x *FireTimer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FireTimer.ProtoReflect.Descriptor instead.
 func (*FireTimer) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{14}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FireTimer) GetSubject() string {
@@ -1801,7 +1968,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1980,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[15]
+	mi := &file_tessel_cluster_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1993,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{15}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Takeover) GetSubject() string {
@@ -1937,7 +2104,7 @@ type Parcels struct {
 
 func (x *Parcels) Reset() {
 	*x = Parcels{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2116,7 @@ func (x *Parcels) String() string {
 func (*Parcels) ProtoMessage() {}
 
 func (x *Parcels) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[16]
+	mi := &file_tessel_cluster_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2129,7 @@ func (x *Parcels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcels.ProtoReflect.Descriptor instead.
 func (*Parcels) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{16}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Parcels) GetFrom() string {
@@ -2082,7 +2249,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2261,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[17]
+	mi := &file_tessel_cluster_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2274,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{17}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Claims) GetKeys() []string {
@@ -2145,7 +2312,7 @@ type KeyHolder struct {
 
 func (x *KeyHolder) Reset() {
 	*x = KeyHolder{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2324,7 @@ func (x *KeyHolder) String() string {
 func (*KeyHolder) ProtoMessage() {}
 
 func (x *KeyHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[18]
+	mi := &file_tessel_cluster_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2337,7 @@ func (x *KeyHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyHolder.ProtoReflect.Descriptor instead.
 func (*KeyHolder) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{18}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeyHolder) GetKey() string {
@@ -2213,7 +2380,7 @@ type HolderWord struct {
 
 func (x *HolderWord) Reset() {
 	*x = HolderWord{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2392,7 @@ func (x *HolderWord) String() string {
 func (*HolderWord) ProtoMessage() {}
 
 func (x *HolderWord) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[19]
+	mi := &file_tessel_cluster_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2405,7 @@ func (x *HolderWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderWord.ProtoReflect.Descriptor instead.
 func (*HolderWord) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{19}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HolderWord) GetOf() *KeyHolder {
@@ -2268,7 +2435,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[20]
+	mi := &file_tessel_cluster_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2447,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[20]
+	mi := &file_tessel_cluster_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2460,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{20}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EraStart) GetFloor() uint64 {
@@ -2336,7 +2503,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[21]
+	mi := &file_tessel_cluster_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2515,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[21]
+	mi := &file_tessel_cluster_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2528,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{21}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Marks) GetLast() []*Parcel {
@@ -2433,7 +2600,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[22]
+	mi := &file_tessel_cluster_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2612,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[22]
+	mi := &file_tessel_cluster_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2625,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{22}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Parcel) GetPosition() uint64 {
@@ -2619,7 +2786,7 @@ type Delivered struct {
 
 func (x *Delivered) Reset() {
 	*x = Delivered{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[23]
+	mi := &file_tessel_cluster_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2798,7 @@ func (x *Delivered) String() string {
 func (*Delivered) ProtoMessage() {}
 
 func (x *Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[23]
+	mi := &file_tessel_cluster_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2811,7 @@ func (x *Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
 func (*Delivered) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{23}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Delivered) GetFrom() string {
@@ -2793,7 +2960,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[24]
+	mi := &file_tessel_cluster_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2972,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[24]
+	mi := &file_tessel_cluster_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2985,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{24}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Result) GetVerdict() Verdict {
@@ -3041,7 +3208,7 @@ type Sending struct {
 
 func (x *Sending) Reset() {
 	*x = Sending{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[25]
+	mi := &file_tessel_cluster_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3053,7 +3220,7 @@ func (x *Sending) String() string {
 func (*Sending) ProtoMessage() {}
 
 func (x *Sending) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[25]
+	mi := &file_tessel_cluster_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3066,7 +3233,7 @@ func (x *Sending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sending.ProtoReflect.Descriptor instead.
 func (*Sending) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{25}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Sending) GetSite() string {
@@ -3156,7 +3323,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[26]
+	mi := &file_tessel_cluster_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3335,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[26]
+	mi := &file_tessel_cluster_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3348,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{26}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Search) GetNeedless() bool {
@@ -3231,7 +3398,7 @@ type FoundQueue struct {
 
 func (x *FoundQueue) Reset() {
 	*x = FoundQueue{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[27]
+	mi := &file_tessel_cluster_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3410,7 @@ func (x *FoundQueue) String() string {
 func (*FoundQueue) ProtoMessage() {}
 
 func (x *FoundQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[27]
+	mi := &file_tessel_cluster_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3423,7 @@ func (x *FoundQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundQueue.ProtoReflect.Descriptor instead.
 func (*FoundQueue) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{27}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FoundQueue) GetFrom() string {
@@ -3292,7 +3459,7 @@ type Unkept struct {
 
 func (x *Unkept) Reset() {
 	*x = Unkept{}
-	mi := &file_tessel_cluster_command_proto_msgTypes[28]
+	mi := &file_tessel_cluster_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3471,7 @@ func (x *Unkept) String() string {
 func (*Unkept) ProtoMessage() {}
 
 func (x *Unkept) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_command_proto_msgTypes[28]
+	mi := &file_tessel_cluster_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3484,7 @@ func (x *Unkept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unkept.ProtoReflect.Descriptor instead.
 func (*Unkept) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{28}
+	return file_tessel_cluster_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Unkept) GetFirstPosition() uint64 {
@@ -3376,7 +3543,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xe3\t\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xac\n" +
+	"\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x1c.tessel.cluster.SaveSnapshotH\x00R\bsnapshot\x12*\n" +
@@ -3392,7 +3560,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x06retire\x18\x0e \x01(\v2\x16.tessel.cluster.RetireB\x04\xf8\xf3(\x05H\x00R\x06retire\x12H\n" +
 	"\x0ebegin_decision\x18\x1e \x01(\v2\x1f.tessel.v1.BeginDecisionRequestH\x00R\rbeginDecision\x120\n" +
 	"\x06unpark\x182 \x01(\v2\x16.tessel.cluster.UnparkH\x00R\x06unpark\x12-\n" +
-	"\x05trial\x183 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trial\x12:\n" +
+	"\x05trial\x183 \x01(\v2\x15.tessel.cluster.TrialH\x00R\x05trial\x12G\n" +
+	"\fkind_changes\x18\x89\x01 \x01(\v2\x1b.tessel.cluster.KindChangesB\x04\xf8\xf3(\aH\x00R\vkindChanges\x12:\n" +
 	"\n" +
 	"fire_timer\x18( \x01(\v2\x19.tessel.cluster.FireTimerH\x00R\tfireTimer\x12\x1d\n" +
 	"\barchived\x18\xaa\x01 \x01(\x04H\x00R\barchived\x124\n" +
@@ -3423,7 +3592,23 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\atractor\x18\a \x01(\tR\atractor\"Y\n" +
 	"\fSaveSnapshot\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12/\n" +
-	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"\x96\x02\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"\x93\x01\n" +
+	"\vKindChanges\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generation\x12\x14\n" +
+	"\x05floor\x18\x03 \x01(\rR\x05floor\x124\n" +
+	"\achanges\x18\x04 \x03(\v2\x1a.tessel.cluster.KindChangeR\achanges:\x04\xf8\xf3(\a\"\x93\x01\n" +
+	"\n" +
+	"KindChange\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x16\n" +
+	"\x06finder\x18\x02 \x01(\x06R\x06finder\x12\x14\n" +
+	"\x05other\x18\x03 \x01(\x06R\x05other\x12\x18\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\x12\x17\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs:\x04\xf8\xf3(\a\"\x96\x02\n" +
 	"\x04Post\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12(\n" +
 	"\x04item\x18\x02 \x01(\v2\x14.tessel.v1.InboxItemR\x04item\x124\n" +
@@ -3643,7 +3828,7 @@ func file_tessel_cluster_command_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_cluster_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_tessel_cluster_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_tessel_cluster_command_proto_goTypes = []any{
 	(Verdict)(0),                          // 0: tessel.cluster.Verdict
 	(*Batch)(nil),                         // 1: tessel.cluster.Batch
@@ -3653,116 +3838,120 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*Step)(nil),                          // 5: tessel.cluster.Step
 	(*Upload)(nil),                        // 6: tessel.cluster.Upload
 	(*SaveSnapshot)(nil),                  // 7: tessel.cluster.SaveSnapshot
-	(*Post)(nil),                          // 8: tessel.cluster.Post
-	(*Whereabouts)(nil),                   // 9: tessel.cluster.Whereabouts
-	(*Unpark)(nil),                        // 10: tessel.cluster.Unpark
-	(*Retire)(nil),                        // 11: tessel.cluster.Retire
-	(*Validity)(nil),                      // 12: tessel.cluster.Validity
-	(*Confirm)(nil),                       // 13: tessel.cluster.Confirm
-	(*Fence)(nil),                         // 14: tessel.cluster.Fence
-	(*FireTimer)(nil),                     // 15: tessel.cluster.FireTimer
-	(*Takeover)(nil),                      // 16: tessel.cluster.Takeover
-	(*Parcels)(nil),                       // 17: tessel.cluster.Parcels
-	(*Claims)(nil),                        // 18: tessel.cluster.Claims
-	(*KeyHolder)(nil),                     // 19: tessel.cluster.KeyHolder
-	(*HolderWord)(nil),                    // 20: tessel.cluster.HolderWord
-	(*EraStart)(nil),                      // 21: tessel.cluster.EraStart
-	(*Marks)(nil),                         // 22: tessel.cluster.Marks
-	(*Parcel)(nil),                        // 23: tessel.cluster.Parcel
-	(*Delivered)(nil),                     // 24: tessel.cluster.Delivered
-	(*Result)(nil),                        // 25: tessel.cluster.Result
-	(*Sending)(nil),                       // 26: tessel.cluster.Sending
-	(*Search)(nil),                        // 27: tessel.cluster.Search
-	(*FoundQueue)(nil),                    // 28: tessel.cluster.FoundQueue
-	(*Unkept)(nil),                        // 29: tessel.cluster.Unkept
-	(*Slice)(nil),                         // 30: tessel.cluster.Slice
-	(*Segment)(nil),                       // 31: tessel.cluster.Segment
-	(*Excerpt)(nil),                       // 32: tessel.cluster.Excerpt
-	(*Finding)(nil),                       // 33: tessel.cluster.Finding
-	(*SetServerState)(nil),                // 34: tessel.cluster.SetServerState
-	(*tesselv1.BeginDecisionRequest)(nil), // 35: tessel.v1.BeginDecisionRequest
-	(*Trial)(nil),                         // 36: tessel.cluster.Trial
-	(*KeyStep)(nil),                       // 37: tessel.cluster.KeyStep
-	(*tesselv1.SetRoomRuleRequest)(nil),   // 38: tessel.v1.SetRoomRuleRequest
-	(*tesselv1.Refusal)(nil),              // 39: tessel.v1.Refusal
-	(*tesselv1.Snapshot)(nil),             // 40: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 41: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 42: tessel.v1.InboxItem
-	(*tesselv1.Retirement)(nil),           // 43: tessel.v1.Retirement
-	(*tesselv1.Host)(nil),                 // 44: tessel.v1.Host
-	(*tesselv1.FiredTimer)(nil),           // 45: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 46: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 47: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 48: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 49: tessel.v1.DecisionToken
+	(*KindChanges)(nil),                   // 8: tessel.cluster.KindChanges
+	(*KindChange)(nil),                    // 9: tessel.cluster.KindChange
+	(*Post)(nil),                          // 10: tessel.cluster.Post
+	(*Whereabouts)(nil),                   // 11: tessel.cluster.Whereabouts
+	(*Unpark)(nil),                        // 12: tessel.cluster.Unpark
+	(*Retire)(nil),                        // 13: tessel.cluster.Retire
+	(*Validity)(nil),                      // 14: tessel.cluster.Validity
+	(*Confirm)(nil),                       // 15: tessel.cluster.Confirm
+	(*Fence)(nil),                         // 16: tessel.cluster.Fence
+	(*FireTimer)(nil),                     // 17: tessel.cluster.FireTimer
+	(*Takeover)(nil),                      // 18: tessel.cluster.Takeover
+	(*Parcels)(nil),                       // 19: tessel.cluster.Parcels
+	(*Claims)(nil),                        // 20: tessel.cluster.Claims
+	(*KeyHolder)(nil),                     // 21: tessel.cluster.KeyHolder
+	(*HolderWord)(nil),                    // 22: tessel.cluster.HolderWord
+	(*EraStart)(nil),                      // 23: tessel.cluster.EraStart
+	(*Marks)(nil),                         // 24: tessel.cluster.Marks
+	(*Parcel)(nil),                        // 25: tessel.cluster.Parcel
+	(*Delivered)(nil),                     // 26: tessel.cluster.Delivered
+	(*Result)(nil),                        // 27: tessel.cluster.Result
+	(*Sending)(nil),                       // 28: tessel.cluster.Sending
+	(*Search)(nil),                        // 29: tessel.cluster.Search
+	(*FoundQueue)(nil),                    // 30: tessel.cluster.FoundQueue
+	(*Unkept)(nil),                        // 31: tessel.cluster.Unkept
+	(*Slice)(nil),                         // 32: tessel.cluster.Slice
+	(*Segment)(nil),                       // 33: tessel.cluster.Segment
+	(*Excerpt)(nil),                       // 34: tessel.cluster.Excerpt
+	(*Finding)(nil),                       // 35: tessel.cluster.Finding
+	(*SetServerState)(nil),                // 36: tessel.cluster.SetServerState
+	(*tesselv1.BeginDecisionRequest)(nil), // 37: tessel.v1.BeginDecisionRequest
+	(*Trial)(nil),                         // 38: tessel.cluster.Trial
+	(*KeyStep)(nil),                       // 39: tessel.cluster.KeyStep
+	(*tesselv1.SetRoomRuleRequest)(nil),   // 40: tessel.v1.SetRoomRuleRequest
+	(*tesselv1.Refusal)(nil),              // 41: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),             // 42: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 43: tessel.v1.Report
+	(*tesselv1.InboxItem)(nil),            // 44: tessel.v1.InboxItem
+	(*tesselv1.Retirement)(nil),           // 45: tessel.v1.Retirement
+	(*tesselv1.Host)(nil),                 // 46: tessel.v1.Host
+	(*tesselv1.FiredTimer)(nil),           // 47: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 48: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 49: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 50: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 51: tessel.v1.DecisionToken
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
-	30, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
+	32, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
 	2,  // 1: tessel.cluster.Batch.restore:type_name -> tessel.cluster.Restoration
-	31, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
-	32, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
-	33, // 4: tessel.cluster.Batch.findings:type_name -> tessel.cluster.Finding
+	33, // 2: tessel.cluster.Batch.seal:type_name -> tessel.cluster.Segment
+	34, // 3: tessel.cluster.Batch.excerpts:type_name -> tessel.cluster.Excerpt
+	35, // 4: tessel.cluster.Batch.findings:type_name -> tessel.cluster.Finding
 	2,  // 5: tessel.cluster.Restoration.earlier:type_name -> tessel.cluster.Restoration
 	3,  // 6: tessel.cluster.Restoration.awaited:type_name -> tessel.cluster.AwaitedRun
 	5,  // 7: tessel.cluster.Command.step:type_name -> tessel.cluster.Step
 	7,  // 8: tessel.cluster.Command.snapshot:type_name -> tessel.cluster.SaveSnapshot
-	8,  // 9: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
-	13, // 10: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
-	14, // 11: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
-	16, // 12: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
-	17, // 13: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
-	24, // 14: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
-	18, // 15: tessel.cluster.Command.claims:type_name -> tessel.cluster.Claims
-	34, // 16: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
+	10, // 9: tessel.cluster.Command.post:type_name -> tessel.cluster.Post
+	15, // 10: tessel.cluster.Command.confirm:type_name -> tessel.cluster.Confirm
+	16, // 11: tessel.cluster.Command.fence:type_name -> tessel.cluster.Fence
+	18, // 12: tessel.cluster.Command.takeover:type_name -> tessel.cluster.Takeover
+	19, // 13: tessel.cluster.Command.deliver:type_name -> tessel.cluster.Parcels
+	26, // 14: tessel.cluster.Command.delivered:type_name -> tessel.cluster.Delivered
+	20, // 15: tessel.cluster.Command.claims:type_name -> tessel.cluster.Claims
+	36, // 16: tessel.cluster.Command.server_state:type_name -> tessel.cluster.SetServerState
 	6,  // 17: tessel.cluster.Command.upload:type_name -> tessel.cluster.Upload
-	11, // 18: tessel.cluster.Command.retire:type_name -> tessel.cluster.Retire
-	35, // 19: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
-	10, // 20: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
-	36, // 21: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
-	15, // 22: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
-	26, // 23: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
-	37, // 24: tessel.cluster.Command.key_step:type_name -> tessel.cluster.KeyStep
-	38, // 25: tessel.cluster.Command.room_rule:type_name -> tessel.v1.SetRoomRuleRequest
-	12, // 26: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	39, // 27: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
-	40, // 28: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	41, // 29: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	40, // 30: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	42, // 31: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	12, // 32: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	9,  // 33: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	39, // 34: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	12, // 35: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	43, // 36: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
-	12, // 37: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
-	44, // 38: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
-	45, // 39: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	9,  // 40: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	23, // 41: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	21, // 42: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	20, // 43: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	23, // 44: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
-	19, // 45: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	23, // 46: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	46, // 47: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	47, // 48: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 49: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	39, // 50: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	48, // 51: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	24, // 52: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	19, // 53: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	49, // 54: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	32, // 55: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	22, // 56: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	27, // 57: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	28, // 58: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	29, // 59: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	23, // 60: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	13, // 18: tessel.cluster.Command.retire:type_name -> tessel.cluster.Retire
+	37, // 19: tessel.cluster.Command.begin_decision:type_name -> tessel.v1.BeginDecisionRequest
+	12, // 20: tessel.cluster.Command.unpark:type_name -> tessel.cluster.Unpark
+	38, // 21: tessel.cluster.Command.trial:type_name -> tessel.cluster.Trial
+	8,  // 22: tessel.cluster.Command.kind_changes:type_name -> tessel.cluster.KindChanges
+	17, // 23: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
+	28, // 24: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
+	39, // 25: tessel.cluster.Command.key_step:type_name -> tessel.cluster.KeyStep
+	40, // 26: tessel.cluster.Command.room_rule:type_name -> tessel.v1.SetRoomRuleRequest
+	14, // 27: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	41, // 28: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
+	42, // 29: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	43, // 30: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	42, // 31: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	9,  // 32: tessel.cluster.KindChanges.changes:type_name -> tessel.cluster.KindChange
+	44, // 33: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	14, // 34: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	11, // 35: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	41, // 36: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	14, // 37: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	45, // 38: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
+	14, // 39: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
+	46, // 40: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
+	47, // 41: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	11, // 42: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	25, // 43: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	23, // 44: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	22, // 45: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	25, // 46: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
+	21, // 47: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	25, // 48: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	48, // 49: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	49, // 50: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 51: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	41, // 52: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	50, // 53: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	26, // 54: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	21, // 55: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	51, // 56: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	34, // 57: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	24, // 58: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	29, // 59: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	30, // 60: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	31, // 61: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	25, // 62: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -3791,6 +3980,7 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_BeginDecision)(nil),
 		(*Command_Unpark)(nil),
 		(*Command_Trial)(nil),
+		(*Command_KindChanges)(nil),
 		(*Command_FireTimer)(nil),
 		(*Command_Archived)(nil),
 		(*Command_Sending)(nil),
@@ -3800,16 +3990,16 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_FinishUpgrade)(nil),
 		(*Command_RoomRule)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[16].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[18].OneofWrappers = []any{
 		(*Parcels_To)(nil),
 		(*Parcels_Key)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[22].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[24].OneofWrappers = []any{
 		(*Parcel_Message)(nil),
 		(*Parcel_Claim)(nil),
 		(*Parcel_Unclaim)(nil),
 	}
-	file_tessel_cluster_command_proto_msgTypes[23].OneofWrappers = []any{
+	file_tessel_cluster_command_proto_msgTypes[25].OneofWrappers = []any{
 		(*Delivered_To)(nil),
 		(*Delivered_Key)(nil),
 	}
@@ -3819,7 +4009,7 @@ func file_tessel_cluster_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_command_proto_rawDesc), len(file_tessel_cluster_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1184,7 +1184,9 @@ type Load struct {
 	// The tail's entries need only their positions, seconds, events and new_form.
 	EventsOnly bool `protobuf:"varint,102,opt,name=events_only,json=eventsOnly,proto3" json:"events_only,omitempty"`
 	// The asker's, unless that is a tractor.
-	Run           uint64 `protobuf:"fixed64,103,opt,name=run,proto3" json:"run,omitempty"`
+	Run uint64 `protobuf:"fixed64,103,opt,name=run,proto3" json:"run,omitempty"`
+	// The image needs nothing but kind_changes.
+	ChangesOnly   bool `protobuf:"varint,370,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,6 +1263,13 @@ func (x *Load) GetRun() uint64 {
 	return 0
 }
 
+func (x *Load) GetChangesOnly() bool {
+	if x != nil {
+		return x.ChangesOnly
+	}
+	return false
+}
+
 type Image struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Authority *Authority             `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
@@ -1291,7 +1300,9 @@ type Image struct {
 	// If not 0, it is Load.after: the tail starts there, and there is no snapshot. If the tail is empty, forms is left out.
 	After uint64 `protobuf:"varint,100,opt,name=after,proto3" json:"after,omitempty"`
 	// Load.run is not live, and must enrol before it takes the subject up. Set by the shard's leader.
-	MustEnrol     bool `protobuf:"varint,101,opt,name=must_enrol,json=mustEnrol,proto3" json:"must_enrol,omitempty"`
+	MustEnrol bool `protobuf:"varint,101,opt,name=must_enrol,json=mustEnrol,proto3" json:"must_enrol,omitempty"`
+	// With a snapshot, or for Load.changes_only: those of the subject's kind, if there are any.
+	KindChanges   *KindChanges `protobuf:"bytes,370,opt,name=kind_changes,json=kindChanges,proto3" json:"kind_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1443,6 +1454,13 @@ func (x *Image) GetMustEnrol() bool {
 		return x.MustEnrol
 	}
 	return false
+}
+
+func (x *Image) GetKindChanges() *KindChanges {
+	if x != nil {
+		return x.KindChanges
+	}
+	return nil
 }
 
 // Authority says who may write a subject's journal.
@@ -3087,7 +3105,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\ftractor_boot\x18\xcb\x01 \x01(\x06R\vtractorBoot\x12\x1c\n" +
 	"\tlinked_to\x18\xcc\x01 \x01(\tR\blinkedTo\x12\x17\n" +
 	"\x06holder\x18\xcd\x01 \x01(\x06R\x06holder\x12(\n" +
-	"\x04runs\x18\xce\x01 \x03(\v2\x13.tessel.cluster.RunR\x04runs\"\xb1\x01\n" +
+	"\x04runs\x18\xce\x01 \x03(\v2\x13.tessel.cluster.RunR\x04runs\"\xdb\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12'\n" +
 	"\x0fsnapshot_before\x18\x02 \x01(\x04R\x0esnapshotBefore\x12\x14\n" +
@@ -3096,7 +3114,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"after_hash\x18e \x01(\fR\tafterHash\x12\x1f\n" +
 	"\vevents_only\x18f \x01(\bR\n" +
 	"eventsOnly\x12\x10\n" +
-	"\x03run\x18g \x01(\x06R\x03run\"\x90\x05\n" +
+	"\x03run\x18g \x01(\x06R\x03run\x12(\n" +
+	"\fchanges_only\x18\xf2\x02 \x01(\bB\x04\xf8\xf3(\aR\vchangesOnly\"\xdb\x05\n" +
 	"\x05Image\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -3117,7 +3136,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x05forms\x18M \x03(\v2\x0f.tessel.v1.FormR\x05forms\x12\x14\n" +
 	"\x05after\x18d \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
-	"must_enrol\x18e \x01(\bR\tmustEnrol\"\xe9\x01\n" +
+	"must_enrol\x18e \x01(\bR\tmustEnrol\x12I\n" +
+	"\fkind_changes\x18\xf2\x02 \x01(\v2\x1b.tessel.cluster.KindChangesB\b\xf8\xf3(\a\x80\xf4(\x01R\vkindChanges\"\xe9\x01\n" +
 	"\tAuthority\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06holder\x18\x02 \x01(\v2\x13.tessel.cluster.RunR\x06holder\x12\x1b\n" +
@@ -3326,8 +3346,9 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*tesselv1.Host)(nil),                   // 54: tessel.v1.Host
 	(*Trial)(nil),                           // 55: tessel.cluster.Trial
 	(*tesselv1.Form)(nil),                   // 56: tessel.v1.Form
-	(*tesselv1.InboxItem)(nil),              // 57: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 58: tessel.v1.RequestID
+	(*KindChanges)(nil),                     // 57: tessel.cluster.KindChanges
+	(*tesselv1.InboxItem)(nil),              // 58: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 59: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	26, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -3387,35 +3408,36 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	54, // 54: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
 	55, // 55: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
 	56, // 56: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	6,  // 57: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	54, // 58: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	57, // 59: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	6,  // 60: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
-	5,  // 61: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 62: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	40, // 63: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 64: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	6,  // 65: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
-	6,  // 66: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
-	56, // 67: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 68: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 69: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 70: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	25, // 71: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
-	23, // 72: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
-	58, // 73: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
-	58, // 74: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 75: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	19, // 76: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
-	58, // 77: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	50, // 78: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	29, // 79: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	40, // 80: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	57, // 57: tessel.cluster.Image.kind_changes:type_name -> tessel.cluster.KindChanges
+	6,  // 58: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	54, // 59: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	58, // 60: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	6,  // 61: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
+	5,  // 62: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 63: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	40, // 64: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 65: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	6,  // 66: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
+	6,  // 67: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
+	56, // 68: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 69: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 70: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 71: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	25, // 72: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
+	23, // 73: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
+	59, // 74: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
+	59, // 75: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 76: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	19, // 77: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
+	59, // 78: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	50, // 79: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	29, // 80: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	40, // 81: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }

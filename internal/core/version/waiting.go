@@ -15,6 +15,7 @@ var gainsOf7 = []string{
 	// Rulings and tractors.
 
 	// Snapshots.
+	"A snapshot names its build, and hosts tell each other of a changed `apply`. Until then each checks every snapshot that it loads, and `subject replay` is refused.",
 
 	// Replicas.
 	"A second replica confirms each grant of a key, and each answer that nothing was found.",

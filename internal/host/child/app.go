@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -45,8 +46,9 @@ type Config struct {
 // App is an application's children: one for its handlers, and one for its actions, so that a handler's crash puts nothing in doubt.
 type App struct {
 	Config
-	description       *description
-	late              lateFiles
+	description *description
+	// files is a hash of what the app's code may come from.
+	files             uint64
 	kinds             []kind.Hosted
 	handlers, actions *keeper
 	// suspects runs the calls that may have killed the actions' child.
@@ -94,7 +96,10 @@ func (a *App) start() (err error) {
 	if err != nil {
 		return err
 	}
-	a.late.folder = filepath.Dir(resolved)
+	if a.files, err = hashApp(resolved, isModule(a.Path), a.DataDir); err != nil {
+		a.Log.Warn("the app's build is not known, so every other process's snapshots are checked", "error", err)
+		a.files = rand.Uint64()
+	}
 	if err := a.outliveOrphans(); err != nil {
 		return err
 	}
@@ -132,9 +137,13 @@ func (a *App) outliveOrphans() (err error) {
 	}
 }
 
+func isModule(path string) bool {
+	return slices.Contains([]string{".ts", ".mts", ".js", ".mjs"}, filepath.Ext(path))
+}
+
 func (a *App) command() *exec.Cmd {
 	cmd := exec.Command(a.Path)
-	if slices.Contains([]string{".ts", ".mts", ".js", ".mjs"}, filepath.Ext(a.Path)) {
+	if isModule(a.Path) {
 		cmd = exec.Command("node", "--eval", "import('@tessel-freight/sdk/child')", a.Path)
 	}
 	if cmd.Dir = filepath.Dir(a.Path); a.lock != nil {
@@ -148,12 +157,9 @@ var errChanged = errors.New("its code has changed since this host started")
 
 // spawn starts a child. Each must be like the first, since the site has been told what this host reads.
 func (a *App) spawn(role string, patience time.Duration) (*process, error) {
-	if a.late.changed.Load() {
-		return nil, errChanged
-	}
 	cmd, printed := a.command(), &output{log: a.Log.With("child", role)}
 	cmd.Stdout, cmd.Stderr = printed, printed
-	p, err := startProcess(a.tasks, cmd, patience, &a.late)
+	p, err := startProcess(a.tasks, cmd, patience)
 	switch {
 	case err != nil && len(printed.first) > 0:
 		return nil, fmt.Errorf("%w, and printed:\n%s", err, printed.first)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
@@ -39,11 +41,13 @@ func (a *App) define() (kinds []kind.Hosted, _ error) {
 
 func (a *App) defineKind(d kindDefinition) (kind.Hosted, error) {
 	code := &tesselv1.KindCode{Name: d.Name, Commands: slices.Sorted(slices.Values(d.Commands))}
-	k := &childKind{app: a, definition: d, code: code, actions: map[string]*actionDefinition{}, fields: objectOf([]byte(d.Initial)), maker: makerOf(a.description.Build, d)}
+	k := &childKind{app: a, definition: d, code: code, actions: map[string]*actionDefinition{}, outline: outlineOf(d)}
+	k.trailer = k.outline.trailer()
 	forReaders := *k
 	forReaders.turn = readerTurn
 	hosted := kind.Hosted{
 		Kind: k, ForReaders: &forReaders, Code: code, Build: a.description.Build, Trouble: a.recentTrouble, Show: show, CopiesState: true,
+		Maker: (a.files ^ xxhash.Sum64String(a.description.Build+k.outline.Kind)) | 1, SameState: sameState, OtherApply: k.otherApply,
 		Performers: map[string]kind.Performer{}, Aliases: map[string]string{}, Limits: map[string]kind.Limits{}, Repeats: map[string]tesselv1.Repeat{},
 		ReportWithin: map[string]time.Duration{}, Away: a.awaitsChild,
 	}

@@ -51,8 +51,6 @@ func playApp() {
 		}
 	}
 	var payload string
-	self, _ := filepath.EvalSymlinks("app")
-	folder := filepath.Dir(self)
 	for {
 		var r request
 		if requests.Decode(&r) != nil {
@@ -68,10 +66,7 @@ func playApp() {
 		}
 		a := answer{ID: r.ID}
 		for _, e := range r.Events {
-			if misbehave(e.Data); filepath.IsAbs(e.Data) {
-				path, _ := filepath.Rel(folder, e.Data)
-				a.Loaded = fileHashes{path: hashOf(e.Data)}
-			}
+			misbehave(e.Data)
 		}
 		switch r.Op {
 		case opDecide:

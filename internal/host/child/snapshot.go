@@ -3,78 +3,89 @@ package child
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
-// trailerMark is in no JSON. In a snapshot it parts the state from its trailer, which is a list that ends with its origin.
-// Before that come the initial fields that events have removed, for version 5, which reads the origin as an empty name.
+// trailerMark is in no JSON. In a snapshot it parts the state from its trailer, which is a list that ends with an outline.
 var trailerMark = []byte{0}
 
-// maker stands for the code that built a state. Only the same code is known to build the same state from the journal.
-type maker struct {
-	Build string `json:"build"`
-	// Kind is a hash of the initial state and the events. They may come from a package, which a build leaves out.
-	Kind string `json:"kind"`
+// outline has hashes of what a kind's description says of its state. They show some changes with no replay.
+type outline struct {
+	Initial string `json:"initial,omitempty"`
+	// Events is keyed by name.
+	Events map[string]string `json:"events,omitempty"`
+	// Kind stands for both in a snapshot of version 6.
+	Kind string `json:"kind,omitempty"`
 }
 
-// origin is a maker with the files that its host's children had loaded late.
-type origin struct {
-	maker
-	Late fileHashes `json:"late,omitempty"`
-}
-
-func makerOf(build string, d kindDefinition) maker {
+func hashOf(value any, bytes int) string {
 	hash := sha256.New()
-	_ = json.NewEncoder(hash).Encode([]any{d.Initial, d.Events}) // Neither the encoding nor the write can fail.
-	return maker{Build: build, Kind: fmt.Sprintf("%.8x", hash.Sum(nil))}
+	_ = json.NewEncoder(hash).Encode(value) // Neither the encoding nor the write can fail.
+	return hex.EncodeToString(hash.Sum(nil)[:bytes])
 }
 
-// readOrigin gives one that matches no code if the trailer names none, as in a snapshot of version 5.
-func readOrigin(trailer []byte) (m origin) {
+func outlineOf(d kindDefinition) outline {
+	o := outline{Initial: hashOf(d.Initial, 8), Events: map[string]string{}, Kind: hashOf([]any{d.Initial, d.Events}, 8)}
+	for _, e := range d.Events {
+		for _, name := range e.names() {
+			o.Events[name] = hashOf([]any{e.Version, e.Upgrades, e.Code}, 4)
+		}
+	}
+	return o
+}
+
+func (o outline) trailer() []byte {
+	o.Kind = ""
+	list, _ := json.Marshal([]outline{o})
+	return slices.Concat(trailerMark, list)
+}
+
+// readSnapshot gives an outline that matches no code if the trailer has none, as before version 6.
+func readSnapshot(data []byte) (text []byte, o outline) {
+	text, trailer, _ := bytes.Cut(data, trailerMark)
 	var items []json.RawMessage
 	if json.Unmarshal(trailer, &items) == nil && len(items) > 0 {
-		_ = json.Unmarshal(items[len(items)-1], &m)
+		_ = json.Unmarshal(items[len(items)-1], &o)
 	}
-	return m
+	return text, o
 }
 
 func (s *state) Snapshot() (uint32, []byte, error) {
 	if err := s.catchUp(); err != nil {
 		return 0, nil, err
 	}
-	var items []any
-	data := []byte(s.text)
-	fields := objectOf(data)
-	for _, name := range slices.Sorted(maps.Keys(s.kind.fields)) {
-		if fields[name] == nil {
-			items = append(items, name)
-		}
-	}
-	tail, err := json.Marshal(append(items, origin{s.kind.maker, s.kind.app.late.all()}))
-	return s.kind.definition.Version, slices.Concat(data, trailerMark, tail), err
+	return s.kind.definition.Version, append([]byte(s.text), s.kind.trailer...), nil
 }
 
 // Restore upgrades no state: one version may have had several shapes, and an upgrade does not say which it reads.
 func (k *childKind) Restore(version uint32, data []byte) (kind.State, error) {
-	text, trailer, _ := bytes.Cut(data, trailerMark)
-	if by := readOrigin(trailer); version != k.definition.Version || by.maker != k.maker || !k.app.late.adopt(by.Late) {
-		return nil, errors.New("the snapshot was made by other code than this build of the app, or does not say by which")
+	text, made := readSnapshot(data)
+	if version != k.definition.Version || made.Initial != k.outline.Initial && made.Kind != k.outline.Kind {
+		return nil, errors.New("the snapshot was made by other code, with another version or initial state, or does not say by which")
 	}
 	return &state{kind: k, text: string(text)}, nil
 }
 
-type object map[string]json.RawMessage
+// otherApply reports whether an event that a snapshot's maker knew has changed since. A new event changes no earlier state.
+func (k *childKind) otherApply(snapshot []byte) bool {
+	_, made := readSnapshot(snapshot)
+	for name, hash := range made.Events {
+		if now, known := k.outline.Events[name]; known && now != hash {
+			return true
+		}
+	}
+	return false
+}
 
-// objectOf returns nil for any other value.
-func objectOf(text []byte) (fields object) {
-	_ = json.Unmarshal(text, &fields)
-	return fields
+func sameState(a, b []byte) bool {
+	a, _, _ = bytes.Cut(a, trailerMark)
+	b, _, _ = bytes.Cut(b, trailerMark)
+	return bytes.Equal(a, b)
 }
 
 // show also drops tabs, which mean something only to a child.

@@ -1,10 +1,7 @@
 package child
 
 import (
-	"bytes"
 	"encoding/json"
-	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,12 +10,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
 // release has a kind as change leaves it.
-func release(t *testing.T, build string, change func(*kindDefinition)) kind.Kind {
+func release(t *testing.T, build string, change func(*kindDefinition)) kind.Hosted {
 	d := kindDefinition{
 		Name: "k", Version: 1, Initial: `{"customs":{"office":"NL","seal":1},"boxes":[],"gone":0}`,
 		Events: []form{{Name: "held", Version: 1, Code: "a"}},
@@ -26,21 +22,31 @@ func release(t *testing.T, build string, change func(*kindDefinition)) kind.Kind
 	change(&d)
 	hosted, err := (&App{description: &description{Build: build}}).defineKind(d)
 	require.NoError(t, err)
-	return hosted.Kind
+	return hosted
 }
 
 func unchanged(*kindDefinition) {}
 
 func TestASnapshotOfOtherCodeIsPassedOver(t *testing.T) {
-	s := release(t, "a", unchanged).New().(*state)
+	first := release(t, "a", unchanged)
+	s := first.Kind.New().(*state)
 	s.set(`{"customs":{"office":"NL"},"boxes":[{}]}`)
 	_, data, err := s.Snapshot()
 	require.NoError(t, err)
-	_, err = release(t, "a", unchanged).Restore(1, data)
-	require.NoError(t, err)
-	_, err = release(t, "b", unchanged).Restore(1, data)
-	assert.Error(t, err, "another build")
+	passesOver := func(next kind.Hosted) bool {
+		_, err := next.Kind.Restore(1, data)
+		return err != nil || next.Maker != first.Maker && next.OtherApply(data)
+	}
+	require.Equal(t, first.Maker, release(t, "a", unchanged).Maker)
+	require.False(t, passesOver(release(t, "a", unchanged)))
 
+	for name, next := range map[string]kind.Hosted{
+		"another build": release(t, "b", unchanged),
+		"a new event":   release(t, "a", func(d *kindDefinition) { d.Events = append(d.Events, form{Name: "freed", Version: 1}) }),
+	} {
+		assert.NotEqual(t, first.Maker, next.Maker, "%s: its host compares the snapshot with a replay", name)
+		assert.False(t, passesOver(next), name)
+	}
 	for name, change := range map[string]func(*kindDefinition){
 		"a nested field":        func(d *kindDefinition) { d.Initial = strings.Replace(d.Initial, `"seal"`, `"held":false,"seal"`, 1) },
 		"another initial value": func(d *kindDefinition) { d.Initial = strings.Replace(d.Initial, "NL", "BE", 1) },
@@ -49,121 +55,49 @@ func TestASnapshotOfOtherCodeIsPassedOver(t *testing.T) {
 		"an event's version":    func(d *kindDefinition) { d.Events[0].Version, d.Events[0].Upgrades = 2, []uint32{1} },
 		"the kind's version":    func(d *kindDefinition) { require.NoError(t, json.Unmarshal([]byte(`{"version":2,"upgrades":[1]}`), d)) },
 	} {
-		assert.NotPanics(t, func() { _, err = release(t, "a", change).Restore(1, data) }, "%s: no child is asked", name)
-		assert.Error(t, err, name)
+		assert.True(t, passesOver(release(t, "a", change)), name)
 	}
-
-	_, tail, _ := bytes.Cut(data, trailerMark)
-	var dropped []string
-	_ = json.Unmarshal(tail, &dropped)
-	require.Contains(t, dropped, "gone", "as version 5 reads it")
 }
 
 func TestASnapshotThatNamesNoCodeIsPassedOver(t *testing.T) {
-	k := release(t, "a", func(d *kindDefinition) { d.Initial = `{"held":false}` })
+	k := release(t, "a", func(d *kindDefinition) { d.Initial = `{"held":false}` }).Kind
 	for _, data := range []string{`{"held":false}`, "{}\x00[\"held\"]"} {
 		_, err := k.Restore(1, []byte(data))
 		require.Error(t, err)
 	}
 }
 
-func TestASnapshotIsPassedOverIfAFileThatWasLoadedLateHasChanged(t *testing.T) {
-	first, tariff := startFake(t), filepath.Join(t.TempDir(), "tariff")
-	snapshot := func(s kind.State) []byte {
-		_, data, err := s.Snapshot()
-		require.NoError(t, err)
-		return data
-	}
-	restore := func(price string, data []byte) (kind.State, error) {
-		require.NoError(t, os.WriteFile(tariff, []byte(price), 0o600))
-		next, err := Start(Config{Path: first.Path, Log: slog.New(slog.DiscardHandler)})
-		require.NoError(t, err)
-		t.Cleanup(next.Close)
-		return next.Kinds()[0].Kind.Restore(1, data)
-	}
-	require.NoError(t, os.WriteFile(tariff, []byte("1"), 0o600))
-	require.Equal(t, "6b86b273ff34fce1", hashOf(tariff), "as in the SDK's test")
-	s := first.Kinds()[0].Kind.New()
-	require.NoError(t, s.Apply(1, &tesselv1.Event{Type: "e", Version: 1, Data: []byte(tariff)}))
-	data := snapshot(s)
-
-	_, err := restore("10", data)
-	require.Error(t, err)
-	s, err = restore("1", data)
+func TestASnapshotOfVersion6IsReadIfItsEventsAreTheSame(t *testing.T) {
+	data := []byte("{}\x00" + `["gone",{"build":"a","kind":"508c8fbbab3aa11d","late":{"tariff":""}}]`)
+	_, err := release(t, "b", unchanged).Kind.Restore(1, data)
 	require.NoError(t, err)
-	_, err = restore("10", snapshot(s))
-	require.Error(t, err, "a host that never loaded the file has passed the state on")
+	_, err = release(t, "a", func(d *kindDefinition) { d.Events[0].Code = "b" }).Kind.Restore(1, data)
+	require.Error(t, err)
 }
 
-func TestAHostEndsIfItsChildrenLoadTwoFormsOfAFile(t *testing.T) {
-	app, tariff := startFake(t), filepath.Join(t.TempDir(), "tariff")
-	load := func(price string) error {
-		require.NoError(t, os.WriteFile(tariff, []byte(price), 0o600))
-		s := app.Kinds()[0].Kind.New()
-		require.NoError(t, s.Apply(1, &tesselv1.Event{Type: "e", Version: 1, Data: []byte(tariff)}))
-		_, _, err := s.Snapshot()
-		return err
+func TestAnAppsHashCoversAllThatItMayLoad(t *testing.T) {
+	hash := func(changed string) uint64 {
+		root := t.TempDir()
+		write := func(path, text string) {
+			require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(root, path)), 0o700))
+			require.NoError(t, os.WriteFile(filepath.Join(root, path), []byte(text), 0o600))
+		}
+		for _, path := range []string{"yard/package.json", "yard/dist/app.js", "yard/tariff.json", "yard/node_modules/fees/index.js", "shared/rule.js", "yard/other/LOCK"} {
+			write(path, "1")
+		}
+		write("yard/data/spool", "1")
+		require.NoError(t, os.Symlink("../../shared", filepath.Join(root, "yard/node_modules/shared")))
+		require.NoError(t, os.Symlink("..", filepath.Join(root, "yard/dist/up")))
+		write(changed, "2")
+		sum, err := hashApp(filepath.Join(root, "yard/dist/app.js"), true, filepath.Join(root, "yard/data"))
+		require.NoError(t, err)
+		return sum
 	}
-	require.NoError(t, load("1"))
-	require.ErrorIs(t, load("10"), errNoChild)
-	require.ErrorIs(t, <-app.Failed(), errChanged)
-}
-
-func TestASnapshotServesOnUnchangedFilesHoweverManyWereSought(t *testing.T) {
-	const customers = 300
-	write := func(folder, path, text string) {
-		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(folder, path)), 0o700))
-		require.NoError(t, os.WriteFile(filepath.Join(folder, path), []byte(text), 0o600))
+	first := hash("elsewhere")
+	for _, path := range []string{"yard/dist/app.js", "yard/tariff.json", "yard/tariffs/new.csv", "yard/node_modules/fees/index.js", "shared/rule.js", "node_modules/hoisted/index.js"} {
+		assert.NotEqual(t, first, hash(path), path)
 	}
-	for _, form := range []string{"tariffs/C%d.json", "tariffs/%d/rate.json", "%d.json", "../tariffs/%d.json"} {
-		t.Run(form, func(t *testing.T) {
-			name := func(i int) string { return fmt.Sprintf(form, i) }
-			folder := filepath.Join(t.TempDir(), "app")
-			write(folder, "log", "")
-			first := lateFiles{folder: folder}
-			for i := range customers {
-				write(folder, name(i), "1")
-			}
-			require.NoError(t, os.Remove(filepath.Join(folder, name(1))))
-			require.NoError(t, os.Symlink(filepath.Join(folder, "../target"), filepath.Join(folder, name(1))))
-			write(folder, "../target/not a file", "")
-			for i := range 10 * customers {
-				require.NoError(t, first.add(fileHashes{name(i): hashOf(filepath.Join(folder, name(i)))}))
-			}
-			named := first.all()
-			require.LessOrEqual(t, len(named), customers+1, "callers' data must not swell a snapshot")
-			require.True(t, first.adopt(named))
-			serves := func() bool { return (&lateFiles{folder: folder}).adopt(named) }
-
-			write(folder, "log", "a line")
-			next := lateFiles{folder: folder}
-			require.True(t, next.adopt(named))
-			require.Equal(t, named, next.all())
-			require.NoError(t, next.add(fileHashes{name(0): named[name(0)], name(-1): ""}))
-
-			write(folder, name(0), "10")
-			require.False(t, serves(), "a file has changed")
-			write(folder, name(0), "1")
-			require.True(t, serves())
-
-			require.NoError(t, os.RemoveAll(filepath.Join(folder, "../target")))
-			write(folder, "../target", "1")
-			require.False(t, serves(), "a link now leads to a file")
-			require.NoError(t, os.Remove(filepath.Join(folder, "../target")))
-			write(folder, "../target/not a file", "")
-			require.True(t, serves())
-
-			write(folder, name(customers), "1")
-			require.False(t, serves(), "a missing file has come")
-			come := fileHashes{name(customers): named[name(0)]}
-			require.False(t, next.adopt(come))
-			require.ErrorIs(t, next.add(come), errChanged)
-
-			loaded := lateFiles{folder: folder}
-			require.NoError(t, loaded.add(come))
-			require.NoError(t, os.RemoveAll(filepath.Join(folder, strings.TrimSuffix(name(customers), "/rate.json"))))
-			require.True(t, serves())
-			require.False(t, loaded.adopt(named), "a child still has the file")
-		})
+	for _, path := range []string{"yard/data/spool", "yard/other/log", "yard/host.log", "yard/.git/index"} {
+		assert.Equal(t, first, hash(path), path)
 	}
 }

@@ -23,9 +23,8 @@ type childKind struct {
 	definition kindDefinition
 	code       *tesselv1.KindCode
 	actions    map[string]*actionDefinition
-	// fields are those of the initial state.
-	fields object
-	maker  maker
+	outline    outline
+	trailer    []byte
 	// turn is set if the states are readers'.
 	turn time.Duration
 }

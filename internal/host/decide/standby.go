@@ -22,12 +22,13 @@ func NewStandby(subject string, k kind.Kind, snapshot *tesselv1.Snapshot, forms 
 
 // Standby takes the state of a view that will not be used again.
 func (v *View) Standby() *View {
-	return &View{position: v.position, hash: v.hash, forms: v.forms, state: v.state, applying: v.applying, suspectsEncoder: v.suspectsEncoder}
+	return &View{position: v.position, hash: v.hash, forms: v.forms, state: v.state, applying: v.applying, suspectsEncoder: v.suspectsEncoder, Provenance: v.Provenance}
 }
 
 // Continue is Restore from a standby that will not be used again. It returns the forms that the standby knows to be listed.
 func (v *View) Continue(standby *View) kind.Forms {
 	v.state, v.applying, v.suspectsEncoder = standby.state, standby.applying, standby.suspectsEncoder
+	v.Provenance = standby.Provenance
 	return standby.forms
 }
 

@@ -38,6 +38,9 @@ type View struct {
 	// applying is how long events have taken since the state was last encoded.
 	applying time.Duration
 
+	// Provenance is the state's. It is shared, and so never changed in place.
+	Provenance *tesselv1.Provenance
+
 	state      kind.State
 	owed       owed
 	timers     map[string]*tesselv1.SetTimer

@@ -85,7 +85,6 @@ export interface Answer extends Partial<Decided> {
   id: number;
   state?: string;
   left?: number;
-  loaded?: Record<string, string>;
   stopped?: string;
   wantsIds?: number;
   refusal?: { code: string; reason: string; unreadable?: boolean };
