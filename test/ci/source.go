@@ -20,7 +20,7 @@ var (
 	testFunction = regexp.MustCompile(`(?ms)^func ((?:Test|Fuzz|Example)\w*)\((?:\w+ \*testing\.[TF])?\) \{(?:[^\n]*\}$|.*?^\}$)`)
 	hasLongTests = regexp.MustCompile(`(?m)^//go:build.*\blong\b|longtest\.Only`)
 	// realTime matches the packages with real processes or sockets, whose tests have deadlines in real time.
-	realTime = regexp.MustCompile(`^\./(test|cmd|client|edge|examples|server|worker|internal/(cli|host/(builtin|child)|storage/archive/s3))(/|$)`)
+	realTime = regexp.MustCompile(`^\./(test|cmd|client|edge|examples|server|worker|internal/(cli|host/(builtin|child|sender)|storage/archive/s3))(/|$)`)
 )
 
 // output runs a command, and gives the lines that it prints.

@@ -49,6 +49,8 @@ var edits = []edit{
 	after("runtime/sema.go", "func internal_sync_nanotime() int64 {", "if replay.inBubble { return 1 }"),
 	after("runtime/mgcscavenge.go", "func (s *scavengerState) wake() {", "if replay.seeded { return }"),
 	after("runtime/synctest.go", "gopark(synctestidle_c, nil, waitReasonSynctestRun, traceBlockSynctest, 0)", "replayCollect(gp)"),
+	// A bubble leaves traces in the process, such as what a library sets up on first use, so tests run in the order of their source.
+	after("testing/testing.go", "func (t *T) Parallel() {", `if os.Getenv("`+Variable+`") != "" { return }`),
 
 	// A pointer is hashed by a serial number, and not by its address.
 	{"runtime/alg.go", 1, "h uintptr) uintptr {\n\tif t.TFlag&abi.TFlagRegularMemory != 0 {", `h uintptr) uintptr {

@@ -54,7 +54,7 @@ func Overlay(dir string) (flags []string, err error) {
 	if err := os.WriteFile(path, index, 0o600); err != nil {
 		return nil, err
 	}
-	if out, err := exec.Command("go", "build", flags[0], flags[1], "runtime").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", flags[0], flags[1], "testing").CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrUnfit, out)
 	}
 	return flags, nil
