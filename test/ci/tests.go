@@ -114,8 +114,16 @@ func (r run) job(part string, b *builder) *job {
 	return j
 }
 
-// coresOf says how many cores a test in real time gets.
-func coresOf(run) int { return 4 }
+// coresOf says how many cores a test gets on Go's own runtime.
+func coresOf(r run) int {
+	switch {
+	case r.test == "TestASiteGrowsToTwentyAndShrinksAgain" || r.test == "TestPromisesHoldUnderFaults":
+		return 8
+	case r.pkg == "./cmd/tessel-sim" || r.pkg == "./test" || r.pkg == "./test/release" || inMemory(r.pkg, r.race):
+		return 4 // These run whole sites, or are here for their many threads.
+	}
+	return 2
+}
 
 // lastDigits splits numbered subtests ten ways.
 func lastDigits(prefix, suffix string) (patterns []string) {
