@@ -159,6 +159,9 @@ func (p *Process) end(life *lifetime, cause error, lasted time.Duration) error {
 	if p.life.Store(nil); p.givesUpStore(life, cause, lasted) {
 		p.cfg.damage = cause
 	}
+	if errors.Is(cause, transport.ErrWentBack) {
+		life.groups.disown()
+	}
 	if err := life.Close(); errors.Is(err, store.ErrStuck) {
 		return err
 	} else if err != nil {

@@ -14,6 +14,26 @@ The process judges itself, since a peer that compared the counts could be overta
 
 **Test.** `transport.TestAServerThatWentBackWithItsMemoryLearnsOfItAndLinksNoMore` takes back the counters, and not a whole process.
 
-**Left.** It goes unnoticed for as long as the process reaches only servers that have heard nothing from it since the snapshot, or have restarted. To those it is a process that was frozen, which must be able to go on.
-A server that is restarted in a clone still vouches for the original: its machine shows just what a restart in place does. Never to vouch would cost every restart a lease.
-`transport.TestAServerThatWentBackIsNoticedByOneThatWasAwaySinceTheSnapshot` shows the first, and is expected to fail.
+## Servers that were away since the snapshot
+
+Such a server has had no more frames than the process remembers, so the counts showed it nothing. But a rollback also takes the uptime back, and a freeze does not.
+
+**Fix.** Once a second a heartbeat carries the sender's uptime. A hello gives back the last one with its age, and the process restarts if its own uptime is less than their sum. Delays only lower that sum, so the slack is for drift alone.
+My first plan compared the time since the two last spoke. They disagree on when that was: a thawed process reads old frames, and writes to a dead link. Stamps from the hello alone would do only for young links, since a day's drift hides minutes.
+
+One server whose clock leaps, as a resumed guest's may, would accuse all the others at once. So a process disregards the charge if a link to another server has lasted since before that stamp. It takes 700 ms to be sure of that, and only the accuser's link waits.
+
+**What the model found.** `spec/rollback.pml` showed that the first fix was not enough even when it worked. A resumed leader appends entries before any hello, under terms and indexes that it has used and forgotten.
+They outlast its restart, and Raft takes them for the saved ones (`BUG_KEEPS_OWN_TAIL`). So it now drops what it proposed and never committed. To drop its whole uncommitted tail would lose steps when a hypervisor pauses two servers together.
+
+**Cost.** Ten bytes a second on each link. A machine that is paused with its clock stopped restarts its server. A shard's sole survivor is exempt, since it would then wait for an operator: `node.TestServersThatWereFrozenThroughTheirAbandonmentAcknowledgeNothingThatIsLost` showed two abandoned servers doing that to it. A failover takes no longer: the check is one comparison in a hello.
+
+**Left.** A server that has restarted remembers nothing of the process. `transport.TestAServerThatWentBackIsNoticedByOneThatHasRestarted` is expected to fail, and so is the model with `RESTARTS=1`. These failed:
+
+| Attempt | Why |
+| --- | --- |
+| A restarted replica tells the leader its floor, and one whose log is shorter in its own term has gone back. | Modelled. The leader may have appended as many entries as it forgot, or the term may have moved on. |
+| A process that meets only restarted servers restarts too. | A sole survivor would restart at the first new server, and then wait for an operator. |
+| Compare its uptime with the restarted server's wall clock. | One that boots with its clock a few seconds ahead would do the same to the other of two survivors. |
+
+A hypervisor that moves the guest's uptime on makes a rollback look just like a freeze. A server that is restarted in a clone still vouches for the original: its machine shows just what a restart in place does. Never to vouch would cost every restart a lease.

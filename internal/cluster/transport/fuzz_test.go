@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/platform/env"
 )
 
 // recorded is a connection that says given bytes, and hears nothing.
@@ -32,7 +34,7 @@ func FuzzFrames(f *testing.F) {
 			again = append(f.appendHeader(again), f.body...)
 		}
 		require.True(t, bytes.HasPrefix(wire, again))
-		if h, err := New(Config{Cluster: "c", Name: "a"}).welcome(recorded{says: bytes.NewReader(wire)}); err == nil {
+		if h, err := New(Config{Cluster: "c", Name: "a", Env: env.Real()}).welcome(recorded{says: bytes.NewReader(wire)}); err == nil {
 			require.Equal(t, "c", h.Cluster)
 			require.NotContains(t, []string{"", "a"}, h.Name)
 		}

@@ -56,6 +56,8 @@ type hello struct {
 	rank Rank
 	// agreed is the newest version that both ends speak.
 	agreed uint32
+	// came is this process's uptime when it read the hello.
+	came time.Duration
 	// dialled is nil if the other end dialled.
 	dialled *route
 }
@@ -129,9 +131,10 @@ func (m *Mesh) introduce(h hello, to string) hello {
 	h.Cluster, h.Name, h.Boot, h.Versions = m.cfg.Cluster, m.cfg.Name, m.cfg.Boot, version.Peers
 	h.Worker = m.cfg.Worker
 	if h.Purpose == forLink {
+		now := m.cfg.Env.Clock.Uptime()
 		m.mu.RLock()
 		defer m.mu.RUnlock()
-		h.Status, h.counts = m.status, m.countsFor(to)
+		h.Status, h.counts = m.status, m.countsFor(to, now)
 	}
 	return h
 }

@@ -30,6 +30,9 @@ type link struct {
 	out     outbox
 	// sent and heard belong to its tally.
 	sent, heard *atomic.Uint64
+	// stamped says that its heartbeats carry uptimes. began is this process's at its hello.
+	stamped bool
+	began   time.Duration
 
 	// What the reader tells the detector.
 	received *atomic.Bool // bytes arrived since the last tick
@@ -51,6 +54,7 @@ type link struct {
 	born     time.Duration // by Mesh.awake
 	unheard  time.Duration
 	idle     time.Duration
+	stampAt  time.Duration // by the uptime
 	lastBeat kind
 	lastBits Channel
 	// trickling is how long the reader has been found waiting for the rest of a frame, at every tick.
@@ -189,9 +193,11 @@ func (m *Mesh) deliver(l *link, f frame) error {
 	case kindHearing:
 		l.deafWord.Store(0)
 		l.noteBeat(f.channel)
+		m.noteStamp(l, f.body)
 	case kindDeaf:
 		l.deafWord.Store(int64(l.slack.beats(deafWordLasts)))
 		l.noteBeat(f.channel)
+		m.noteStamp(l, f.body)
 	case kindStatus:
 		m.update(l, func(p *peer) {
 			if !bytes.Equal(p.Status, f.body) {

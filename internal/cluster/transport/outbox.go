@@ -143,8 +143,8 @@ func (o *outbox) setStatus(status []byte) {
 	o.setUrgent(&o.status, frame{kind: kindStatus, body: status})
 }
 
-func (o *outbox) heartbeat(beat kind, bits Channel) {
-	o.setUrgent(&o.beat, frame{kind: beat, channel: bits})
+func (o *outbox) heartbeat(beat kind, bits Channel, stamp []byte) {
+	o.setUrgent(&o.beat, frame{kind: beat, channel: bits, body: stamp})
 }
 
 func (o *outbox) setUrgent(slot **frame, f frame) {

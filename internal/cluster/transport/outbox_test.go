@@ -44,7 +44,7 @@ func TestFramesWrittenAtOnceKeepTheirPlace(t *testing.T) {
 				out.push(copiedFrame(1, body(i)))
 			}
 			if i%11 == 0 {
-				out.heartbeat(kindHearing, 0)
+				out.heartbeat(kindHearing, 0, nil)
 			}
 		}
 	})

@@ -1,13 +1,16 @@
 package transport_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/cluster/transport"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func TestAServerThatWentBackWithItsMemoryLearnsOfItAndLinksNoMore(t *testing.T) {
@@ -37,14 +40,102 @@ func TestAServerThatWentBackWithItsMemoryLearnsOfItAndLinksNoMore(t *testing.T) 
 	}
 }
 
-func TestAServerThatWentBackIsNoticedByOneThatWasAwaySinceTheSnapshot(t *testing.T) {
-	knownbug.Expect(t, "it goes on")
-	linked(t, []string{"a", "b", "c"}, func(s *site, nodes []*node) {
-		rollBack := nodes[0].Snapshot()
-		s.requireDelivery(nodes[0], "b", nodes[1])
-		require.NoError(s.t, nodes[1].Close())
+// shiftingClock is that of a virtual machine.
+type shiftingClock struct {
+	env.Clock
+	shift atomic.Int64
+	// gain is in millionths.
+	gain time.Duration
+}
+
+func (c *shiftingClock) Uptime() time.Duration {
+	now := c.Clock.Uptime()
+	return time.Hour + now + now/1e6*c.gain + time.Duration(c.shift.Load())
+}
+
+type virtualServer struct {
+	*node
+	clock *shiftingClock
+	told  chan error
+}
+
+func (s *site) startVirtual(name string, gain time.Duration) virtualServer {
+	v := virtualServer{clock: &shiftingClock{Clock: fault.NewFakeClock(), gain: gain}, told: make(chan error, 1)}
+	v.node = s.startOn(name, transport.Config{Cluster: "c", Name: name, Env: env.Env{Clock: v.clock}, WentBack: func(err error) { v.told <- err }})
+	return v
+}
+
+// snapshot takes the clock back too.
+func (v virtualServer) snapshot() (rollBack func()) {
+	uptime, rollBackMesh := v.clock.Uptime(), v.Snapshot()
+	return func() {
+		v.clock.shift.Add(int64(uptime - v.clock.Uptime()))
+		rollBackMesh()
+	}
+}
+
+// rollBackBehind has a talk with b while c is away, and then go back. b ends, and c returns.
+func rollBackBehind(t *testing.T, linkedFor time.Duration, restarts bool) {
+	simulate(t, 1, []string{"a", "b", "c"}, func(s *site) {
+		a, b, c := s.startVirtual("a", 0), s.start("b"), s.start("c")
+		sleep(linkedFor)
+		s.CutBoth("c", fault.Anyone)
+		rollBack := a.snapshot()
+		s.requireDelivery(a.node, "b", b)
+		sleep(500 * ms)
+		require.NoError(s.t, b.Close())
 		rollBack()
+		if restarts {
+			require.NoError(s.t, c.Close())
+			c = s.start("c")
+		}
+		s.HealAll()
+		for range 200 {
+			require.False(s.t, c.Send("a", gated+1, nil), "it goes on")
+			sleep(10 * ms)
+		}
+		require.Len(s.t, a.told, 1)
+	})
+}
+
+func TestAServerThatWentBackIsNoticedByOneThatWasAwaySinceTheSnapshot(t *testing.T) {
+	rollBackBehind(t, 100*ms, false)
+	rollBackBehind(t, 10*time.Minute, false) // Drift since the hello would explain the loss.
+}
+
+func TestAServerThatWentBackIsNoticedByOneThatHasRestarted(t *testing.T) {
+	knownbug.Expect(t, "it goes on")
+	rollBackBehind(t, time.Second, true)
+}
+
+func TestAServerThatWasOnlyAwayHasNotGoneBack(t *testing.T) {
+	simulate(t, 1, pair, func(s *site) {
+		a, b := s.startVirtual("a", -500), s.startVirtual("b", 500)
+		for _, away := range []time.Duration{time.Second, 10 * time.Minute} {
+			sleep(3 * time.Second)
+			s.CutBoth("a", "b")
+			sleep(away)
+			s.HealAll()
+			sleep(time.Second)
+			s.requireDelivery(a.node, "b", b.node)
+		}
+		require.Empty(s.t, a.told)
+		require.Empty(s.t, b.told)
+	})
+}
+
+func TestAClockThatLeapsRestartsNoServerThatHasKeptALink(t *testing.T) {
+	simulate(t, 1, []string{"a", "b", "c"}, func(s *site) {
+		all := []virtualServer{s.startVirtual("a", 0), s.startVirtual("b", 0), s.startVirtual("c", 0)}
+		sleep(3 * time.Second)
+		s.CutBoth("c", fault.Anyone)
+		sleep(time.Second)
+		all[2].clock.shift.Add(int64(time.Minute))
+		s.HealAll()
 		sleep(2 * time.Second)
-		require.True(s.t, nodes[2].Silent("a"), "it goes on")
+		for _, v := range all {
+			require.Empty(s.t, v.told)
+		}
+		s.requireDelivery(all[2].node, "a", all[0].node)
 	})
 }

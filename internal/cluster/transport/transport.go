@@ -45,6 +45,8 @@ type Config struct {
 	CheckOlder func(status []byte) error
 	// WentBack, if set, is given ErrWentBack once. It must not block.
 	WentBack func(error)
+	// Survivor, if set, says that this server alone holds some shard, so that a clock is too little reason to restart it. It must not block.
+	Survivor func() bool
 	// Name is unique among the live processes of the site.
 	Name string
 	// Boot is the random id of this lifetime of the process.

@@ -57,4 +57,6 @@ func (r Range) String() string {
 const (
 	// GivesOpinions is that a second replica confirms a leader's grants of keys, and what it does not find.
 	GivesOpinions = 7
+	// StampsUptime is that servers tell each other their uptimes, by which one that was rolled back finds out.
+	StampsUptime = 7
 )
