@@ -275,8 +275,10 @@ type Routes struct {
 	Suspects []int32 `protobuf:"varint,20,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
 	// When the site last abandoned servers, as far as this process knows, or 0. Like the era, it dates a request with no need of a clock.
 	AbandonedUnixMs int64 `protobuf:"varint,21,opt,name=abandoned_unix_ms,json=abandonedUnixMs,proto3" json:"abandoned_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Tells the site from others of the same names. It is drawn when the site is founded or restored, and is 0 while the server does not know its site.
+	SiteId        uint64 `protobuf:"fixed64,22,opt,name=site_id,json=siteId,proto3" json:"site_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routes) Reset() {
@@ -361,6 +363,13 @@ func (x *Routes) GetSuspects() []int32 {
 func (x *Routes) GetAbandonedUnixMs() int64 {
 	if x != nil {
 		return x.AbandonedUnixMs
+	}
+	return 0
+}
+
+func (x *Routes) GetSiteId() uint64 {
+	if x != nil {
+		return x.SiteId
 	}
 	return 0
 }
@@ -1938,7 +1947,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\n" +
 	"send_limit\x18\n" +
 	" \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\tsendLimit\x12\"\n" +
-	"\aarrived\x18\v \x01(\x04B\b\xf8\xf3(\x06\x80\xf4(\x01R\aarrived\"\xe2\x01\n" +
+	"\aarrived\x18\v \x01(\x04B\b\xf8\xf3(\x06\x80\xf4(\x01R\aarrived\"\x85\x02\n" +
 	"\x06Routes\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\x12\x18\n" +
@@ -1947,7 +1956,8 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\acluster\x18\x05 \x01(\tR\acluster\x12\x10\n" +
 	"\x03era\x18\x06 \x01(\x04R\x03era\x12\x1a\n" +
 	"\bsuspects\x18\x14 \x03(\x05R\bsuspects\x124\n" +
-	"\x11abandoned_unix_ms\x18\x15 \x01(\x03B\b\xf8\xf3(\x05\x80\xf4(\x01R\x0fabandonedUnixMs\"h\n" +
+	"\x11abandoned_unix_ms\x18\x15 \x01(\x03B\b\xf8\xf3(\x05\x80\xf4(\x01R\x0fabandonedUnixMs\x12!\n" +
+	"\asite_id\x18\x16 \x01(\x06B\b\xf8\xf3(\a\x80\xf4(\x01R\x06siteId\"h\n" +
 	"\x11GetOutcomeRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1d\n" +
 	"\n" +

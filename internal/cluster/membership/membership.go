@@ -109,7 +109,7 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 	}
 	view.Strangers, view.Routes.Cluster = strangers, r.cfg.Cluster
 	if own.SiteId != 0 {
-		view.Routes.Era, view.Routes.AbandonedUnixMs = own.Era+1, view.lastAbandonment()
+		view.Routes.SiteId, view.Routes.Era, view.Routes.AbandonedUnixMs = own.SiteId, own.Era+1, view.lastAbandonment()
 	}
 	if proto.Equal(view.Routes, old.Routes) {
 		view.Routes = old.Routes
