@@ -90,11 +90,6 @@ func (l listener) Accept() (net.Conn, error) {
 	return quiet(conn), err
 }
 
-func (tcp) Dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	return quiet(conn), err
-}
-
 type systemClock struct{}
 
 func (systemClock) Now() time.Time { return time.Now().Round(0) }
