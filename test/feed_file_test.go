@@ -59,3 +59,26 @@ func TestAFeedRemovesTheDraftsOfItsCursorThatAKillLeft(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, others, left)
 }
+
+func TestAFeedSkipsNothingThatItsReaderHasNotDealtWith(t *testing.T) {
+	s, dir := startSite(t), t.TempDir()
+	feed := func(out io.Writer, args ...string) int {
+		args = append(args, "--cloudevents", "--cursor-file", filepath.Join(dir, "yard.cursor"), "--server", strings.Join(s.Addresses(), ","), "--timeout", "1m")
+		return cli.Run(t.Context(), append([]string{"feed"}, args...), nil, out, t.Output())
+	}
+	const events = 100
+	s.append("yard/log/a", `{"events":[`+strings.Repeat(`{"type":"moved"},`, events-1)+`{"type":"moved"}]}`)
+
+	reader, pipe, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	defer pipe.Close()
+	require.Equal(t, 2, feed(pipe))
+
+	var loaded strings.Builder
+	require.Equal(t, 1, feed(io.Discard, "--exec", "head -n 20; exit 7"))
+	for range 2 {
+		require.Zero(t, feed(&loaded, "--exec", "cat"))
+		require.Equal(t, events, strings.Count(loaded.String(), "\n"))
+	}
+}

@@ -2,11 +2,13 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -29,12 +31,16 @@ type feedPrinter struct {
 	cloudEvents bool
 	// kept is what this run last wrote to cursorFile.
 	cursorFile, kept string
+	// loader is a command for the shell, which is given each page.
+	loader string
+	errOut io.Writer
 }
 
 func feedCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "feed", Short: "Print what all of a site's subjects have saved", Args: cobra.NoArgs,
-		Example: "  tessel feed --from-now --follow\n  tessel feed --kind log --cloudevents --cursor-file yard.cursor >>yard.jsonl",
+		Example: "  tessel feed --from-now --follow\n  tessel feed --kind log --cloudevents --cursor-file yard.cursor >>yard.jsonl\n" +
+			"  tessel feed --follow --cloudevents --cursor-file yard.cursor --exec ./load",
 	}
 	f, flags := new(feedPrinter), cmd.Flags()
 	siteFlag(cmd, &f.request.Site, "the site")
@@ -43,15 +49,22 @@ func feedCommand() *cobra.Command {
 	flags.BoolVarP(&f.follow, "follow", "f", false, "go on printing new entries until interrupted")
 	flags.BoolVar(&f.cloudEvents, "cloudevents", false, "print each event as a CloudEvent, one to a line")
 	flags.StringVar(&f.cursorFile, "cursor-file", "", "start from the cursor in this file, if it has one, and keep it up to date")
+	flags.StringVar(&f.loader, "exec", "", "run this shell command with each page as its input, and go on only if it exits with 0")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if f.cursorFile != "" && f.loader == "" && isPipe(cmd.OutOrStdout()) {
+			return errors.New("--cursor-file cannot know what the reader of a pipe has dealt with, and would skip the rest; append to a file, or give the reader as --exec")
+		}
+		return nil
+	}
 	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) (err error) {
-		f.remote, f.request.UntilCaughtUp = r, !f.follow
+		f.remote, f.errOut, f.request.UntilCaughtUp = r, cmd.ErrOrStderr(), !f.follow
 		if f.request.Cursor, err = readCursor(f.cursorFile); err != nil {
 			return err
 		}
 		if f.cursorFile != "" {
 			atomicfile.RemoveDrafts(f.cursorFile)
 		}
-		if f.request.Cursor != "" { // The cursor is behind any line that an earlier run left unfinished.
+		if f.request.Cursor != "" && f.loader == "" { // The cursor is behind any line that an earlier run left unfinished.
 			if err := mendLastLine(f.out); err != nil {
 				return err
 			}
@@ -88,7 +101,7 @@ func (f *feedPrinter) run(ctx context.Context) error {
 		case err != nil:
 			return err
 		}
-		if err := f.print(page.Entries); err != nil {
+		if err := f.deliver(page.Entries); err != nil {
 			return err
 		}
 		// The first page is empty, so a file that cannot be written is found before anything is printed.
@@ -101,8 +114,25 @@ func (f *feedPrinter) run(ctx context.Context) error {
 	}
 }
 
-func (f *feedPrinter) print(entries []*tesselv1.FeedEntry) error {
-	out := lineWriter{bufio.NewWriter(f.out)}
+// deliver returns once the entries are in safe hands.
+func (f *feedPrinter) deliver(entries []*tesselv1.FeedEntry) error {
+	if f.loader == "" {
+		return f.print(f.out, entries)
+	}
+	var page bytes.Buffer
+	if err := f.print(&page, entries); err != nil || page.Len() == 0 {
+		return err
+	}
+	loader := exec.CommandContext(context.Background(), "sh", "-c", f.loader)
+	loader.Stdin, loader.Stdout, loader.Stderr = &page, f.out, f.errOut
+	if err := loader.Run(); err != nil {
+		return fmt.Errorf("the command of --exec failed, so the cursor stays before its page: %w", err)
+	}
+	return nil
+}
+
+func (f *feedPrinter) print(to io.Writer, entries []*tesselv1.FeedEntry) error {
+	out := lineWriter{bufio.NewWriter(to)}
 	if f.cloudEvents {
 		for event := range cloudevents.Of(entries...) {
 			line, err := cloudevents.Marshal(event)

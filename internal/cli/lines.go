@@ -32,6 +32,19 @@ func regularFile(out io.Writer) (*os.File, int64) {
 	return nil, 0
 }
 
+// isPipe holds for a socket too, which some programs give their children in place of one.
+func isPipe(out io.Writer) bool {
+	if wrapped, ok := out.(*interruptible); ok {
+		out = wrapped.to
+	}
+	file, ok := out.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
+}
+
 // mendLastLine readies a file for more lines. A kill, a full disk or a power cut can end even one write early.
 // Only JSON that is cut short is taken off, since anything else may be whole, or somebody else's.
 func mendLastLine(out io.Writer) error {
