@@ -61,7 +61,7 @@ func (q *queue) run(ctx context.Context, jobs []*job, report func(result)) error
 		case <-watch.C:
 			table := readProcesses()
 			for p := range q.running {
-				p.watch(table.usage(p.group()), q.memory/2)
+				p.watch(table.usage(p.group()), q.memory*9/10)
 			}
 		case e := <-exits:
 			delete(q.running, e.process)

@@ -48,7 +48,7 @@ var edits = []edit{
 	after("runtime/proc.go", "func retake(now int64) uint32 {", "if replay.inBubble { return 0 }"),
 	after("runtime/sema.go", "func internal_sync_nanotime() int64 {", "if replay.inBubble { return 1 }"),
 	after("runtime/mgcscavenge.go", "func (s *scavengerState) wake() {", "if replay.seeded { return }"),
-	after("runtime/synctest.go", "gopark(synctestidle_c, nil, waitReasonSynctestRun, traceBlockSynctest, 0)", "replayCollect(gp)"),
+	{"runtime/proc.go", 1, "bubble.decActive()\n\t}\n\n\tschedule()", "bubble.decActive()\nif replay.inBubble { replayCollectIfDue() }\n}\nschedule()"},
 	// A bubble leaves traces in the process, such as what a library sets up on first use, so tests run in the order of their source.
 	after("testing/testing.go", "func (t *T) Parallel() {", `if os.Getenv("`+Variable+`") != "" { return }`),
 
