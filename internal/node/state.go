@@ -28,8 +28,9 @@ const (
 // stateReaders takes each read of a state to a host that has the kind's code.
 type stateReaders struct {
 	node *lifetime
-	// open holds a chan *pb.Answer for each stateAsk.
-	open sync.Map
+	// open holds a chan *pb.Reply for each stateAsk.
+	open   sync.Map
+	pieces statePieces
 
 	mu sync.Mutex
 	// lost has the subjects of those asks. A worker has no disk on which to mark what it died in.
@@ -54,13 +55,17 @@ func (s *stateReaders) listen(n *lifetime) {
 	n.mesh.Handle(membership.StateAnswerChannel, func(from string, frame []byte) {
 		if reply := new(pb.Reply); reply.UnmarshalVT(frame) == nil {
 			if asker, waits := s.open.LoadAndDelete(stateAsk{from, reply.Ticket.GetTag()}); waits {
-				asker.(chan *pb.Answer) <- reply.Answer
+				asker.(chan *pb.Reply) <- reply
 			}
 		}
 	})
 }
 
-func (s *stateReaders) serve(ctx context.Context, from string, ask *pb.Ask) {
+func (s *stateReaders) answer(ctx context.Context, from string, ask *pb.Ask) (*pb.Reply, error) {
+	if ask.Piece != nil {
+		piece, err := s.pieces.give(ask.Piece)
+		return &pb.Reply{Piece: piece}, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, stateTime)
 	defer cancel()
 	if ask.Ticket.GetRound() == suspectRound {
@@ -71,12 +76,21 @@ func (s *stateReaders) serve(ctx context.Context, from string, ask *pb.Ask) {
 		read = s.read
 	}
 	state, err := read(ctx, ask.Query.GetState())
-	reply := &pb.Reply{Ticket: ask.Ticket, Answer: &pb.Answer{Answer: &pb.Answer_State{State: state}}}
-	if err != nil {
+	reply := &pb.Reply{Answer: &pb.Answer{Answer: &pb.Answer_State{State: state}}}
+	if ask.TakesPieces && len(state.GetData()) > wholeStateBytes {
+		reply.Piece, state.Data = s.pieces.leave(state.Data), nil
+	}
+	return reply, err
+}
+
+func (s *stateReaders) serve(ctx context.Context, from string, ask *pb.Ask) {
+	n := s.node
+	reply, err := s.answer(ctx, from, ask)
+	if reply.Ticket = ask.Ticket; err != nil {
 		reply.Answer = shard.Refused(refusal.From(err))
 	}
 	if !n.mesh.OfferAnswer(from, membership.StateAnswerChannel, pb.Encode(reply)) {
-		reply.Answer = shard.Refused(refusal.New(refusal.Overloaded, "the link from %s had no room for the state", n.cfg.Name))
+		reply.Piece, reply.Answer = nil, shard.Refused(refusal.New(refusal.Overloaded, "the link from %s had no room for the state", n.cfg.Name))
 		n.mesh.Offer(from, membership.StateAnswerChannel, pb.Encode(reply))
 	}
 }
@@ -114,30 +128,45 @@ func (s *stateReaders) read(ctx context.Context, req *tesselv1.GetStateRequest) 
 
 func (s *stateReaders) ask(ctx context.Context, name string, req *tesselv1.GetStateRequest) (*tesselv1.SubjectState, error) {
 	id := req.GetSubject()
-	n, key, answered := s.node, stateAsk{name, rand.Uint64()}, make(chan *pb.Answer, 1)
-	s.open.Store(key, answered)
+	reply, lost, err := s.exchange(ctx, name, id, &pb.Ask{Query: &pb.Query{Query: &pb.Query_State{State: req}}, TakesPieces: true})
+	if err == nil || lost {
+		s.noteLost(id, lost)
+	}
+	state := reply.GetAnswer().GetState()
+	if state == nil || reply.Piece == nil {
+		return state, err
+	}
+	state.Data, err = s.pieces.fetch(ctx, name, reply.Piece, func(piece *pb.StatePiece) ([]byte, error) {
+		reply, _, err := s.exchange(ctx, name, id, &pb.Ask{Piece: piece})
+		return reply.GetPiece().GetData(), err
+	})
+	return state, err
+}
+
+// exchange sends one ask about a subject. lost says that the link broke before the reply.
+func (s *stateReaders) exchange(ctx context.Context, name, id string, ask *pb.Ask) (_ *pb.Reply, lost bool, _ error) {
+	n, key, replied := s.node, stateAsk{name, rand.Uint64()}, make(chan *pb.Reply, 1)
+	s.open.Store(key, replied)
 	defer s.open.Delete(key)
-	ask := &pb.Ask{Ticket: s.ticket(key.tag, id), Query: &pb.Query{Query: &pb.Query_State{State: req}}}
+	ask.Ticket = s.ticket(key.tag, id)
 	view, changed := n.roster.Watch()
 	link := view.Link(name)
 	for sent := n.mesh.Offer(name, membership.StateChannel, pb.Encode(ask)); sent; view, changed = n.roster.Watch() {
-		if view.Link(name) != link {
-			s.noteLost(id, true)
+		if lost = view.Link(name) != link; lost {
 			break
 		}
 		select {
-		case answer := <-answered:
-			if refused := answer.GetRefusal(); refused != nil {
-				return nil, refused
+		case reply := <-replied:
+			if refused := reply.Answer.GetRefusal(); refused != nil {
+				return nil, false, refused
 			}
-			s.noteLost(id, false)
-			return answer.GetState(), nil
+			return reply, false, nil
 		case <-changed:
 		case <-ctx.Done():
 			sent = false
 		}
 	}
-	return nil, refusal.New(refusal.Unavailable, "the host %q did not give the state of %s", name, id)
+	return nil, lost, refusal.New(refusal.Unavailable, "the host %q did not give the state of %s", name, id)
 }
 
 func (s *stateReaders) ticket(tag uint64, id string) *pb.Ticket {

@@ -176,6 +176,7 @@ var limitSources = map[string]string{
 	"Reads a second for followers that are new or idle":                                              "api/gateway.leastPolls",
 	"Lines that wait for the log's reader":                                                           "platform/logqueue.mostWaiting platform/logqueue.flushTime",
 	"A load's wait for the [check of another build's snapshot](kinds.md#snapshots-of-another-build)": "host.auditWait host.auditBurst",
+	"Large states that are kept for readers on other processes":                                      "node.keptStateBytes node.keepStateFor",
 	"Snapshots that a host is saving":                                                                "host.hostSnapshotBytes host.shardSnapshotBytes",
 	"Open commitments that a replica holds in memory":                                                "shard.mostUnwrittenBytes shard.mostHeldBytes",
 

@@ -750,8 +750,12 @@ type Ask struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ticket *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Encoded Commands, which are logged together, or else a query.
-	Commands      [][]byte `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
-	Query         *Query   `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	Commands [][]byte `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	Query    *Query   `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	// With a query for a state: a large one is to be left for the asker to fetch in pieces.
+	TakesPieces bool `protobuf:"varint,370,opt,name=takes_pieces,json=takesPieces,proto3" json:"takes_pieces,omitempty"`
+	// In place of a query, to a host that has left one.
+	Piece         *StatePiece `protobuf:"bytes,371,opt,name=piece,proto3" json:"piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +811,91 @@ func (x *Ask) GetQuery() *Query {
 	return nil
 }
 
+func (x *Ask) GetTakesPieces() bool {
+	if x != nil {
+		return x.TakesPieces
+	}
+	return false
+}
+
+func (x *Ask) GetPiece() *StatePiece {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+// StatePiece is part of a state's data, or asks for one.
+type StatePiece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// SHA-256 of the whole.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Offset uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// How much is asked for. Beside a state, the size of the whole.
+	Size          uint32 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatePiece) Reset() {
+	*x = StatePiece{}
+	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatePiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatePiece) ProtoMessage() {}
+
+func (x *StatePiece) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatePiece.ProtoReflect.Descriptor instead.
+func (*StatePiece) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StatePiece) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *StatePiece) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *StatePiece) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *StatePiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // Ticket ties a Reply to its Ask.
 type Ticket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -821,7 +910,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +922,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[5]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +935,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{5}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ticket) GetShard() uint32 {
@@ -874,15 +963,17 @@ type Reply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ticket *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// With neither of these, the server could not answer: ask the leader again.
-	Results       []*Result `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
-	Answer        *Answer   `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	Results []*Result `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	Answer  *Answer   `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
+	// Beside a state that has no data, or as the answer to Ask.piece.
+	Piece         *StatePiece `protobuf:"bytes,370,opt,name=piece,proto3" json:"piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +985,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[6]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +998,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{6}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reply) GetTicket() *Ticket {
@@ -931,6 +1022,13 @@ func (x *Reply) GetAnswer() *Answer {
 	return nil
 }
 
+func (x *Reply) GetPiece() *StatePiece {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
 // Forward is a request on its way to its subject's holder.
 type Forward struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -946,7 +1044,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1056,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[7]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1069,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{7}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Forward) GetTicket() *Ticket {
@@ -1018,7 +1116,7 @@ type Return struct {
 
 func (x *Return) Reset() {
 	*x = Return{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1128,7 @@ func (x *Return) String() string {
 func (*Return) ProtoMessage() {}
 
 func (x *Return) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[8]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1141,7 @@ func (x *Return) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Return.ProtoReflect.Descriptor instead.
 func (*Return) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{8}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Return) GetTicket() *Ticket {
@@ -1105,7 +1203,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1215,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[9]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1228,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{9}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rescue) GetNonce() uint64 {
@@ -1207,7 +1305,7 @@ type Stranger struct {
 
 func (x *Stranger) Reset() {
 	*x = Stranger{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1317,7 @@ func (x *Stranger) String() string {
 func (*Stranger) ProtoMessage() {}
 
 func (x *Stranger) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[10]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1330,7 @@ func (x *Stranger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stranger.ProtoReflect.Descriptor instead.
 func (*Stranger) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{10}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Stranger) GetName() string {
@@ -1259,7 +1357,7 @@ type Abandonments struct {
 
 func (x *Abandonments) Reset() {
 	*x = Abandonments{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1369,7 @@ func (x *Abandonments) String() string {
 func (*Abandonments) ProtoMessage() {}
 
 func (x *Abandonments) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[11]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1382,7 @@ func (x *Abandonments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandonments.ProtoReflect.Descriptor instead.
 func (*Abandonments) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{11}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Abandonments) GetUnixMs() []int64 {
@@ -1310,7 +1408,7 @@ type RescueReport struct {
 
 func (x *RescueReport) Reset() {
 	*x = RescueReport{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[12]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1420,7 @@ func (x *RescueReport) String() string {
 func (*RescueReport) ProtoMessage() {}
 
 func (x *RescueReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[12]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1433,7 @@ func (x *RescueReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueReport.ProtoReflect.Descriptor instead.
 func (*RescueReport) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{12}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RescueReport) GetNonce() uint64 {
@@ -1394,7 +1492,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[13]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1504,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[13]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1517,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{13}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Inquiry) GetNonce() uint64 {
@@ -1501,7 +1599,7 @@ type Lifetimes struct {
 
 func (x *Lifetimes) Reset() {
 	*x = Lifetimes{}
-	mi := &file_tessel_cluster_peer_proto_msgTypes[14]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1611,7 @@ func (x *Lifetimes) String() string {
 func (*Lifetimes) ProtoMessage() {}
 
 func (x *Lifetimes) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_cluster_peer_proto_msgTypes[14]
+	mi := &file_tessel_cluster_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1624,7 @@ func (x *Lifetimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifetimes.ProtoReflect.Descriptor instead.
 func (*Lifetimes) Descriptor() ([]byte, []int) {
-	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{14}
+	return file_tessel_cluster_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lifetimes) GetOwn() []uint64 {
@@ -1670,19 +1768,28 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\fShardUpgrade\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12!\n" +
 	"\fold_tractors\x18\x02 \x03(\tR\voldTractors\x12*\n" +
-	"\x11more_old_tractors\x18\x03 \x01(\bR\x0fmoreOldTractors:\x04\xf8\xf3(\x05\"~\n" +
+	"\x11more_old_tractors\x18\x03 \x01(\bR\x0fmoreOldTractors:\x04\xf8\xf3(\x05\"\xe5\x01\n" +
 	"\x03Ask\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x12\x1a\n" +
 	"\bcommands\x18\x02 \x03(\fR\bcommands\x12+\n" +
-	"\x05query\x18\x03 \x01(\v2\x15.tessel.cluster.QueryR\x05query\"F\n" +
+	"\x05query\x18\x03 \x01(\v2\x15.tessel.cluster.QueryR\x05query\x12,\n" +
+	"\ftakes_pieces\x18\xf2\x02 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\vtakesPieces\x127\n" +
+	"\x05piece\x18\xf3\x02 \x01(\v2\x1a.tessel.cluster.StatePieceB\x04\xf8\xf3(\aR\x05piece\"j\n" +
+	"\n" +
+	"StatePiece\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data:\x04\xf8\xf3(\a\"F\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\rR\x05round\"\x99\x01\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\"\xd2\x01\n" +
 	"\x05Reply\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.tessel.cluster.ResultR\aresults\x12.\n" +
-	"\x06answer\x18\x03 \x01(\v2\x16.tessel.cluster.AnswerR\x06answer\"\x9e\x01\n" +
+	"\x06answer\x18\x03 \x01(\v2\x16.tessel.cluster.AnswerR\x06answer\x127\n" +
+	"\x05piece\x18\xf2\x02 \x01(\v2\x1a.tessel.cluster.StatePieceB\x04\xf8\xf3(\aR\x05piece\"\x9e\x01\n" +
 	"\aForward\x12.\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x16.tessel.cluster.TicketR\x06ticket\x120\n" +
 	"\arequest\x18\x02 \x01(\v2\x16.tessel.v1.SendRequestR\arequest\x12\x16\n" +
@@ -1755,84 +1862,87 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),               // 0: tessel.cluster.Presence
 	(*WorkerCommands)(nil),         // 1: tessel.cluster.WorkerCommands
 	(*Expiry)(nil),                 // 2: tessel.cluster.Expiry
 	(*ShardUpgrade)(nil),           // 3: tessel.cluster.ShardUpgrade
 	(*Ask)(nil),                    // 4: tessel.cluster.Ask
-	(*Ticket)(nil),                 // 5: tessel.cluster.Ticket
-	(*Reply)(nil),                  // 6: tessel.cluster.Reply
-	(*Forward)(nil),                // 7: tessel.cluster.Forward
-	(*Return)(nil),                 // 8: tessel.cluster.Return
-	(*Rescue)(nil),                 // 9: tessel.cluster.Rescue
-	(*Stranger)(nil),               // 10: tessel.cluster.Stranger
-	(*Abandonments)(nil),           // 11: tessel.cluster.Abandonments
-	(*RescueReport)(nil),           // 12: tessel.cluster.RescueReport
-	(*Inquiry)(nil),                // 13: tessel.cluster.Inquiry
-	(*Lifetimes)(nil),              // 14: tessel.cluster.Lifetimes
-	nil,                            // 15: tessel.cluster.Presence.LeadsEntry
-	nil,                            // 16: tessel.cluster.Presence.UpgradesEntry
-	nil,                            // 17: tessel.cluster.Presence.GroupsEntry
-	nil,                            // 18: tessel.cluster.Presence.FindingsEntry
-	nil,                            // 19: tessel.cluster.Presence.BootsEntry
-	nil,                            // 20: tessel.cluster.Presence.TargetsEntry
-	nil,                            // 21: tessel.cluster.Lifetimes.LatestEntry
-	nil,                            // 22: tessel.cluster.Lifetimes.RivalsEntry
-	(tesselv1.HostClass)(0),        // 23: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),    // 24: tessel.v1.HostStatus
-	(*Lineage)(nil),                // 25: tessel.cluster.Lineage
-	(*tesselv1.Code)(nil),          // 26: tessel.v1.Code
-	(*HistoryReport)(nil),          // 27: tessel.cluster.HistoryReport
-	(*tesselv1.Unreadable)(nil),    // 28: tessel.v1.Unreadable
-	(*tesselv1.ArchiveStatus)(nil), // 29: tessel.v1.ArchiveStatus
-	(*Query)(nil),                  // 30: tessel.cluster.Query
-	(*Result)(nil),                 // 31: tessel.cluster.Result
-	(*Answer)(nil),                 // 32: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil),   // 33: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),       // 34: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),     // 35: tessel.v1.ShardLoss
-	(*GroupReport)(nil),            // 36: tessel.cluster.GroupReport
+	(*StatePiece)(nil),             // 5: tessel.cluster.StatePiece
+	(*Ticket)(nil),                 // 6: tessel.cluster.Ticket
+	(*Reply)(nil),                  // 7: tessel.cluster.Reply
+	(*Forward)(nil),                // 8: tessel.cluster.Forward
+	(*Return)(nil),                 // 9: tessel.cluster.Return
+	(*Rescue)(nil),                 // 10: tessel.cluster.Rescue
+	(*Stranger)(nil),               // 11: tessel.cluster.Stranger
+	(*Abandonments)(nil),           // 12: tessel.cluster.Abandonments
+	(*RescueReport)(nil),           // 13: tessel.cluster.RescueReport
+	(*Inquiry)(nil),                // 14: tessel.cluster.Inquiry
+	(*Lifetimes)(nil),              // 15: tessel.cluster.Lifetimes
+	nil,                            // 16: tessel.cluster.Presence.LeadsEntry
+	nil,                            // 17: tessel.cluster.Presence.UpgradesEntry
+	nil,                            // 18: tessel.cluster.Presence.GroupsEntry
+	nil,                            // 19: tessel.cluster.Presence.FindingsEntry
+	nil,                            // 20: tessel.cluster.Presence.BootsEntry
+	nil,                            // 21: tessel.cluster.Presence.TargetsEntry
+	nil,                            // 22: tessel.cluster.Lifetimes.LatestEntry
+	nil,                            // 23: tessel.cluster.Lifetimes.RivalsEntry
+	(tesselv1.HostClass)(0),        // 24: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),    // 25: tessel.v1.HostStatus
+	(*Lineage)(nil),                // 26: tessel.cluster.Lineage
+	(*tesselv1.Code)(nil),          // 27: tessel.v1.Code
+	(*HistoryReport)(nil),          // 28: tessel.cluster.HistoryReport
+	(*tesselv1.Unreadable)(nil),    // 29: tessel.v1.Unreadable
+	(*tesselv1.ArchiveStatus)(nil), // 30: tessel.v1.ArchiveStatus
+	(*Query)(nil),                  // 31: tessel.cluster.Query
+	(*Result)(nil),                 // 32: tessel.cluster.Result
+	(*Answer)(nil),                 // 33: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil),   // 34: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),       // 35: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),     // 36: tessel.v1.ShardLoss
+	(*GroupReport)(nil),            // 37: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	23, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
-	15, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
-	16, // 2: tessel.cluster.Presence.upgrades:type_name -> tessel.cluster.Presence.UpgradesEntry
-	17, // 3: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
-	24, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
-	18, // 5: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
-	19, // 6: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
-	25, // 7: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
-	11, // 8: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
-	20, // 9: tessel.cluster.Presence.targets:type_name -> tessel.cluster.Presence.TargetsEntry
-	26, // 10: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
-	27, // 11: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
-	28, // 12: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
-	29, // 13: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
+	24, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	16, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
+	17, // 2: tessel.cluster.Presence.upgrades:type_name -> tessel.cluster.Presence.UpgradesEntry
+	18, // 3: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
+	25, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	19, // 5: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
+	20, // 6: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
+	26, // 7: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
+	12, // 8: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
+	21, // 9: tessel.cluster.Presence.targets:type_name -> tessel.cluster.Presence.TargetsEntry
+	27, // 10: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
+	28, // 11: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
+	29, // 12: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
+	30, // 13: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
 	1,  // 14: tessel.cluster.Presence.worker_commands:type_name -> tessel.cluster.WorkerCommands
 	2,  // 15: tessel.cluster.Presence.expiry:type_name -> tessel.cluster.Expiry
-	5,  // 16: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	30, // 17: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	5,  // 18: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	31, // 19: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
-	32, // 20: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	5,  // 21: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	33, // 22: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	5,  // 23: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	34, // 24: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	11, // 25: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
-	0,  // 26: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
-	35, // 27: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	21, // 28: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
-	22, // 29: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
-	3,  // 30: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
-	36, // 31: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	6,  // 16: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	31, // 17: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	5,  // 18: tessel.cluster.Ask.piece:type_name -> tessel.cluster.StatePiece
+	6,  // 19: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	32, // 20: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
+	33, // 21: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	5,  // 22: tessel.cluster.Reply.piece:type_name -> tessel.cluster.StatePiece
+	6,  // 23: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	34, // 24: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	6,  // 25: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	35, // 26: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	12, // 27: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
+	0,  // 28: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
+	36, // 29: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	22, // 30: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
+	23, // 31: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
+	3,  // 32: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
+	37, // 33: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -1850,7 +1960,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
