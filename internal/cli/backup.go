@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 
@@ -172,12 +171,15 @@ func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "restore FILE|ARCHIVE", Short: "Fill the empty data folder of one founder of a new site from a backup",
 		Long: "Run this on one server only, with the settings of its tessel serve. Then start it, and the site's other servers with empty data folders.\n" +
-			"To replace the earlier site, stop its servers first, and give --replace. Otherwise the new site is a drill, which touches nothing outside but its archive.",
+			"To replace the earlier site, stop its servers first, and give --replace. Otherwise the new site is a drill, which needs another cluster and touches nothing outside.",
 		Example: "  tessel backup restore yard.backup --replace --config tessel.yaml --name s1",
 	}
 	source := settingsFlags(cmd, config.ServerSettings())
-	fromCluster := cmd.Flags().String("from-cluster", "", "the name of the backup's cluster, if the config has another")
-	replace := cmd.Flags().Bool("replace", false, "the earlier site is gone for good, and this one takes its place")
+	var how node.Restoring
+	cmd.Flags().StringVar(&how.FromCluster, "from-cluster", "", "the name of the backup's cluster, if the config has another, as a drill's must")
+	cmd.Flags().BoolVar(&how.Replaces, "replace", false, "the earlier site is gone for good, and this one takes its place")
+	cmd.Flags().StringSliceVar(&how.BringsBack, "bring-back", nil, "founders that the earlier site had removed, and that will start on empty data folders")
+	cmd.Flags().Int64Var(&how.AboveEra, "above-era", 0, "the era of an earlier restore, for which another site refuses this one's messages")
 	settings := sync.OnceValues(func() (config.Server, error) { return config.LoadServer(source()) })
 	// own is the site's archive. If the backup comes from there, its history stays where it is.
 	var own archive.Store
@@ -191,7 +193,7 @@ func restoreCommand() *cobra.Command {
 		if set, _ := archive.ParseAddress(s.Archive); set == given {
 			own = objects
 		}
-		return backup.Catalog{Store: objects, Cluster: cmp.Or(*fromCluster, s.Cluster), Site: s.Site}, err
+		return backup.Catalog{Store: objects, Cluster: cmp.Or(how.FromCluster, s.Cluster), Site: s.Site}, err
 	}
 	return readCommand(cmd, catalog, func(ctx context.Context, from *backup.Reader) error {
 		s, err := settings()
@@ -203,14 +205,14 @@ func restoreCommand() *cobra.Command {
 		}
 		err = node.Restore(ctx, node.Config{
 			Cluster: s.Cluster, Site: s.Site, Name: s.Name, Servers: launch.Members(s.Servers), Contacts: launch.Members(s.Contacts),
-			Shards: s.Shards, DataDir: s.DataDir, Archive: own, Env: env.Real(),
-		}, from, *fromCluster, *replace)
+			Shards: s.Shards, DataDir: s.DataDir, Archive: own, TLS: s.TLSFiles(), Env: env.Real(),
+		}, from, how)
 		if err == nil {
-			cmd.PrintErrln(foundersAwaited(s.Servers, from.Removed))
+			cmd.PrintErrln(foundersAwaited(s.Servers))
 		}
 		if err == nil && from.Summary.Drill {
-			cmd.PrintErrln("This site is a DRILL: it will call no outside system, reach no other site and keep no continuous backup.\n" +
-				"If it is to replace the earlier site, empty its data folder and restore again with --replace.")
+			cmd.PrintErrln("This site is a DRILL: it will call no outside system, reach no other site and write nothing to an archive.\n" +
+				"If it is to replace the earlier site, empty its data folder and restore again with --replace, under the live cluster's name.")
 		}
 		if unread := from.Summary.UnreadSegments; err == nil && unread > 0 && backup.CheckReplay(from.Summary) == nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The data folder is restored, so the site can start now. Checking its %d segments in the archive; an interrupt ends only that.\n", unread)
@@ -220,14 +222,11 @@ func restoreCommand() *cobra.Command {
 	})
 }
 
-// foundersAwaited is for a site that has removed some of its founders, whose settings list them still.
-func foundersAwaited(founders []config.Member, removed []string) string {
+func foundersAwaited(founders []config.Member) string {
 	var names []string
 	for _, founder := range founders {
-		if names = append(names, founder.Name); slices.Contains(removed, founder.Name) {
-			names[len(names)-1] += " (REMOVED from the earlier site)"
-		}
+		names = append(names, founder.Name)
 	}
 	return "The site will wait for the founders that the setting servers lists: " + strings.Join(names, ", ") + ". It can do without one.\n" +
-		"If more will not start, as when they were removed, list the servers that will in every server's settings, empty this folder and restore again."
+		"If more will not start, list the servers that will in every server's settings, empty this folder and restore again."
 }

@@ -54,7 +54,8 @@ func (g *groups) newArchiver() *archiver.Archiver {
 		Record: func(ctx context.Context, shard uint32, segments uint64) error {
 			return record(ctx, shard, &pb.Command{Command: &pb.Command_Archived{Archived: segments}})
 		},
-		SiteID: func() uint64 { return n.maps.Map().GetSiteId() },
+		SiteID:   func() uint64 { return n.maps.Map().GetSiteId() },
+		ReadOnly: func() bool { return n.maps.Map().GetDrill() },
 		MustMark: func(siteID uint64) bool {
 			// Only a leader is sure to have applied an earlier record.
 			r := g.shards.Get(0)

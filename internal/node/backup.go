@@ -8,6 +8,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/controller"
@@ -31,25 +33,56 @@ func (g *groups) offerBackups() {
 	})
 }
 
-// Restore fills the empty data folder of one founder from a backup. The site's other servers start
-// empty, and are sent copies. fromCluster names the backup's cluster, if that is not the config's.
-// The site is a drill unless it is said to replace the earlier one: nothing here can show that that has stopped.
-func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster string, replaces bool) (err error) {
-	cfg.Shards = cmp.Or(cfg.Shards, int(from.Summary.Shards))
-	if err := cfg.complete(); err != nil {
-		return err
-	}
-	switch found := from.Summary; {
-	case found.Site != cfg.Site || found.Cluster != cmp.Or(fromCluster, cfg.Cluster):
-		return fmt.Errorf("%w: of %q in cluster %q, and not of %q in %q", backup.ErrForeign, found.Site, found.Cluster, cfg.Site, cmp.Or(fromCluster, cfg.Cluster))
+// Restoring is what an operator says of a restore.
+type Restoring struct {
+	// FromCluster names the backup's cluster, if that is not the config's.
+	FromCluster string
+	// Replaces says that the earlier site is gone. Otherwise the new one is a drill, since nothing here can prove that.
+	Replaces bool
+	// BringsBack names the founders that will start, though the earlier site had removed them.
+	BringsBack []string
+	// AboveEra is that of an earlier restore, of which only another site has a record.
+	AboveEra int64
+}
+
+// mostEraLead keeps a mistyped era from holding the site in the future for good.
+const mostEraLead = 10 * 365 * 24 * time.Hour
+
+func (r Restoring) check(cfg *Config, from *backup.Reader) error {
+	removed := slices.DeleteFunc(cfg.founders(), func(name string) bool {
+		return !slices.Contains(from.Removed, name) || slices.Contains(r.BringsBack, name)
+	})
+	switch found, cluster := from.Summary, cmp.Or(r.FromCluster, cfg.Cluster); {
+	case found.Site != cfg.Site || found.Cluster != cluster:
+		return fmt.Errorf("%w: of %q in cluster %q, and not of %q in %q", backup.ErrForeign, found.Site, found.Cluster, cfg.Site, cluster)
 	case int(found.Shards) != cfg.Shards:
 		return fmt.Errorf("the backup has %d shards, so the config must too, and not %d", found.Shards, cfg.Shards)
 	case !slices.Contains(cfg.founders(), cfg.Name):
 		return fmt.Errorf("%s is not among the founders %v; restore to one of those", cfg.Name, cfg.founders())
+	case !r.Replaces && cfg.Cluster == from.LiveCluster():
+		return fmt.Errorf("a drill needs a cluster of its own, or its servers and workers could join the live site: give them all another `cluster` than %q, "+
+			"and add --from-cluster %s; or give --replace, if the earlier site is gone for good", cfg.Cluster, found.Cluster)
+	case len(removed) > 0:
+		return fmt.Errorf("the site would wait for founders that had been removed: in every server's and worker's setting `servers`, list others in their place; "+
+			"or add --bring-back %s, if those will start on empty data folders", strings.Join(removed, ","))
+	case r.AboveEra < 0 || r.AboveEra > cfg.Env.Clock.Now().Add(mostEraLead).UnixMilli():
+		return fmt.Errorf("%d is no era, which is about the time of a restore in Unix milliseconds", r.AboveEra)
 	}
-	from.Summary.Drill = !replaces
-	if from.Summary.Drill && len(cfg.Contacts) > 0 {
-		return errors.New("a drill would reach the live site through the setting contacts; take that out of the settings of all the drill's servers and workers, or give --replace if the earlier site is gone for good")
+	return nil
+}
+
+// Restore fills the empty data folder of one founder from a backup. The site's other servers start empty, and are sent copies.
+func Restore(ctx context.Context, cfg Config, from *backup.Reader, how Restoring) (err error) {
+	cfg.Shards = cmp.Or(cfg.Shards, int(from.Summary.Shards))
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	if err := how.check(&cfg, from); err != nil {
+		return err
+	}
+	from.Summary.Drill, from.LastLoss = !how.Replaces, how.AboveEra
+	if !how.Replaces && cfg.Archive != from.Archive() { // A drill uploads nothing, so it keeps the history on its disks.
+		cfg.Archive = nil
 	}
 	// A server that waited for a site only assumed its layout.
 	owner := cfg.owner()
@@ -63,7 +96,11 @@ func Restore(ctx context.Context, cfg Config, from *backup.Reader, fromCluster s
 		if err := data.SetLayout(cfg.owner().Layout); err != nil {
 			return err
 		}
-		return cfg.fill(ctx, data, from)
+		fill := func() error { return cfg.fill(ctx, data, from) }
+		if !how.Replaces {
+			return fill()
+		}
+		return cfg.unlessEarlierSiteRuns(ctx, from, fill)
 	})
 }
 
@@ -87,6 +124,7 @@ func (c *Config) fill(ctx context.Context, data *datadir.Folder, from *backup.Re
 	site := placement.Restored(founders, c.Shards+1, c.Name)
 	if from.Summary.Drill { // Earlier versions know of no drills, and would call outside systems.
 		site.StartAt(version.Current)
+		site.DrillOf = from.LiveCluster()
 	}
 	files, err := diskhealth.GuardManifest(c.Env.FS, data.Path(storeFolder))
 	if err != nil {
@@ -96,7 +134,7 @@ func (c *Config) fill(ctx context.Context, data *datadir.Folder, from *backup.Re
 	if err != nil {
 		return err
 	}
-	from.LastLoss = data.LastLoss()
+	from.LastLoss = max(from.LastLoss, data.LastLoss())
 	err = from.Restore(ctx, state, c.Archive, site, c.Env.Clock.Now)
 	if err = cmp.Or(err, state.Close()); err != nil {
 		return err

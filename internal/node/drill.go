@@ -12,7 +12,7 @@ import (
 // and its messages would shut the live site's out. So it reaches no outside system and no other site.
 
 var (
-	errDrill = errors.New("the site was restored as a drill, so it calls no outside system, reaches no other site and keeps no continuous backup; " +
+	errDrill = errors.New("the site was restored as a drill, so it calls no outside system, reaches no other site and writes nothing to its archive; " +
 		"if the earlier site is gone for good, restore it again with --replace, from a backup of its own to keep what it has saved")
 	errSiteUnknown = errors.New("this process does not know its site yet")
 )

@@ -32,9 +32,9 @@ func (c *Config) shardsIn(layout string) (shards int) {
 }
 
 // meshName is what the two ends of a link must agree on.
-func (c *Config) meshName() string { return c.meshPrefix() + c.layoutOf(c.Shards) + ")" }
+func (c *Config) meshName() string { return meshPrefix(c.Cluster, c.Site) + c.layoutOf(c.Shards) + ")" }
 
-func (c *Config) meshPrefix() string { return fmt.Sprintf("%s/%s (", c.Cluster, c.Site) }
+func meshPrefix(cluster, site string) string { return fmt.Sprintf("%s/%s (", cluster, site) }
 
 // recallShards comes before each lifetime.
 func (c *Config) recallShards() {
@@ -54,7 +54,7 @@ func (c *Config) recallShards() {
 // meetOtherSite hears of a server that was refused for its settings. It may be of the site that this process is looking for.
 func (n *lifetime) meetOtherSite(meshName string, status []byte) {
 	cfg, presence := &n.cfg, new(pb.Presence)
-	layout, sameSite := strings.CutPrefix(strings.TrimSuffix(meshName, ")"), cfg.meshPrefix())
+	layout, sameSite := strings.CutPrefix(strings.TrimSuffix(meshName, ")"), meshPrefix(cfg.Cluster, cfg.Site))
 	holdsNothing := n.maps.Map() == nil && (!cfg.isServer() || n.roster.View().Heard[cfg.Name].GetUnusedDisk() != 0)
 	if cfg.foundShards == nil || !holdsNothing || !sameSite || presence.UnmarshalVT(status) != nil || presence.SiteId == 0 {
 		return

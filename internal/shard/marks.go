@@ -149,7 +149,7 @@ func (m *Machine) saveMarks(r *receiver, front *pb.Parcels) {
 // shutsOut refuses a survivor of a site that has been restored since.
 func (r *receiver) shutsOut(front *pb.Parcels) *tesselv1.Refusal {
 	if front.FromFloor < r.marks.GetFromFloor() {
-		return wrongState("%s has had messages from a later restore of the sender's site", r.q.to)
+		return wrongState("%s has had messages from a later restore of the sender's site, in era %d", r.q.to, r.marks.GetFromFloor())
 	}
 	return nil
 }

@@ -23,6 +23,9 @@ The first form took a server of version 5 for one in use, so both sides halted, 
 
 **What is left.**
 
-- With no record, nothing can order two restores. The floor is then a function of the file and the clock, and the two may come in either order. `backup.TestEpochsRiseThroughTwoRestoresThoughTheClockWentBack` is expected to fail.
+- With no record, nothing can order two restores. The floor is then a function of the file and the clock, and the two may come in either order.
+  The other site's refusal now names the era that it knows, and `restore --above-era` goes on above that. To raise it unasked would let a site that was really replaced win.
+  A command on the running site was not built: the era is in the map, in each shard's row of the restore and in each client, and only a restore sets them all at once. The price is a stop, and doubts about pending work.
+  `backup.TestMessagesWaitAfterTwoRestoresThatTheClockMisordersUntilTheEraIsRaised` has the whole way.
 - If both sides of two abandonments have restarted, or neither has, the times decide. The side that halts gives both, and deletes nothing.
 - With the clock behind, a subject may have begun more epochs since the last loss than the next one adds: 2,000 for an abandonment, and 60,000 for a restore.

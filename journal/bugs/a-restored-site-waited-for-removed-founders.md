@@ -14,4 +14,8 @@
 
 **A refusal was tried,** in "Keep old commands and removed founders from misleading a backup's user". It broke a sound use, which `backup.TestAnotherSiteFindsARestoredOneWhoseFoundersHadBeenReplaced` has: new machines under the founders' names.
 Going on from the one founder that is left would save steps on a single disk. What stays is the manifest's list of removed servers, which `restore` marks among the founders. `node.TestABackupNamesTheServersThatItsSiteRemoved`.
-`backup.TestARestoredSiteWaitsForNoFounderThatWasRemoved` shows the wait, and is expected to fail.
+`backup.TestARestoredSiteWaitsForNoFounderThatWasRemoved` showed the wait.
+
+## The fix
+
+The restore cannot know whether a removed founder will start again, but the operator does. It now refuses such founders until they are replaced in `servers`, or named as `--bring-back`. The test demands both ways on.

@@ -29,8 +29,8 @@ func (k *Keeper) knockOnRemoved(ctx context.Context) {
 			continue
 		}
 		server := removed[turn%len(removed)]
-		address := k.addressOf(m, server, view)
-		if !slices.ContainsFunc(servers, func(s *pb.Server) bool { return isMember(s) && k.addressOf(m, s, view) == address }) {
+		address := k.addressOf(server, view)
+		if !slices.ContainsFunc(servers, func(s *pb.Server) bool { return isMember(s) && k.addressOf(s, view) == address }) {
 			k.cfg.Mesh.Knock(server.Name, address)
 		}
 	}
@@ -41,10 +41,10 @@ func (k *Keeper) setPeers(m *pb.SiteMap, view *membership.View) {
 	addresses := map[string]string{}
 	for _, server := range m.Servers {
 		if server.State != tesselv1.ServerState_REMOVED {
-			addresses[server.Name] = k.addressOf(m, server, view)
+			addresses[server.Name] = k.addressOf(server, view)
 		}
 	}
-	for name, address := range k.configured(m) {
+	for name, address := range k.cfg.Addresses {
 		// A restore brings removed founders back, and a process that stores nothing must meet them to follow it.
 		if m.ID(name) == 0 || k.cfg.Folder == nil {
 			addresses[name] = address
@@ -58,21 +58,10 @@ func (k *Keeper) setPeers(m *pb.SiteMap, view *membership.View) {
 
 // addressOf takes a later server's own word over its contact entry and the map, which only a control group with a leader
 // can mend. That lasts only while it is heard, so a clone that goes away keeps nothing. A founder is where the config says.
-func (k *Keeper) addressOf(m *pb.SiteMap, server *pb.Server, view *membership.View) string {
-	configured := k.configured(m)[server.Name]
-	mayBeLive := m.Drill && view.Heard[server.Name].GetSiteId() != m.SiteId
-	if mayBeLive || slices.Contains(k.cfg.Founders, server.Name) {
+func (k *Keeper) addressOf(server *pb.Server, view *membership.View) string {
+	configured := k.cfg.Addresses[server.Name]
+	if slices.Contains(k.cfg.Founders, server.Name) {
 		return cmp.Or(configured, server.Address)
 	}
 	return cmp.Or(view.Heard[server.Name].GetPeerAddress(), configured, server.Address)
-}
-
-// configured gives the config's addresses. A drill has only its founders', since its settings are copied from the live site, whose servers the contacts may be.
-func (k *Keeper) configured(m *pb.SiteMap) map[string]string {
-	if !m.Drill {
-		return k.cfg.Addresses
-	}
-	founders := maps.Clone(k.cfg.Addresses)
-	maps.DeleteFunc(founders, func(name, _ string) bool { return !slices.Contains(k.cfg.Founders, name) })
-	return founders
 }

@@ -348,9 +348,6 @@ func (k *Keeper) publish(m *pb.SiteMap) error {
 	}
 	k.cfg.Mesh.RefuseServersBefore(m.LogFormat)
 	k.setPeers(m, k.cfg.Roster.View())
-	if k.Map() == nil && len(k.configured(m)) < len(k.cfg.Addresses) {
-		k.cfg.Mesh.Relink() // Or the map would spread to contacts that were dialled while it was unknown.
-	}
 	k.current.Store(m)
 	k.storeDue.Ring()
 	k.cfg.Roster.Announce(func(p *pb.Presence) {

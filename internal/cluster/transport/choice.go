@@ -35,9 +35,6 @@ func (m *Mesh) agreeOnLink(conn net.Conn, h hello) (run func(), err error) {
 // admit refuses a second process under the name of one that is heard, and a worker
 // under a server's, which would pass for that server's return. The caller holds the lock.
 func (m *Mesh) admit(h hello) verdict {
-	if h.dialled != nil && h.dialled.relinks != m.relinks {
-		return verdict{Decline: "the address may have been withdrawn since the dial"}
-	}
 	if p := m.peers[h.Name]; p != nil && p.met && !p.Silent && p.Boot != h.Boot {
 		reason := fmt.Sprintf("%q still hears another process named %q", m.cfg.Name, h.Name)
 		if p.troubled() { // most likely a quick restart, which is no cause for alarm

@@ -58,8 +58,6 @@ type hello struct {
 	agreed uint32
 	// came is this process's uptime when it read the hello.
 	came time.Duration
-	// dialled is nil if the other end dialled.
-	dialled *route
 }
 
 // verdict follows the hellos. One that has neither a refusal nor a decline is a yes.

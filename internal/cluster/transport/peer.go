@@ -74,18 +74,6 @@ func (m *Mesh) SetPeers(addresses map[string]string) {
 	}
 }
 
-// Relink ends every link, and lets no dial that is under way make one. So nothing is left of addresses that SetPeers has withdrawn.
-func (m *Mesh) Relink() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.relinks++
-	for _, p := range m.peers {
-		if m.dropLink(p); p.address == "" && !p.Silent {
-			m.markSilent(p)
-		}
-	}
-}
-
 // Peer describes a server named in SetPeers, or another process that is heard.
 func (m *Mesh) Peer(name string) (Peer, bool) {
 	m.mu.RLock()

@@ -93,7 +93,6 @@ type Mesh struct {
 	generation   uint64        // the last one given to any peer
 	serial       uint64        // the last one given to any link
 	oldestServer uint32        // as in RefuseServersBefore
-	relinks      uint64        // calls of Relink
 }
 
 // New returns a mesh that does nothing until Start.

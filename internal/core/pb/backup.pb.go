@@ -107,7 +107,11 @@ type Manifest struct {
 	// The servers that the site had removed.
 	Removed []string `protobuf:"bytes,42,rep,name=removed,proto3" json:"removed,omitempty"`
 	// Of a drill's backup: nothing that the live site saved after this is in it.
-	ForkedUnixMs  int64 `protobuf:"varint,43,opt,name=forked_unix_ms,json=forkedUnixMs,proto3" json:"forked_unix_ms,omitempty"`
+	ForkedUnixMs int64 `protobuf:"varint,43,opt,name=forked_unix_ms,json=forkedUnixMs,proto3" json:"forked_unix_ms,omitempty"`
+	// The peer addresses of the site's servers, at which a restore looks for it.
+	Addresses []string `protobuf:"bytes,44,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// As in SiteMap.
+	DrillOf       string `protobuf:"bytes,45,opt,name=drill_of,json=drillOf,proto3" json:"drill_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +200,20 @@ func (x *Manifest) GetForkedUnixMs() int64 {
 		return x.ForkedUnixMs
 	}
 	return 0
+}
+
+func (x *Manifest) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Manifest) GetDrillOf() string {
+	if x != nil {
+		return x.DrillOf
+	}
+	return ""
 }
 
 // BackupRecord is a section of a backup after its manifest.
@@ -1459,7 +1477,7 @@ var File_tessel_cluster_backup_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xa8\x02\n" +
+	"\x1btessel/cluster/backup.proto\x12\x0etessel.cluster\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xf1\x02\n" +
 	"\bManifest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
@@ -1468,7 +1486,9 @@ const file_tessel_cluster_backup_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x01(\rR\x06shards\x12 \n" +
 	"\bfounding\x18) \x01(\aB\x04\xf8\xf3(\x06R\bfounding\x12\x1e\n" +
 	"\aremoved\x18* \x03(\tB\x04\xf8\xf3(\x06R\aremoved\x12*\n" +
-	"\x0eforked_unix_ms\x18+ \x01(\x03B\x04\xf8\xf3(\x06R\fforkedUnixMsJ\x04\b\x06\x10\a\"\x84\x02\n" +
+	"\x0eforked_unix_ms\x18+ \x01(\x03B\x04\xf8\xf3(\x06R\fforkedUnixMs\x12&\n" +
+	"\taddresses\x18, \x03(\tB\b\xf8\xf3(\a\x80\xf4(\x01R\taddresses\x12\x1f\n" +
+	"\bdrill_of\x18- \x01(\tB\x04\xf8\xf3(\aR\adrillOfJ\x04\b\x06\x10\a\"\x84\x02\n" +
 	"\fBackupRecord\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\x05state\x18\x02 \x01(\v2\x19.tessel.cluster.StatePartH\x00R\x05state\x12+\n" +

@@ -48,6 +48,8 @@ type SiteMap struct {
 	RoomsDecided uint64 `protobuf:"varint,9,opt,name=rooms_decided,json=roomsDecided,proto3" json:"rooms_decided,omitempty"`
 	// The site was restored, and nobody has said that it replaces the earlier one. So it touches nothing outside.
 	Drill bool `protobuf:"varint,171,opt,name=drill,proto3" json:"drill,omitempty"`
+	// Of a drill: the live site's cluster.
+	DrillOf string `protobuf:"bytes,172,opt,name=drill_of,json=drillOf,proto3" json:"drill_of,omitempty"`
 	// Random, and unlike site_id kept through restores. 0 if the site was founded in an earlier format.
 	Founding      uint32 `protobuf:"fixed32,41,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -173,6 +175,13 @@ func (x *SiteMap) GetDrill() bool {
 		return x.Drill
 	}
 	return false
+}
+
+func (x *SiteMap) GetDrillOf() string {
+	if x != nil {
+		return x.DrillOf
+	}
+	return ""
 }
 
 func (x *SiteMap) GetFounding() uint32 {
@@ -878,7 +887,7 @@ var File_tessel_cluster_site_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\x1a\x15tessel/v1/since.proto\"\x8b\x04\n" +
+	"\x19tessel/cluster/site.proto\x12\x0etessel.cluster\x1a\x15tessel/v1/admin.proto\x1a\x15tessel/v1/since.proto\"\xad\x04\n" +
 	"\aSiteMap\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x17\n" +
 	"\asite_id\x18\x02 \x01(\x06R\x06siteId\x12\x18\n" +
@@ -894,6 +903,7 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\rrooms_relaxed\x18\b \x01(\bB\x04\xf8\xf3(\x05R\froomsRelaxed\x12)\n" +
 	"\rrooms_decided\x18\t \x01(\x04B\x04\xf8\xf3(\x05R\froomsDecided\x12\x1b\n" +
 	"\x05drill\x18\xab\x01 \x01(\bB\x04\xf8\xf3(\x06R\x05drill\x12 \n" +
+	"\bdrill_of\x18\xac\x01 \x01(\tB\x04\xf8\xf3(\aR\adrillOf\x12 \n" +
 	"\bfounding\x18) \x01(\aB\x04\xf8\xf3(\x06R\bfounding\"\xe2\x01\n" +
 	"\aLineage\x12&\n" +
 	"\x0ffounded_unix_ms\x18\x01 \x01(\x03R\rfoundedUnixMs\x12&\n" +

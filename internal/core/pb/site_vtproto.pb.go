@@ -38,6 +38,7 @@ func (m *SiteMap) CloneVT() *SiteMap {
 	r.RoomsRelaxed = m.RoomsRelaxed
 	r.RoomsDecided = m.RoomsDecided
 	r.Drill = m.Drill
+	r.DrillOf = m.DrillOf
 	r.Founding = m.Founding
 	if rhs := m.Servers; rhs != nil {
 		tmpContainer := make([]*Server, len(rhs))
@@ -325,6 +326,15 @@ func (m *SiteMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xc2
+	}
+	if len(m.DrillOf) > 0 {
+		i -= len(m.DrillOf)
+		copy(dAtA[i:], m.DrillOf)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DrillOf)))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Drill {
 		i--
@@ -1162,6 +1172,10 @@ func (m *SiteMap) SizeVT() (n int) {
 	if m.Drill {
 		n += 3
 	}
+	l = len(m.DrillOf)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Lineage != nil {
 		l = m.Lineage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1721,6 +1735,38 @@ func (m *SiteMap) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Drill = bool(v != 0)
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrillOf", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DrillOf = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 200:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
@@ -3946,6 +3992,42 @@ func (m *SiteMap) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Drill = bool(v != 0)
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrillOf", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.DrillOf = stringValue
+			iNdEx = postIndex
 		case 200:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)

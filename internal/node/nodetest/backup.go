@@ -3,15 +3,20 @@ package nodetest
 import (
 	"bytes"
 	"context"
+	"net"
+	"syscall"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/platform/env"
 	"github.com/tessel-freight/tessel/internal/storage/archive"
 	"github.com/tessel-freight/tessel/internal/storage/backup"
 )
+
+const drillCluster = "drill"
 
 // Backup takes a backup through the API.
 func (s *Site) Backup() []byte {
@@ -44,7 +49,18 @@ func (s *Site) TryRestoreFrom(name string, from *backup.Reader) error {
 
 // RestoreUnchecked is TryRestoreFrom up to the moment when the site can start.
 func (s *Site) RestoreUnchecked(name string, from *backup.Reader) error {
-	if err := node.Restore(context.Background(), s.config(name), from, "", !s.RestoresUnasked); err != nil {
+	how := node.Restoring{Replaces: !s.RestoresUnasked, BringsBack: s.BringsBack, AboveEra: s.AboveEra}
+	if s.cluster = ""; s.RestoresUnasked {
+		s.cluster = drillCluster
+	}
+	if s.RestoresUnasked || from.Summary.Cluster == drillCluster {
+		how.FromCluster = from.Summary.Cluster
+	}
+	cfg := s.config(name)
+	if s.replacing {
+		cfg.Env.Net = unplugged{cfg.Env.Net}
+	}
+	if err := node.Restore(context.Background(), cfg, from, how); err != nil {
 		return err
 	}
 	return backup.CheckReplay(from.Summary)
@@ -77,7 +93,14 @@ func (s *Site) replace(restore func(server string) error) {
 	s.Kill(s.Servers()...)
 	clear(s.Disks)
 	name := s.Founders[len(s.Founders)-1].Name
+	s.replacing = true
 	require.NoError(s.T, restore(name))
+	s.replacing = false
 	s.Disks[name] = s.Copy(name)
 	s.Found()
 }
+
+// unplugged spares a restore its wait for servers that are known to be off.
+type unplugged struct{ env.Network }
+
+func (unplugged) Dial(context.Context, string) (net.Conn, error) { return nil, syscall.ENETUNREACH }

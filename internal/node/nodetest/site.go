@@ -2,6 +2,7 @@
 package nodetest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -29,8 +30,14 @@ const Shards = 6
 
 // Site is a set of servers. Use it inside a synctest bubble.
 type Site struct {
-	// RestoresUnasked has restores go without --replace, and so make drills.
+	// RestoresUnasked has restores go without --replace, and so make drills, in the cluster "drill".
 	RestoresUnasked bool
+	// BringsBack and AboveEra are given to restores.
+	BringsBack []string
+	AboveEra   int64
+	// cluster is "" for "test".
+	cluster   string
+	replacing bool
 
 	T    *testing.T
 	Name string
@@ -93,7 +100,7 @@ func (s *Site) config(name string) node.Config {
 		s.Disks[name] = vfs.NewCrashableMem()
 	}
 	cfg := node.Config{
-		Cluster: "test", Site: s.Name, Name: name, Servers: s.Founders, Shards: Shards, DataDir: "/data",
+		Cluster: cmp.Or(s.cluster, "test"), Site: s.Name, Name: name, Servers: s.Founders, Shards: Shards, DataDir: "/data",
 		PeerListen: name + ":1", APIListen: name + ":2", Kinds: []kind.Hosted{builtin.Log(nil).Hosted()},
 		Env: env.Env{Machine: name, FS: fault.Clonable{MemFS: s.Disks[name]}, Net: s.Net.Boot(name), Clock: fault.NewFakeClock()},
 		Log: slog.New(slog.NewTextHandler(s.T.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("server", name),

@@ -231,8 +231,8 @@ func (r *restoring) replaceSite(ctx context.Context, b *taken) error {
 // fillFrom restores a backup to the disk of a machine that is off, and keeps only what was flushed.
 func (m *machine) fillFrom(ctx context.Context, from *backup.Reader) error {
 	cfg, disk := m.cfg, vfs.NewCrashableMem()
-	cfg.Env, cfg.Log = env.Env{Machine: cfg.Name, Hardware: cfg.Name, FS: disk, Clock: fault.NewFakeClock()}, m.log.With("server", cfg.Name)
-	if err := node.Restore(ctx, cfg, from, "", true); err != nil {
+	cfg.Env, cfg.Log = env.Env{Machine: cfg.Name, Hardware: cfg.Name, FS: disk, Net: m.network.Boot(cfg.Name), Clock: fault.NewFakeClock()}, m.log.With("server", cfg.Name)
+	if err := node.Restore(ctx, cfg, from, node.Restoring{Replaces: true, BringsBack: from.Removed}); err != nil {
 		return err
 	}
 	_ = m.locked(func() { m.disks[scenario.DiskSynced] = m.copyOf(disk, 0) })

@@ -49,8 +49,10 @@ type Config struct {
 	SiteID     func() uint64
 	MustMark   func(siteID uint64) bool
 	RecordMark func(ctx context.Context, siteID uint64) error
-	Clock      env.Clock
-	Log        *slog.Logger
+	// ReadOnly says that the site is a drill, whose archive may be the live site's. It then makes no mark, and needs none.
+	ReadOnly func() bool
+	Clock    env.Clock
+	Log      *slog.Logger
 }
 
 // Archiver is one server's part. It is safe for concurrent use.
@@ -94,6 +96,9 @@ func New(cfg Config) *Archiver {
 	a := &Archiver{
 		Config: cfg, surveys: make([]atomic.Pointer[survey], cfg.Shards), own: make([]atomic.Pointer[prefix], cfg.Shards),
 		underWay: semaphore.NewWeighted(bytesAtOnce), bad: map[segment.Info]error{},
+	}
+	if a.ReadOnly == nil {
+		a.ReadOnly = func() bool { return false }
 	}
 	a.marked = &marked{Store: cfg.Store, owner: a}
 	a.Store = a.marked
@@ -212,7 +217,9 @@ func (a *Archiver) Status() *tesselv1.ArchiveStatus {
 	for shard := range a.surveys {
 		if s := a.surveys[shard].Load(); s != nil && a.Leads(uint32(shard)) {
 			status.ArchivedSegments += uint64(s.archived)
-			status.WaitingSegments += uint64(len(s.all) - s.archived)
+			if !a.ReadOnly() {
+				status.WaitingSegments += uint64(len(s.all) - s.archived)
+			}
 		}
 	}
 	a.mu.Lock()

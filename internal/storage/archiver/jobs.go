@@ -48,7 +48,7 @@ func (a *Archiver) upload(ctx context.Context) error {
 		first := a.archived(shard, s.state, s.all)
 		// A full disk takes no entry, not even the one that would let it drop segments. So its server archives them for itself.
 		leads, alone := a.Leads(shard), a.Limit > 0 && a.Full()
-		if !leads && !alone {
+		if !leads && !alone || a.ReadOnly() {
 			return nil
 		}
 		done, err := a.leading(ctx, s.all[first:], a.put)
@@ -160,7 +160,7 @@ func (a *Archiver) mend(ctx context.Context) error {
 	mended := len(bad) == 0
 	for _, info := range bad[:min(len(bad), atOnce*turn)] {
 		err := a.Check(ctx, info)
-		if archive.IsBad(err) {
+		if archive.IsBad(err) && !a.ReadOnly() {
 			data, lost := a.Read(ctx, info)
 			if lost != nil && errors.Is(err, archive.ErrDamaged) {
 				if err := a.noteDamage(ctx, info, err); err != nil {
@@ -173,7 +173,7 @@ func (a *Archiver) mend(ctx context.Context) error {
 			}
 			err = a.Put(ctx, info, data)
 		}
-		if err == nil {
+		if err == nil && !a.ReadOnly() {
 			err = a.noteDamage(ctx, info, nil)
 		}
 		if mended = mended || err == nil; a.judge(info, err) != nil {

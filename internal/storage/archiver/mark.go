@@ -70,7 +70,10 @@ func (s Segments) inherited(ctx context.Context) ([]byte, error) {
 	return []byte(markText), nil
 }
 
-var errNoSite = errors.New("this server does not know its site yet")
+var (
+	errNoSite   = errors.New("this server does not know its site yet")
+	errReadOnly = errors.New("a drill writes nothing to its archive")
+)
 
 // confirm fails unless the mark is there now. It never says that an object is missing.
 func (m *marked) confirm(ctx context.Context) error {
@@ -78,6 +81,9 @@ func (m *marked) confirm(ctx context.Context) error {
 	id := a.SiteID()
 	if id == 0 {
 		return errNoSite
+	}
+	if a.ReadOnly() {
+		return nil
 	}
 	name := markName(a.Site, id)
 	start, err := m.Store.Get(ctx, name, 0, 1)
@@ -152,10 +158,21 @@ func (m *marked) Put(ctx context.Context, name string, content *io.SectionReader
 			return err
 		}
 	}
+	if m.owner.ReadOnly() {
+		return errReadOnly
+	}
 	if err := m.Store.Put(ctx, name, content); err != nil {
 		return err
 	}
 	return m.confirm(ctx)
+}
+
+// Delete is refused to a drill, like Put.
+func (m *marked) Delete(ctx context.Context, name string) error {
+	if m.owner.ReadOnly() {
+		return errReadOnly
+	}
+	return m.Store.Delete(ctx, name)
 }
 
 // Get takes what it finds from any store, since callers check it. That an object is missing, only the archive can say.

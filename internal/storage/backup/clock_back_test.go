@@ -1,6 +1,9 @@
 package backup_test
 
 import (
+	"fmt"
+	"regexp"
+	"strconv"
 	"testing"
 	"time"
 
@@ -8,7 +11,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
@@ -43,16 +45,42 @@ func TestEpochsRiseThroughTwoAbandonmentsThoughTheClockWentBack(t *testing.T) {
 	inYardOfFour(t, func(y, _ *yard) { y.requireEpochsRise(y.emptyVoice) })
 }
 
-func TestEpochsRiseThroughTwoRestoresThoughTheClockWentBack(t *testing.T) {
+// Nothing that the second restore can see tells it of the first.
+func TestMessagesWaitAfterTwoRestoresThatTheClockMisordersUntilTheEraIsRaised(t *testing.T) {
 	longtest.Only(t)
-	knownbug.Expect(t, "the epoch fell")
-	inYard(t, func(_ *testing.T, y *yard) {
-		file := y.found().Backup()
-		y.shiftClocks(time.Hour)
-		y.requireEpochsRise(func() {
-			y.Restore(file)
+	inYard(t, func(t *testing.T, y *yard) {
+		quay := y.foundWithQuay()
+		tell := func(note string) (epoch uint64) {
 			y.client = y.Client()
+			return y.send(named("voice"), order{To: dock, Then: &order{Note: note}}).Epoch
+		}
+		file := y.Backup()
+		y.shiftClocks(time.Hour)
+		y.Restore(file)
+		highest := tell("first")
+		quay.awaitNote("first")
+
+		y.shiftClocks(-time.Hour)
+		y.Restore(file)
+		tell("second")
+		var reported []string
+		y.Await("the other site's word", func(status *tesselv1.SiteStatus) bool {
+			reported = regexp.MustCompile(`in era (\d+)`).FindStringSubmatch(fmt.Sprint(status.Problems, status.Warnings))
+			return reported != nil
 		})
+		require.Equal(t, []string{"first"}, quay.notes(dock))
+
+		file = y.Backup()
+		y.AboveEra, _ = strconv.ParseInt(reported[1], 10, 64)
+		y.Restore(file)
+		require.Greater(t, tell("third"), highest)
+		quay.awaitNote("third")
+		require.Equal(t, []string{"first", "second", "third"}, quay.notes(dock))
+
+		y.AboveEra *= 10
+		y.Kill(y.Servers()...)
+		clear(y.Disks)
+		require.ErrorContains(t, y.TryRestore("yard1", file), "is no era")
 	})
 }
 

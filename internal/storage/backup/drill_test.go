@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 	"github.com/tessel-freight/tessel/internal/storage/backup"
 )
@@ -143,31 +143,65 @@ func TestADrillIsClosedToProgramsThatKnowOfNone(t *testing.T) {
 	})
 }
 
-func TestADrillWithContactsIsRefused(t *testing.T) {
+func TestADrillInTheLiveClusterIsRefused(t *testing.T) {
 	inYard(t, func(t *testing.T, y *yard) {
-		file, adjust := y.found().Backup(), y.Adjust
+		ofLive := y.found().Backup()
+		y.RestoresUnasked = true
+		y.Restore(ofLive)
+		ofDrill, adjust := y.Backup(), y.Adjust
 		y.Kill(y.Servers()...)
 		clear(y.Disks)
-		y.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Contacts = []node.Member{{Name: "live", Address: "live:1"}} }
-		y.RestoresUnasked = true
-		require.ErrorContains(t, y.TryRestore(y.Name+"1", file), "contacts")
+		y.Adjust = func(cfg *node.Config) { adjust(cfg); cfg.Cluster = "test" }
+		for _, file := range [][]byte{ofLive, ofDrill} {
+			require.ErrorContains(t, y.TryRestore(y.Name+"1", file), "a cluster of its own")
+		}
 	})
+}
+
+func TestADrillChangesNothingInTheLiveArchive(t *testing.T) {
+	for _, source := range []string{"the archive", "a file"} {
+		t.Run(source, func(t *testing.T) {
+			inYard(t, func(t *testing.T, y *yard) {
+				objects := newVersioned()
+				y.withArchive(objects, true)
+				y.found().fill(2)
+				y.send(named("a"), order{Note: "real"})
+				time.Sleep(10 * time.Second)
+				file := y.Backup()
+				y.Kill(y.Servers()...)
+				var before map[string]int
+				objects.locked(func() { before = maps.Clone(objects.writes) })
+
+				if y.RestoresUnasked = true; source == "a file" {
+					y.Restore(file)
+				} else {
+					y.RestoreFrom(objects, "")
+				}
+				y.client = y.Client()
+				y.fill(2)
+				y.send(named("a"), order{Note: "practice"})
+				time.Sleep(20 * time.Second)
+				y.AwaitHealth()
+				y.journal("yard/log/0")
+				objects.locked(func() { require.Equal(t, before, objects.writes) })
+
+				y.RestoresUnasked = false
+				y.Restore(y.Backup())
+				y.client = y.Client()
+				require.Equal(t, []string{"real", "practice"}, y.notes(named("a")))
+				y.journal("yard/log/0")
+			})
+		})
+	}
 }
 
 // drillBeside grows the site by yard4, and restores a drill on drill1. Its processes have the live ones' names, and list yard4 as a contact.
 func (y *yard) drillBeside() *nodetest.Site {
 	y.found().Start("yard4")
 	y.awaitServers(4)
-	drill := nodetest.NewSite(y.T, y.Net, "drill", 3)
-	for i := range drill.Founders {
-		drill.Founders[i].Name = y.Founders[i].Name
-	}
-	var contacts []node.Member
-	drill.RestoresUnasked, drill.Adjust = true, func(cfg *node.Config) {
-		cfg.Site, cfg.Name, cfg.Contacts = y.Name, strings.Replace(cfg.Name, drill.Name, y.Name, 1), contacts
-	}
+	drill := y.elsewhere("drill", func(cfg *node.Config) { cfg.Contacts = []node.Member{{Name: "yard4", Address: "yard4:1"}} })
+	drill.RestoresUnasked = true
 	require.NoError(y.T, drill.TryRestore("drill1", y.Backup()))
-	contacts = []node.Member{{Name: "yard4", Address: "yard4:1"}}
 	return drill
 }
 
@@ -225,7 +259,6 @@ func TestADrillGrowsByAServerThatIsNamedLikeAContact(t *testing.T) {
 }
 
 func TestADrillsEmptyServerThatStartsFirstStaysOutOfTheLiveSite(t *testing.T) {
-	knownbug.Expect(t, "it joined the live site")
 	inYard(t, func(t *testing.T, y *yard) {
 		y.drillBeside().Start("drill5")
 		time.Sleep(5 * time.Second)

@@ -15,7 +15,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
@@ -125,7 +124,6 @@ func TestAnOldCopyOfARestoredServerDoesNotGoOnWithoutTheThird(t *testing.T) {
 }
 
 func TestARestoredSiteWaitsForNoFounderThatWasRemoved(t *testing.T) {
-	knownbug.Expect(t, "the site waits")
 	inYard(t, func(t *testing.T, y *yard) {
 		y.found().Start("yard4", "yard5")
 		y.awaitServers(5)
@@ -142,8 +140,14 @@ func TestARestoredSiteWaitsForNoFounderThatWasRemoved(t *testing.T) {
 		file := y.Backup()
 		y.Kill(y.Servers()...)
 		clear(y.Disks)
-		require.NoError(t, y.TryRestore("yard3", file))
-		y.Start("yard3", "yard4", "yard5")
+		require.ErrorContains(t, y.TryRestore("yard3", file), "--bring-back yard1,yard2")
+		y.BringsBack = []string{"yard1"}
+		require.ErrorContains(t, y.TryRestore("yard3", file), "--bring-back yard2")
+		y.BringsBack = []string{"yard1", "yard2"}
+		y.Restore(file)
+
+		y.BringsBack, y.Founders = nil, []node.Member{y.Founders[2], {Name: "yard4", Address: "yard4:1"}, {Name: "yard5", Address: "yard5:1"}}
+		y.Restore(file)
 		_, _, err := y.obey.Send(t.Context(), y.Client(), named("a"), order{Note: "new"})
 		require.NoError(t, err, "the site waits")
 	})

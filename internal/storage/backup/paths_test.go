@@ -106,6 +106,7 @@ func TestAnotherSiteFindsARestoredOneWhoseFoundersHadBeenReplaced(t *testing.T) 
 		}
 		y.ship("before")
 		quay.awaitNote("before")
+		quay.BringsBack = []string{"quay1", "quay2"}
 		quay.Restore(quay.Backup())
 		y.ship("after")
 		quay.awaitNote("after")

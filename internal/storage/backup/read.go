@@ -22,14 +22,15 @@ var errOutOfOrder = fmt.Errorf("%w: a record is out of order", ErrDamaged)
 type Reader struct {
 	// Summary has the manifest's part at once, and the rest when the backup has been read.
 	Summary *pb.BackupSummary
-	// Founding and Removed are the manifest's.
-	Founding uint32
-	Removed  []string
+	// Founding, Removed and Addresses are the manifest's.
+	Founding           uint32
+	Removed, Addresses []string
 	// LastLoss is the time of the latest restore or abandonment that the site is known to have had, in Unix milliseconds.
 	LastLoss int64
 	frames   *frameReader
-	// forkedUnixMS is the manifest's.
+	// forkedUnixMS and drillOf are the manifest's.
 	forkedUnixMS int64
+	drillOf      string
 	// copies is empty from format 3 on.
 	copies []*pb.CopyMark
 	// These are nil for a file.
@@ -50,8 +51,14 @@ func Open(ctx context.Context, from io.Reader) (*Reader, error) {
 		return nil, err
 	}
 	return &Reader{Summary: &pb.BackupSummary{Cluster: m.Cluster, Site: m.Site, Taken: m.Taken, Shards: m.Shards}, Founding: m.Founding, Removed: m.Removed,
-		frames: frames, forkedUnixMS: m.ForkedUnixMs, copies: m.Copies}, nil
+		Addresses: m.Addresses, frames: frames, forkedUnixMS: m.ForkedUnixMs, drillOf: m.DrillOf, copies: m.Copies}, nil
 }
+
+// LiveCluster is that of the backup's site, or of the site of which that was a drill.
+func (r *Reader) LiveCluster() string { return cmp.Or(r.drillOf, r.Summary.Cluster) }
+
+// Archive is the one that the backup is read from, or nil for a file.
+func (r *Reader) Archive() archive.Store { return r.archive }
 
 // Close ends the reads from an archive.
 func (r *Reader) Close() {

@@ -25,7 +25,7 @@ func (r *Reader) Restore(ctx context.Context, into *store.Store, to archive.Stor
 	if err := r.checkClock(now()); err != nil {
 		return err
 	}
-	if to != r.archive {
+	if to != nil && to != r.archive {
 		if err := (archiver.Segments{Store: to, Site: r.Summary.Site}).DoubtIfNew(ctx, r.Summary.Shards); err != nil {
 			return err
 		}

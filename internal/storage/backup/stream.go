@@ -68,10 +68,12 @@ func (s *Service) newStream(progress *pb.BackupProgress, mibPerSecond uint32) (*
 		for _, server := range s.Map().GetServers() {
 			if server.State == tesselv1.ServerState_REMOVED {
 				manifest.Removed = append(manifest.Removed, server.Name)
+			} else if server.Address != "" && !s.Map().GetDrill() {
+				manifest.Addresses = append(manifest.Addresses, server.Address)
 			}
 		}
 		if m := s.Map(); m.GetDrill() {
-			manifest.ForkedUnixMs = m.BackupUnixMs
+			manifest.ForkedUnixMs, manifest.DrillOf = m.BackupUnixMs, m.DrillOf
 		}
 		return st, st.frames.begin(manifest)
 	case progress.SiteId != siteID || len(progress.Marks) != s.Shards || len(progress.Whole) != s.Shards || progress.Offset < 0 ||
