@@ -137,7 +137,7 @@ func TestConsoleRulesOnlyOnTheDoubtThatItShowed(t *testing.T) {
 	ruleAfterCheck("yard/log/a", "closed", func(c *tesselv1.Commitment) bool { return c.FreshKeys == 1 && inDoubt(c.State) })
 	b.awaitText("dialog", "Your ruling was not saved", "the ruling is on another")
 	ruleAfterCheck("yard/log/b", "done", func(c *tesselv1.Commitment) bool { return c.State.Settled() })
-	b.awaitText("#notice", "Your ruling was not recorded", "lookup")
+	b.awaitText("#notice", "Your ruling had no effect", "lookup")
 }
 
 func TestConsoleDoesNotCancelACallThatCameAfterItsForm(t *testing.T) {

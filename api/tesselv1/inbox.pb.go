@@ -43,6 +43,7 @@ type InboxItem struct {
 	//	*InboxItem_HandlerRetry
 	//	*InboxItem_EndEcho
 	//	*InboxItem_Silence
+	//	*InboxItem_OvertakenRuling
 	Item isInboxItem_Item `protobuf_oneof:"item"`
 	// As in Entry.
 	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
@@ -220,6 +221,15 @@ func (x *InboxItem) GetSilence() *Silence {
 	return nil
 }
 
+func (x *InboxItem) GetOvertakenRuling() *OvertakenRuling {
+	if x != nil {
+		if x, ok := x.Item.(*InboxItem_OvertakenRuling); ok {
+			return x.OvertakenRuling
+		}
+	}
+	return nil
+}
+
 func (x *InboxItem) GetEchoMs() uint64 {
 	if x != nil {
 		return x.EchoMs
@@ -319,6 +329,11 @@ type InboxItem_Silence struct {
 	Silence *Silence `protobuf:"bytes,14,opt,name=silence,proto3,oneof"`
 }
 
+type InboxItem_OvertakenRuling struct {
+	// It waits only to be written in the journal.
+	OvertakenRuling *OvertakenRuling `protobuf:"bytes,700,opt,name=overtaken_ruling,json=overtakenRuling,proto3,oneof"`
+}
+
 func (*InboxItem_Request) isInboxItem_Item() {}
 
 func (*InboxItem_Message) isInboxItem_Item() {}
@@ -344,6 +359,8 @@ func (*InboxItem_HandlerRetry) isInboxItem_Item() {}
 func (*InboxItem_EndEcho) isInboxItem_Item() {}
 
 func (*InboxItem_Silence) isInboxItem_Item() {}
+
+func (*InboxItem_OvertakenRuling) isInboxItem_Item() {}
 
 // HandlerRetry asks for a commitment's failed handler to run again. It counts only while the commitment has so many failures.
 type HandlerRetry struct {
@@ -1310,7 +1327,7 @@ var File_tessel_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xfa\x06\n" +
+	"\x15tessel/v1/inbox.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xca\a\n" +
 	"\tInboxItem\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.tessel.v1.QueuedRequestH\x00R\arequest\x12/\n" +
@@ -1326,7 +1343,8 @@ const file_tessel_v1_inbox_proto_rawDesc = "" +
 	"\x04move\x18\v \x01(\v2\x13.tessel.v1.MoveWishH\x00R\x04move\x12>\n" +
 	"\rhandler_retry\x18\r \x01(\v2\x17.tessel.v1.HandlerRetryH\x00R\fhandlerRetry\x123\n" +
 	"\bend_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingH\x00R\aendEcho\x124\n" +
-	"\asilence\x18\x0e \x01(\v2\x12.tessel.v1.SilenceB\x04\xf8\xf3(\x05H\x00R\asilence\x12\x17\n" +
+	"\asilence\x18\x0e \x01(\v2\x12.tessel.v1.SilenceB\x04\xf8\xf3(\x05H\x00R\asilence\x12N\n" +
+	"\x10overtaken_ruling\x18\xbc\x05 \x01(\v2\x1a.tessel.v1.OvertakenRulingB\x04\xf8\xf3(\aH\x00R\x0fovertakenRuling\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12\x1f\n" +
 	"\vanswered_at\x18\f \x01(\x04R\n" +
@@ -1449,15 +1467,16 @@ var file_tessel_v1_inbox_proto_goTypes = []any{
 	(*MoveWish)(nil),              // 12: tessel.v1.MoveWish
 	(*RunEnded)(nil),              // 13: tessel.v1.RunEnded
 	(*EchoEnding)(nil),            // 14: tessel.v1.EchoEnding
-	(*Refusal)(nil),               // 15: tessel.v1.Refusal
-	(*RequestID)(nil),             // 16: tessel.v1.RequestID
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
-	(*Timer)(nil),                 // 18: tessel.v1.Timer
-	(*Release)(nil),               // 19: tessel.v1.Release
-	(*Settlement)(nil),            // 20: tessel.v1.Settlement
-	(*Acceptance)(nil),            // 21: tessel.v1.Acceptance
-	(*OutsideReport)(nil),         // 22: tessel.v1.OutsideReport
-	(*HandOver)(nil),              // 23: tessel.v1.HandOver
+	(*OvertakenRuling)(nil),       // 15: tessel.v1.OvertakenRuling
+	(*Refusal)(nil),               // 16: tessel.v1.Refusal
+	(*RequestID)(nil),             // 17: tessel.v1.RequestID
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*Timer)(nil),                 // 19: tessel.v1.Timer
+	(*Release)(nil),               // 20: tessel.v1.Release
+	(*Settlement)(nil),            // 21: tessel.v1.Settlement
+	(*Acceptance)(nil),            // 22: tessel.v1.Acceptance
+	(*OutsideReport)(nil),         // 23: tessel.v1.OutsideReport
+	(*HandOver)(nil),              // 24: tessel.v1.HandOver
 }
 var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	2,  // 0: tessel.v1.InboxItem.request:type_name -> tessel.v1.QueuedRequest
@@ -1472,24 +1491,25 @@ var file_tessel_v1_inbox_proto_depIdxs = []int32{
 	1,  // 9: tessel.v1.InboxItem.handler_retry:type_name -> tessel.v1.HandlerRetry
 	14, // 10: tessel.v1.InboxItem.end_echo:type_name -> tessel.v1.EchoEnding
 	8,  // 11: tessel.v1.InboxItem.silence:type_name -> tessel.v1.Silence
-	15, // 12: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
-	16, // 13: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
-	17, // 14: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
-	18, // 15: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
-	19, // 16: tessel.v1.Report.release:type_name -> tessel.v1.Release
-	20, // 17: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
-	21, // 18: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
-	22, // 19: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
-	7,  // 20: tessel.v1.Report.checked:type_name -> tessel.v1.Checked
-	17, // 21: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
-	20, // 22: tessel.v1.Checked.ending:type_name -> tessel.v1.Settlement
-	20, // 23: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
-	23, // 24: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	15, // 12: tessel.v1.InboxItem.overtaken_ruling:type_name -> tessel.v1.OvertakenRuling
+	16, // 13: tessel.v1.InboxItem.discard:type_name -> tessel.v1.Refusal
+	17, // 14: tessel.v1.QueuedRequest.id:type_name -> tessel.v1.RequestID
+	18, // 15: tessel.v1.QueuedRequest.expires:type_name -> google.protobuf.Timestamp
+	19, // 16: tessel.v1.SetTimer.timer:type_name -> tessel.v1.Timer
+	20, // 17: tessel.v1.Report.release:type_name -> tessel.v1.Release
+	21, // 18: tessel.v1.Report.settled:type_name -> tessel.v1.Settlement
+	22, // 19: tessel.v1.Report.accepted:type_name -> tessel.v1.Acceptance
+	23, // 20: tessel.v1.Report.outside:type_name -> tessel.v1.OutsideReport
+	7,  // 21: tessel.v1.Report.checked:type_name -> tessel.v1.Checked
+	18, // 22: tessel.v1.Report.not_before:type_name -> google.protobuf.Timestamp
+	21, // 23: tessel.v1.Checked.ending:type_name -> tessel.v1.Settlement
+	21, // 24: tessel.v1.Ruling.settlement:type_name -> tessel.v1.Settlement
+	24, // 25: tessel.v1.MoveWish.hand_over:type_name -> tessel.v1.HandOver
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_inbox_proto_init() }
@@ -1515,6 +1535,7 @@ func file_tessel_v1_inbox_proto_init() {
 		(*InboxItem_HandlerRetry)(nil),
 		(*InboxItem_EndEcho)(nil),
 		(*InboxItem_Silence)(nil),
+		(*InboxItem_OvertakenRuling)(nil),
 	}
 	file_tessel_v1_inbox_proto_msgTypes[6].OneofWrappers = []any{
 		(*Report_Settled)(nil),

@@ -166,6 +166,15 @@ func (m *InboxItem_Silence) CloneVT() isInboxItem_Item {
 	return r
 }
 
+func (m *InboxItem_OvertakenRuling) CloneVT() isInboxItem_Item {
+	if m == nil {
+		return (*InboxItem_OvertakenRuling)(nil)
+	}
+	r := new(InboxItem_OvertakenRuling)
+	r.OvertakenRuling = m.OvertakenRuling.CloneVT()
+	return r
+}
+
 func (m *HandlerRetry) CloneVT() *HandlerRetry {
 	if m == nil {
 		return (*HandlerRetry)(nil)
@@ -871,6 +880,33 @@ func (m *InboxItem_EndEcho) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *InboxItem_OvertakenRuling) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *InboxItem_OvertakenRuling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.OvertakenRuling != nil {
+		size, err := m.OvertakenRuling.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe2
 	}
 	return len(dAtA) - i, nil
 }
@@ -1966,6 +2002,20 @@ func (m *InboxItem_EndEcho) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *InboxItem_OvertakenRuling) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.OvertakenRuling != nil {
+		l = m.OvertakenRuling.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *HandlerRetry) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3036,6 +3086,47 @@ func (m *InboxItem) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Item = &InboxItem_EndEcho{EndEcho: v}
+			}
+			iNdEx = postIndex
+		case 700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OvertakenRuling", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Item.(*InboxItem_OvertakenRuling); ok {
+				if err := oneof.OvertakenRuling.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &OvertakenRuling{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Item = &InboxItem_OvertakenRuling{OvertakenRuling: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -5866,6 +5957,47 @@ func (m *InboxItem) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Item = &InboxItem_EndEcho{EndEcho: v}
+			}
+			iNdEx = postIndex
+		case 700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OvertakenRuling", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Item.(*InboxItem_OvertakenRuling); ok {
+				if err := oneof.OvertakenRuling.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &OvertakenRuling{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Item = &InboxItem_OvertakenRuling{OvertakenRuling: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -24,6 +24,7 @@ func commitmentFilters(cmd *cobra.Command, request *tesselv1.ListCommitmentsRequ
 	siteFlag(cmd, &request.Site, "the site")
 	flags.StringVar(&request.Key, "key", "", "only those with this idempotency key, or this chosen key")
 	flags.StringVar(&request.Action, "action", "", "only those for this action, or this target of the kind log")
+	flags.StringVar(&request.Destination, "destination", "", "only those for this destination")
 	flags.StringVar(&request.Kind, "kind", "", "only those of subjects of this kind")
 	flags.StringVar(&request.NamePrefix, "prefix", "", "only those of subjects whose name, after site/kind/, starts with this")
 	flags.BoolVar(&request.Overdue, "overdue", false, "only those that are unsettled and past their deadline")

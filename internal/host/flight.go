@@ -110,6 +110,7 @@ func (a *incarnation) draftStep(cause any) *flight {
 	if refused, found := a.refusals[cause]; found {
 		a.draft.Skip(refused.lost)
 		a.draft.BarRetirement(refused.cannotRetire)
+		a.draft.EndWith(refused.lastRulings)
 		if _, isRequest := cause.(*request); refused.final() && (isRequest || refused.count >= vetoAfter) {
 			a.draft.Veto(refused.why)
 			a.draft.Blame(refused.blamed)
@@ -259,6 +260,10 @@ func (a *incarnation) judge(f *flight, result *pb.Result) {
 		return
 	}
 	why := cmp.Or(result.Refusal, refusal.New(refusal.Internal, "the shard answered %s", result.Verdict))
+	if rulings := result.UnrecordedRulings; rulings != nil {
+		a.amendRefusals(f.cause, func(r *refusals) { r.lastRulings = rulings })
+		return
+	}
 	if result.Verdict == pb.Verdict_REFUSED && !mayBeSaved(result) {
 		a.amendRefusals(f.cause, func(r *refusals) { r.note(a.id, f, why) })
 		if why.Retryable() && !a.outboxFullFor(f.answers) {

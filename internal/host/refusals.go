@@ -21,6 +21,8 @@ type refusals struct {
 	blamed, spared decide.Handler
 	lost           []decide.Lost
 	cannotRetire   *tesselv1.Refusal
+	// lastRulings is for its EndWith.
+	lastRulings []*tesselv1.OvertakenRuling
 	// The last try cancelled these commitments, so none is released until the next is saved, or until heldUntil.
 	cancels   []string
 	heldUntil time.Duration

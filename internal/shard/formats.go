@@ -67,6 +67,8 @@ const (
 	contradictionsAreListed rule = 6
 	// A ruling that lapses, or that cancels work which was reported meanwhile, leaves a contradiction.
 	crossedRulingsShow rule = commitment.ShowsCrossedRulings
+	// A ruling that has no effect stays in the inbox until a step records it.
+	overtakenRulingsAreRecorded rule = 7
 )
 
 // Requests, inboxes and parked work.

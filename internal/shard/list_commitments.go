@@ -132,7 +132,7 @@ func (l *commitmentPager) follow(ordinal, position uint64) bool {
 
 // wants reports whether the filters may pass one of the subject's transient commitments in some state.
 func (l *commitmentPager) wants(state tesselv1.CommitmentState) bool {
-	return passes(&tesselv1.Commitment{Subject: l.h.subject, State: state, Promise: &tesselv1.Promise{Action: l.q.GetAction()}}, l.q)
+	return passes(&tesselv1.Commitment{Subject: l.h.subject, State: state, Promise: &tesselv1.Promise{Action: l.q.GetAction(), Destination: l.q.GetDestination()}}, l.q)
 }
 
 // wantsFolded reports whether they may pass one from next on that is settled and has no row.
@@ -309,6 +309,7 @@ func passes(c *tesselv1.Commitment, q *tesselv1.ListCommitmentsRequest) bool {
 		q.GetAction() != "" && q.Action != c.Promise.GetAction(),
 		q.GetKind() != "" && q.Kind != kind,
 		!strings.HasPrefix(name, q.GetNamePrefix()),
+		commitment.FailsNewerFilters(c, q),
 		q != nil && q.Reopened != nil && *q.Reopened != c.Reopened:
 		return false
 	}

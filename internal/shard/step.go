@@ -149,6 +149,11 @@ func (m *Machine) check(d *draft) *pb.Result {
 		m.recovery.echoStale(d)
 	}
 	refused := cmp.Or(d.checkEcho(), d.checkUnsettledRoom(), d.checkTimerRoom(), m.outboxes.checkOutboxRoom(d), m.checkRetirement(d))
+	if refused == nil && (d.taken != nil || d.entry.Retires != nil || d.entry.OvertakenRulings != nil) {
+		if denied := m.checkOvertaken(d); denied != nil {
+			return denied
+		}
+	}
 	if refused == nil && d.mayWait {
 		return d.holdBack()
 	}
@@ -157,7 +162,7 @@ func (m *Machine) check(d *draft) *pb.Result {
 
 // onlyRecords reports whether an entry leaves its subject's row as it is.
 func onlyRecords(e *tesselv1.Entry) bool {
-	return e.Begin == nil && e.HandOver == nil && e.Retires == nil && !e.RetiresLater && e.Takes == 0 && e.Parked == nil && e.Cause.GetSetAt() == 0 && len(e.Commitments)+len(e.Messages)+len(e.Timers) == 0
+	return e.Begin == nil && e.HandOver == nil && e.Retires == nil && !e.RetiresLater && e.Takes == 0 && e.Parked == nil && e.Cause.GetSetAt() == 0 && len(e.Commitments)+len(e.Messages)+len(e.Timers)+len(e.OvertakenRulings) == 0
 }
 
 func (m *Machine) commit(d *draft, link Link) {
@@ -177,6 +182,7 @@ func (m *Machine) commit(d *draft, link Link) {
 	}
 	if d.taken != nil {
 		m.parking.commitTake(d)
+		m.keepOvertaken(d)
 	}
 	m.commitments.commit(d)
 	m.commitments.keepDroppedAnswer(d)

@@ -70,6 +70,9 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 			if err := s.checkUnnamedReport(ctx, seen, req); err != nil {
 				return err
 			}
+			if err := checkWaitingReport(seen.GetCommitment()); err != nil {
+				return err
+			}
 			if req.ReleasedAt != 0 || !seen.HandBacksUnnoted {
 				return nil
 			}

@@ -5,8 +5,10 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"slices"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
@@ -24,7 +26,8 @@ func (s *service) ListCommitments(ctx context.Context, req *tesselv1.ListCommitm
 		part := req.CloneVT()
 		part.PageToken, part.Limit = token, limit
 		answer, err := from.query(ctx, &pb.Query{Query: &pb.Query_Commitments{Commitments: part}})
-		return answer.GetCommitments().GetCommitments(), answer.GetCommitments().GetNextPageToken(), err
+		found := slices.DeleteFunc(answer.GetCommitments().GetCommitments(), func(c *tesselv1.Commitment) bool { return commitment.FailsNewerFilters(c, req) })
+		return found, answer.GetCommitments().GetNextPageToken(), err
 	})
 	if err != nil {
 		return nil, err

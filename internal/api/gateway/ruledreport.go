@@ -6,6 +6,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
 )
 
 // checkUnnamedReport lets a ruling that names no acceptance stand for the release's first doubt. The journal tells of an earlier one, unless only the shard showed it.
@@ -35,4 +36,12 @@ func (s *service) checkUnnamedReport(ctx context.Context, seen *pb.Answer, req *
 		return later
 	}
 	return err
+}
+
+// checkWaitingReport refuses a ruling that a reported end has overtaken already.
+func checkWaitingReport(c *tesselv1.Commitment) error {
+	if c.Wait.GetCause() == tesselv1.Wait_REPORTED && c.PendingRuling == nil {
+		return refusal.New(refusal.WrongState, "commitment %s takes no ruling, since a report on it waits: %s", c.Id, c.Wait.Reason)
+	}
+	return nil
 }

@@ -63,7 +63,7 @@ func checkFilters(req *tesselv1.ListCommitmentsRequest) *tesselv1.Refusal {
 	if err := subject.CheckLabel("kind", cmp.Or(req.Kind, "any")); err != nil {
 		return refusal.New(refusal.Invalid, "%v", err)
 	}
-	return cmp.Or(checkFilterText("key", req.Key), checkFilterText("action", req.Action), checkFilterText("name_prefix", req.NamePrefix))
+	return cmp.Or(checkFilterText("key", req.Key), checkFilterText("action", req.Action), checkFilterText("destination", req.Destination), checkFilterText("name_prefix", req.NamePrefix))
 }
 
 // checkFilterText allows as much as a subject's id may have, which is more than a key in full.

@@ -142,6 +142,9 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 	for _, t := range e.Timers {
 		facts = append(facts, "timer "+timer(t))
 	}
+	for _, ruling := range e.OvertakenRulings {
+		facts = append(facts, overtakenRuling(ruling))
+	}
 	if e.EndsEcho != nil {
 		facts = append(facts, because("echo ended by "+Text(e.EndsEcho.By), e.EndsEcho.Reason))
 	}
@@ -155,6 +158,10 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 		facts = append(facts, because(strings.TrimSuffix("retired by "+Text(by), " by "), e.Retires.Reason))
 	}
 	return facts
+}
+
+func overtakenRuling(r *tesselv1.OvertakenRuling) string {
+	return "overtaken ruling on commitment " + Text(r.GetCommitment()) + ": " + settlement(r.GetSettlement())
 }
 
 // Retired shows the answer to an operator's retirement, or its dry run.
@@ -207,6 +214,8 @@ func inboxItem(item *tesselv1.InboxItem) string {
 		return "the report on commitment " + Text(what.Silence.GetCommitment()) + " is late"
 	case *tesselv1.InboxItem_Ruling:
 		return "ruling on commitment " + Text(what.Ruling.GetCommitment()) + ": " + settlement(what.Ruling.GetSettlement())
+	case *tesselv1.InboxItem_OvertakenRuling:
+		return overtakenRuling(what.OvertakenRuling)
 	case *tesselv1.InboxItem_Cancel:
 		return because("wish to cancel commitment "+Text(what.Cancel.GetCommitment()), what.Cancel.GetReason())
 	case *tesselv1.InboxItem_EndEcho:

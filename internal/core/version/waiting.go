@@ -13,6 +13,7 @@ var gainsOf7 = []string{
 	// Outside systems and calls.
 
 	// Rulings and tractors.
+	"A ruling that is overtaken is in the journal. Until then it shows only as a contradiction, and only if it disagrees.",
 
 	// Snapshots.
 	"A snapshot names its build, and hosts tell each other of a changed `apply`. Until then each checks every snapshot that it loads, and `subject replay` is refused.",

@@ -93,6 +93,8 @@ type making struct {
 	blamed, spared Handler
 	lost           []Lost
 	cannotRetire   *tesselv1.Refusal
+	// lastRulings is as in EndWith.
+	lastRulings []*tesselv1.OvertakenRuling
 	// wasParked says that the step tries an item again.
 	wasParked bool
 	// first is the first handler that the step came to.

@@ -33,6 +33,9 @@ func (d *Draft) retire() {
 	if d.defersRetirement() {
 		d.step.Entry.RetiresLater = true
 	} else {
-		d.step.Entry.Retires = new(tesselv1.Retirement)
+		d.step.Entry.Retires, d.step.Entry.OvertakenRulings = new(tesselv1.Retirement), d.lastRulings
 	}
 }
+
+// EndWith gives the rulings that the shard has asked the step to record, if it is the subject's last.
+func (d *Draft) EndWith(rulings []*tesselv1.OvertakenRuling) { d.lastRulings = rulings }

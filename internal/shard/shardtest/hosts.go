@@ -131,6 +131,9 @@ func (w *World) advance(subject string, entry *tesselv1.Entry, c *tesselv1.Commi
 
 func (w *World) take(subject string, image *pb.Image, entry *tesselv1.Entry, item *tesselv1.InboxItem) {
 	entry.Takes = item.Sequence
+	if ruling := item.GetOvertakenRuling(); ruling != nil {
+		entry.OvertakenRulings = append(entry.OvertakenRulings, ruling)
+	}
 	if queued := item.GetRequest(); queued != nil {
 		entry.Request = &tesselv1.Handled{Id: queued.Id, Digest: chain.Digest(subject, queued.Command, queued.Data)}
 		if w.model.handled[requestKey(subject, queued.Id)] {

@@ -3,7 +3,7 @@ import { get, list } from './api.js';
 import { badge, button, el, empty, heading, row, said, soft, table } from './dom.js';
 import { Card, field, filters, paged, tick } from './panel.js';
 import { askForRuling } from './ruling.js';
-import { named, overdueAfter, relative, subjectLink, word } from './words.js';
+import { moment, named, overdueAfter, relative, subjectLink, word } from './words.js';
 
 const tones = { OPEN: '', IN_DOUBT: 'bad', FULFILLED: 'good', CANCELLED: '' };
 
@@ -11,7 +11,8 @@ export const stateBadge = state => badge(word(state), tones[state]);
 
 export const settlement = s => [soft(`${word(s.basis)}${s.by ? ' by ' : ''}`, said(s.by)), s.reason && [': ', said(s.reason)]];
 
-export const acceptance = a => [soft('report due ', relative(a.report_by)), a.reason && [': ', said(a.reason)]];
+/** Only a wait that goes on is told as a distance from now. */
+export const acceptance = (a, when = relative) => [soft('report due ', when(a.report_by)), a.reason && [': ', said(a.reason)]];
 
 const reported = { OPEN: 'working', FULFILLED: 'done', CANCELLED: 'failed' };
 
@@ -19,10 +20,15 @@ export const strayReport = r => [reported[r.state], soft(', by ', said(r.by)), r
 
 export const unmet = { AFTER: 'follows one that was cancelled', LATEST_START: 'past its latest start' };
 
-const terms = ({ after, earliest_start: earliest, latest_start: latest, starts_offline: offline } = {}) => [
+const isReported = c => c.wait?.cause === 'REPORTED';
+
+/** A settled commitment's times are dates, since nothing is still to come. */
+const timeOf = c => (c.settlement ? moment : relative);
+
+const terms = ({ after, earliest_start: earliest, latest_start: latest, starts_offline: offline } = {}, when) => [
   after && el('div', soft('after ', el('code', said(after)))),
-  earliest && el('div', soft('earliest start ', relative(earliest))),
-  latest && el('div', soft('latest start ', relative(latest))),
+  earliest && el('div', soft('earliest start ', when(earliest))),
+  latest && el('div', soft('latest start ', when(latest))),
   offline && el('div', soft('starts offline')),
 ];
 
@@ -33,9 +39,10 @@ function standing(c) {
   return [
     stateBadge(c.state), c.provisional && badge('provisional', 'warn'), late, !c.settlement && c.cancel_requested && badge(unmet[c.unmet] ?? 'cancel requested'),
     el('div', c.settlement ? settlement(c.settlement) : soft(said(c.state === 'IN_DOUBT' ? c.doubt : waits))),
+    c.state === 'IN_DOUBT' && isReported(c) && el('div', badge('report waits', 'warn'), said(c.wait.reason)),
     c.promise?.destination && el('div', soft('to ', said(c.promise.destination))),
-    ...terms(c.promise),
-    !c.settlement && c.acceptance && el('div', acceptance(c.acceptance)),
+    ...terms(c.promise, timeOf(c)),
+    !c.settlement && !isReported(c) && c.acceptance && el('div', acceptance(c.acceptance)),
     c.last_failure && el('div', badge('last try', 'warn'), said(c.last_failure)),
     c.pending_ruling && el('div', badge('ruling pending', 'warn'), word(c.pending_ruling.state), ', ', settlement(c.pending_ruling)),
     c.contradiction && el('div', badge('contradicted', 'bad'), word(c.contradiction.state), ', ', settlement(c.contradiction)),
@@ -50,8 +57,8 @@ export function commitmentTable(commitments, { withSubject = true, mayRule = tru
     subjectLink(c.subject),
     [named(c.promise?.action, c.promise), el('div.soft', el('code', said(c.idempotency_key))), el('div.soft', 'id ', el('code', said(c.id)))],
     standing(c),
-    relative(c.promise?.deadline) ?? soft('none'),
-    mayRule && c.state === 'IN_DOUBT' && !c.pending_ruling && button('Resolve…', () => askForRuling(c)),
+    timeOf(c)(c.promise?.deadline) ?? soft('none'),
+    mayRule && c.state === 'IN_DOUBT' && !c.pending_ruling && !isReported(c) && button('Resolve…', () => askForRuling(c)),
   ];
   const titles = ['Subject', 'Action and key', 'State', 'Deadline', ''];
   return table(titles.slice(skipped), commitments.map(c => row(c.id, ...cells(c).slice(skipped))));
@@ -105,16 +112,17 @@ async function withID({ key, ...filter }) {
 }
 
 export function commitmentsPage({ query, site, signal, go }) {
-  const { subject, states, overdue, key, kind, action } = query;
+  const { subject, states, overdue, key, kind, action, destination } = query;
   const card = new Card('Results', 'By shard, not by time.');
-  paged(card, token => search({ site, subject, states, overdue, key, kind, action }, token),
+  paged(card, token => search({ site, subject, states, overdue, key, kind, action, destination }, token),
     found => (found.length ? commitmentTable(found) : empty('No commitment matches. A key must be given whole. For an id, give its subject too.')), signal);
   const option = value => el('option', { value, selected: value === (states ?? '') }, word(value) || 'any');
   return [
     heading('Commitments', 'What subjects owe the outside world, or owed.'),
     filters(go, el('label', 'State', el('select', { name: 'states' }, ['', ...Object.keys(tones)].map(option))),
       field('Key', 'key', query, 'idempotency key, or id'), field('Subject', 'subject', query, 'site/kind/name'),
-      kind && field('Kind', 'kind', query), field('Action', 'action', query, 'any'), tick('Overdue', 'overdue', query)),
+      kind && field('Kind', 'kind', query), field('Action', 'action', query, 'any'),
+      field('Destination', 'destination', query, 'any'), tick('Overdue', 'overdue', query)),
     card.node,
   ];
 }

@@ -1,7 +1,7 @@
 // What one journal entry holds, a line for each part.
 import { acceptance, settlement, stateBadge, strayReport, unmet } from './commitments.js';
 import { badge, el, said, soft } from './dom.js';
-import { host, moment, named, payload, subjectLink } from './words.js';
+import { host, moment, named, payload, subjectLink, word } from './words.js';
 
 const line = (verb, ...content) => el('div.line', el('span.verb', verb), el('div', content));
 
@@ -14,7 +14,7 @@ function change(c) {
   if (c.handler_retried) return 'its handler ran again';
   if (c.fresh_key) return ['never ran, and goes on under the key ', el('code', said(c.fresh_key.new_key)), ': ', said(c.fresh_key.reason)];
   if (c.key_granted) return 'was granted its key';
-  if (c.accept) return ['accepted, ', acceptance(c.accept)];
+  if (c.accept) return ['accepted, ', acceptance(c.accept, moment)];
   if (c.stray_report) return ['had a stray report: ', strayReport(c.stray_report)];
   if (c.prior_fulfilled) return 'follows one that is now fulfilled';
   if (unmet[c.unmet]) return `called off: ${unmet[c.unmet]}`;
@@ -37,7 +37,8 @@ const parkedLines = ({ cause = {}, failure }) => [
 
 export const timerCondition = ({ when }) => when && [', once the tractor of ', subjectLink(when.subject), when.silent ? ' is silent' : ' is heard'];
 
-export function entryLines({ begin, epoch, cause, parked, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver, retires }) {
+export function entryLines({ begin, epoch, cause, parked, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver, retires,
+  overtaken_rulings: overtaken = [] }) {
   const lines = [
     begin && !retires?.by && line('began', `epoch ${epoch} on `, host(begin.host), begin.takeover && [', ', said(begin.takeover)]),
     cause && causeLine(cause),
@@ -46,6 +47,7 @@ export function entryLines({ begin, epoch, cause, parked, request, events = [], 
     events.map(event => line('event', named(event.type, event))),
     commitments.map(c => line('commitment', el('code.soft', said(c.id)), ' ', change(c),
       c.handler_failure && el('div', badge('handler failed', 'bad'), said(c.handler_failure)))),
+    overtaken.map(r => line('ruling', el('code.soft', said(r.commitment)), ' ', badge('overtaken', 'warn'), word(r.settlement?.state), ', ', settlement(r.settlement ?? {}))),
     messages.map(message => line('message', 'to ', subjectLink(message.to), ': ', named(message.command, message))),
     timers.map(timer => line('timer', said(timer.name), timer.due ? [' set for ', moment(timer.due), timerCondition(timer)] : ' cancelled')),
     handOver && line('handed over', handOver.to && ['to ', said(handOver.to), ': '], said(handOver.reason)),

@@ -2,7 +2,7 @@
 import { get } from './api.js';
 import { attentionPage } from './attention.js';
 import { commitmentsPage } from './commitments.js';
-import { el, fill, heading } from './dom.js';
+import { el, fill, heading, said } from './dom.js';
 import { fleetPage } from './fleet.js';
 import { searchPage } from './search.js';
 import { parkedPage } from './stalled.js';
@@ -51,7 +51,12 @@ function draw() {
   leave.abort();
   leave = new AbortController();
   main.replaceChildren();
-  fill(main, (locked ? tokenPage : (pages.get(page) ?? missingPage))({ query, site, onBoard, signal: leave.signal, go: next => go(page, next) }));
+  // What the page does not read would pass for a filter.
+  const unread = new Set(Object.keys(query).filter(name => query[name] && name !== 'site'));
+  const watched = new Proxy(query, { get: (fields, name) => (unread.delete(name), fields[name]) });
+  fill(main, (locked ? tokenPage : (pages.get(page) ?? missingPage))({ query: watched, site, onBoard, signal: leave.signal, go: next => go(page, next) }));
+  if (unread.size > 0 && !locked && pages.has(page))
+    main.querySelector('header').after(el('p.error', { role: 'alert' }, 'This page ignores these parts of its address: ', said([...unread].join(', ')), '.'));
   document.title = `${main.querySelector('h1').textContent} · Tessel`;
   for (const tab of document.querySelectorAll('nav a')) {
     tab.href = address(tab.dataset.page ?? '', { site });

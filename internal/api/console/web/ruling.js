@@ -26,6 +26,6 @@ export const askForRuling = c => askForDecision(() => ({
     const { pending, commitment } = await post('v1/commitments/resolve', { subject: c.subject, id: c.id, ...seen, ...finding });
     if (pending) return 'The ruling is saved, and waits for the subject’s host to apply it.';
     const { state, basis } = commitment.settlement;
-    return basis === 'RULING' ? `The commitment is ${word(state)}.` : `Your ruling was not recorded: the commitment was ${word(state)} already, on the basis “${word(basis)}”.`;
+    return basis === 'RULING' ? `The commitment is ${word(state)}.` : `Your ruling had no effect: the commitment was ${word(state)} already, on the basis “${word(basis)}”.`;
   },
 }));

@@ -86,7 +86,7 @@ export const failingActions = status =>
 
 export const breakerTable = site => actions =>
   table(['Action', 'On', 'Its last call'], actions.map(([b, ...others]) => row(`breaker ${troubleKey(b)}`,
-    [link('commitments', { site, states: troubles[b.trouble]?.[1] ?? 'OPEN', kind: b.kind, action: b.action }, said(b.action)), ' ',
+    [link('commitments', { site, states: troubles[b.trouble]?.[1] ?? 'OPEN', kind: b.kind, action: b.action, destination: b.destination }, said(b.action)), ' ',
       soft('of ', said(b.kind), b.destination && [', to ', said(b.destination)])],
     said([b, ...others].map(({ host }) => host).join(', ')),
     [said(b.reason), el('div.soft', 'since ', relative(b.since), `: ${troubles[b.trouble]?.[0] ?? `held back, with ${counted(b.failed_probes, 'failed probe')}`}`)])));

@@ -80,15 +80,23 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
   const who = new Card('Who it is', '');
   const state = new Card('Its state', 'What its events add up to.');
   const owes = new Card('What it owes', '', link('commitments', { subject: id, site }, 'All its commitments'));
+  const contradicted = new Card('Contradicted', 'Evidence against how these were settled, or a report that matched no call. It may be in no journal.');
   const parked = new Card('Parked work', 'Its code could not decide these. They are kept, and tried again unless it has retired.');
   const undelivered = new Card('Undelivered messages', 'Saved, and not yet taken by their receivers.');
   const waiting = new Card('What waits for it', 'Its inbox and its timers.');
   const rejected = new Card('Rejected work', 'Recorded on its tractor, and never to be in the journal.');
   const journal = new Journal(id, signal, at);
   const hung = new Card('Its handler hangs', '');
-  const extras = [hung, parked, undelivered, waiting, rejected];
+  const extras = [hung, contradicted, parked, undelivered, waiting, rejected];
   extras.forEach(card => card.setHidden(true));
-  let rejectedCount;
+  let rejectedCount, wasRetired;
+  const findContradicted = token => list('v1/commitments', 'commitments', { subject: id, contradicted: true }, 50, token).then(page => {
+    contradicted.setHidden(page.items.length === 0 && !token);
+    return page;
+  }, error => {
+    contradicted.setHidden(false);
+    throw error;
+  });
 
   poll(signal, describer(id, onBoard), d => {
     who.show(d.subject ? identity(d) : empty('There is no such subject yet. It begins with the first request that is sent to it.'));
@@ -100,6 +108,11 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
     undelivered.show(undeliveredTable(d.undelivered ?? []), el('p.more', `${number(d.undelivered_count)} in all.`));
     waiting.setHidden(!d.inbox && !d.timers);
     waiting.show(table(['Item', 'Content', ''], [d.inbox?.map(inboxRow(d)), d.timers?.map(timerRow)]), cutShort(d.inbox, d.inbox_count));
+    // The search reads each of the subject's rows, so it is repeated only once the journal can show no more.
+    if (d.subject && !onBoard && wasRetired !== Boolean(d.retired)) {
+      wasRetired = Boolean(d.retired);
+      paged(contradicted, findContradicted, found => commitmentTable(found, { withSubject: false, mayRule: false }), wasRetired ? signal : undefined);
+    }
     if (d.rejected_count !== rejectedCount) {
       rejectedCount = d.rejected_count;
       rejected.setHidden(!rejectedCount);
@@ -108,6 +121,7 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
     if (d.subject) journal.reaches(Number(d.position ?? 0), Number(d.provisional_count ?? 0), d.offline);
   }, error => {
     rejectedCount = NaN; // It is loaded again when the server is back.
+    wasRetired ||= undefined;
     [who, owes, parked, undelivered, waiting, rejected, journal].forEach(part => part.fail(error));
   });
 

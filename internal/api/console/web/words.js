@@ -55,7 +55,7 @@ export function refreshTimes() {
   }
 }
 
-const clock = new Intl.DateTimeFormat('en-GB', { month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit' });
+const clock = new Intl.DateTimeFormat('en-GB', { year: 'numeric', month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', second: '2-digit' });
 
 export const moment = time => time && el('time', { dateTime: time, title: time }, clock.format(new Date(time)));
 
