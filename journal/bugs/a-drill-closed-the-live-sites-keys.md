@@ -13,7 +13,13 @@ Three other ways were weighed, and not built:
 - Asking the earlier servers proves nothing by silence: the live site may be restarting, or behind a firewall.
 - The same addresses alone prove nothing either, on loopback or in another namespace.
 
-**Left.** A tractor whose `uplinks` name a drill acts as usual.
+**Tractors.** At first a tractor whose `uplinks` named a drill acted as usual. The drill rejected its unsynced steps, as any restored site does, and handed it the subject with every doubt, which it then checked.
+A drill's servers now refuse the link before they say anything, and so does a server that does not know its site yet. That costs one look at the map for each link.
+
+- Having the tractor compare cluster names would not do. One without a credential has none, one with the drill's credential has the drill's, and a real restore may change the name.
+- A flag on the link would leave tractors of version 6 as they were. The refusal covers them too.
+- A drill whose servers run version 6 cannot be told from a restored site.
+- **Test.** `edge.TestATractorTakesNothingFromADrill`, with and without credentials.
 
 **Cost.** A real restore takes one more flag. Without it, calls and messages wait, and the status says so.
 
