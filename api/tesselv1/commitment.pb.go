@@ -1317,6 +1317,8 @@ type CommitmentChange struct {
 	KeySpelling uint32 `protobuf:"varint,75,opt,name=key_spelling,json=keySpelling,proto3" json:"key_spelling,omitempty"`
 	// With release: as in Commitment.
 	SentTo uint64 `protobuf:"fixed64,76,opt,name=sent_to,json=sentTo,proto3" json:"sent_to,omitempty"`
+	// With a tractor's hand_back, or its accept that has no token: the position of the release that it is about.
+	ReleasedAt uint64 `protobuf:"varint,700,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
 	// With cancel_requested: as in Commitment.
 	Unmet Term `protobuf:"varint,17,opt,name=unmet,proto3,enum=tessel.v1.Term" json:"unmet,omitempty"`
 	// Set if the subject's handler for this settlement or missed deadline failed,
@@ -1537,6 +1539,13 @@ func (x *CommitmentChange) GetKeySpelling() uint32 {
 func (x *CommitmentChange) GetSentTo() uint64 {
 	if x != nil {
 		return x.SentTo
+	}
+	return 0
+}
+
+func (x *CommitmentChange) GetReleasedAt() uint64 {
+	if x != nil {
+		return x.ReleasedAt
 	}
 	return 0
 }
@@ -1871,7 +1880,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12$\n" +
 	"\n" +
-	"keeps_echo\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\tkeepsEcho\"\xcc\b\n" +
+	"keeps_echo\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\tkeepsEcho\"\xf8\b\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -1896,7 +1905,9 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05token\x18\x12 \x01(\v2\x10.tessel.v1.TokenB\x04\xf8\xf3(\x05R\x05token\x12.\n" +
 	"\x10report_within_ms\x18\x13 \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x12+\n" +
 	"\fkey_spelling\x18K \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vkeySpelling\x12!\n" +
-	"\asent_to\x18L \x01(\x06B\b\xf8\xf3(\x06\x80\xf4(\x01R\x06sentTo\x12+\n" +
+	"\asent_to\x18L \x01(\x06B\b\xf8\xf3(\x06\x80\xf4(\x01R\x06sentTo\x12*\n" +
+	"\vreleased_at\x18\xbc\x05 \x01(\x04B\b\xf8\xf3(\a\x80\xf4(\x01R\n" +
+	"releasedAt\x12+\n" +
 	"\x05unmet\x18\x11 \x01(\x0e2\x0f.tessel.v1.TermB\x04\xf8\xf3(\x05R\x05unmet\x12'\n" +
 	"\x0fhandler_failure\x18\v \x01(\tR\x0ehandlerFailure\x12&\n" +
 	"\x0foverdue_put_off\x18\x0f \x01(\bR\roverduePutOff\x12\x0e\n" +

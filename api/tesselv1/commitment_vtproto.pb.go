@@ -248,6 +248,7 @@ func (m *CommitmentChange) CloneVT() *CommitmentChange {
 	r.ReportWithinMs = m.ReportWithinMs
 	r.KeySpelling = m.KeySpelling
 	r.SentTo = m.SentTo
+	r.ReleasedAt = m.ReleasedAt
 	r.Unmet = m.Unmet
 	r.HandlerFailure = m.HandlerFailure
 	r.OverduePutOff = m.OverduePutOff
@@ -1331,6 +1332,13 @@ func (m *CommitmentChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ReleasedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedAt))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.SentTo != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SentTo))
@@ -2178,6 +2186,9 @@ func (m *CommitmentChange) SizeVT() (n int) {
 	}
 	if m.SentTo != 0 {
 		n += 10
+	}
+	if m.ReleasedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5527,6 +5538,25 @@ func (m *CommitmentChange) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SentTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedAt", wireType)
+			}
+			m.ReleasedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8955,6 +8985,25 @@ func (m *CommitmentChange) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SentTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedAt", wireType)
+			}
+			m.ReleasedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

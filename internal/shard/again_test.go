@@ -189,7 +189,11 @@ func TestARejectedHandBackCountsOnlyForTheReleaseThatItIsAbout(t *testing.T) {
 			reject(earlier...)
 			r.ok(r.begin(job, runB))
 			r.ok(r.take(job, st.Doubt("c")))
-			reject(st.HandBack("c"))
+			handBack := st.HandBack("c")
+			if handBack.ReleasedAt = 1; earlier != nil {
+				handBack.ReleasedAt = 2
+			}
+			reject(handBack)
 			require.Equal(t, earlier == nil, len(r.inbox(job)) > 0, "the holder is told that the saved release never started")
 		})
 	}
@@ -200,7 +204,7 @@ func TestARejectedHandBackPassesOnItsWait(t *testing.T) {
 	r.ok(r.begin(job, firstBoot, plain("c"), st.Release("c")))
 	r.ok(st.Fence(firstBoot, true))
 	handBack := st.HandBack("c")
-	handBack.NotBefore = &timestamppb.Timestamp{Seconds: 1_900_000_000}
+	handBack.ReleasedAt, handBack.NotBefore = 1, &timestamppb.Timestamp{Seconds: 1_900_000_000}
 	require.True(t, r.apply(st.Batch(r.clock, r.wall, r.upload(&entry{Run: firstBoot, Epoch: 1, Commitments: changes{handBack}})))[0].Listed)
 	inbox := r.inbox(job)
 	require.Equal(t, handBack.NotBefore.Seconds, inbox[len(inbox)-1].GetReport().GetNotBefore().GetSeconds())

@@ -167,6 +167,8 @@ const (
 	doubtedHaltsAreGivenUp rule = commitment.GivesUpDoubts
 	// An offline call that is reported done fulfils, the keys of offline calls are suspect, and no stale acceptance is taken.
 	rejectedStepsLeaveEvidence rule = commitment.KeepsEvidence
+	// A rejected hand-back, or a call's acceptance, counts only for the release that it names.
+	handBacksNameReleases rule = commitment.NamesReleases
 )
 
 // Restores and forced recoveries.

@@ -153,8 +153,9 @@ func (m *Machine) reject(h *head, hash chain.Hash, entries [][]byte, reason stri
 }
 
 // noteGap takes a run's releases for passed if a rejected entry follows one that a damaged spool has lost, which may have released them again.
+// Only format 6 does that.
 func (m *Machine) noteGap(h *head, entry *tesselv1.Entry, previous chain.Hash) {
-	if !m.follows(rejectedStepsLeaveEvidence) || entry.Position <= h.position+1 {
+	if !m.follows(rejectedStepsLeaveEvidence) || m.follows(handBacksNameReleases) || entry.Position <= h.position+1 {
 		return
 	}
 	if _, listed := m.get(rejectedKey(h.subject, &tesselv1.Entry{Epoch: entry.Epoch, Position: entry.Position - 1}, previous)); listed {
@@ -199,7 +200,7 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 		if accepted := change.GetAccept(); accepted != nil {
 			m.commitments.noteUnsavedWork(h, row, accepted.By, accepted.ReportBy.AsTime().UnixMilli())
 		}
-		if commitment.AcceptanceIsStale(row, change, m.wallUnixMS) {
+		if commitment.AcceptanceIsStale(row, change, m.wallUnixMS, m.format) {
 			return nil
 		}
 	}

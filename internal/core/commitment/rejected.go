@@ -31,16 +31,34 @@ func SuspectKeysAfter(c *tesselv1.Commitment, change *Change) uint32 {
 	return c.SuspectKeys
 }
 
+// NamesReleases is the first format in which a tractor's change says which release it is about.
+const NamesReleases = 7
+
+// NameRelease is for a tractor's change to c. If its step is rejected, nothing else tells the saved release from one in a step that is lost.
+func NameRelease(c *tesselv1.Commitment, change *Change) {
+	if change.GetHandBack() || change.GetAccept() != nil && change.Token == nil {
+		change.ReleasedAt = c.Release.GetPosition()
+	}
+}
+
+// mayFollow reports whether such a change may be about a later release than the one at a position. Earlier formats could only infer that.
+func mayFollow(r *Record, change *Change, position uint64, format uint32) bool {
+	if format >= NamesReleases {
+		return position != 0 && change.ReleasedAt != position
+	}
+	return r.PassedRelease != 0 && r.PassedRelease == position
+}
+
 // AcceptanceIsStale reports whether a rejected word that work goes on says nothing of the saved release now:
 // it is on a later call, or it only renews a wait, and that has run out.
-func AcceptanceIsStale(r *Record, change *Change, nowUnixMS int64) bool {
+func AcceptanceIsStale(r *Record, change *Change, nowUnixMS int64, format uint32) bool {
 	c, accepted := r.Commitment, change.GetAccept()
-	laterCall := change.Token == nil && r.PassedRelease != 0 && r.PassedRelease == c.Release.GetPosition()
+	laterCall := change.Token == nil && mayFollow(r, change, c.Release.GetPosition(), format)
 	return accepted != nil && (laterCall || c.Acceptance != nil && accepted.ReportBy.AsTime().UnixMilli() < nowUnixMS)
 }
 
 // Salvage returns the report that a change in a rejected step amounts to, or nil. If the change is a release that goes
-// on from the saved one, it says that this is passed: a later hand-back is of the new one, and proves nothing about it.
+// on from the saved one, it says that this is passed, for the formats in which a later hand-back does not name the new one.
 func (s Step) Salvage(r *Record, change *Change) (report *tesselv1.Report, passed bool) {
 	if change.Token != nil {
 		report = OutsideReportIn(change)
@@ -60,8 +78,8 @@ func (s Step) Salvage(r *Record, change *Change) (report *tesselv1.Report, passe
 	report, later := &tesselv1.Report{Commitment: change.Id, Release: release}, entry.Position > release.Position
 	switch settled := change.GetSettle(); {
 	case change.GetRelease():
-		return nil, later && release.Position != 0
-	case change.GetHandBack() && (s.FirstRules || later) && (r.PassedRelease == 0 || r.PassedRelease != release.Position):
+		return nil, later && release.Position != 0 && s.Format < NamesReleases
+	case change.GetHandBack() && (s.FirstRules || later) && !mayFollow(r, change, release.Position, s.Format):
 		report.Outcome, report.NotBefore = &tesselv1.Report_Unstarted{Unstarted: true}, change.NotBefore
 	case settled.GetBasis() == tesselv1.Basis_REPORT:
 		report.Outcome = &tesselv1.Report_Settled{Settled: settled}

@@ -179,8 +179,12 @@ func (d *Draft) HandOver(to, reason string) {
 
 // change records one change to a commitment, and returns the commitment after it.
 func (d *Draft) change(change *tesselv1.CommitmentChange) *tesselv1.Commitment {
+	before := d.view.owed.get(change.Id)
 	change.NotBefore = d.notBefore
-	return d.changeFrom(d.view.owed.get(change.Id), change)
+	if d.host.Self().IsTractor() && d.host.Format() >= commitment.NamesReleases {
+		commitment.NameRelease(before, change)
+	}
+	return d.changeFrom(before, change)
 }
 
 func (d *Draft) changeFrom(before *tesselv1.Commitment, change *tesselv1.CommitmentChange) *tesselv1.Commitment {
