@@ -22,6 +22,10 @@ func (a *ActionType[S, A]) OnBoard() *ActionType[S, A] {
 // OnBoard reports whether a tractor is deciding. A server does while the subject is docked or taken over.
 func (d *Decision) OnBoard() bool { return d.in.OnBoard }
 
+// TimeInDoubt reports that [Decision.Now] may be behind by any amount: the tractor has rebooted, and has had no link since.
+// A time that is set from it may then have passed when the link comes.
+func (d *Decision) TimeInDoubt() bool { return d.in.TimeInDoubt }
+
 // ScheduleWhenSilent is [CommandType.Schedule] for a timer that also waits until
 // the site does not hear the tractor of another subject. That takes about 3 s of
 // silence, and says nothing of whether the tractor is at work. A zero due means now.

@@ -696,7 +696,9 @@ type Acceptance struct {
 	// With no further word by then, the commitment is in doubt.
 	ReportBy *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=report_by,json=reportBy,proto3" json:"report_by,omitempty"`
 	// For a harmless action: the latest call that is known to be at work, unless that is the present release.
-	Call          *Release `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
+	Call *Release `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
+	// Set if a tractor did not know the time, so that report_by may be early. The wait counts from this moment.
+	Undated       *Uptime `protobuf:"bytes,5,opt,name=undated,proto3" json:"undated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +757,13 @@ func (x *Acceptance) GetReportBy() *timestamppb.Timestamp {
 func (x *Acceptance) GetCall() *Release {
 	if x != nil {
 		return x.Call
+	}
+	return nil
+}
+
+func (x *Acceptance) GetUndated() *Uptime {
+	if x != nil {
+		return x.Undated
 	}
 	return nil
 }
@@ -834,7 +843,9 @@ type OutsideReport struct {
 	// In an inbox: the token matched no saved release when the report came.
 	Stray bool `protobuf:"varint,6,opt,name=stray,proto3" json:"stray,omitempty"`
 	// In an upload or an inbox: when work was last said to go on, by the site's time.
-	KeptUnixMs    int64 `protobuf:"varint,7,opt,name=kept_unix_ms,json=keptUnixMs,proto3" json:"kept_unix_ms,omitempty"`
+	KeptUnixMs int64 `protobuf:"varint,7,opt,name=kept_unix_ms,json=keptUnixMs,proto3" json:"kept_unix_ms,omitempty"`
+	// In an upload: the same for kept_unix_ms.
+	Undated       *Uptime `protobuf:"bytes,8,opt,name=undated,proto3" json:"undated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +927,13 @@ func (x *OutsideReport) GetKeptUnixMs() int64 {
 		return x.KeptUnixMs
 	}
 	return 0
+}
+
+func (x *OutsideReport) GetUndated() *Uptime {
+	if x != nil {
+		return x.Undated
+	}
+	return nil
 }
 
 // Promise is what a commitment is for.
@@ -1764,6 +1782,60 @@ func (x *FreshKey) GetReason() string {
 	return ""
 }
 
+// Uptime is a moment by a tractor's monotonic clock.
+type Uptime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Tells one boot of its computer from another.
+	Boot          uint64 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Ms            uint64 `protobuf:"varint,2,opt,name=ms,proto3" json:"ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Uptime) Reset() {
+	*x = Uptime{}
+	mi := &file_tessel_v1_commitment_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Uptime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Uptime) ProtoMessage() {}
+
+func (x *Uptime) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_commitment_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Uptime.ProtoReflect.Descriptor instead.
+func (*Uptime) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_commitment_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Uptime) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Uptime) GetMs() uint64 {
+	if x != nil {
+		return x.Ms
+	}
+	return 0
+}
+
 var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
@@ -1813,18 +1885,19 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
 	"acceptance\x18= \x01(\v2\x15.tessel.v1.AcceptanceB\x04\xf8\xf3(\x05R\n" +
 	"acceptance\x12A\n" +
-	"\fstray_report\x18> \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05R\vstrayReport\"\xa5\x01\n" +
+	"\fstray_report\x18> \x01(\v2\x18.tessel.v1.OutsideReportB\x04\xf8\xf3(\x05R\vstrayReport\"\xdc\x01\n" +
 	"\n" +
 	"Acceptance\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x127\n" +
 	"\treport_by\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\breportBy\x120\n" +
-	"\x04call\x18\x04 \x01(\v2\x12.tessel.v1.ReleaseB\b\xf8\xf3(\x06\x80\xf4(\x01R\x04call:\x04\xf8\xf3(\x05\"\x89\x01\n" +
+	"\x04call\x18\x04 \x01(\v2\x12.tessel.v1.ReleaseB\b\xf8\xf3(\x06\x80\xf4(\x01R\x04call\x125\n" +
+	"\aundated\x18\x05 \x01(\v2\x11.tessel.v1.UptimeB\b\xf8\xf3(\a\x80\xf4(\x01R\aundated:\x04\xf8\xf3(\x05\"\x89\x01\n" +
 	"\x05Token\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.tessel.v1.ReleaseR\arelease\x12\x1d\n" +
 	"\n" +
 	"fresh_keys\x18\x02 \x01(\rR\tfreshKeys\x12-\n" +
-	"\x0fstarted_offline\x18\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0estartedOffline:\x04\xf8\xf3(\x05\"\xed\x01\n" +
+	"\x0fstarted_offline\x18\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0estartedOffline:\x04\xf8\xf3(\x05\"\xa4\x02\n" +
 	"\rOutsideReport\x12&\n" +
 	"\x05token\x18\x01 \x01(\v2\x10.tessel.v1.TokenR\x05token\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.tessel.v1.CommitmentStateR\x05state\x12\x0e\n" +
@@ -1833,7 +1906,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x14\n" +
 	"\x05stray\x18\x06 \x01(\bR\x05stray\x12*\n" +
 	"\fkept_unix_ms\x18\a \x01(\x03B\b\xf8\xf3(\x06\x80\xf4(\x01R\n" +
-	"keptUnixMs:\x04\xf8\xf3(\x05\"\xa9\x04\n" +
+	"keptUnixMs\x125\n" +
+	"\aundated\x18\b \x01(\v2\x11.tessel.v1.UptimeB\b\xf8\xf3(\a\x80\xf4(\x01R\aundated:\x04\xf8\xf3(\x05\"\xa9\x04\n" +
 	"\aPromise\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -1920,7 +1994,10 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\aold_key\x18\x01 \x01(\tR\x06oldKey\x12\x17\n" +
 	"\anew_key\x18\x02 \x01(\tR\x06newKey\x12&\n" +
 	"\x05basis\x18\x03 \x01(\x0e2\x10.tessel.v1.BasisR\x05basis\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason*?\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"2\n" +
+	"\x06Uptime\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x0e\n" +
+	"\x02ms\x18\x02 \x01(\x04R\x02ms:\x04\xf8\xf3(\a*?\n" +
 	"\x04Term\x12\x14\n" +
 	"\x10TERM_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05AFTER\x10\x01\x12\x10\n" +
@@ -1962,7 +2039,7 @@ func file_tessel_v1_commitment_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_commitment_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tessel_v1_commitment_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tessel_v1_commitment_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tessel_v1_commitment_proto_goTypes = []any{
 	(Term)(0),                     // 0: tessel.v1.Term
 	(CommitmentState)(0),          // 1: tessel.v1.CommitmentState
@@ -1979,7 +2056,8 @@ var file_tessel_v1_commitment_proto_goTypes = []any{
 	(*Settlement)(nil),            // 12: tessel.v1.Settlement
 	(*CommitmentChange)(nil),      // 13: tessel.v1.CommitmentChange
 	(*FreshKey)(nil),              // 14: tessel.v1.FreshKey
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*Uptime)(nil),                // 15: tessel.v1.Uptime
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
 }
 var file_tessel_v1_commitment_proto_depIdxs = []int32{
 	1,  // 0: tessel.v1.Commitment.state:type_name -> tessel.v1.CommitmentState
@@ -1990,36 +2068,38 @@ var file_tessel_v1_commitment_proto_depIdxs = []int32{
 	12, // 5: tessel.v1.Commitment.contradiction:type_name -> tessel.v1.Settlement
 	10, // 6: tessel.v1.Commitment.wait:type_name -> tessel.v1.Wait
 	12, // 7: tessel.v1.Commitment.pending_ruling:type_name -> tessel.v1.Settlement
-	15, // 8: tessel.v1.Commitment.not_before:type_name -> google.protobuf.Timestamp
+	16, // 8: tessel.v1.Commitment.not_before:type_name -> google.protobuf.Timestamp
 	6,  // 9: tessel.v1.Commitment.acceptance:type_name -> tessel.v1.Acceptance
 	8,  // 10: tessel.v1.Commitment.stray_report:type_name -> tessel.v1.OutsideReport
-	15, // 11: tessel.v1.Acceptance.report_by:type_name -> google.protobuf.Timestamp
+	16, // 11: tessel.v1.Acceptance.report_by:type_name -> google.protobuf.Timestamp
 	11, // 12: tessel.v1.Acceptance.call:type_name -> tessel.v1.Release
-	11, // 13: tessel.v1.Token.release:type_name -> tessel.v1.Release
-	7,  // 14: tessel.v1.OutsideReport.token:type_name -> tessel.v1.Token
-	1,  // 15: tessel.v1.OutsideReport.state:type_name -> tessel.v1.CommitmentState
-	15, // 16: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
-	2,  // 17: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
-	15, // 18: tessel.v1.Promise.earliest_start:type_name -> google.protobuf.Timestamp
-	15, // 19: tessel.v1.Promise.latest_start:type_name -> google.protobuf.Timestamp
-	4,  // 20: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
-	1,  // 21: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
-	3,  // 22: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
-	9,  // 23: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
-	12, // 24: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
-	12, // 25: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
-	14, // 26: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
-	6,  // 27: tessel.v1.CommitmentChange.accept:type_name -> tessel.v1.Acceptance
-	8,  // 28: tessel.v1.CommitmentChange.stray_report:type_name -> tessel.v1.OutsideReport
-	7,  // 29: tessel.v1.CommitmentChange.token:type_name -> tessel.v1.Token
-	0,  // 30: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
-	15, // 31: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
-	3,  // 32: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	15, // 13: tessel.v1.Acceptance.undated:type_name -> tessel.v1.Uptime
+	11, // 14: tessel.v1.Token.release:type_name -> tessel.v1.Release
+	7,  // 15: tessel.v1.OutsideReport.token:type_name -> tessel.v1.Token
+	1,  // 16: tessel.v1.OutsideReport.state:type_name -> tessel.v1.CommitmentState
+	15, // 17: tessel.v1.OutsideReport.undated:type_name -> tessel.v1.Uptime
+	16, // 18: tessel.v1.Promise.deadline:type_name -> google.protobuf.Timestamp
+	2,  // 19: tessel.v1.Promise.repeat:type_name -> tessel.v1.Repeat
+	16, // 20: tessel.v1.Promise.earliest_start:type_name -> google.protobuf.Timestamp
+	16, // 21: tessel.v1.Promise.latest_start:type_name -> google.protobuf.Timestamp
+	4,  // 22: tessel.v1.Wait.cause:type_name -> tessel.v1.Wait.Cause
+	1,  // 23: tessel.v1.Settlement.state:type_name -> tessel.v1.CommitmentState
+	3,  // 24: tessel.v1.Settlement.basis:type_name -> tessel.v1.Basis
+	9,  // 25: tessel.v1.CommitmentChange.open:type_name -> tessel.v1.Promise
+	12, // 26: tessel.v1.CommitmentChange.settle:type_name -> tessel.v1.Settlement
+	12, // 27: tessel.v1.CommitmentChange.contradict:type_name -> tessel.v1.Settlement
+	14, // 28: tessel.v1.CommitmentChange.fresh_key:type_name -> tessel.v1.FreshKey
+	6,  // 29: tessel.v1.CommitmentChange.accept:type_name -> tessel.v1.Acceptance
+	8,  // 30: tessel.v1.CommitmentChange.stray_report:type_name -> tessel.v1.OutsideReport
+	7,  // 31: tessel.v1.CommitmentChange.token:type_name -> tessel.v1.Token
+	0,  // 32: tessel.v1.CommitmentChange.unmet:type_name -> tessel.v1.Term
+	16, // 33: tessel.v1.CommitmentChange.not_before:type_name -> google.protobuf.Timestamp
+	3,  // 34: tessel.v1.FreshKey.basis:type_name -> tessel.v1.Basis
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_commitment_proto_init() }
@@ -2051,7 +2131,7 @@ func file_tessel_v1_commitment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_commitment_proto_rawDesc), len(file_tessel_v1_commitment_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

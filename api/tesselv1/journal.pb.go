@@ -115,7 +115,11 @@ type Entry struct {
 	// One of its events may be the journal's first of that type and version. From then on only a host that reads them is given the subject.
 	NewForm bool `protobuf:"varint,77,opt,name=new_form,json=newForm,proto3" json:"new_form,omitempty"`
 	// Set if the subject's timers and harmless commitments whose echoes were spent are new work from this step on.
-	EndsEcho      *EchoEnding `protobuf:"bytes,410,opt,name=ends_echo,json=endsEcho,proto3" json:"ends_echo,omitempty"`
+	EndsEcho *EchoEnding `protobuf:"bytes,410,opt,name=ends_echo,json=endsEcho,proto3" json:"ends_echo,omitempty"`
+	// Rulings that were accepted, and had no effect.
+	OvertakenRulings []*OvertakenRuling `protobuf:"bytes,700,rep,name=overtaken_rulings,json=overtakenRulings,proto3" json:"overtaken_rulings,omitempty"`
+	// Set if a tractor had rebooted, and not heard its site since. The step was then taken at `time` or later.
+	Undated       *Uptime `protobuf:"bytes,701,opt,name=undated,proto3" json:"undated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +294,74 @@ func (x *Entry) GetEndsEcho() *EchoEnding {
 	return nil
 }
 
+func (x *Entry) GetOvertakenRulings() []*OvertakenRuling {
+	if x != nil {
+		return x.OvertakenRulings
+	}
+	return nil
+}
+
+func (x *Entry) GetUndated() *Uptime {
+	if x != nil {
+		return x.Undated
+	}
+	return nil
+}
+
+// OvertakenRuling is one whose commitment was settled before its subject's host could apply it.
+type OvertakenRuling struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Commitment string                 `protobuf:"bytes,1,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	// What the operator found.
+	Settlement    *Settlement `protobuf:"bytes,2,opt,name=settlement,proto3" json:"settlement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OvertakenRuling) Reset() {
+	*x = OvertakenRuling{}
+	mi := &file_tessel_v1_journal_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OvertakenRuling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OvertakenRuling) ProtoMessage() {}
+
+func (x *OvertakenRuling) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_v1_journal_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OvertakenRuling.ProtoReflect.Descriptor instead.
+func (*OvertakenRuling) Descriptor() ([]byte, []int) {
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OvertakenRuling) GetCommitment() string {
+	if x != nil {
+		return x.Commitment
+	}
+	return ""
+}
+
+func (x *OvertakenRuling) GetSettlement() *Settlement {
+	if x != nil {
+		return x.Settlement
+	}
+	return nil
+}
+
 // Retirement ends a subject for good. It is empty if the subject itself decided that.
 type Retirement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -301,7 +373,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[1]
+	mi := &file_tessel_v1_journal_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +385,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[1]
+	mi := &file_tessel_v1_journal_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +398,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{1}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Retirement) GetBy() string {
@@ -360,7 +432,7 @@ type EchoEnding struct {
 
 func (x *EchoEnding) Reset() {
 	*x = EchoEnding{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[2]
+	mi := &file_tessel_v1_journal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +444,7 @@ func (x *EchoEnding) String() string {
 func (*EchoEnding) ProtoMessage() {}
 
 func (x *EchoEnding) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[2]
+	mi := &file_tessel_v1_journal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +457,7 @@ func (x *EchoEnding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EchoEnding.ProtoReflect.Descriptor instead.
 func (*EchoEnding) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{2}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EchoEnding) GetBy() string {
@@ -438,7 +510,7 @@ type JournalEntry struct {
 
 func (x *JournalEntry) Reset() {
 	*x = JournalEntry{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[3]
+	mi := &file_tessel_v1_journal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +522,7 @@ func (x *JournalEntry) String() string {
 func (*JournalEntry) ProtoMessage() {}
 
 func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[3]
+	mi := &file_tessel_v1_journal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +535,7 @@ func (x *JournalEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
 func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{3}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JournalEntry) GetEntry() *Entry {
@@ -499,7 +571,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[4]
+	mi := &file_tessel_v1_journal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +583,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[4]
+	mi := &file_tessel_v1_journal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +596,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{4}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Event) GetType() string {
@@ -563,7 +635,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[5]
+	mi := &file_tessel_v1_journal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +647,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[5]
+	mi := &file_tessel_v1_journal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +660,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{5}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Begin) GetHost() *Host {
@@ -629,7 +701,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[6]
+	mi := &file_tessel_v1_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +713,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[6]
+	mi := &file_tessel_v1_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +726,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{6}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Host) GetName() string {
@@ -704,7 +776,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[7]
+	mi := &file_tessel_v1_journal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +788,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[7]
+	mi := &file_tessel_v1_journal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +801,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{7}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HandOver) GetTo() string {
@@ -762,7 +834,7 @@ type Handled struct {
 
 func (x *Handled) Reset() {
 	*x = Handled{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	mi := &file_tessel_v1_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +846,7 @@ func (x *Handled) String() string {
 func (*Handled) ProtoMessage() {}
 
 func (x *Handled) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[8]
+	mi := &file_tessel_v1_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +859,7 @@ func (x *Handled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handled.ProtoReflect.Descriptor instead.
 func (*Handled) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{8}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Handled) GetId() *RequestID {
@@ -842,7 +914,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[9]
+	mi := &file_tessel_v1_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +926,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[9]
+	mi := &file_tessel_v1_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +939,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{9}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cause) GetCommand() string {
@@ -918,7 +990,7 @@ type Parking struct {
 
 func (x *Parking) Reset() {
 	*x = Parking{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[10]
+	mi := &file_tessel_v1_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1002,7 @@ func (x *Parking) String() string {
 func (*Parking) ProtoMessage() {}
 
 func (x *Parking) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[10]
+	mi := &file_tessel_v1_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1015,7 @@ func (x *Parking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parking.ProtoReflect.Descriptor instead.
 func (*Parking) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{10}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Parking) GetCause() *Cause {
@@ -979,7 +1051,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[11]
+	mi := &file_tessel_v1_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1063,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[11]
+	mi := &file_tessel_v1_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1076,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{11}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Message) GetTo() string {
@@ -1044,7 +1116,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[12]
+	mi := &file_tessel_v1_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1128,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[12]
+	mi := &file_tessel_v1_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1141,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{12}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Timer) GetName() string {
@@ -1118,7 +1190,7 @@ type TractorPresence struct {
 
 func (x *TractorPresence) Reset() {
 	*x = TractorPresence{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[13]
+	mi := &file_tessel_v1_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1202,7 @@ func (x *TractorPresence) String() string {
 func (*TractorPresence) ProtoMessage() {}
 
 func (x *TractorPresence) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[13]
+	mi := &file_tessel_v1_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1215,7 @@ func (x *TractorPresence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TractorPresence.ProtoReflect.Descriptor instead.
 func (*TractorPresence) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{13}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TractorPresence) GetSubject() string {
@@ -1179,7 +1251,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[14]
+	mi := &file_tessel_v1_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1263,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[14]
+	mi := &file_tessel_v1_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1276,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{14}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Snapshot) GetPosition() uint64 {
@@ -1273,7 +1345,7 @@ type Provenance struct {
 
 func (x *Provenance) Reset() {
 	*x = Provenance{}
-	mi := &file_tessel_v1_journal_proto_msgTypes[15]
+	mi := &file_tessel_v1_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1357,7 @@ func (x *Provenance) String() string {
 func (*Provenance) ProtoMessage() {}
 
 func (x *Provenance) ProtoReflect() protoreflect.Message {
-	mi := &file_tessel_v1_journal_proto_msgTypes[15]
+	mi := &file_tessel_v1_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1370,7 @@ func (x *Provenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Provenance.ProtoReflect.Descriptor instead.
 func (*Provenance) Descriptor() ([]byte, []int) {
-	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{15}
+	return file_tessel_v1_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Provenance) GetBuild() uint64 {
@@ -1333,7 +1405,7 @@ var File_tessel_v1_journal_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xad\x06\n" +
+	"\x17tessel/v1/journal.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1atessel/v1/commitment.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xb9\a\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -1355,7 +1427,16 @@ const file_tessel_v1_journal_proto_rawDesc = "" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12*\n" +
 	"\x06parked\x182 \x01(\v2\x12.tessel.v1.ParkingR\x06parked\x12\x19\n" +
 	"\bnew_form\x18M \x01(\bR\anewForm\x123\n" +
-	"\tends_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingR\bendsEcho\":\n" +
+	"\tends_echo\x18\x9a\x03 \x01(\v2\x15.tessel.v1.EchoEndingR\bendsEcho\x12R\n" +
+	"\x11overtaken_rulings\x18\xbc\x05 \x03(\v2\x1a.tessel.v1.OvertakenRulingB\b\xf8\xf3(\a\x80\xf4(\x01R\x10overtakenRulings\x126\n" +
+	"\aundated\x18\xbd\x05 \x01(\v2\x11.tessel.v1.UptimeB\b\xf8\xf3(\a\x80\xf4(\x01R\aundated\"n\n" +
+	"\x0fOvertakenRuling\x12\x1e\n" +
+	"\n" +
+	"commitment\x18\x01 \x01(\tR\n" +
+	"commitment\x125\n" +
+	"\n" +
+	"settlement\x18\x02 \x01(\v2\x15.tessel.v1.SettlementR\n" +
+	"settlement:\x04\xf8\xf3(\a\":\n" +
 	"\n" +
 	"Retirement\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
@@ -1456,59 +1537,65 @@ func file_tessel_v1_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_tessel_v1_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tessel_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tessel_v1_journal_proto_goTypes = []any{
 	(HostClass)(0),                // 0: tessel.v1.HostClass
 	(*Entry)(nil),                 // 1: tessel.v1.Entry
-	(*Retirement)(nil),            // 2: tessel.v1.Retirement
-	(*EchoEnding)(nil),            // 3: tessel.v1.EchoEnding
-	(*JournalEntry)(nil),          // 4: tessel.v1.JournalEntry
-	(*Event)(nil),                 // 5: tessel.v1.Event
-	(*Begin)(nil),                 // 6: tessel.v1.Begin
-	(*Host)(nil),                  // 7: tessel.v1.Host
-	(*HandOver)(nil),              // 8: tessel.v1.HandOver
-	(*Handled)(nil),               // 9: tessel.v1.Handled
-	(*Cause)(nil),                 // 10: tessel.v1.Cause
-	(*Parking)(nil),               // 11: tessel.v1.Parking
-	(*Message)(nil),               // 12: tessel.v1.Message
-	(*Timer)(nil),                 // 13: tessel.v1.Timer
-	(*TractorPresence)(nil),       // 14: tessel.v1.TractorPresence
-	(*Snapshot)(nil),              // 15: tessel.v1.Snapshot
-	(*Provenance)(nil),            // 16: tessel.v1.Provenance
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
-	(*CommitmentChange)(nil),      // 18: tessel.v1.CommitmentChange
-	(*RequestID)(nil),             // 19: tessel.v1.RequestID
-	(*Refusal)(nil),               // 20: tessel.v1.Refusal
+	(*OvertakenRuling)(nil),       // 2: tessel.v1.OvertakenRuling
+	(*Retirement)(nil),            // 3: tessel.v1.Retirement
+	(*EchoEnding)(nil),            // 4: tessel.v1.EchoEnding
+	(*JournalEntry)(nil),          // 5: tessel.v1.JournalEntry
+	(*Event)(nil),                 // 6: tessel.v1.Event
+	(*Begin)(nil),                 // 7: tessel.v1.Begin
+	(*Host)(nil),                  // 8: tessel.v1.Host
+	(*HandOver)(nil),              // 9: tessel.v1.HandOver
+	(*Handled)(nil),               // 10: tessel.v1.Handled
+	(*Cause)(nil),                 // 11: tessel.v1.Cause
+	(*Parking)(nil),               // 12: tessel.v1.Parking
+	(*Message)(nil),               // 13: tessel.v1.Message
+	(*Timer)(nil),                 // 14: tessel.v1.Timer
+	(*TractorPresence)(nil),       // 15: tessel.v1.TractorPresence
+	(*Snapshot)(nil),              // 16: tessel.v1.Snapshot
+	(*Provenance)(nil),            // 17: tessel.v1.Provenance
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*CommitmentChange)(nil),      // 19: tessel.v1.CommitmentChange
+	(*Uptime)(nil),                // 20: tessel.v1.Uptime
+	(*Settlement)(nil),            // 21: tessel.v1.Settlement
+	(*RequestID)(nil),             // 22: tessel.v1.RequestID
+	(*Refusal)(nil),               // 23: tessel.v1.Refusal
 }
 var file_tessel_v1_journal_proto_depIdxs = []int32{
-	17, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
-	6,  // 1: tessel.v1.Entry.begin:type_name -> tessel.v1.Begin
-	9,  // 2: tessel.v1.Entry.request:type_name -> tessel.v1.Handled
-	5,  // 3: tessel.v1.Entry.events:type_name -> tessel.v1.Event
-	18, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
-	12, // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
-	13, // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
-	8,  // 7: tessel.v1.Entry.hand_over:type_name -> tessel.v1.HandOver
-	10, // 8: tessel.v1.Entry.cause:type_name -> tessel.v1.Cause
-	2,  // 9: tessel.v1.Entry.retires:type_name -> tessel.v1.Retirement
-	11, // 10: tessel.v1.Entry.parked:type_name -> tessel.v1.Parking
-	3,  // 11: tessel.v1.Entry.ends_echo:type_name -> tessel.v1.EchoEnding
-	1,  // 12: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
-	7,  // 13: tessel.v1.Begin.host:type_name -> tessel.v1.Host
-	0,  // 14: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
-	19, // 15: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
-	20, // 16: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
-	10, // 17: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
-	19, // 18: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
-	20, // 19: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
-	17, // 20: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
-	14, // 21: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
-	16, // 22: tessel.v1.Snapshot.provenance:type_name -> tessel.v1.Provenance
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 0: tessel.v1.Entry.time:type_name -> google.protobuf.Timestamp
+	7,  // 1: tessel.v1.Entry.begin:type_name -> tessel.v1.Begin
+	10, // 2: tessel.v1.Entry.request:type_name -> tessel.v1.Handled
+	6,  // 3: tessel.v1.Entry.events:type_name -> tessel.v1.Event
+	19, // 4: tessel.v1.Entry.commitments:type_name -> tessel.v1.CommitmentChange
+	13, // 5: tessel.v1.Entry.messages:type_name -> tessel.v1.Message
+	14, // 6: tessel.v1.Entry.timers:type_name -> tessel.v1.Timer
+	9,  // 7: tessel.v1.Entry.hand_over:type_name -> tessel.v1.HandOver
+	11, // 8: tessel.v1.Entry.cause:type_name -> tessel.v1.Cause
+	3,  // 9: tessel.v1.Entry.retires:type_name -> tessel.v1.Retirement
+	12, // 10: tessel.v1.Entry.parked:type_name -> tessel.v1.Parking
+	4,  // 11: tessel.v1.Entry.ends_echo:type_name -> tessel.v1.EchoEnding
+	2,  // 12: tessel.v1.Entry.overtaken_rulings:type_name -> tessel.v1.OvertakenRuling
+	20, // 13: tessel.v1.Entry.undated:type_name -> tessel.v1.Uptime
+	21, // 14: tessel.v1.OvertakenRuling.settlement:type_name -> tessel.v1.Settlement
+	1,  // 15: tessel.v1.JournalEntry.entry:type_name -> tessel.v1.Entry
+	8,  // 16: tessel.v1.Begin.host:type_name -> tessel.v1.Host
+	0,  // 17: tessel.v1.Host.class:type_name -> tessel.v1.HostClass
+	22, // 18: tessel.v1.Handled.id:type_name -> tessel.v1.RequestID
+	23, // 19: tessel.v1.Handled.refusal:type_name -> tessel.v1.Refusal
+	11, // 20: tessel.v1.Parking.cause:type_name -> tessel.v1.Cause
+	22, // 21: tessel.v1.Parking.request:type_name -> tessel.v1.RequestID
+	23, // 22: tessel.v1.Parking.failure:type_name -> tessel.v1.Refusal
+	18, // 23: tessel.v1.Timer.due:type_name -> google.protobuf.Timestamp
+	15, // 24: tessel.v1.Timer.when:type_name -> tessel.v1.TractorPresence
+	17, // 25: tessel.v1.Snapshot.provenance:type_name -> tessel.v1.Provenance
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tessel_v1_journal_proto_init() }
@@ -1525,7 +1612,7 @@ func file_tessel_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_v1_journal_proto_rawDesc), len(file_tessel_v1_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

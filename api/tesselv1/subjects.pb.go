@@ -1150,7 +1150,11 @@ type ListCommitmentsRequest struct {
 	// Only those that were opened before this, by the time of that entry.
 	OpenedBefore *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=opened_before,json=openedBefore,proto3" json:"opened_before,omitempty"`
 	// If set, only those whose `reopened` has this value.
-	Reopened      *bool `protobuf:"varint,24,opt,name=reopened,proto3,oneof" json:"reopened,omitempty"`
+	Reopened *bool `protobuf:"varint,24,opt,name=reopened,proto3,oneof" json:"reopened,omitempty"`
+	// Only those for this destination.
+	Destination string `protobuf:"bytes,25,opt,name=destination,proto3" json:"destination,omitempty"`
+	// Only those that show a contradiction or a stray report.
+	Contradicted  bool `protobuf:"varint,26,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1272,6 +1276,20 @@ func (x *ListCommitmentsRequest) GetOpenedBefore() *timestamppb.Timestamp {
 func (x *ListCommitmentsRequest) GetReopened() bool {
 	if x != nil && x.Reopened != nil {
 		return *x.Reopened
+	}
+	return false
+}
+
+func (x *ListCommitmentsRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *ListCommitmentsRequest) GetContradicted() bool {
+	if x != nil {
+		return x.Contradicted
 	}
 	return false
 }
@@ -2031,7 +2049,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"e\n" +
 	"\fRejectedPage\x12-\n" +
 	"\x05steps\x18\x01 \x03(\v2\x17.tessel.v1.RejectedStepR\x05steps\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd2\x03\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa4\x04\n" +
 	"\x16ListCommitmentsRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x122\n" +
@@ -2048,7 +2066,9 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\vname_prefix\x18\x16 \x01(\tR\n" +
 	"namePrefix\x12?\n" +
 	"\ropened_before\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\fopenedBefore\x12\x1f\n" +
-	"\breopened\x18\x18 \x01(\bH\x00R\breopened\x88\x01\x01B\v\n" +
+	"\breopened\x18\x18 \x01(\bH\x00R\breopened\x88\x01\x01\x12&\n" +
+	"\vdestination\x18\x19 \x01(\tB\x04\xf8\xf3(\aR\vdestination\x12(\n" +
+	"\fcontradicted\x18\x1a \x01(\bB\x04\xf8\xf3(\aR\fcontradictedB\v\n" +
 	"\t_reopened\"q\n" +
 	"\x0eCommitmentPage\x127\n" +
 	"\vcommitments\x18\x01 \x03(\v2\x15.tessel.v1.CommitmentR\vcommitments\x12&\n" +

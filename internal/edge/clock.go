@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/env"
@@ -18,9 +20,6 @@ const (
 	leap = 40 * time.Millisecond
 )
 
-// BelievedStop is the longest stop for which the wall clock's word is taken, and so how far ahead that can put a handler's time.
-const BelievedStop = 10 * time.Minute
-
 // siteClock bounds the site's time by its last word and the uptime since, so the tractor's own wall clock may be wrong by any amount.
 type siteClock struct {
 	env.Clock
@@ -28,8 +27,8 @@ type siteClock struct {
 	// earlier is what the last process of this boot knew. Its upper bound only keeps Now in check: a machine that was
 	// rolled back has the same boot id, so no action may start by it.
 	earlier timeReading
-	// earlierSkew is how far the wall clock was ahead, when an earlier process could last tell.
-	earlierSkew time.Duration
+	// boot tells this boot of the computer from others.
+	boot uint64
 	// awaitedAt is the uptime of the next time that the host waits for.
 	awaitedAt atomic.Int64
 	// leapt says that what was planned or kept by the earlier bounds is off.
@@ -110,37 +109,18 @@ func (r timeReading) asOf(uptime time.Duration) timeReading {
 	return now
 }
 
-// Now is the tractor's own time, as far as that can be the site's.
+// Now is the tractor's own time, as far as that can be the site's. With no upper bound it leaves out the time that the tractor
+// was off, since a wall clock that has gone wrong shows a stop too.
 func (c *siteClock) Now() time.Time {
-	now, _ := c.guess()
-	return now
-}
-
-// guess leaves out a long stop, since a wall clock that has gone wrong shows one too. The time is then the one that timers go by.
-func (c *siteClock) guess() (now time.Time, leavesOutStop bool) {
 	known := c.likely()
-	now = c.byWall(known)
-	if !known.bounded() && !known.Earliest.IsZero() && now.Sub(known.reckoned) > BelievedStop {
-		return known.reckoned, true
+	if !known.bounded() && !known.Earliest.IsZero() {
+		return known.reckoned
 	}
-	return now, false
+	return known.Clamp(c.Clock.Now())
 }
 
-// byWall allows that after a boot with no link, the wall clock may be as wrong as it was, or have been set right. It takes the earlier that is possible.
-func (c *siteClock) byWall(known timeReading) time.Time {
-	wall := c.Clock.Now()
-	if righted := wall.Add(-c.earlierSkew); !known.bounded() && !righted.Before(known.Earliest) && (righted.Before(wall) || wall.Before(known.Earliest)) {
-		return righted
-	}
-	return known.Clamp(wall)
-}
-
-// skew is how far the wall clock is surely ahead of the site's, or last was.
-func (c *siteClock) skew() time.Duration {
-	if known, wall := c.likely(), c.Clock.Now(); known.bounded() {
-		return wall.Sub(known.Clamp(wall))
-	}
-	return c.earlierSkew
+func (c *siteClock) moment() *tesselv1.Uptime {
+	return &tesselv1.Uptime{Boot: c.boot, Ms: uint64(c.Uptime().Milliseconds())}
 }
 
 // hearTime takes the site's time from an answer that has just come.
@@ -168,12 +148,19 @@ func (s localShard) SiteTime() time.Time {
 	return reckoned
 }
 
-// TimeInDoubt implements host.Provisional.
-func (s localShard) TimeInDoubt(now time.Time) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	present, leavesOutStop := s.clock.guess()
-	return leavesOutStop && !s.heardTime || present.Sub(now) > BelievedStop
+// Undated implements host.Provisional.
+func (l *ledger) Undated() *tesselv1.Uptime {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.heardTime || l.clock.likely().bounded() {
+		return nil
+	}
+	return l.clock.moment()
+}
+
+// Age implements host.Provisional.
+func (s localShard) Age(then *tesselv1.Uptime) (time.Duration, bool) {
+	return commitment.Age(then, s.clock.moment())
 }
 
 // likely is the reading, with the last process's upper bound until the site is heard.

@@ -63,35 +63,9 @@ func TestAClockThatWasSeenToBeAheadMovesNoTimerAfterARestartOffline(t *testing.T
 	}, withTLS, withRadios)
 }
 
-func TestAClockThatIsSetRightAfterABootOfflineIsFollowed(t *testing.T) {
-	inYard(t, 3, func(t *testing.T, y *yard) {
-		const off = 20 * time.Second
-		// A computer with no clock of its own starts long ago, or at the time when it stopped.
-		for name, behind := range map[string]time.Duration{"reset": 8760 * time.Hour, "stopped": off} {
-			tr := y.tractor(name)
-			tr.goOffline()
-			tr.kill()
-			time.Sleep(off)
-			cfg := tr.config()
-			clock := &jumpingClock{Clock: cfg.Env.Clock}
-			clock.ahead.Store(int64(-behind))
-			cfg.Env.Clock, cfg.Env.Machine = clock, "another boot"
-			tr.run(cfg)
-
-			clock.ahead.Store(0)
-			now := time.Now()
-			tr.record(tesselv1.Status_PROVISIONAL, "corrected")
-			tr.heal()
-			journal := tr.awaitHolding().journal()
-			step := journal[slices.IndexFunc(journal, func(e *tesselv1.Entry) bool { return len(e.Events) > 0 })]
-			require.WithinDuration(t, now, step.Time.AsTime(), time.Second, name)
-		}
-	})
-}
-
-// errorAfterReboots has a tractor's clock be ahead by one span while it is linked, and by another after two reboots in a lane.
-// It returns how far a handler's time is then off.
-func (y *yard) errorAfterReboots(linked, rebooted time.Duration) time.Duration {
+// lagAfterReboots has a tractor's clock be ahead by one span while it is linked, and by another after two reboots in a lane.
+// It returns how far a handler's time is then behind.
+func (y *yard) lagAfterReboots(linked, rebooted time.Duration) time.Duration {
 	tr := y.park("t1")
 	for boot, ahead := range []time.Duration{linked, rebooted, rebooted} {
 		if boot > 0 {
@@ -112,24 +86,26 @@ func (y *yard) errorAfterReboots(linked, rebooted time.Duration) time.Duration {
 	tr.record(provisional, "timed")
 	tr.heal()
 	journal := tr.awaitHolding().journal()
-	return journal[slices.IndexFunc(journal, func(e *tesselv1.Entry) bool { return len(e.Events) > 0 })].Time.AsTime().Sub(now).Abs()
+	step := journal[slices.IndexFunc(journal, func(e *tesselv1.Entry) bool { return len(e.Events) > 0 })]
+	require.NotNil(y.T, step.Undated)
+	return now.Sub(step.Time.AsTime())
 }
 
-func TestAClockThatWasSeenToBeWrongMisleadsNoHandlerAfterAReboot(t *testing.T) {
+func TestAfterARebootInALaneTheTimeLeavesOutTheStopWhateverTheClockSays(t *testing.T) {
 	const days = 48 * time.Hour
 	for name, ahead := range map[string][2]time.Duration{
 		"right": {}, "ahead": {days, days}, "behind": {-days, -days}, "ahead and set right": {days, 0}, "behind and set right": {-days, 0},
+		"it jumps": {0, days}, "it jumps a little": {0, time.Minute}, "it is reset": {0, -8760 * time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inYard(t, 4, func(t *testing.T, y *yard) { require.Less(t, y.errorAfterReboots(ahead[0], ahead[1]), time.Second) })
+			inYard(t, 4, func(t *testing.T, y *yard) {
+				const off = 40 * time.Second
+				lag := y.lagAfterReboots(ahead[0], ahead[1])
+				require.GreaterOrEqual(t, lag, off)
+				require.Less(t, lag, off+time.Minute)
+			})
 		})
 	}
-}
-
-func TestAClockThatFirstGoesWrongAtARebootMisleadsNoHandler(t *testing.T) {
-	inYard(t, 5, func(t *testing.T, y *yard) {
-		require.Less(t, y.errorAfterReboots(0, 48*time.Hour), time.Hour, "it is taken for a long stop")
-	})
 }
 
 // A wrong clock gives the same readings as the stop, and takes less time to show.

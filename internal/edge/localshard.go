@@ -82,7 +82,7 @@ func (l *ledger) admitStep(submitted *pb.Step) (_ *pb.SpoolRecord, denied *pb.Re
 	if err := entry.UnmarshalVTUnsafe(submitted.Entry); err != nil || entry.Begin != nil {
 		return nil, deny(pb.Verdict_FENCED, refusal.Fenced, "a tractor's host only goes on with an epoch that has begun")
 	}
-	step := &pb.SpooledStep{Position: entry.Position, PreviousHash: submitted.PreviousHash, Entry: submitted.Entry}
+	step := &pb.SpooledStep{Position: entry.Position, PreviousHash: submitted.PreviousHash, Entry: submitted.Entry, Undated: entry.Undated != nil}
 	if denied = l.checkRepeat(entry); denied == nil {
 		denied = l.applyStep(step, entry)
 	}

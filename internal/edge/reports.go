@@ -97,6 +97,9 @@ func (l *ledger) commitment(id string) *tesselv1.Commitment { return l.mirror.Co
 func (b backend) Keep(ctx context.Context, report *tesselv1.Report) error {
 	l, flushed := b.ledger, make(chan *pb.Result, 1)
 	if outside := report.GetOutside(); !outside.State.Settled() {
+		if max(l.Format(), l.data.Format()) >= commitment.KnowsUptimes { // A tractor that has not held its subject on this disk has only the folder's.
+			outside.Undated = l.Undated()
+		}
 		outside.KeptUnixMs = l.clock.Now().UnixMilli()
 	}
 	l.mu.Lock()

@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
@@ -15,6 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/edge/uplink"
+	"github.com/tessel-freight/tessel/internal/host/decide"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/shard"
 )
@@ -23,6 +25,8 @@ const (
 	// A request that finds the subject leaving or arriving is routed again, this often and this far apart.
 	maxReroutes  = 20
 	reroutePause = 10 * time.Millisecond
+	// timeWait covers a new link, and the heartbeat that brings the time.
+	timeWait = 5 * time.Second
 	// maxForwards bounds the requests that wait for the site, or to be routed again.
 	maxForwards = 4096
 	// forwardTime leaves time for the largest reply on the slowest link.
@@ -133,6 +137,8 @@ type trip struct {
 	reroutes       int
 	// came is the uptime at which the tractor got it.
 	came time.Duration
+	// awaitedTime says that it was refused once for a time in doubt.
+	awaitedTime bool
 	// fresh says that the tractor has just made the id, so that it cannot have run.
 	fresh bool
 	// cleared is set once the site has been asked about the id.
@@ -246,7 +252,28 @@ func (t *Tractor) handled(r *trip, receipt *tesselv1.Receipt) {
 		l.due = append(l.due, func() { t.aside(r, t.reroute) })
 		return
 	}
+	if errors.Is(receipt.Refusal, decide.ErrTimeInDoubt) && !r.awaitedTime {
+		r.awaitedTime = true
+		l.due = append(l.due, func() { t.aside(r, t.awaitTime) })
+		return
+	}
 	l.answer(&caller{receipt: receipt, first: r.first, verdict: r.verdict})
+}
+
+// awaitTime keeps a request that names a time while a link is about to tell that.
+func (t *Tractor) awaitTime(ctx context.Context, r *trip) {
+	ctx, cancel := context.WithTimeout(ctx, timeWait)
+	defer cancel()
+	if t.uplink.Try(ctx, func(*uplink.Session) error {
+		for t.ledger.Undated() != nil && ctx.Err() == nil {
+			syncx.Sleep(ctx, reroutePause)
+		}
+		return ctx.Err()
+	}) != nil {
+		r.refuse(decide.ErrTimeInDoubt)
+		return
+	}
+	t.route(r)
 }
 
 // aside goes on with a request in a goroutine of its own.

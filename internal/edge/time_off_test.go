@@ -9,9 +9,7 @@ import (
 
 	"github.com/tessel-freight/tessel"
 	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/edge"
 	"github.com/tessel-freight/tessel/internal/node"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // switchOffInALane ends with a new boot of the computer, which has a sound clock and no link.
@@ -26,7 +24,6 @@ func (tr *tractor) switchOffInALane(off time.Duration, kinds ...kind.Hosted) {
 }
 
 func TestALateCommitmentThatIsCancelledAfterARebootInALaneIsFlagged(t *testing.T) {
-	knownbug.Expect(t, "it is not flagged")
 	k := tessel.Define[int]("hauler")
 	lift := tessel.Action(k, "lift", func(*tessel.Decision, int, tessel.Outcome[string]) {})
 	order := tessel.Command(k, "order", func(d *tessel.Decision, _ int, box string) error {
@@ -57,11 +54,10 @@ func TestALateCommitmentThatIsCancelledAfterARebootInALaneIsFlagged(t *testing.T
 }
 
 func TestWordOfWorkOnBoardAfterALongStopHasItsWholeSpan(t *testing.T) {
-	knownbug.Expect(t, "it is in doubt")
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		id, token := tr.accepted("to the crane", "")
-		tr.switchOffInALane(edge.BelievedStop+time.Minute, y.kinds()...)
+		tr.switchOffInALane(11*time.Minute, y.kinds()...)
 		y.told(tr.onBoard().ReportWorking(y.ctx, token, ""))
 		tr.heal()
 		tr.awaitHolding()

@@ -20,8 +20,6 @@ const (
 	writeTimeEvery, flushTimeEvery = time.Second, time.Minute
 	// timeSlotBytes keeps the slots in different blocks.
 	timeSlotBytes = 4096
-	// skewStep is how far the wall clock must have moved for that to be worth a flush.
-	skewStep = 2 * time.Second
 )
 
 // timeFile keeps the lower bound on the site's time, without which a tractor that starts in a lane fires nothing.
@@ -29,8 +27,6 @@ const (
 type timeFile struct {
 	vfs.File
 	machine, flushes uint64
-	// skew is as in siteClock. It follows a slot with a sum of its own, where version 5 does not look.
-	skew time.Duration
 }
 
 // timeSlot is a time that the site's clock had reached at an uptime of one boot of the computer.
@@ -43,6 +39,8 @@ type timeSlot struct {
 	UnreachedUnixMS int64
 }
 
+func bootOf(machine env.Env) uint64 { return xxhash.Sum64String(machine.Machine) }
+
 // openTimeFile knows no latest time after a boot, since nothing says for how long the tractor was off.
 func openTimeFile(machine env.Env, data *datadir.Folder) (*timeFile, timeReading, error) {
 	now, path := machine.Clock.Uptime(), data.Path(timeFileName)
@@ -51,11 +49,11 @@ func openTimeFile(machine env.Env, data *datadir.Folder) (*timeFile, timeReading
 	if err != nil {
 		return nil, kept, err
 	}
-	f := &timeFile{File: file, machine: xxhash.Sum64String(machine.Machine)}
+	f := &timeFile{File: file, machine: bootOf(machine)}
 	for i := range int64(2) {
-		if slot, skew, whole := f.read(i); whole && slot.Flushes >= f.flushes {
+		if slot, whole := f.read(i); whole && slot.Flushes >= f.flushes {
 			f.flushes, kept.Earliest, kept.at = slot.Flushes, time.UnixMilli(slot.ReachedUnixMS), now
-			f.skew, kept.reckoned, kept.Latest = skew, kept.Earliest.Add(slot.Allowance), env.Unbounded.Latest
+			kept.reckoned, kept.Latest = kept.Earliest.Add(slot.Allowance), env.Unbounded.Latest
 			if slot.Machine == f.machine && slot.Uptime <= now {
 				if kept.at = slot.Uptime; slot.UnreachedUnixMS != 0 {
 					kept.Latest = time.UnixMilli(slot.UnreachedUnixMS)
@@ -66,18 +64,12 @@ func openTimeFile(machine env.Env, data *datadir.Folder) (*timeFile, timeReading
 	return f, kept, errors.Join(f.flush(), env.SyncDir(machine.FS, machine.FS.PathDir(path)))
 }
 
-func (f *timeFile) read(index int64) (slot timeSlot, skew time.Duration, whole bool) {
+func (f *timeFile) read(index int64) (slot timeSlot, whole bool) {
 	data := make([]byte, timeSlotBytes)
-	_, _ = f.ReadAt(data, index*timeSlotBytes) // The sums tell what was read.
-	summed := func(end int) bool { return xxhash.Sum64(data[:end]) == binary.LittleEndian.Uint64(data[end:]) }
+	_, _ = f.ReadAt(data, index*timeSlotBytes) // The sum tells what was read.
 	end, err := binary.Decode(data, binary.LittleEndian, &slot)
-	if summed(end + 16) {
-		skew = time.Duration(binary.LittleEndian.Uint64(data[end+8:]))
-	}
-	return slot, skew, err == nil && summed(end)
+	return slot, err == nil && xxhash.Sum64(data[:end]) == binary.LittleEndian.Uint64(data[end:])
 }
-
-func withSum(data []byte) []byte { return binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)) }
 
 func (f *timeFile) write(known timeReading) error {
 	if known.Earliest.IsZero() {
@@ -89,7 +81,7 @@ func (f *timeFile) write(known timeReading) error {
 	}
 	data, err := binary.Append(nil, binary.LittleEndian, slot)
 	if err == nil {
-		_, err = f.WriteAt(withSum(binary.LittleEndian.AppendUint64(withSum(data), uint64(f.skew))), int64(f.flushes%2)*timeSlotBytes)
+		_, err = f.WriteAt(binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)), int64(f.flushes%2)*timeSlotBytes)
 	}
 	return err
 }
@@ -106,7 +98,7 @@ func (f *timeFile) flush() error {
 func (c *siteClock) keep(ctx context.Context, file *timeFile, failed func(error)) {
 	ticker := time.NewTicker(writeTimeEvery)
 	defer ticker.Stop()
-	for flushedAt, flushedSkew := c.Uptime(), file.skew; ; {
+	for flushedAt := c.Uptime(); ; {
 		var gap time.Duration
 		select {
 		case <-ctx.Done():
@@ -116,10 +108,9 @@ func (c *siteClock) keep(ctx context.Context, file *timeFile, failed func(error)
 			gap = c.flushGap(flushedAt)
 		}
 		now := c.likely()
-		file.skew = c.skew()
 		err := file.write(now)
-		if err == nil && (now.at >= flushedAt+gap || (file.skew-flushedSkew).Abs() >= skewStep) {
-			flushedAt, flushedSkew, err = now.at, file.skew, file.flush()
+		if err == nil && now.at >= flushedAt+gap {
+			flushedAt, err = now.at, file.flush()
 		}
 		failed(err)
 	}
@@ -144,11 +135,10 @@ func (t *Tractor) keepTime() *siteClock {
 		}
 	}
 	file, kept, err := openTimeFile(t.cfg.Env, t.data)
-	clock.earlier = kept
+	clock.earlier, clock.boot = kept, bootOf(t.cfg.Env)
 	kept.Latest = env.Unbounded.Latest
 	clock.last.Store(&kept)
 	if warn(err); file != nil {
-		clock.earlierSkew = file.skew
 		keeper := syncx.NewGroup()
 		t.parts.Add(file.Close)
 		t.parts.AddStop(keeper.Stop)

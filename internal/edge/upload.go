@@ -55,6 +55,7 @@ type batch struct {
 	// first is the position of its first entry, and end the offset after it.
 	first, end uint64
 	last       *pb.SpooledStep
+	undated    bool
 	result     atomic.Pointer[pb.Result]
 }
 
@@ -97,7 +98,9 @@ func (u *uploader) send() error {
 		} else if err != nil {
 			return err
 		}
-		b.Anchored = len(u.underWay) == 0
+		if b.Anchored = len(u.underWay) == 0; b.undated {
+			b.Sent = l.clock.moment()
+		}
 		u.next, u.underWay = b.end, append(u.underWay, b)
 		landed := func(result *pb.Result) {
 			b.result.Store(result)
@@ -152,6 +155,7 @@ func (u *uploader) read(end uint64) (*batch, error) {
 
 func (b *batch) add(record *pb.SpoolRecord) {
 	b.Snapshot = cmp.Or(record.GetSnapshot(), b.Snapshot)
+	b.undated = b.undated || record.GetStep().GetUndated() || record.GetReport().GetOutside().GetUndated() != nil
 	if report := record.GetReport(); report != nil {
 		b.Reports = append(b.Reports, report)
 	}

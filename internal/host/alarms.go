@@ -110,10 +110,15 @@ type acceptanceID struct {
 	reportBy   int64
 }
 
-// reportDue goes by the uptime for an acceptance that is dated in the future, since the site's clocks were ahead then or are behind now.
+// reportDue goes by the uptime for an acceptance that is undated, or is dated in the future, since the site's clocks were ahead then or are behind now.
 // earlier is a.misdated as the last look left it.
 func (a *incarnation) reportDue(c *tesselv1.Commitment, now env.Bounds, earlier map[acceptanceID]time.Duration) time.Time {
 	p, due, longest := a.table.host.provisional, c.Acceptance.ReportBy.AsTime(), commitment.LongestSilence(c)
+	if heard := c.Acceptance.Undated; heard != nil && p != nil {
+		if age, known := p.Age(heard); known {
+			return now.Earliest.Add(time.Duration(c.ReportWithinMs)*time.Millisecond - age)
+		}
+	}
 	id := acceptanceID{c.Id, commitment.ReportBy(c)}
 	if p == nil || earlier[id] == 0 && due.Sub(p.SiteTime()) <= longest {
 		return due

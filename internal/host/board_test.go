@@ -32,7 +32,8 @@ func (*board) MayExpire(*tesselv1.Commitment) bool                   { return tr
 func (*board) AwaitsTime(time.Duration)                              {}
 func (*board) PutOffHandlers() []string                              { return nil }
 func (*board) Linked() bool                                          { return false }
-func (*board) TimeInDoubt(time.Time) bool                            { return false }
+func (*board) Undated() *tesselv1.Uptime                             { return nil }
+func (*board) Age(*tesselv1.Uptime) (time.Duration, bool)            { return 0, false }
 func (*board) SiteTime() time.Time                                   { return time.Now() }
 func (*board) Confirm(context.Context, *pb.Confirm) *pb.Result       { return pb.Accepted }
 func (*board) ResumesReplay() bool                                   { return false }

@@ -156,10 +156,15 @@ func (a *incarnation) SiteTime(own time.Time) time.Time {
 	return own
 }
 
-// TimeInDoubt implements decide.Host.
-func (a *incarnation) TimeInDoubt(own time.Time) bool {
-	p := a.table.host.provisional
-	return p != nil && p.TimeInDoubt(own)
+// startDraft asks whether a tractor knows the time before it reads the clock, since a link may come between the two.
+func (a *incarnation) startDraft() {
+	var undated *tesselv1.Uptime
+	if p := a.table.host.provisional; p != nil {
+		undated, a.kit.now = p.Undated(), time.Time{}
+	}
+	if a.draft.Start(a.view, a, a.kit.stepTime()); undated != nil {
+		a.draft.Undate(undated)
+	}
 }
 
 // OutboxFull implements decide.Host.

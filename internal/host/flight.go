@@ -106,7 +106,7 @@ func (a *incarnation) draftStep(cause any) *flight {
 	a.beginDeciding()
 	f := flightFor(cause)
 	f.work, f.view, f.cause, a.kit.drafted = a.work, a.view, cause, f
-	a.draft.Start(a.view, a, a.kit.stepTime())
+	a.startDraft()
 	if refused, found := a.refusals[cause]; found {
 		a.draft.Skip(refused.lost)
 		a.draft.BarRetirement(refused.cannotRetire)

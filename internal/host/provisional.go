@@ -33,8 +33,10 @@ type Provisional interface {
 	SpoolFull() bool
 	// SiteTime is a time that the site's clock has reached. The host's own may be wrong by any amount.
 	SiteTime() time.Time
-	// TimeInDoubt reports whether a time that the host's clock has just shown may be far behind.
-	TimeInDoubt(now time.Time) bool
+	// Undated is the present moment while the host's clock may be far behind, and nil from then on.
+	Undated() *tesselv1.Uptime
+	// Age is the time since such a moment, unless the computer has rebooted.
+	Age(then *tesselv1.Uptime) (age time.Duration, known bool)
 	// Confirm puts a question to the shard itself. It returns nil only when ctx ends.
 	Confirm(ctx context.Context, confirm *pb.Confirm) *pb.Result
 	// ResumesReplay reports whether an image's snapshot is only a replay's progress, which no other build may use.

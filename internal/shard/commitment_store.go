@@ -62,6 +62,9 @@ func (s *commitmentStore) commit(d *draft) {
 	h, floorLeft := d.head, false
 	for _, e := range d.commitments.list {
 		s.noteCrossedRuling(h, e)
+		if d.entry.GetUndated() != nil {
+			s.dateStep(d, e)
+		}
 		if s.folds() {
 			s.classify(h, e.before, e.after)
 		}

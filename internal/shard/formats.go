@@ -169,6 +169,8 @@ const (
 	rejectedStepsLeaveEvidence rule = commitment.KeepsEvidence
 	// A rejected hand-back, or a call's acceptance, counts only for the release that it names.
 	handBacksNameReleases rule = commitment.NamesReleases
+	// What a tractor records while it does not know the time is dated by its uptime.
+	undatedStepsAreDated rule = commitment.KnowsUptimes
 )
 
 // Restores and forced recoveries.

@@ -86,6 +86,8 @@ type applying struct {
 	mirrors bool
 	// applied gathers what this call of Apply has done.
 	applied Applied
+	// uploadSent is as in datingBy.
+	uploadSent *tesselv1.Uptime
 }
 
 // common is what every part of a machine may use: the rows, the heads and the batch.

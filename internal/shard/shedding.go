@@ -30,8 +30,9 @@ type shedding struct {
 }
 
 // sheddable is false for a commitment that shows more than its entries through its settlement do, or whose handler is to run again.
-func sheddable(c *tesselv1.Commitment) bool {
-	return c.State.Settled() && c.HandlerFailures == 0 && c.Contradiction == nil && c.StrayReport == nil &&
+func sheddable(row *commitment.Record) bool {
+	c := row.Commitment
+	return c.State.Settled() && !row.FoundLate && c.HandlerFailures == 0 && c.Contradiction == nil && c.StrayReport == nil &&
 		c.EchoMs == 0 && !c.Reopened && !commitment.OfRejectedStep(c)
 }
 
@@ -66,7 +67,7 @@ func (s *commitmentStore) findFirstDue() {
 
 // shedLater queues a record that has just been stored, if it is lasting and may go.
 func (s *commitmentStore) shedLater(row *commitment.Record) {
-	if c := row.Commitment; !isTransient(row) && s.folds() && sheddable(c) {
+	if c := row.Commitment; !isTransient(row) && s.folds() && sheddable(row) {
 		due := (*s.shedding.clock/shedTogetherMS+1)*shedTogetherMS + uint64(keptSettled.Milliseconds())
 		s.out.put(sheddingTable.key().number(due).text(c.Subject).last(c.Id), nil)
 		s.shedding.firstDue = min(s.shedding.firstDue, due)
@@ -193,7 +194,7 @@ func (s *shedder) passOldRow(row *commitment.Record) {
 
 func (s *shedder) shedUnlessNeeded(row *commitment.Record) {
 	switch c := row.Commitment; {
-	case !sheddable(c):
+	case !sheddable(row):
 	case slices.Contains(s.neededBy(c.Subject), c.Id):
 		s.shedLater(row)
 	default:

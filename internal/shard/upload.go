@@ -29,6 +29,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	}
 	mayWait := m.mayHoldBack(h)
 	defer m.blind(h.position)()
+	defer m.datingBy(u.Sent)()
 	for i, entry := range u.Entries {
 		if u.Forbidden != nil && m.mightSave(h, m.listable(entry)) {
 			return refuse(u.Forbidden.CloneVT())
@@ -87,6 +88,7 @@ func (m *Machine) upload(u *pb.Upload) *pb.Result {
 	}
 	// A report that agrees with a finding goes first, since it has the answer.
 	for _, report := range slices.Concat(u.Reports, findings) {
+		m.dateKept(report.GetOutside())
 		m.report(u.Subject, report)
 	}
 	if spared != nil || tookIDs != nil || quiet > 0 {
@@ -192,6 +194,7 @@ func (m *Machine) salvage(h *head, entry *tesselv1.Entry, change *tesselv1.Commi
 		}
 		return nil
 	}
+	m.dateRejected(row.Commitment, change.GetAccept())
 	if m.follows(rejectedStepsLeaveEvidence) {
 		if suspects := commitment.SuspectKeysAfter(row.Commitment, change); suspects != row.Commitment.SuspectKeys {
 			row.Commitment.SuspectKeys = suspects

@@ -6,4 +6,4 @@
 - **Fix.** The wall clock's error is kept too, and flushed when it changes. After a boot the clock is either as wrong as it was or has been set right. `d.Now()` is the earlier of the two that the lower bound allows.
 - **Cost.** A clock that was ahead, and is set right during a stop that is longer than its error, is taken to be wrong still. `d.Now()` is then behind by that error until the link is back.
 - **What remained.** [A clock that first goes wrong at the reboot](a-rebooted-tractor-believed-any-clock.md).
-- **Test.** `edge.TestAClockThatWasSeenToBeWrongMisleadsNoHandlerAfterAReboot`.
+- **Test.** `edge.TestAfterARebootInALaneTheTimeLeavesOutTheStopWhateverTheClockSays`, since [the wall clock is no longer believed](../dating-by-uptime.md).

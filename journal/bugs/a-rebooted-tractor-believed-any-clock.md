@@ -10,10 +10,11 @@
 - **Cost.** A tractor that was off for over 10 minutes takes no such request until its first link, even with a sound clock. Its entries until then are dated from when it stopped.
 - **What remains.** `d.Now()` can be 10 minutes ahead, and the seeded days excuse that much, since they jump clocks by a minute. It can be behind by the time off, as it already was with a clock that had been reset.
   Deadlines go by the kept time, so a commitment that is cancelled before the first link may be late and not flagged.
-- **Tests.** `edge.TestAClockThatFirstGoesWrongAtARebootMisleadsNoHandler`, `edge.TestNoTimerIsSetByATimeThatALongStopLeavesInDoubt`.
+- **Tests.** `edge.TestAfterARebootInALaneTheTimeLeavesOutTheStopWhateverTheClockSays`, `edge.TestNoTimerIsSetByATimeThatALongStopLeavesInDoubt`.
 
 **A second look.** Flagging by the wall clock would run the overdue handler for work that was in time. Refusing the cancel would keep a rebooted tractor from calling work off.
-At its first link the tractor could date the step, but the outcome handler has run by then. `edge.TestALateCommitmentThatIsCancelledAfterARebootInALaneIsFlagged` is expected to fail.
+At its first link the tractor could date the step, but the outcome handler has run by then.
 
 A `WORKING` on board after a long stop is dated from when the tractor stopped, so the first link puts the work in doubt until the next report. Taking it for new would let [an old word end a doubt](an-old-word-of-work-ended-a-doubt.md).
-`edge.TestWordOfWorkOnBoardAfterALongStopHasItsWholeSpan` is expected to fail.
+
+[Dating by uptime](../dating-by-uptime.md) has since ended both, and the belief in 10 minutes.

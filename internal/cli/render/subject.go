@@ -151,6 +151,9 @@ func Facts(e *tesselv1.Entry) (facts []string) {
 	if e.HandOver != nil {
 		facts = append(facts, because(strings.TrimSuffix("handed over to "+Text(e.HandOver.To), " to "), e.HandOver.Reason))
 	}
+	if e.Undated != nil {
+		facts = append(facts, "undated: at this time or later")
+	}
 	if e.RetiresLater {
 		facts = append(facts, "decided to retire")
 	}

@@ -41,7 +41,7 @@ func WithoutData(c *tesselv1.Commitment) *tesselv1.Commitment {
 
 // CopyRecord is Copy for a record, into memory that has room for a commitment.
 func CopyRecord(to, r *Record) {
-	to.ByOrigin, to.ChangedAt = r.ByOrigin, r.ChangedAt
+	to.ByOrigin, to.ChangedAt, to.FoundLate = r.ByOrigin, r.ChangedAt, r.FoundLate
 	to.Ordinal, to.Orphaned, to.RetryUnixMs = r.Ordinal, r.Orphaned, r.RetryUnixMs
 	to.PassedRelease, to.OpenedUnixNs, to.FoldBefore = r.PassedRelease, r.OpenedUnixNs, r.FoldBefore
 	to.OpeningIndex, to.HeardUnixMs, to.Reassured, to.OutranRuling = r.OpeningIndex, r.HeardUnixMs, r.Reassured, r.OutranRuling

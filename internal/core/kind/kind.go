@@ -43,6 +43,8 @@ type Input struct {
 	NewID func() string
 	// OnBoard says that the host is a tractor.
 	OnBoard bool
+	// TimeInDoubt says that Now may be far behind.
+	TimeInDoubt bool
 
 	Command string
 	Data    []byte

@@ -1017,7 +1017,9 @@ type Upload struct {
 	Snapshot  *tesselv1.Snapshot `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Reports   []*tesselv1.Report `protobuf:"bytes,6,rep,name=reports,proto3" json:"reports,omitempty"`
 	// The name in the sender's credential, if it has one. It may speak only for that tractor's runs.
-	Tractor       string `protobuf:"bytes,7,opt,name=tractor,proto3" json:"tractor,omitempty"`
+	Tractor string `protobuf:"bytes,7,opt,name=tractor,proto3" json:"tractor,omitempty"`
+	// When it was sent, if any of it is undated.
+	Sent          *tesselv1.Uptime `protobuf:"bytes,700,opt,name=sent,proto3" json:"sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1113,6 +1115,13 @@ func (x *Upload) GetTractor() string {
 		return x.Tractor
 	}
 	return ""
+}
+
+func (x *Upload) GetSent() *tesselv1.Uptime {
+	if x != nil {
+		return x.Sent
+	}
+	return nil
 }
 
 type SaveSnapshot struct {
@@ -2953,9 +2962,11 @@ type Result struct {
 	// With those: as in Standing.
 	EpochFloor uint64 `protobuf:"varint,331,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// For an Upload: the positions of saved steps that took the id of another request, which was queued.
-	TookIds       []uint64 `protobuf:"varint,332,rep,packed,name=took_ids,json=tookIds,proto3" json:"took_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TookIds []uint64 `protobuf:"varint,332,rep,packed,name=took_ids,json=tookIds,proto3" json:"took_ids,omitempty"`
+	// For a subject's last step that is refused: it must record these, which still wait in the inbox.
+	UnrecordedRulings []*tesselv1.OvertakenRuling `protobuf:"bytes,700,rep,name=unrecorded_rulings,json=unrecordedRulings,proto3" json:"unrecorded_rulings,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -3180,6 +3191,13 @@ func (x *Result) GetEpochFloor() uint64 {
 func (x *Result) GetTookIds() []uint64 {
 	if x != nil {
 		return x.TookIds
+	}
+	return nil
+}
+
+func (x *Result) GetUnrecordedRulings() []*tesselv1.OvertakenRuling {
+	if x != nil {
+		return x.UnrecordedRulings
 	}
 	return nil
 }
@@ -3579,7 +3597,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\bvalidity\x18\x04 \x01(\v2\x18.tessel.cluster.ValidityR\bvalidity\x12\x19\n" +
 	"\blease_ms\x18\x05 \x01(\rR\aleaseMs\x12\x18\n" +
 	"\agranted\x18\x06 \x01(\tR\agranted\x121\n" +
-	"\x12first_sent_unix_ms\x18\a \x01(\x03B\x04\xf8\xf3(\x05R\x0ffirstSentUnixMs\"\xce\x02\n" +
+	"\x12first_sent_unix_ms\x18\a \x01(\x03B\x04\xf8\xf3(\x05R\x0ffirstSentUnixMs\"\xfc\x02\n" +
 	"\x06Upload\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x18\n" +
@@ -3589,7 +3607,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\tforbidden\x18\xf1\x01 \x01(\v2\x12.tessel.v1.RefusalR\tforbidden\x12/\n" +
 	"\bsnapshot\x18\x05 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\x12+\n" +
 	"\areports\x18\x06 \x03(\v2\x11.tessel.v1.ReportR\areports\x12\x18\n" +
-	"\atractor\x18\a \x01(\tR\atractor\"Y\n" +
+	"\atractor\x18\a \x01(\tR\atractor\x12,\n" +
+	"\x04sent\x18\xbc\x05 \x01(\v2\x11.tessel.v1.UptimeB\x04\xf8\xf3(\aR\x04sent\"Y\n" +
 	"\fSaveSnapshot\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12/\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x13.tessel.v1.SnapshotR\bsnapshot\"\x93\x01\n" +
@@ -3746,7 +3765,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\vto_forcings\x18\xae\x03 \x01(\x04H\x01R\n" +
 	"toForcings\x88\x01\x01B\r\n" +
 	"\vdestinationB\x0e\n" +
-	"\f_to_forcings\"\x8e\b\n" +
+	"\f_to_forcings\"\xe0\b\n" +
 	"\x06Result\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.cluster.VerdictR\averdict\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tessel.v1.RefusalR\arefusal\x12\x14\n" +
@@ -3778,7 +3797,8 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\x0eechoes_staying\x18\x9b\x03 \x01(\rR\rechoesStaying\x12 \n" +
 	"\vepoch_floor\x18\xcb\x02 \x01(\x04R\n" +
 	"epochFloor\x12\x1a\n" +
-	"\btook_ids\x18\xcc\x02 \x03(\x04R\atookIds\"\x95\x02\n" +
+	"\btook_ids\x18\xcc\x02 \x03(\x04R\atookIds\x12P\n" +
+	"\x12unrecorded_rulings\x18\xbc\x05 \x03(\v2\x1a.tessel.v1.OvertakenRulingB\x04\xf8\xf3(\aR\x11unrecordedRulings\"\x95\x02\n" +
 	"\aSending\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x12\n" +
@@ -3874,14 +3894,16 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*tesselv1.Refusal)(nil),              // 41: tessel.v1.Refusal
 	(*tesselv1.Snapshot)(nil),             // 42: tessel.v1.Snapshot
 	(*tesselv1.Report)(nil),               // 43: tessel.v1.Report
-	(*tesselv1.InboxItem)(nil),            // 44: tessel.v1.InboxItem
-	(*tesselv1.Retirement)(nil),           // 45: tessel.v1.Retirement
-	(*tesselv1.Host)(nil),                 // 46: tessel.v1.Host
-	(*tesselv1.FiredTimer)(nil),           // 47: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 48: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 49: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 50: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 51: tessel.v1.DecisionToken
+	(*tesselv1.Uptime)(nil),               // 44: tessel.v1.Uptime
+	(*tesselv1.InboxItem)(nil),            // 45: tessel.v1.InboxItem
+	(*tesselv1.Retirement)(nil),           // 46: tessel.v1.Retirement
+	(*tesselv1.Host)(nil),                 // 47: tessel.v1.Host
+	(*tesselv1.FiredTimer)(nil),           // 48: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 49: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 50: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 51: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 52: tessel.v1.DecisionToken
+	(*tesselv1.OvertakenRuling)(nil),      // 53: tessel.v1.OvertakenRuling
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
 	32, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
@@ -3915,43 +3937,45 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	41, // 28: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
 	42, // 29: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
 	43, // 30: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	42, // 31: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	9,  // 32: tessel.cluster.KindChanges.changes:type_name -> tessel.cluster.KindChange
-	44, // 33: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	14, // 34: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	11, // 35: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	41, // 36: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	14, // 37: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	45, // 38: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
-	14, // 39: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
-	46, // 40: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
-	47, // 41: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	11, // 42: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	25, // 43: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	23, // 44: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	22, // 45: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	25, // 46: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
-	21, // 47: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	25, // 48: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	48, // 49: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	49, // 50: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 51: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	41, // 52: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	50, // 53: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	26, // 54: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	21, // 55: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	51, // 56: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	34, // 57: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	24, // 58: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	29, // 59: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	30, // 60: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	31, // 61: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	25, // 62: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	44, // 31: tessel.cluster.Upload.sent:type_name -> tessel.v1.Uptime
+	42, // 32: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	9,  // 33: tessel.cluster.KindChanges.changes:type_name -> tessel.cluster.KindChange
+	45, // 34: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	14, // 35: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	11, // 36: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	41, // 37: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	14, // 38: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	46, // 39: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
+	14, // 40: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
+	47, // 41: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
+	48, // 42: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	11, // 43: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	25, // 44: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	23, // 45: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	22, // 46: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	25, // 47: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
+	21, // 48: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	25, // 49: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	49, // 50: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	50, // 51: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 52: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	41, // 53: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	51, // 54: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	26, // 55: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	21, // 56: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	52, // 57: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	34, // 58: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	24, // 59: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	53, // 60: tessel.cluster.Result.unrecorded_rulings:type_name -> tessel.v1.OvertakenRuling
+	29, // 61: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	30, // 62: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	31, // 63: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	25, // 64: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }

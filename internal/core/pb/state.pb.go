@@ -852,7 +852,9 @@ type CommitmentRow struct {
 	// Word of its work has ended a doubt of this release that no journal may have. Once it is settled: a report has agreed with the ruling that cancelled it.
 	Reassured bool `protobuf:"varint,61,opt,name=reassured,proto3" json:"reassured,omitempty"`
 	// A step recorded word of work while a ruling waited.
-	OutranRuling  bool `protobuf:"varint,62,opt,name=outran_ruling,json=outranRuling,proto3" json:"outran_ruling,omitempty"`
+	OutranRuling bool `protobuf:"varint,62,opt,name=outran_ruling,json=outranRuling,proto3" json:"outran_ruling,omitempty"`
+	// An undated step settled it late, so it is overdue though no journal says so.
+	FoundLate     bool `protobuf:"varint,700,opt,name=found_late,json=foundLate,proto3" json:"found_late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +976,13 @@ func (x *CommitmentRow) GetReassured() bool {
 func (x *CommitmentRow) GetOutranRuling() bool {
 	if x != nil {
 		return x.OutranRuling
+	}
+	return false
+}
+
+func (x *CommitmentRow) GetFoundLate() bool {
+	if x != nil {
+		return x.FoundLate
 	}
 	return false
 }
@@ -1507,7 +1516,7 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	" \x01(\x04R\x0fextendedUntilMs\x12\x18\n" +
 	"\ayielded\x18n \x01(\bR\ayielded\x12\x1d\n" +
 	"\n" +
-	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\x82\x04\n" +
+	"keeps_pins\x18o \x01(\bR\tkeepsPins\"\xa8\x04\n" +
 	"\rCommitmentRow\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
@@ -1525,7 +1534,9 @@ const file_tessel_cluster_state_proto_rawDesc = "" +
 	"changed_at\x18\b \x01(\x04B\x04\xf8\xf3(\x05R\tchangedAt\x12(\n" +
 	"\rheard_unix_ms\x18< \x01(\x03B\x04\xf8\xf3(\x05R\vheardUnixMs\x12\"\n" +
 	"\treassured\x18= \x01(\bB\x04\xf8\xf3(\x06R\treassured\x12)\n" +
-	"\routran_ruling\x18> \x01(\bB\x04\xf8\xf3(\x06R\foutranRuling\"\x86\x01\n" +
+	"\routran_ruling\x18> \x01(\bB\x04\xf8\xf3(\x06R\foutranRuling\x12$\n" +
+	"\n" +
+	"found_late\x18\xbc\x05 \x01(\bB\x04\xf8\xf3(\aR\tfoundLate\"\x86\x01\n" +
 	"\aShedRow\x12\x1b\n" +
 	"\topened_at\x18\x01 \x01(\x04R\bopenedAt\x12\x18\n" +
 	"\aordinal\x18\x02 \x01(\x04R\aordinal\x12\x1c\n" +

@@ -243,6 +243,7 @@ func (m *CommitmentRow) CloneVT() *CommitmentRow {
 	r.HeardUnixMs = m.HeardUnixMs
 	r.Reassured = m.Reassured
 	r.OutranRuling = m.OutranRuling
+	r.FoundLate = m.FoundLate
 	if rhs := m.Commitment; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Commitment }); ok {
 			r.Commitment = vtpb.CloneVT()
@@ -1153,6 +1154,18 @@ func (m *CommitmentRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FoundLate {
+		i--
+		if m.FoundLate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.OpenedUnixNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenedUnixNs))
 		i--
@@ -2009,6 +2022,9 @@ func (m *CommitmentRow) SizeVT() (n int) {
 	}
 	if m.OpenedUnixNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenedUnixNs))
+	}
+	if m.FoundLate {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4298,6 +4314,26 @@ func (m *CommitmentRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FoundLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7379,6 +7415,26 @@ func (m *CommitmentRow) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FoundLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

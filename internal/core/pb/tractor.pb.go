@@ -1098,7 +1098,9 @@ type SpooledStep struct {
 	Position     uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	PreviousHash []byte                 `protobuf:"bytes,2,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
 	// An encoded tessel.v1.Entry.
-	Entry         []byte `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry []byte `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	// The entry has that field set.
+	Undated       bool `protobuf:"varint,4,opt,name=undated,proto3" json:"undated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1152,6 +1154,13 @@ func (x *SpooledStep) GetEntry() []byte {
 		return x.Entry
 	}
 	return nil
+}
+
+func (x *SpooledStep) GetUndated() bool {
+	if x != nil {
+		return x.Undated
+	}
+	return false
 }
 
 // Stock is a part of the subject's inbox, copied from its shard.
@@ -1830,11 +1839,12 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\tcontested\x18\xc9\x01 \x01(\v2\x1a.tessel.cluster.RememberedH\x00R\tcontested\x12(\n" +
 	"\vsite_format\x18\xf4\x03 \x01(\rB\x04\xf8\xf3(\x05H\x00R\n" +
 	"siteFormatB\b\n" +
-	"\x06record\"d\n" +
+	"\x06record\"\x84\x01\n" +
 	"\vSpooledStep\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x14\n" +
-	"\x05entry\x18\x03 \x01(\fR\x05entry\"\x8b\x01\n" +
+	"\x05entry\x18\x03 \x01(\fR\x05entry\x12\x1e\n" +
+	"\aundated\x18\x04 \x01(\bB\x04\xf8\xf3(\aR\aundated\"\x8b\x01\n" +
 	"\x05Stock\x12*\n" +
 	"\x05items\x18\x01 \x03(\v2\x14.tessel.v1.InboxItemR\x05items\x12/\n" +
 	"\asettled\x18\x02 \x03(\v2\x15.tessel.v1.CommitmentR\asettled\x12%\n" +

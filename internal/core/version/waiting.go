@@ -13,6 +13,7 @@ var gainsOf7 = []string{
 	// Outside systems and calls.
 
 	// Rulings and tractors.
+	"What a tractor records after a reboot with no link is dated at its first link. Until then late work may go unflagged, and a `WORKING` counts from when it stopped.",
 	"A rejected hand-back counts only for its own release, even after damage to the spool and a takeover.",
 	"A ruling that is overtaken is in the journal. Until then it shows only as a contradiction, and only if it disagrees.",
 

@@ -82,16 +82,17 @@ type event struct {
 }
 
 type input struct {
-	Subject  string   `json:"subject"`
-	Position uint64   `json:"position"`
-	Now      int64    `json:"now"`
-	IDs      []string `json:"ids"`
-	OnBoard  bool     `json:"onBoard,omitempty"`
-	Command  string   `json:"command,omitempty"`
-	Data     string   `json:"data,omitempty"`
-	From     string   `json:"from,omitempty"`
-	Timer    string   `json:"timer,omitempty"`
-	Late     bool     `json:"late,omitempty"`
+	Subject     string   `json:"subject"`
+	Position    uint64   `json:"position"`
+	Now         int64    `json:"now"`
+	IDs         []string `json:"ids"`
+	OnBoard     bool     `json:"onBoard,omitempty"`
+	TimeInDoubt bool     `json:"timeInDoubt,omitempty"`
+	Command     string   `json:"command,omitempty"`
+	Data        string   `json:"data,omitempty"`
+	From        string   `json:"from,omitempty"`
+	Timer       string   `json:"timer,omitempty"`
+	Late        bool     `json:"late,omitempty"`
 }
 
 // promise is a commitment as a handler opens it.

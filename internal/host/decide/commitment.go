@@ -110,6 +110,8 @@ func (d *Draft) take(change *commitment.Change) {
 	case *tesselv1.CommitmentChange_Accept:
 		if !d.host.Self().IsTractor() { // A server that was held up gives a whole span, since no later report may have reached it.
 			change.GetAccept().ReportBy = nil
+		} else if change.GetAccept().ReportBy == nil {
+			change.GetAccept().Undated = d.step.Entry.Undated
 		}
 		commitment.AwaitReport(d.view.owed.get(change.Id), change.GetAccept(), d.host.SiteTime(d.now))
 		d.change(change)

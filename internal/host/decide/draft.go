@@ -43,8 +43,6 @@ type Host interface {
 	InboxTime() time.Time
 	// SiteTime is the time by which deadlines pass, when the host's clock shows own.
 	SiteTime(own time.Time) time.Time
-	// TimeInDoubt reports whether own may be far behind that.
-	TimeInDoubt(own time.Time) bool
 	// OutboxFull reports whether steps that send or claim must wait.
 	OutboxFull() bool
 	// HandlerFailed tells of a handler that failed.
@@ -88,7 +86,9 @@ type making struct {
 	host Host
 	step Step
 	now  time.Time
-	veto *tesselv1.Refusal
+	// undated is as in Undate.
+	undated *tesselv1.Uptime
+	veto    *tesselv1.Refusal
 	// These are as in Blame, Spare, Skip and BarRetirement.
 	blamed, spared Handler
 	lost           []Lost
@@ -132,6 +132,13 @@ func (d *Draft) Start(view *View, host Host, now time.Time) {
 	entry.Position, entry.Epoch, entry.Run, entry.Time = view.position+1, view.epoch, view.run, &step.time
 	if view.begins != nil {
 		entry.Begin = &tesselv1.Begin{Host: host.Self(), Takeover: view.begins.Takeover}
+	}
+}
+
+// Undate follows Start on a tractor whose time may be far behind.
+func (d *Draft) Undate(moment *tesselv1.Uptime) {
+	if d.undated = moment; d.host.Format() >= commitment.KnowsUptimes {
+		d.step.Entry.Undated = moment
 	}
 }
 

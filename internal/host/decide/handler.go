@@ -125,7 +125,7 @@ func (d *Draft) failed(refused *tesselv1.Refusal, own bool) bool {
 
 func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
 	d.in.Subject, d.in.Position, d.in.Now, d.in.NewID = d.view.subject, d.view.position, d.now, d.newID
-	d.in.OnBoard, d.out = d.host.Self().IsTractor(), kind.Output{}
+	d.in.OnBoard, d.in.TimeInDoubt, d.out = d.host.Self().IsTractor(), d.undated != nil, kind.Output{}
 	// A commitment that this step opened has another id at each try, so the handler that opened it answers for it.
 	if d.in.Settled.GetOpenedAt() != d.step.Entry.Position {
 		if deadly := d.host.Deciding(&d.in, d.step.Entry.Takes != 0 || d.in.Timer != ""); deadly != nil {

@@ -59,14 +59,20 @@ func (d *Draft) checkTerms(opens []kind.Open) *tesselv1.Refusal {
 // checkTimeKnown keeps a request from setting times that could all pass at the next link.
 // Any other input was there before the tractor stopped, or follows from one, and may be what halts it.
 func (d *Draft) checkTimeKnown(out *kind.Output) *tesselv1.Refusal {
+	if d.undated == nil {
+		return nil
+	}
 	namesTime := slices.ContainsFunc(out.Timers, func(t *tesselv1.Timer) bool { return t.Due != nil }) ||
 		slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Deadline != nil || commitment.Timed(o.Promise) })
 	halts := slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.StartsOffline })
-	if !namesTime || halts || !d.decidesRequest() || d.step.Entry.Takes != 0 || !d.host.TimeInDoubt(d.now) {
+	if !namesTime || halts || !d.decidesRequest() || d.step.Entry.Takes != 0 {
 		return nil
 	}
-	return refusal.New(refusal.Unavailable, "this tractor may have been off for long, so until it has a link no request can set a timer or a time")
+	return ErrTimeInDoubt
 }
+
+// ErrTimeInDoubt is that refusal. The request has left no trace.
+var ErrTimeInDoubt = refusal.New(refusal.Unavailable, "this tractor cannot tell how long it was off, so until it has a link no request can set a timer or a time")
 
 // tellFollowers comes as a commitment is settled. It then leaves the view, so those that await it must keep how it ended.
 func (d *Draft) tellFollowers(prior *tesselv1.Commitment) {

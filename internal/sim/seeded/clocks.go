@@ -2,10 +2,8 @@ package seeded
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
-	"github.com/tessel-freight/tessel/internal/edge"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/sim/behaviour"
 	"github.com/tessel-freight/tessel/internal/sim/scenario"
@@ -31,25 +29,16 @@ func (s *site) liftTime(now time.Time, _ bool) time.Time {
 	return now
 }
 
-// liftTime allows for two things. After a reboot with no link, a clock that is a little ahead passes for a short stop.
-// And a tractor keeps a time that its site was misled into until it hears a better one.
-func (t *tractor) liftTime(l *life) behaviour.LiftTime {
-	var firstLink atomic.Pointer[time.Time]
+// liftTime allows that a tractor keeps a time that its site was misled into until it hears a better one.
+func (t *tractor) liftTime() behaviour.LiftTime {
 	return func(now time.Time, linked bool) time.Time {
-		if linked {
-			firstLink.CompareAndSwap(nil, new(time.Now()))
-		}
-		since := firstLink.Load()
-		if since != nil && time.Since(*since) >= timeSpreads {
-			l.bounded.Store(true)
-		}
 		if !isFarAhead(now) {
 			if linked {
 				t.rightAt.Store(time.Now().UnixNano())
 			}
 			return now
 		}
-		if since == nil && !l.bounded.Load() && time.Until(now) <= edge.BelievedStop || t.site.misledSince(time.Unix(0, t.rightAt.Load())) {
+		if t.site.misledSince(time.Unix(0, t.rightAt.Load())) {
 			return time.Now()
 		}
 		return now

@@ -25,8 +25,8 @@ func TestALiftIsExcusedOnlyWhileItsTimeCanRightlyBeWrong(t *testing.T) {
 		excused := func(liftTime behaviour.LiftTime, linked bool) bool {
 			return !isFarAhead(liftTime(time.Now().Add(time.Hour), linked))
 		}
-		onBoard := (&tractor{machine: &machine{site: s}}).liftTime(new(life))
-		require.False(t, isFarAhead(onBoard(time.Now().Add(time.Minute), false)), "it has had no link since its boot")
+		onBoard := (&tractor{machine: &machine{site: s}}).liftTime()
+		require.True(t, isFarAhead(onBoard(time.Now().Add(time.Minute), false)), "a reboot with no link excuses nothing")
 		require.False(t, excused(onBoard, false))
 		require.False(t, excused(onBoard, true))
 		require.False(t, excused(onBoard, false))

@@ -69,8 +69,6 @@ type life struct {
 	// server, or a tractor's crew, is nil until it has started. The machine's mutex guards them.
 	server *serving.Server
 	crew   *tractorhost.Crew
-	// bounded says that a tractor's disk has an upper bound on the time, from this boot.
-	bounded atomic.Bool
 }
 
 func (m *machine) locked(change func()) error {
@@ -226,8 +224,6 @@ func (m *machine) boot(disk scenario.Disk) {
 	}
 	if m.kernel == nil {
 		m.kernel = fault.NewFakeClock()
-	} else {
-		l.bounded.Store(disk == scenario.DiskSame && m.last.bounded.Load())
 	}
 	l.clock = fault.NewClock(m.kernel)
 	l.ctx, l.end = context.WithCancel(context.Background())

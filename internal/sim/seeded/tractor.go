@@ -56,7 +56,7 @@ func (t *tractor) prepare(l *life, machine node.Config) func() error {
 	cfg := t.crewConfig
 	t.crewConfig.Life++
 	// An ambush must not hear it: the record would not show a disk that it lost.
-	cfg.Seats, cfg.Log = []tractorhost.Seat{{Number: t.number, Env: machine.Env, DataDir: dataDir, LiftTime: t.liftTime(l)}}, t.log.With("life", cfg.Life+1)
+	cfg.Seats, cfg.Log = []tractorhost.Seat{{Number: t.number, Env: machine.Env, DataDir: dataDir, LiftTime: t.liftTime()}}, t.log.With("life", cfg.Life+1)
 	return func() error {
 		running, err := tractorhost.Start(cfg)
 		if err != nil {

@@ -15,6 +15,8 @@ export class Decision {
   readonly late: boolean;
   /** Whether a tractor is deciding. */
   readonly onBoard: boolean;
+  /** Whether `now` may be behind by any amount: the tractor has rebooted, and has had no link since. */
+  readonly timeInDoubt: boolean;
   /** @internal */
   readonly decided: Decided = { events: [], opens: [], cancels: [], messages: [], timers: [] };
   /** @internal */
@@ -31,6 +33,7 @@ export class Decision {
     this.timer = input.timer;
     this.late = input.late ?? false;
     this.onBoard = input.onBoard ?? false;
+    this.timeInDoubt = input.timeInDoubt ?? false;
     this.ids = input.ids;
   }
 

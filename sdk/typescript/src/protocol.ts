@@ -14,6 +14,7 @@ export interface Input {
   now: number;
   ids: string[];
   onBoard?: boolean;
+  timeInDoubt?: boolean;
   command?: string;
   data?: string;
   from?: string;

@@ -38,7 +38,7 @@ const parkedLines = ({ cause = {}, failure }) => [
 export const timerCondition = ({ when }) => when && [', once the tractor of ', subjectLink(when.subject), when.silent ? ' is silent' : ' is heard'];
 
 export function entryLines({ begin, epoch, cause, parked, request, events = [], commitments = [], messages = [], timers = [], hand_over: handOver, retires,
-  overtaken_rulings: overtaken = [] }) {
+  overtaken_rulings: overtaken = [], undated }) {
   const lines = [
     begin && !retires?.by && line('began', `epoch ${epoch} on `, host(begin.host), begin.takeover && [', ', said(begin.takeover)]),
     cause && causeLine(cause),
@@ -52,6 +52,7 @@ export function entryLines({ begin, epoch, cause, parked, request, events = [], 
     timers.map(timer => line('timer', said(timer.name), timer.due ? [' set for ', moment(timer.due), timerCondition(timer)] : ' cancelled')),
     handOver && line('handed over', handOver.to && ['to ', said(handOver.to), ': '], said(handOver.reason)),
     retires && line('retired', retires.by ? ['by ', said(retires.by), ': ', said(retires.reason)] : 'by its own decision'),
+    undated && line('undated', soft('Its tractor had rebooted with no link, so this was at the time shown or later.')),
   ].flat().filter(Boolean);
   return lines.length ? lines : soft('took an item from its inbox');
 }
