@@ -38,7 +38,7 @@ func (a *ActionType[S, A]) With(performer Performer[A]) Binding[S] {
 	if performer.Do == nil {
 		return Binding[S]{action: a}
 	}
-	return Binding[S]{a, boundPerformer[A]{performer, a.Decode}, kind.Limits{MinCalls: performer.MinCalls, MaxCalls: performer.MaxCalls}}
+	return Binding[S]{a, boundPerformer[A]{performer, a.Decode}, kind.Limits{MinCalls: performer.MinCalls, MaxCalls: performer.MaxCalls, LongestCall: performer.LongestCall}}
 }
 
 // Bind gives each of the kind's actions a performer. It leaves the kind as it

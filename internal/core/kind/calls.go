@@ -29,13 +29,16 @@ func ShareCalls(kinds []Hosted, calls int) []Hosted {
 type Limits struct {
 	// A host's limit on calls at once to each destination stays between these. Zero leaves either to the host.
 	MinCalls, MaxCalls int
-	// Timeout is how long a call can last, or zero if that is not known.
-	Timeout time.Duration
+	// TotalCalls bounds the calls to all of a target's destinations together, unless it is zero.
+	TotalCalls int
+	// Timeout is how long a call can last, or zero if that is not known. A call without one is shown after LongestCall, or a default.
+	Timeout, LongestCall time.Duration
 }
 
 // Valid reports whether the bounds on calls can both hold.
 func (l Limits) Valid() bool {
-	return l.MinCalls >= 0 && l.MaxCalls >= 0 && (l.MaxCalls == 0 || l.MinCalls <= l.MaxCalls)
+	within := func(most int) bool { return most == 0 || l.MinCalls <= most }
+	return l.MinCalls >= 0 && within(l.MaxCalls) && within(l.TotalCalls) && l.LongestCall >= 0
 }
 
 // CheckReportWithin checks a value for Hosted.ReportWithin.

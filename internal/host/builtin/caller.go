@@ -32,8 +32,8 @@ type Target struct {
 	ReportWithin time.Duration
 	// AcceptedIsDone has a 202 fulfil a commitment that awaits no report. Otherwise that is in doubt.
 	AcceptedIsDone bool
-	// MinCalls and MaxCalls are as in kind.Limits.
-	MinCalls, MaxCalls int
+	// These are as in kind.Limits.
+	MinCalls, MaxCalls, TotalCalls int
 	// QuoteKey sends Idempotency-Key as the IETF's draft has it, for a target that insists. It is off because
 	// a target that has seen a key bare would take the quoted one for another (journal/idempotency-key.md).
 	QuoteKey bool

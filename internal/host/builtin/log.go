@@ -29,14 +29,15 @@ func Log(targets map[string]Target) tessel.Hostable {
 	l.within = map[string]time.Duration{}
 	for name, target := range targets {
 		l.targets[name], l.repeats[name] = newCaller(target), target.Repeat
-		l.limits[name] = kind.Limits{MinCalls: target.MinCalls, MaxCalls: target.MaxCalls, Timeout: cmp.Or(target.Timeout, sender.DefaultTimeout)}
+		limits := kind.Limits{MinCalls: target.MinCalls, MaxCalls: target.MaxCalls, TotalCalls: target.TotalCalls, Timeout: cmp.Or(target.Timeout, sender.DefaultTimeout)}
 		l.within[name] = target.ReportWithin
 		if target.StartsOffline {
 			l.offline[name], l.repeats[name] = true, tesselv1.Repeat_HARMLESS
 		}
 		if target.Counts {
-			l.targets[name] = new(Counter)
+			l.targets[name], limits.Timeout = new(Counter), 0 // It is a performer in the process, and has no queue.
 		}
+		l.limits[name] = limits
 	}
 	return l
 }

@@ -95,7 +95,7 @@ func (k *childKind) addAction(hosted *kind.Hosted, action actionDefinition) erro
 		action.OnBoard, action.Repeat = true, "harmless"
 	}
 	repeat, known := repeats[action.Repeat]
-	calls := kind.Limits{MinCalls: action.MinCalls, MaxCalls: action.MaxCalls}
+	calls := kind.Limits{MinCalls: action.MinCalls, MaxCalls: action.MaxCalls, LongestCall: time.Duration(action.LongestCallMS) * time.Millisecond}
 	if !known || !calls.Valid() {
 		return fmt.Errorf("action %q has an unknown repeat, a negative bound on its calls, or minCalls above maxCalls", action.Name)
 	}

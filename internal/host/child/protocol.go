@@ -37,6 +37,7 @@ type actionDefinition struct {
 	StartsOffline   bool   `json:"startsOffline"`
 	MinCalls        int    `json:"minCalls"`
 	MaxCalls        int    `json:"maxCalls"`
+	LongestCallMS   int64  `json:"longestCallMs"`
 	ReportsWithinMS int64  `json:"reportsWithinMs"`
 	// These say which of the optional functions it has.
 	Check   bool `json:"check"`

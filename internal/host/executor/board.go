@@ -64,7 +64,7 @@ func (c *Call) Enter() <-chan struct{} {
 // callsFor holds a halt only to the cap that its application has set.
 func (d *destination) callsFor(c *Call) int {
 	if c.urgent {
-		return d.limit.most
+		return d.limit.declared
 	}
 	return d.calls()
 }

@@ -11,7 +11,10 @@ import (
 
 // Call is a slot, and the call or check that is made in it.
 type Call struct {
-	seat *Seat
+	seat                *Seat
+	subject, commitment string
+	// older and newer are for its crowd.
+	older, newer *Call
 	// era is its breaker's, when it took the slot.
 	era            int
 	probe, retried bool
@@ -21,15 +24,14 @@ type Call struct {
 
 	// savedAt is when it was started, and saveTook is how long its release took before that.
 	savedAt, saveTook time.Duration
-	// crowdBefore is its crowd's total as it began.
-	beganAt, crowdBefore time.Duration
+	beganAt           time.Duration
 	// number counts its destination's calls.
 	number uint64
 	// given means that its slot is given back, and kept that this was offered to its own subject.
 	given, kept bool
 	heldBack    bool
-	// amongFew means that its pool had few calls under way as it began.
-	amongFew bool
+	// logged means that the log has named it as overlong.
+	logged bool
 	// queued means that it waits for room on board.
 	queued bool
 	// urgent means that it is a halt's, which has not failed here. ahead means that it was released before its terms were met.
@@ -59,14 +61,8 @@ func (c *Call) Begin() bool {
 
 func (d *destination) join(c *Call) {
 	c.beganAt = d.pool.executor.now()
-	d.crowd.begun++
-	d.pool.turns.calls++
-	c.amongFew = d.pool.turns.calls <= fewCalls
-	d.limit.laggards.join(c)
-	if c.crowdBefore = d.crowd.add(1, c.beganAt); d.crowd.calls == 1 || d.limit.resting() {
-		d.limit.heardAt = c.beganAt
-	}
-	d.limit.begunAt, c.number = c.beganAt, d.crowd.begun
+	d.crowd.add(c)
+	d.limit.began(&d.crowd, d.queue.Len()+d.ready.Len()+d.queued > 0, c.beganAt)
 }
 
 // Leave undoes Begin or Enter.
@@ -74,18 +70,15 @@ func (c *Call) Leave() {
 	d := c.seat.at
 	d.lock()
 	defer d.unlock()
-	d.part(c, d.pool.executor.now())
+	d.part(c)
 }
 
-// part returns how many calls were under way on average.
-func (d *destination) part(c *Call, now time.Duration) (beside float64) {
+func (d *destination) part(c *Call) {
 	if d.pool.executor.OnBoard {
 		d.running--
 		d.admit()
 	}
-	d.pool.turns.calls--
-	d.limit.laggards.part(c)
-	return max(float64(d.crowd.add(-1, now)-c.crowdBefore)/float64(max(now-c.beganAt, 1)), 1)
+	d.crowd.remove(c)
 }
 
 // Performance is one call of a performer.
@@ -128,8 +121,7 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {
 		d.unlock()
 		return
 	}
-	beside := d.part(c, now)
-	d.limit.heardAt = now
+	d.part(c)
 	if result.RetryAfter > 0 && !e.Unguarded {
 		d.hold.extend(result, now)
 	}
@@ -139,15 +131,15 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {
 		d.unlock()
 		return
 	}
-	d.pool.turns.ended(c, answered(result), now)
+	d.limit.ended(c, &d.crowd, result, d.pool.hasRoomToDouble(d), now)
 	before := d.breaker
 	d.give(c)
 	d.catchUp.saves.Add(c.saveTook, d.catchUp.on && !d.breaker.open)
 	if answered(result) {
-		d.answered(c, beside, now)
+		d.answered(c, now)
 		d.countCancels(of, result, now)
 	} else if !e.Unguarded {
-		d.failed(c, of, result, now)
+		d.failed(c, result, now)
 	}
 	after := d.breaker
 	c.heldBack = after.open
@@ -155,36 +147,29 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {
 	d.logChange(before, after)
 }
 
-func (d *destination) answered(c *Call, beside float64, now time.Duration) {
+func (d *destination) answered(c *Call, now time.Duration) {
 	took := now - c.beganAt
 	switch {
 	case c.era != d.breaker.era:
 	case d.breaker.open:
 		d.breaker.answered(now)
-		d.limit.startOver()
+		d.limit.calls = d.limit.floor
 		d.catchUp.begin(d.queue.Len(), now)
 	default:
 		d.breaker.answered(now)
 		d.catchUp.count(d.queue.Len(), d.limit.most, now)
-	}
-	if !c.probe {
-		d.limit.add(c, &d.crowd, beside)
 	}
 	if !d.breaker.open && d.queue.Len()+d.offered == 0 {
 		d.catchUp.on = false
 	}
 	d.earn(c, now)
 	// The step that settles one commitment can then release the next, which saves an entry. That is nothing beside a slow call.
-	if seat := c.seat; seat.queued && seat.streak < longestStreak && took < slack && !d.breaker.open && d.hasRoom(d.offered) {
+	if seat := c.seat; seat.queued && seat.streak < longestStreak && took < briefCall && !d.breaker.open && d.hasRoom(d.offered) {
 		c.kept, seat.streak, d.offered = true, seat.streak+1, d.offered+1
 	}
 }
 
-func (d *destination) failed(c *Call, of *tesselv1.Commitment, result kind.Result, now time.Duration) {
-	d.limit.laggards.failed(now-c.beganAt, now)
-	if d.name == "" {
-		d.suspects.add(of)
-	}
+func (d *destination) failed(c *Call, result kind.Result, now time.Duration) {
 	if opened := d.breaker.failed(c, result, now); opened && !d.pool.executor.OnBoard {
 		d.catchUp.halt(d.limit.most)
 		d.ahead = 0

@@ -33,15 +33,15 @@ type destination struct {
 	begunThen  uint64
 	backlogged bool
 
-	turn    turn
+	// inLine means that it waits for room in its pool, and hasTurn that this is kept for it.
+	inLine, hasTurn bool
+
 	limit   limit
 	crowd   crowd
 	breaker breaker
 	hold    hold
-	// suspects is empty unless it has no name.
-	suspects suspects
-	catchUp  catchUp
-	cancels  cancelRun
+	catchUp catchUp
+	cancels cancelRun
 	runner
 	board
 
@@ -86,14 +86,14 @@ func (d *destination) unlock() {
 
 // unlockOne returns another destination whose turn has come, or nil.
 func (d *destination) unlockOne() *destination {
-	p, load := d.pool, min(d.used, max(d.limit.calls, d.running))
-	added := load - d.load
-	p.load, d.load = p.load+added, load
-	if d.turn.lane != nil {
-		d.turn.lane.load += added
-	}
+	p := d.pool
+	d.weigh()
 	offer := d.next()
-	next := d.turn.lane.pass(d)
+	if d.hasTurn && (d.used > 0 || d.offered == 0) {
+		d.hasTurn = false
+		d.weigh()
+	}
+	next := p.pass()
 	d.noteBacklog()
 	if d.queue.Len() > 0 || d.entering != nil {
 		d.watchLater()
@@ -123,17 +123,11 @@ func (d *destination) next() (offer Offer) {
 
 // outOfTurn may give a probe to the most promising commitment. Some fail by their own fault, and must not take every one.
 func (d *destination) outOfTurn() Offer {
-	offer := Offer{slices.MinFunc(d.queue.Items(), byPromise), choice{promising: true}}
-	hope := allTried
-	if unlike, found := d.suspects.findUnlike(d.queue.Items()); found {
-		offer, hope = Offer{unlike.seat, choice{true, true, unlike.payload}}, someUnlike
-	} else if offer.seat.fewest.Load() == 0 {
-		hope = someUntried
-	}
-	if !d.breaker.probesOutOfTurn(hope) {
+	seat := slices.MinFunc(d.queue.Items(), byPromise)
+	if !d.breaker.probesOutOfTurn(seat.fewest.Load() == 0) {
 		return Offer{}
 	}
-	return offer
+	return Offer{seat: seat, promising: true}
 }
 
 // worthASearch counts an offer of a probe. When a host has lost its subjects they all decline in turn, so it looks through them ever more seldom.
@@ -153,16 +147,16 @@ func (d *destination) gathered() int {
 
 // hasRoom reports whether a slot may be taken, besides some that are spoken for.
 func (d *destination) hasRoom(reserved int) bool {
-	return d.hasOwnRoom(reserved) && d.turn.lane.allows(d)
+	return d.hasOwnRoom(reserved) && d.pool.allows(d, reserved)
 }
 
 func (d *destination) hasOwnRoom(reserved int) bool {
 	e := d.pool.executor
 	switch {
-	case !d.pool.allows(d), !e.OnBoard && d.isHeld():
+	case !e.OnBoard && d.isHeld():
 		return false
 	case d.breaker.open:
-		return reserved == 0 && d.running < d.limit.most && e.now() >= d.breaker.probeAt
+		return reserved == 0 && d.running < d.limit.declared && e.now() >= d.breaker.probeAt
 	case e.OnBoard && !d.pool.checks:
 		return d.used+reserved < d.pool.each && d.running+d.queued+d.saving.young+d.saving.older+reserved < d.calls()+mostQueued
 	}
@@ -172,10 +166,7 @@ func (d *destination) hasOwnRoom(reserved int) bool {
 // calls is how many may be under way.
 func (d *destination) calls() int {
 	if d.breaker.open {
-		return d.limit.most // Only probes get slots, and they must not wait for calls that hang.
-	}
-	if d.crowd.calls > d.limit.first && !d.limit.fixed {
-		d.limit.heedSilence(d.crowd.calls, d.pool.executor.now())
+		return d.limit.declared // Only probes get slots, and they must not wait for calls that hang.
 	}
 	return max(d.catchUp.within(d.limit.calls), d.limit.least)
 }
@@ -244,12 +235,11 @@ func (d *destination) watch() {
 	d.timerAt, d.moved = 0, false
 	d.saving.age()
 	d.noteSlowness()
-	d.turn.lane.widenIfStalled(d.pool.executor.now())
 	if d.breaker.open && d.pool.executor.now() >= d.breaker.probeAt {
 		d.admit()
 	}
-	if d.running >= d.calls() && d.limit.widenIfStalled(d.pool.executor.now()) {
-		d.catchUp.widen(d.limit.step)
+	if d.running >= d.calls() && d.limit.widenIfStalled(d.running, d.pool.executor.now()) {
+		d.catchUp.widen(performerFloor)
 		d.staff()
 		d.admit()
 	}

@@ -78,8 +78,9 @@ func (e *Executor) Add(kindName, action string, limits kind.Limits, atOnce int) 
 	}
 	calls = &Pool{executor: e, kind: kindName, action: action, limits: limits, most: forCalls, each: min(forCalls, destinationCalls)}
 	checks = &Pool{executor: e, kind: kindName, action: action, limits: limits, most: forChecks, each: min(forChecks, destinationChecks), checks: true}
-	first := window{size: firstTurns, least: firstTurns, timeout: limits.Timeout}
-	calls.turns.prompt.window, calls.turns.other.window = first, first
+	if total := totalCalls(limits); total > 0 && !e.OnBoard && !e.Unguarded { // A tractor's slots run ahead of its calls.
+		calls.most = min(calls.most, total)
+	}
 	calls.unnamed, checks.unnamed = calls.newDestination(""), checks.newDestination("")
 	e.pools = append(e.pools, calls, checks)
 	return calls, checks

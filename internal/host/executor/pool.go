@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/platform/fifo"
 )
 
 // tidyEvery spaces the searches of a full pool for destinations to forget.
@@ -32,8 +33,8 @@ type Pool struct {
 	load     int
 	tidiedAt time.Duration
 	cancels  cancelRun
-	shared   shared
-	turns    turns
+	// line has the destinations that wait for room for one call.
+	line fifo.Queue[*destination]
 }
 
 // Alias has the pool serve the commitments that were opened under an earlier name of its action.
@@ -44,11 +45,7 @@ func (p *Pool) serves(action string) bool {
 }
 
 func (p *Pool) newDestination(name string) *destination {
-	d := &destination{pool: p, name: name, limit: p.newLimit(name != "")}
-	if name != "" && p.limits.Timeout > 0 && p.limits.MinCalls == 0 && !d.limit.fixed && !p.executor.OnBoard {
-		d.turn.lane = &p.turns.other
-	}
-	return d
+	return &destination{pool: p, name: name, limit: p.newLimit(name != "")}
 }
 
 // enter returns a destination, which is not forgotten until it is left.
@@ -92,14 +89,47 @@ func (p *Pool) makeRoom() bool {
 	return len(p.named) < mostDestinations
 }
 
-// allows reports whether a destination may add to its load. Beside others it leaves as much free as it uses, and
-// a quarter is kept for those that have no call yet. So destinations that hang cannot take all.
-func (p *Pool) allows(d *destination) bool {
-	switch d.load {
-	case p.load:
+// allows reports whether a destination may take a slot, besides some that are spoken for. Beside others it leaves as much free as it uses,
+// and a quarter is kept for those that have no call yet. So destinations that hang cannot take all. When nothing is free, they take turns.
+func (p *Pool) allows(d *destination, reserved int) bool {
+	switch {
+	case d.hasTurn:
+		return d.used+reserved == 0
+	case d.load == 0 && (p.line.Len() > 0 || p.load >= p.most):
+		if !d.inLine {
+			d.inLine = true
+			p.line.Push(d)
+		}
+		return false
+	case p.line.Len() > 0:
+		return false
+	case d.load == 0, d.load == p.load, d.load >= d.limit.calls && !p.executor.OnBoard: // The last is a release that waits for one of its own calls.
 		return true
-	case 0:
-		return p.load < p.most
 	}
 	return d.load < p.most-p.most/4-p.load
+}
+
+// hasRoomToDouble is needed since releases that wait become calls without asking.
+func (p *Pool) hasRoomToDouble(d *destination) bool {
+	return d.load == p.load || p.load+d.limit.calls <= p.most
+}
+
+// pass returns the destination that gets the next turn, if there is room for one.
+func (p *Pool) pass() *destination {
+	if p.line.Len() == 0 || p.load >= p.most {
+		return nil
+	}
+	d := p.line.Pop()
+	d.inLine, d.hasTurn = false, true
+	d.moved = true // Or a watch that is due now would take the turn back before its subject could use it.
+	d.weigh()
+	return d
+}
+
+func (d *destination) weigh() {
+	load := min(d.used, max(d.limit.calls, d.running))
+	if d.hasTurn {
+		load = max(load, 1)
+	}
+	d.pool.load, d.load = d.pool.load+load-d.load, load
 }

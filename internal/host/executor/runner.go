@@ -53,6 +53,9 @@ func (d *destination) earn(c *Call, now time.Duration) {
 	case c.number%idleCallsPerSlot == 0:
 		d.ahead--
 	}
+	if now-c.beganAt < c.saveTook {
+		calls = d.limit.declared // How many such calls run at once says nothing of the slots that they need.
+	}
 	d.ahead = max(min(d.ahead, mostAhead*calls), 0)
 }
 

@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sync/atomic"
@@ -10,8 +9,8 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 )
 
-// longestStreak is how many calls in a row a subject may make in one slot while others wait.
-const longestStreak = 16
+// While others wait, a subject may make longestStreak calls in a row in one slot, if each takes under briefCall.
+const longestStreak, briefCall = 16, 500 * time.Millisecond
 
 // Waiter is a subject.
 type Waiter interface {
@@ -24,18 +23,8 @@ type Waiter interface {
 // Offer is a subject's turn at a destination.
 type Offer struct {
 	seat *Seat
-	choice
-}
-
-// choice says which commitment a probe asks for.
-type choice struct {
-	// promising asks for the one that is the most likely to succeed, and unlike that it have a payload.
-	promising, unlike bool
-	payload           []byte
-}
-
-func (ch choice) allows(p *tesselv1.Promise) bool {
-	return !ch.unlike || bytes.Equal(p.Data, ch.payload)
+	// promising is for a probe, and asks for the commitment that is the most likely to succeed.
+	promising bool
 }
 
 // Seat is one subject's place at one destination.
@@ -50,12 +39,10 @@ type Seat struct {
 	streak   int
 	// fewest is the least number of failures among its waiting commitments, and newestAt is when the latest of them came.
 	fewest, newestAt atomic.Int64
-	wares            wares
 
 	// The rest belongs to the subject's turn. It waits from when it is queued until it accepts an offer, and is then called for one turn.
-	held, offers          int
-	waits, called, listed bool
-	choice                choice
+	held, offers                     int
+	waits, called, listed, promising bool
 	// full means that a commitment waits for one of the subject's own calls to end.
 	full   bool
 	newest uint64
@@ -76,8 +63,6 @@ type Seats struct {
 	more    map[seatKey]*Seat
 	called  []*Seat
 	waiting int
-	// pass counts the times that the subject has begun to go through its commitments.
-	pass uint
 }
 
 // Waiting reports whether the subject is in any queue.
@@ -119,7 +104,7 @@ func (s *Seats) leaveIfIdle(seat *Seat) {
 // offer, or a Free that tells it to ask again.
 func (s *Seats) Take(p *Pool, w Waiter, c *tesselv1.Commitment, failures int) (_ Call, taken bool) {
 	seat := s.find(seatKey{p, c.Promise.Destination}, w)
-	call := Call{seat: seat, retried: failures > 0}
+	call := Call{seat: seat, subject: c.Subject, commitment: c.Id, retried: failures > 0}
 	if p.executor.OnBoard && !p.checks {
 		call.heedTerms(c)
 	}
@@ -128,7 +113,7 @@ func (s *Seats) Take(p *Pool, w Waiter, c *tesselv1.Commitment, failures int) (_
 		seat.full = true
 		return Call{}, false
 	case seat.waits && !seat.called && !call.urgent:
-		seat.note(c, failures, s.pass)
+		seat.note(c, failures)
 	case s.takeOrQueue(&call, c, failures):
 		seat.held++
 		return call, true
@@ -155,17 +140,14 @@ func (s *Seats) takeOrQueue(call *Call, c *tesselv1.Commitment, failures int) bo
 		seat.fewest.Store(int64(failures))
 		d.queue.Push(seat)
 	}
-	seat.note(c, failures, s.pass)
+	seat.note(c, failures)
 	if seat.called { // Its other commitments need not ask.
 		d.offered, seat.offers, seat.called = d.offered-own, 0, false
 	}
 	return false
 }
 
-func (seat *Seat) note(c *tesselv1.Commitment, failures int, pass uint) {
-	if seat.at.name == "" {
-		seat.wares.add(c, pass)
-	}
+func (seat *Seat) note(c *tesselv1.Commitment, failures int) {
 	if int64(failures) < seat.fewest.Load() {
 		seat.fewest.Store(int64(failures))
 	}
@@ -177,7 +159,7 @@ func (seat *Seat) note(c *tesselv1.Commitment, failures int, pass uint) {
 
 // Accept takes up an offer until the turn ends.
 func (s *Seats) Accept(offer Offer) {
-	offer.seat.waits, offer.seat.choice, s.waiting = false, offer.choice, s.waiting-1
+	offer.seat.waits, offer.seat.promising, s.waiting = false, offer.promising, s.waiting-1
 	s.call(offer.seat)
 }
 
@@ -190,14 +172,13 @@ func (s *Seats) call(seat *Seat) {
 
 // Order puts first, for each probe that asks for it, the commitment that has failed least, and of those the newest.
 func (s *Seats) Order(due []*tesselv1.Commitment, failures func(*tesselv1.Commitment) int) {
-	s.pass++
 	for _, seat := range s.called {
-		if !seat.choice.promising {
+		if !seat.promising {
 			continue
 		}
 		best := -1
 		for i, c := range due {
-			if seat.key.pool.serves(c.Promise.Action) && c.Promise.Destination == seat.key.name && seat.choice.allows(c.Promise) && (best < 0 || failures(c) <= failures(due[best])) {
+			if seat.key.pool.serves(c.Promise.Action) && c.Promise.Destination == seat.key.name && (best < 0 || failures(c) <= failures(due[best])) {
 				best = i
 			}
 		}
@@ -235,7 +216,7 @@ func (s *Seats) EndTurn() {
 			d.offered = max(d.offered-seat.offers, 0)
 			d.unlock()
 		}
-		seat.offers, seat.listed, seat.called, seat.choice = 0, false, false, choice{}
+		seat.offers, seat.listed, seat.called, seat.promising = 0, false, false, false
 		s.leaveIfIdle(seat)
 	}
 	s.called = nil

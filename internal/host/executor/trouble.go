@@ -31,6 +31,8 @@ const (
 	cancelsLife  = 10 * time.Minute
 	// slowAfter is how long a subject may wait for a slot before that is shown.
 	slowAfter = time.Minute
+	// longestCall is how long a performer's call may last before it is shown, unless it declares otherwise.
+	longestCall = 2 * time.Minute
 	// mostListed bounds the destinations that are named, for each action and sort of trouble.
 	mostListed = 16
 	// logEvery spaces the lines about commitments that keep failing.
@@ -262,10 +264,14 @@ func (p *Pool) troubles(failing map[*destination]*tesselv1.Breaker, now time.Dur
 	defer p.mu.Unlock()
 	cancels := false
 	for _, d := range append(slices.Collect(maps.Values(p.named)), p.unnamed) {
+		overlong := d.overlong(now)
+		if overlong != nil {
+			found = append(found, overlong)
+		}
 		if held := d.heldBack(now); held != nil {
 			found = append(found, held)
 			delete(failing, d)
-		} else if d.queue.Len() > 0 && now-d.queue.First().queuedAt >= slowAfter && !p.checks {
+		} else if d.queue.Len() > 0 && now-d.queue.First().queuedAt >= slowAfter && !p.checks && overlong == nil {
 			found = append(found, d.trouble(tesselv1.Breaker_SLOW, d.slowness(), d.queue.First().queuedAt))
 		}
 		if now < d.cancels.until {
@@ -291,6 +297,33 @@ func (d *destination) heldBack(now time.Duration) *tesselv1.Breaker {
 	return nil
 }
 
+// slowness names the bound that makes them wait.
 func (d *destination) slowness() string {
-	return fmt.Sprintf("%d calls are under way, and %d subjects wait for their turns", d.running, d.queue.Len())
+	p, bound := d.pool, "Its calls are slow, so it gets few at once; if it can take more, raise its min_calls"
+	switch {
+	case d.running < d.calls() && d.load < p.load:
+		bound = fmt.Sprintf("Its destinations share a limit of %d calls at once; if it is a target that can take more, raise its total_calls", p.most)
+	case d.limit.calls == d.limit.most:
+		bound = "That is its limit; if it can take more, raise its max_calls"
+	}
+	return fmt.Sprintf("%d calls are under way, and %d subjects wait for their turns. %s", d.running, d.queue.Len(), bound)
+}
+
+// overlong names the oldest of the calls that should have ended by now. Nothing else would show one that hangs. A target's time out.
+func (d *destination) overlong(now time.Duration) *tesselv1.Breaker {
+	longest, oldest := cmp.Or(d.pool.limits.LongestCall, longestCall), d.crowd.oldest
+	if oldest == nil || now-oldest.beganAt < longest || !d.limit.untimed {
+		return nil
+	}
+	reason := fmt.Sprintf("a call has not ended after %v. If it hangs, give it a timeout, and restart its host. If that is sound, raise the action's LongestCall", longest)
+	b := d.trouble(tesselv1.Breaker_SLOW, reason, oldest.beganAt)
+	b.Subject, b.Commitment = oldest.subject, oldest.commitment
+	for c := oldest; c != nil && now-c.beganAt >= longest; c = c.newer {
+		b.Commitments++
+	}
+	if !oldest.logged {
+		oldest.logged = true
+		d.log().Warn("a call has not ended", "subject", b.Subject, "commitment", b.Commitment, "after", longest)
+	}
+	return b
 }

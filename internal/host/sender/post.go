@@ -35,7 +35,7 @@ const (
 )
 
 // DefaultTimeout is that of an endpoint which is given none.
-const DefaultTimeout = 30 * time.Second
+const DefaultTimeout = time.Minute
 
 // Options are an endpoint's settings. The zero value is valid.
 type Options struct {

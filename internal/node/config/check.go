@@ -178,6 +178,9 @@ func (t Target) check(name string) error {
 	if !(kind.Limits{MinCalls: t.MinCalls, MaxCalls: t.MaxCalls}).Valid() {
 		mistakes = append(mistakes, fmt.Errorf("the min_calls and max_calls of target %q must not be negative, nor the first above the second", name))
 	}
+	if t.TotalCalls < 0 || t.TotalCalls > 0 && t.TotalCalls < t.MinCalls {
+		mistakes = append(mistakes, fmt.Errorf("the total_calls of target %q must not be negative, nor below its min_calls", name))
+	}
 	if slices.ContainsFunc(t.TryLater, func(status int) bool { return status < 300 || status > 599 }) {
 		mistakes = append(mistakes, fmt.Errorf("the try_later of target %q takes only statuses from 300 to 599", name))
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/host/sender"
 	"github.com/tessel-freight/tessel/internal/platform/logqueue"
 )
 
@@ -117,6 +118,8 @@ type Target struct {
 	MinCalls int `yaml:"min_calls,omitempty"`
 	// MaxCalls caps each host's calls at once to each of the target's destinations.
 	MaxCalls int `yaml:"max_calls,omitempty"`
+	// TotalCalls caps each host's calls at once to all of them together.
+	TotalCalls int `yaml:"total_calls,omitempty"`
 	// QuoteKey sends Idempotency-Key as a quoted string.
 	QuoteKey bool `yaml:"quote_key,omitempty"`
 	// ReuseConnections keeps a busy target's connections open between calls.
@@ -150,7 +153,7 @@ var Repeats = map[string]tesselv1.Repeat{
 // Defaults.
 const (
 	DefaultAPI     = "127.0.0.1:7411"
-	DefaultTimeout = 10 * time.Second
+	DefaultTimeout = sender.DefaultTimeout
 )
 
 // Logger returns the log that the settings ask for. It never waits for its reader, so it needs logqueue.Flush at the end.

@@ -79,6 +79,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"20s", "-1s", "negative"},
 		{"http://127.0.0.1:7400/move", "crane/move", "http:// or https://"},
 		{"127.0.0.1:7400/move", ":7400/move", "URL with a host"},
+		{"check_url:", "total_calls: 1\n    min_calls: 2\n    check_url:", "nor below its min_calls"},
 		{"check_url:", "max_calls: -1\n    check_url:", "must not be negative"},
 		{"check_url:", "max_calls: 1\n    min_calls: 2\n    check_url:", "nor the first above the second"},
 		{"check_url:", "doubt_on: [200]\n    check_url:", "only statuses from 300 to 599"},

@@ -18,7 +18,7 @@ var (
 	// A URL may have a $ of its own before a word in lower case, as OData's /$batch and ?$top=1 do.
 	placeholder      = regexp.MustCompile(`\$[{(\pL_]|\{\{`)
 	placeholderInURL = regexp.MustCompile(`\$[{(A-Z_]|(^|[=:]|://)\$\pL|\{\{`)
-	targetNumbers    = []string{"min_calls", "max_calls", "try_later", "cancel_on", "doubt_on"}
+	targetNumbers    = []string{"min_calls", "max_calls", "total_calls", "try_later", "cancel_on", "doubt_on"}
 	collections      = []string{"", "contacts", "sites", "targets", "api_hosts", "app_env", "try_later", "cancel_on", "doubt_on"}
 )
 

@@ -94,6 +94,8 @@ export interface ActionOptions<S, A> extends History<A> {
   /** Bounds on each host's calls at once to each destination. */
   minCalls?: number;
   maxCalls?: number;
+  /** How long a sound `do` can take. The status names one that takes longer, and nothing ends it. Defaults to 2 minutes. */
+  longestCallMs?: number;
 }
 
 const optional = <T, U>(value: T | undefined, convert: (value: T) => U) => (value === undefined ? undefined : convert(value));
@@ -152,7 +154,7 @@ export class Action<A> {
 
   /** @internal */
   describe() {
-    const { reportsWithinMs, repeat, onBoard, startsOffline, minCalls, maxCalls, check, settled, overdue } = this.options;
+    const { reportsWithinMs, repeat, onBoard, startsOffline, minCalls, maxCalls, longestCallMs, check, settled, overdue } = this.options;
     return {
       ...this.#form.describe(),
       repeat,
@@ -160,6 +162,7 @@ export class Action<A> {
       startsOffline,
       minCalls,
       maxCalls,
+      longestCallMs,
       reportsWithinMs,
       check: !!check,
       settled: !!settled,

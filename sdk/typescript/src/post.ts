@@ -8,7 +8,7 @@ export interface PostOptions {
   /** Defaults to the call's payload as JSON. */
   body?: string;
   headers?: Record<string, string>;
-  /** Bounds the connecting, and then the wait for the whole reply, after which the call is in doubt. Defaults to 10 s. */
+  /** Bounds the connecting, and then the wait for the whole reply, after which the call is in doubt. Defaults to 60 s. */
   timeoutMs?: number;
   /** Says that this target's 202 is as good as done. Otherwise that throws, unless the action has `reportsWithinMs`. */
   acceptedIsDone?: boolean;
@@ -23,7 +23,7 @@ const longestMs = 2 ** 31 - 1;
  */
 export async function post(call: Call<unknown>, url: string | URL, options: PostOptions = {}): Promise<Posted> {
   const { exchange, body } = prepare(call, url, options);
-  const { timeoutMs = 10_000 } = options;
+  const { timeoutMs = 60_000 } = options;
   const giveUpOn = (what: string) =>
     setTimeout(() => exchange.end(new Error(`no ${what} within ${timeoutMs} ms`)), Math.min(timeoutMs, longestMs));
   let timer = giveUpOn('connection');

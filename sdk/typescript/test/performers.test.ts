@@ -141,9 +141,9 @@ test('an endless reply keeps its status, and has no body', async (t) => {
 });
 
 test('a post ends by its timeout, even in the middle of a reply', async (t) => {
-  const crane = await serve(t, (response) => response.write('half', () => t.mock.timers.tick(10_000)));
+  const crane = await serve(t, (response) => response.write('half', () => t.mock.timers.tick(60_000)));
   t.mock.timers.enable({ apis: ['setTimeout'] });
-  assert.match((await perform((call) => post(call, `http://${crane.address}`))).reason ?? '', /^Error: no answer within 10000 ms/);
+  assert.match((await perform((call) => post(call, `http://${crane.address}`))).reason ?? '', /^Error: no answer within 60000 ms/);
 });
 
 test('what a cut held of a post is not sent once it is given up', async (t) => {
