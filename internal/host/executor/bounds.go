@@ -83,7 +83,7 @@ func (l *limit) ended(c *Call, all *crowd, result kind.Result, room bool, now ti
 		}
 	case l.round != 0 && (all.oldest == nil || all.oldest.number > l.round):
 		if l.round = 0; room {
-			l.calls = l.floor // The limit is fixed.
+			l.calls = min(2*l.calls, l.most)
 		}
 	}
 	l.draining = l.round != 0
