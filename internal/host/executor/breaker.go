@@ -31,9 +31,19 @@ type breaker struct {
 	patientUntil   time.Duration
 	since, probeAt time.Duration
 	reason         string
-	// These say whether the last probe went out of turn, and whether a commitment that had not failed waited then.
-	outOfTurn, untried bool
+	// These say whether the last probe went out of turn, and what waited then.
+	outOfTurn bool
+	hope      hope
 }
+
+// hope is the best that can be said of the commitments which wait.
+type hope uint8
+
+const (
+	allTried hope = iota
+	someUntried
+	someUnlike
+)
 
 // failed counts a call that its target did not answer for good.
 func (b *breaker) failed(c *Call, result kind.Result, now time.Duration) (opened bool) {
@@ -81,9 +91,9 @@ func (b *breaker) answered(now time.Duration) {
 	}
 }
 
-// probesOutOfTurn reports whether a probe goes to the most promising commitment. Every other one does, and the first that is untried need not wait for that.
-func (b *breaker) probesOutOfTurn(untried bool) bool {
-	b.outOfTurn, b.untried = !b.outOfTurn || untried && !b.untried, untried
+// probesOutOfTurn reports whether a probe goes to the most promising commitment. Every other one does, and the first of a more hopeful sort need not wait for that.
+func (b *breaker) probesOutOfTurn(now hope) bool {
+	b.outOfTurn, b.hope = !b.outOfTurn || now > b.hope, now
 	return b.outOfTurn
 }
 

@@ -139,7 +139,7 @@ func (c *Call) end(of *tesselv1.Commitment, result kind.Result, excused bool) {
 		d.answered(c, now)
 		d.countCancels(of, result, now)
 	} else if !e.Unguarded {
-		d.failed(c, result, now)
+		d.failed(c, of, result, now)
 	}
 	after := d.breaker
 	c.heldBack = after.open
@@ -169,7 +169,10 @@ func (d *destination) answered(c *Call, now time.Duration) {
 	}
 }
 
-func (d *destination) failed(c *Call, result kind.Result, now time.Duration) {
+func (d *destination) failed(c *Call, of *tesselv1.Commitment, result kind.Result, now time.Duration) {
+	if d.name == "" {
+		d.suspects.add(of)
+	}
 	if opened := d.breaker.failed(c, result, now); opened && !d.pool.executor.OnBoard {
 		d.catchUp.halt(d.limit.most)
 		d.ahead = 0

@@ -40,8 +40,10 @@ type destination struct {
 	crowd   crowd
 	breaker breaker
 	hold    hold
-	catchUp catchUp
-	cancels cancelRun
+	// suspects is empty unless it has no name.
+	suspects suspects
+	catchUp  catchUp
+	cancels  cancelRun
 	runner
 	board
 
@@ -123,11 +125,17 @@ func (d *destination) next() (offer Offer) {
 
 // outOfTurn may give a probe to the most promising commitment. Some fail by their own fault, and must not take every one.
 func (d *destination) outOfTurn() Offer {
-	seat := slices.MinFunc(d.queue.Items(), byPromise)
-	if !d.breaker.probesOutOfTurn(seat.fewest.Load() == 0) {
+	offer := Offer{slices.MinFunc(d.queue.Items(), byPromise), choice{promising: true}}
+	hope := allTried
+	if unlike, found := d.suspects.findUnlike(d.queue.Items()); found {
+		offer, hope = Offer{unlike.seat, choice{true, true, unlike.payload}}, someUnlike
+	} else if offer.seat.fewest.Load() == 0 {
+		hope = someUntried
+	}
+	if !d.breaker.probesOutOfTurn(hope) {
 		return Offer{}
 	}
-	return Offer{seat: seat, promising: true}
+	return offer
 }
 
 // worthASearch counts an offer of a probe. When a host has lost its subjects they all decline in turn, so it looks through them ever more seldom.

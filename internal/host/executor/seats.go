@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sync/atomic"
@@ -23,8 +24,18 @@ type Waiter interface {
 // Offer is a subject's turn at a destination.
 type Offer struct {
 	seat *Seat
-	// promising is for a probe, and asks for the commitment that is the most likely to succeed.
-	promising bool
+	choice
+}
+
+// choice says which commitment a probe asks for.
+type choice struct {
+	// promising asks for the one that is the most likely to succeed, and unlike that it have a payload.
+	promising, unlike bool
+	payload           []byte
+}
+
+func (ch choice) allows(p *tesselv1.Promise) bool {
+	return !ch.unlike || bytes.Equal(p.Data, ch.payload)
 }
 
 // Seat is one subject's place at one destination.
@@ -39,10 +50,12 @@ type Seat struct {
 	streak   int
 	// fewest is the least number of failures among its waiting commitments, and newestAt is when the latest of them came.
 	fewest, newestAt atomic.Int64
+	wares            wares
 
 	// The rest belongs to the subject's turn. It waits from when it is queued until it accepts an offer, and is then called for one turn.
-	held, offers                     int
-	waits, called, listed, promising bool
+	held, offers          int
+	waits, called, listed bool
+	choice                choice
 	// full means that a commitment waits for one of the subject's own calls to end.
 	full   bool
 	newest uint64
@@ -63,6 +76,8 @@ type Seats struct {
 	more    map[seatKey]*Seat
 	called  []*Seat
 	waiting int
+	// pass counts the times that the subject has begun to go through its commitments.
+	pass uint
 }
 
 // Waiting reports whether the subject is in any queue.
@@ -113,7 +128,7 @@ func (s *Seats) Take(p *Pool, w Waiter, c *tesselv1.Commitment, failures int) (_
 		seat.full = true
 		return Call{}, false
 	case seat.waits && !seat.called && !call.urgent:
-		seat.note(c, failures)
+		seat.note(c, failures, s.pass)
 	case s.takeOrQueue(&call, c, failures):
 		seat.held++
 		return call, true
@@ -140,14 +155,17 @@ func (s *Seats) takeOrQueue(call *Call, c *tesselv1.Commitment, failures int) bo
 		seat.fewest.Store(int64(failures))
 		d.queue.Push(seat)
 	}
-	seat.note(c, failures)
+	seat.note(c, failures, s.pass)
 	if seat.called { // Its other commitments need not ask.
 		d.offered, seat.offers, seat.called = d.offered-own, 0, false
 	}
 	return false
 }
 
-func (seat *Seat) note(c *tesselv1.Commitment, failures int) {
+func (seat *Seat) note(c *tesselv1.Commitment, failures int, pass uint) {
+	if seat.at.name == "" {
+		seat.wares.add(c, pass)
+	}
 	if int64(failures) < seat.fewest.Load() {
 		seat.fewest.Store(int64(failures))
 	}
@@ -159,7 +177,7 @@ func (seat *Seat) note(c *tesselv1.Commitment, failures int) {
 
 // Accept takes up an offer until the turn ends.
 func (s *Seats) Accept(offer Offer) {
-	offer.seat.waits, offer.seat.promising, s.waiting = false, offer.promising, s.waiting-1
+	offer.seat.waits, offer.seat.choice, s.waiting = false, offer.choice, s.waiting-1
 	s.call(offer.seat)
 }
 
@@ -172,13 +190,14 @@ func (s *Seats) call(seat *Seat) {
 
 // Order puts first, for each probe that asks for it, the commitment that has failed least, and of those the newest.
 func (s *Seats) Order(due []*tesselv1.Commitment, failures func(*tesselv1.Commitment) int) {
+	s.pass++
 	for _, seat := range s.called {
-		if !seat.promising {
+		if !seat.choice.promising {
 			continue
 		}
 		best := -1
 		for i, c := range due {
-			if seat.key.pool.serves(c.Promise.Action) && c.Promise.Destination == seat.key.name && (best < 0 || failures(c) <= failures(due[best])) {
+			if seat.key.pool.serves(c.Promise.Action) && c.Promise.Destination == seat.key.name && seat.choice.allows(c.Promise) && (best < 0 || failures(c) <= failures(due[best])) {
 				best = i
 			}
 		}
@@ -216,7 +235,7 @@ func (s *Seats) EndTurn() {
 			d.offered = max(d.offered-seat.offers, 0)
 			d.unlock()
 		}
-		seat.offers, seat.listed, seat.called, seat.promising = 0, false, false, false
+		seat.offers, seat.listed, seat.called, seat.choice = 0, false, false, choice{}
 		s.leaveIfIdle(seat)
 	}
 	s.called = nil
