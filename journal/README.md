@@ -92,6 +92,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Long actions](long-actions.md): work that is accepted, and reported on later.
 - [Breakers](breakers.md): calling a target that fails.
 - [Unlike probes](unlike-probes.md): finding a sound crane when no destination is named.
+- [Stated bounds](stated-bounds.md): a plain rule in place of guessing what a target can take.
 - [Calls at once](calls-at-once.md): a limit that finds where a target queues.
 - [Final refusals](a-proxys-refusals.md): which HTTP statuses cancel a commitment.
 - [Reused connections](reusing-connections.md): what reuse gains and risks at a target.

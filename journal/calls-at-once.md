@@ -1,5 +1,7 @@
 # How many calls at once
 
+This estimator has been replaced by [stated bounds](stated-bounds.md).
+
 ## Problem
 
 A host made up to 1,024 calls at once, and eased off only after failures. A target with 8 workers and 100 ms a call got 2,000 commitments in one burst, on real processes.

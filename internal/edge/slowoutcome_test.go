@@ -43,6 +43,7 @@ func TestATractorsStopDoubtsNoOutcomeThatWaitsForItsHandler(t *testing.T) {
 			inYard(t, 1, func(t *testing.T, y *yard) {
 				tr, kinds := y.park("t1"), y.kinds()
 				kinds[0].Kind = ponderous{kinds[0].Kind, takes}
+				kinds[0].Limits["crane"] = kind.Limits{MinCalls: calls}
 				tr.startWith(kinds...).awaitHolding()
 				var ids []string
 				for i := range calls {

@@ -175,6 +175,32 @@ func TestAHostThatWasTakenOverStopsChecking(t *testing.T) {
 	})
 }
 
+func TestACallThatDoesNotEndIsNamed(t *testing.T) {
+	for declared, after := range map[time.Duration]time.Duration{0: 2 * time.Minute, time.Hour: time.Hour} {
+		t.Run(declared.String(), func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				thaw := make(chan struct{})
+				a := s.start("a", func(cfg *host.Config) {
+					cfg.Kinds[0].Performers["lift"] = performerFunc(func() { <-thaw })
+					cfg.Kinds[0].Limits = map[string]kind.Limits{"lift": {LongestCall: declared}}
+				})
+				id := a.owe()
+				pass(after - time.Second)
+				early := a.Breakers()
+				pass(2 * time.Second)
+				late := a.Breakers()
+				close(thaw)
+				require.Empty(t, early)
+				require.Len(t, late, 1)
+				require.Equal(t, []any{tesselv1.Breaker_SLOW, box, id, uint32(1)}, []any{late[0].Trouble, late[0].Subject, late[0].Commitment, late[0].Commitments})
+				require.Contains(t, late[0].Reason, "has not ended")
+				pass(time.Second)
+				require.Empty(t, a.Breakers())
+			})
+		})
+	}
+}
+
 func TestMinCallsHoldAfterAWait(t *testing.T) {
 	run(t, func(t *testing.T, s *site) {
 		a := s.start("a", func(cfg *host.Config) {

@@ -111,6 +111,7 @@ var limitSources = map[string]string{
 	"While its cores are full, running requests of one kind and command and about one size": "host.likeHandlersPerCore host.quickHandlersPerCore host.countsFor",
 	"A shard's unsaved steps of over 16 KiB that answer requests":                           "host.leastUnsavedBytes",
 	"Calls under way, for each destination and for all of an action's":                      "host/executor.destinationCalls host/executor.actionCalls",
+	"Calls at once to a target with no settings, at least and at most":                      "host/executor.targetFloor host/executor.targetCalls",
 	"Checks under way, for each destination and for all of an action's":                     "host/executor.destinationChecks host/executor.actionChecks",
 	"An action's destinations that have work or have asked for a wait":                      "host/executor.mostDestinations",
 	"Destinations that it names in the status, for each action and trouble":                 "host/executor.mostListed",

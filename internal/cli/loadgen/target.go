@@ -123,7 +123,7 @@ func startTargets(action Action) (*HTTPTarget, map[string]config.Target, error) 
 		if err != nil {
 			return nil, nil, err
 		}
-		return t, map[string]config.Target{action.Target(): {URL: t.URL + "/call", CheckURL: t.URL + "/check", ReuseConnections: true}}, nil
+		return t, map[string]config.Target{action.Target(): {URL: t.URL + "/call", CheckURL: t.URL + "/check", ReuseConnections: true, MaxCalls: 1024}}, nil
 	}
 	return nil, nil, nil
 }

@@ -10,10 +10,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/core/kind"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/host/sender"
 )
 
-var timed = kind.Limits{Timeout: 10 * time.Second}
+var (
+	timed = kind.Limits{Timeout: 10 * time.Second}
+	// usual is a target with no settings.
+	usual = kind.Limits{Timeout: sender.DefaultTimeout}
+	// These say that a target takes many slow calls at once, and that its destinations share no gateway.
+	wide     = kind.Limits{Timeout: timed.Timeout, MinCalls: 256}
+	separate = kind.Limits{Timeout: timed.Timeout, TotalCalls: 2048}
+)
 
 // drain has some hosts, which begin so far apart, work off a backlog each. It returns how long that took.
 func drain(t *testing.T, to *target, limits kind.Limits, hosts, each int, apart time.Duration) time.Duration {
@@ -64,12 +71,15 @@ func TestATargetThatKeepsItsPaceGetsManyCallsAtOnce(t *testing.T) {
 		takes  func() time.Duration
 		within time.Duration
 	}{
-		"quick":            {timed, always(20 * time.Millisecond), time.Second},
-		"slow":             {timed, always(2 * time.Second), time.Minute},
-		"said to be wide":  {kind.Limits{MinCalls: 1000}, always(2 * time.Second), 11 * time.Second},
-		"near its timeout": {timed, always(7 * time.Second), 10 * time.Minute},
-		"cranes":           {kind.Limits{}, func() time.Duration { return time.Second + time.Duration(random.Int64N(int64(time.Minute))) }, 10 * time.Minute},
-		"a long tail":      {kind.Limits{}, func() time.Duration { return time.Duration(random.ExpFloat64() * float64(time.Second)) }, 2 * time.Minute},
+		"quick":             {kind.Limits{Timeout: timed.Timeout, MaxCalls: 1024}, always(20 * time.Millisecond), time.Second},
+		"quick, unsaid":     {usual, always(20 * time.Millisecond), 2 * time.Second},
+		"a quick performer": {kind.Limits{}, always(20 * time.Millisecond), time.Second},
+		"slow":              {kind.Limits{Timeout: usual.Timeout, MaxCalls: 1024}, always(2 * time.Second), time.Minute},
+		"slow, unsaid":      {usual, always(2 * time.Second), 3 * time.Minute},
+		"said to be wide":   {kind.Limits{MinCalls: 1000}, always(2 * time.Second), 11 * time.Second},
+		"near its timeout":  {wide, always(7 * time.Second), 10 * time.Minute},
+		"cranes":            {kind.Limits{MinCalls: 512}, func() time.Duration { return time.Second + time.Duration(random.Int64N(int64(time.Minute))) }, 10 * time.Minute},
+		"a long tail":       {kind.Limits{MinCalls: 512}, func() time.Duration { return time.Duration(random.ExpFloat64() * float64(time.Second)) }, 2 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -77,19 +87,6 @@ func TestATargetThatKeepsItsPaceGetsManyCallsAtOnce(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestATargetThatBecomesSlowerGetsItsCallsBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		slows := time.Now().Add(200 * time.Millisecond)
-		to := newTarget(5000, func() time.Duration {
-			if time.Now().Before(slows) {
-				return 20 * time.Millisecond
-			}
-			return 2 * time.Second
-		})
-		require.Less(t, drain(t, to, timed, 1, 10_000, 0), 2*time.Minute)
-	})
 }
 
 func TestMaxCallsCapsAQuickTarget(t *testing.T) {
@@ -149,7 +146,7 @@ func TestATargetWhoseCallsTakeUnevenTimesKeepsUp(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					random := rand.New(rand.NewPCG(seed, 0))
 					to := newTarget(5000, func() time.Duration { return takes(random) })
-					h, behind := newHost(t, to, timed), 0
+					h, behind := newHost(t, to, wide), 0
 					for second := range 150 {
 						h.owe(10, 5)
 						time.Sleep(time.Second)
@@ -228,7 +225,7 @@ func requireKeepsUp(t *testing.T, takes func(since time.Duration) time.Duration)
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		to := newTarget(5000, func() time.Duration { return takes(time.Since(began)) })
-		h, behind := newHost(t, to, timed), 0
+		h, behind := newHost(t, to, wide), 0
 		for second := range 90 {
 			h.owe(15, 1)
 			time.Sleep(time.Second)
@@ -239,28 +236,6 @@ func requireKeepsUp(t *testing.T, takes func(since time.Duration) time.Duration)
 		h.owed.Wait()
 		t.Logf("%d behind", behind)
 		require.Less(t, behind, 15*15, "calls wait for a target that has room")
-	})
-}
-
-func TestATargetThatBecomesSlowerKeepsUp(t *testing.T) {
-	requireKeepsUp(t, func(since time.Duration) time.Duration {
-		if since < 15*time.Second {
-			return 20 * time.Millisecond
-		}
-		return 3 * time.Second
-	})
-}
-
-func TestATargetThatSlowsToOverHalfOfItsTimeoutGetsItsCallsBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		slows := time.Now().Add(100 * time.Millisecond)
-		to := newTarget(5000, func() time.Duration {
-			if time.Now().Before(slows) {
-				return 20 * time.Millisecond
-			}
-			return 6 * time.Second
-		})
-		require.Less(t, drain(t, to, timed, 1, 5000, 0), 5*time.Minute)
 	})
 }
 
@@ -289,7 +264,7 @@ func TestQuickAnswersDoNotHideAQueue(t *testing.T) {
 }
 
 // shareCrane returns the longest call at a target that queues one call in so many.
-func shareCrane(t *testing.T, hosts, oneIn int) (longest time.Duration) {
+func shareCrane(t *testing.T, limits kind.Limits, hosts, oneIn int) (longest time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 2))
 		to := newTarget(1, func() time.Duration {
@@ -299,7 +274,7 @@ func shareCrane(t *testing.T, hosts, oneIn int) (longest time.Duration) {
 			return 0
 		})
 		to.transit = 3 * time.Millisecond
-		drain(t, to, timed, hosts, 60*oneIn, 0)
+		drain(t, to, limits, hosts, 60*oneIn, 0)
 		longest = to.longest
 	})
 	return longest
@@ -307,20 +282,19 @@ func shareCrane(t *testing.T, hosts, oneIn int) (longest time.Duration) {
 
 func TestNoShareOfQuickAnswersHidesAQueue(t *testing.T) {
 	for _, oneIn := range []int{2, 5, 10} {
-		require.Less(t, shareCrane(t, 1, oneIn), timed.Timeout, "one in %d", oneIn)
+		require.Less(t, shareCrane(t, timed, 1, oneIn), timed.Timeout, "one in %d", oneIn)
 	}
 }
 
 func TestManyHostsThatBeginTogetherStayWithinTheTimeoutOfAHiddenQueue(t *testing.T) {
-	knownbug.Expect(t, "their first calls time out")
-	require.Less(t, shareCrane(t, 10, 5), timed.Timeout, "their first calls time out")
+	require.Less(t, shareCrane(t, usual, 10, 5), usual.Timeout, "their first calls time out")
 }
 
 func TestManyDestinationsThatAreSlowOrHangHoldUpASoundOneOnlyForSeconds(t *testing.T) {
 	for _, takes := range []time.Duration{2 * time.Second, 7 * time.Second, hangs} {
 		t.Run(takes.String(), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				h := newHost(t, newTarget(5000, always(takes)), timed)
+				h := newHost(t, newTarget(5000, always(takes)), separate)
 				h.destinations = 100
 				h.owe(100, 5)
 				for range 20 {
@@ -337,33 +311,7 @@ func TestManyDestinationsThatAreSlowOrHangHoldUpASoundOneOnlyForSeconds(t *testi
 	}
 }
 
-// A host cannot tell such a rise from other hosts' queue.
-func TestAUsualTimeThatHasRisenIsNotDoubledByAQueue(t *testing.T) {
-	for name, c := range map[string]struct{ rise, takes, most time.Duration }{
-		"at once":  {time.Second, 2 * time.Second, 3700 * time.Millisecond},
-		"by steps": {2 * time.Minute, 3 * time.Second, 5500 * time.Millisecond},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				const first = 450 * time.Millisecond
-				rises := time.Now().Add(30 * time.Second)
-				to := newTarget(40, func() time.Duration {
-					return first + time.Duration(float64(c.takes-first)*min(max(time.Since(rises).Seconds()/c.rise.Seconds(), 0), 1))
-				})
-				time.AfterFunc(4*time.Minute, func() {
-					to.mu.Lock()
-					defer to.mu.Unlock()
-					to.most = 0
-				})
-				drain(t, to, timed, 1, 9000, 0)
-				require.Less(t, c.takes*time.Duration(to.most)/40, c.most)
-			})
-		})
-	}
-}
-
 func TestAQuickTargetThatTurnsSlowDuringABurstStaysWithinItsTimeout(t *testing.T) {
-	knownbug.Expect(t, "calls time out in the queue")
 	var longest time.Duration
 	synctest.Test(t, func(t *testing.T) {
 		slows := time.Now().Add(5 * time.Second)

@@ -69,6 +69,7 @@ func (to *target) work(takes time.Duration) {
 
 // host is an executor with one action, whose subjects only owe.
 type host struct {
+	*executor.Executor
 	pool *executor.Pool
 	to   *target
 	// Its subjects owe to so many destinations in turn, or name none.
@@ -79,7 +80,7 @@ type host struct {
 func newHost(t *testing.T, to *target, limits kind.Limits) *host {
 	e := executor.New(executor.Config{Clock: env.Real().Clock, Log: slog.New(slog.DiscardHandler), Go: func(f func()) { go f() }})
 	t.Cleanup(e.Close)
-	h := &host{to: to}
+	h := &host{Executor: e, to: to}
 	h.pool, _ = e.Add("kind", "lift", limits, 0)
 	return h
 }
