@@ -43,9 +43,10 @@ const placeMask = apiwire.BatchItems - 1
 
 func (w *batcher) add(k *call) {
 	w.keys = append(w.keys, uint64(k.to.hash)&^placeMask|uint64(len(w.taken)))
+	first := k.retryDate()
 	w.taken = append(w.taken, apiwire.OutgoingRequest{
-		Tag: k.tag, Body: k.body, RequestID: k.lane.Name, Sequence: k.lane.Sequence, Retry: k.attempts > 1, AwaitSettlementMs: k.awaitMs,
-		FirstSentUnixMs: k.retryDate(),
+		Tag: k.tag, Body: k.body, RequestID: k.lane.Name, Sequence: k.lane.Sequence, Retry: k.attempts > 1 && (k.named || k.mayHaveRun), AwaitSettlementMs: k.awaitMs,
+		FirstSentUnixMs: first.unixMS, DatedByClient: first.byClient,
 	})
 }
 

@@ -61,20 +61,27 @@ func (c *Client) learnEra(k *call, receipt *tesselv1.Receipt) bool {
 	return !k.named && !k.mayHaveRun && receipt.Era > k.era
 }
 
-// retryDate is the first_sent_unix_ms that the client adds to an attempt, or 0. The name of a lane of its own has an era, but no abandonment changes that.
-func (k *call) retryDate() int64 {
-	if k.attempts < 2 || !k.mayHaveRun {
-		return 0
-	}
-	return dateOf(k.body, k.firstSent).FirstSentUnixMs
+// date is a request's first_sent_unix_ms and dated_by_client.
+type date struct {
+	unixMS   int64
+	byClient bool
 }
 
-// dateOf decodes a request under a caller's id, and dates it unless it says when it was first sent, or its id gives an earlier time.
-func dateOf(body []byte, firstSent int64) *tesselv1.SendRequest {
+// retryDate is what the client adds to an attempt, if anything. The name of a lane of its own has an era, but no abandonment changes that.
+func (k *call) retryDate() date {
+	if k.attempts < 2 || !k.mayHaveRun {
+		return date{}
+	}
+	req := k.dated(k.firstSent)
+	return date{req.FirstSentUnixMs, req.DatedByClient}
+}
+
+// dated decodes the request, and dates it unless it says when it was first sent, or its id gives an earlier time. A caller's id may be older still.
+func (k *call) dated(firstSent int64) *tesselv1.SendRequest {
 	req := new(tesselv1.SendRequest)
-	_ = req.UnmarshalVTUnsafe(body) // The client encoded it.
+	_ = req.UnmarshalVTUnsafe(k.body) // The client encoded it.
 	if req.FirstSentUnixMs == 0 && !lane.SentBefore(firstSent, req.RequestId, 0) {
-		req.FirstSentUnixMs = firstSent
+		req.FirstSentUnixMs, req.DatedByClient = firstSent, k.named
 	}
 	return req
 }
@@ -86,7 +93,7 @@ const mostUnsure = 1 << 17
 type unsureIDs struct {
 	any           atomic.Bool
 	mu            sync.Mutex
-	recent, older map[hashmap.Print]int64
+	recent, older map[hashmap.Print]date
 }
 
 func unsureKey(req *tesselv1.SendRequest) hashmap.Print {
@@ -100,9 +107,9 @@ func (u *unsureIDs) add(req *tesselv1.SendRequest) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.recent == nil || len(u.recent) >= mostUnsure {
-		u.recent, u.older = map[hashmap.Print]int64{}, u.recent
+		u.recent, u.older = map[hashmap.Print]date{}, u.recent
 	}
-	u.recent[unsureKey(req)] = req.FirstSentUnixMs
+	u.recent[unsureKey(req)] = date{req.FirstSentUnixMs, req.DatedByClient}
 	u.any.Store(true)
 }
 
@@ -115,9 +122,9 @@ func (u *unsureIDs) dated(req *tesselv1.SendRequest) *tesselv1.SendRequest {
 	u.mu.Lock()
 	first := cmp.Or(u.recent[key], u.older[key])
 	u.mu.Unlock()
-	if first != 0 {
+	if first.unixMS != 0 {
 		req = req.CloneVT()
-		req.FirstSentUnixMs = first
+		req.FirstSentUnixMs, req.DatedByClient = first.unixMS, first.byClient
 	}
 	return req
 }

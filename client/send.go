@@ -128,8 +128,9 @@ func (c *Client) start(req *tesselv1.SendRequest, deadline time.Time, stopped er
 func encode(req *tesselv1.SendRequest) []byte {
 	fixed := tesselv1.SendRequest{
 		Subject: req.GetSubject(), Command: req.GetCommand(), Data: req.GetData(),
-		RequestId: req.GetRequestId(), Sequence: req.GetSequence(), QueueSeconds: req.GetQueueSeconds(), Retry: req.GetRetry(),
-		FirstSentUnixMs: req.GetFirstSentUnixMs(),
+		RequestId: req.GetRequestId(), Sequence: req.GetSequence(), QueueSeconds: req.GetQueueSeconds(),
+		Retry:           req.GetRetry() || lane.EraOf(req.GetRequestId()) != 0, // Such a name is from an earlier receipt.
+		FirstSentUnixMs: req.GetFirstSentUnixMs(), DatedByClient: req.GetDatedByClient(),
 	}
 	body, _ := fixed.MarshalVT() // It cannot fail.
 	return body
@@ -215,6 +216,9 @@ func (c *Client) answered(k *call, receipt *tesselv1.Receipt) {
 	if refused == nil || receipt.Position > 0 {
 		c.end(k, receipt)
 		return
+	}
+	if !k.named && (refusal.Is(refused, refusal.NeedsDate) || receipt.AbandonedUnixMs != 0) { // Servers were abandoned while the site had this attempt.
+		k.mayHaveRun = true
 	}
 	if c.learnEra(k, receipt) {
 		k.last = refusal.Receipt(refusal.New(refusal.Unavailable, "the client has only now heard that the site was restored"))
@@ -305,7 +309,7 @@ func (c *Client) end(k *call, receipt *tesselv1.Receipt) {
 	if k.lane.Sequence != 0 && !c.lanes.Finish(k.lane, receipt) {
 		receipt = lane.Stamp(receipt, k.lane.Name, k.lane.Sequence)
 		if receipt.Status != tesselv1.Status_REFUSED { // Again would send it with no date.
-			req := dateOf(k.body, k.firstSent)
+			req := k.dated(k.firstSent)
 			req.RequestId, req.Sequence = k.lane.Name, k.lane.Sequence
 			c.unsure.add(req)
 		}
@@ -313,7 +317,7 @@ func (c *Client) end(k *call, receipt *tesselv1.Receipt) {
 	if k.named && (k.mayHaveRun || !lane.Final(receipt)) {
 		// The id may be one that Again took from an earlier receipt, and must find in this one too.
 		// A call that made no attempt has no date of its own, and its id is at least this old.
-		req := dateOf(k.body, cmp.Or(k.firstSent, dateIn(c.eras[k.to.site], c.abandoned[k.to.site], time.Now())))
+		req := k.dated(cmp.Or(k.firstSent, dateIn(c.eras[k.to.site], c.abandoned[k.to.site], time.Now())))
 		if receipt.RequestId == "" {
 			receipt = lane.Stamp(receipt, strings.Clone(req.RequestId), req.Sequence)
 		}

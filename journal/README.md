@@ -129,6 +129,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Retries across a restore](retries-across-restores.md): keeping a retry from running again.
 - [The end of an echo](a-departure-handed-down.md): why only an operator ends one.
 - [Abandonment](pending-work-after-an-abandonment.md): why pending work becomes an echo.
+- [One record of a loss](one-record-of-a-loss.md): keys, dates and lost files wait for an operator's word.
 - [Epochs after a loss](epochs-after-a-loss.md): why they go on from the clock.
 
 ## Versions

@@ -29,6 +29,10 @@ http:
     - {selector: tessel.v1.Admin.MoveSubject, post: /v1/moves, body: "*"}
     - {selector: tessel.v1.Admin.TakeOverSubject, post: /v1/takeovers, body: "*"}
     - {selector: tessel.v1.Admin.RetireSubject, post: /v1/retirements, body: "*"}
+    - {selector: tessel.v1.Admin.GetLoss, get: /v1/loss}
+    - {selector: tessel.v1.Admin.CloseLoss, post: /v1/loss/close, body: "*"}
+    - {selector: tessel.v1.Admin.AllowUndated, post: /v1/loss/allow-undated, body: "*"}
+    - {selector: tessel.v1.Admin.ImportKeys, post: /v1/keys/import, body: "*"}
     - {selector: tessel.v1.Admin.BeginDecision, post: /v1/decisions, body: "*"}
     - {selector: tessel.v1.Admin.FinishUpgrade, post: /v1/upgrade/finish, body: "*"}
     - {selector: tessel.v1.Admin.SetRoomRule, post: /v1/rooms/rule, body: "*"}

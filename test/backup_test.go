@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -68,4 +69,27 @@ func TestBackupVerbs(t *testing.T) {
 	s.startServers()
 	require.Equal(t, uint64(2), s.append(subject, `{"events":[{"type":"new"}]}`).Position)
 	require.Contains(t, run(t, 0, "subject", "journal", subject, servers), "restored from its backup")
+
+	undated := []string{"subject", "send", subject, "append", `{"events":[{"type":"own"}]}`, "--id", "own", servers}
+	require.Contains(t, run(t, 3, undated...), "needs_date")
+	run(t, 0, append(undated, "--first-sent", "now")...)
+	require.Contains(t, run(t, 0, "loss", "show", servers), "new claims of keys wait")
+	var seen strings.Builder
+	for i := range 2500 {
+		fmt.Fprintf(&seen, "\"yard/k/box-%d\" \r\n", i)
+	}
+	for name, text := range map[string]string{"seen": "\uFEFF" + seen.String() + "yard/c/17\r\n\r\n", "bad": "box\nb\tx\n", "empty": "\n"} {
+		require.NoError(t, os.WriteFile(path+name, []byte(text), 0o600))
+	}
+	closing := []string{"loss", "close", "--reason", "the crane's log", servers}
+	run(t, 2, closing...)
+	require.Contains(t, run(t, 1, append(closing, "--keys", path+"bad")...), "line 2")
+	require.Contains(t, run(t, 1, append(closing, "--keys", path+"empty")...), "has no keys")
+	require.Contains(t, run(t, 0, append(closing, "--keys", path+"seen", "--write-off")...), "the crane's log")
+	require.Contains(t, run(t, 0, "keys", "import", path+"seen", servers), "now used: 2500; skipped, since the runtime made them: 1")
+	for key, state := range map[string]string{"box-0": "cancelled", "box-2499": "cancelled", "box-2500": "fulfilled"} {
+		owe := fmt.Sprintf(`{"commitments":[{"target":"crane","key":%q}]}`, key)
+		require.Contains(t, run(t, 0, "subject", "send", subject, "append", owe, "--await", "1m", servers), state)
+	}
+	require.NotContains(t, run(t, 0, "loss", "allow-undated", "--reason", "nobody retries", servers), "needs one")
 }

@@ -2042,7 +2042,7 @@ var File_tessel_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x16tessel/v1/parked.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\x1a\x17tessel/v1/upgrade.proto\"E\n" +
+	"\x15tessel/v1/admin.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\x1a\x18tessel/v1/subjects.proto\x1a\x17tessel/v1/tractor.proto\x1a\x17tessel/v1/upgrade.proto\"E\n" +
 	"\x0eGetSiteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -2236,13 +2236,18 @@ const file_tessel_v1_admin_proto_rawDesc = "" +
 	"\x06ACTIVE\x10\x01\x12\f\n" +
 	"\bDRAINING\x10\x02\x12\v\n" +
 	"\aLEAVING\x10\x03\x12\v\n" +
-	"\aREMOVED\x10\x042\xcc\x06\n" +
+	"\aREMOVED\x10\x042\xca\b\n" +
 	"\x05Admin\x12;\n" +
 	"\aGetSite\x12\x19.tessel.v1.GetSiteRequest\x1a\x15.tessel.v1.SiteStatus\x12>\n" +
 	"\vDrainServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12@\n" +
 	"\rUndrainServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12?\n" +
 	"\fRemoveServer\x12\x18.tessel.v1.ServerRequest\x1a\x15.tessel.v1.SiteStatus\x12C\n" +
-	"\x0eAbandonServers\x12\x19.tessel.v1.AbandonRequest\x1a\x16.tessel.v1.Abandonment\x12<\n" +
+	"\x0eAbandonServers\x12\x19.tessel.v1.AbandonRequest\x1a\x16.tessel.v1.Abandonment\x125\n" +
+	"\aGetLoss\x12\x19.tessel.v1.GetLossRequest\x1a\x0f.tessel.v1.Loss\x129\n" +
+	"\tCloseLoss\x12\x1b.tessel.v1.CloseLossRequest\x1a\x0f.tessel.v1.Loss\x12?\n" +
+	"\fAllowUndated\x12\x1e.tessel.v1.AllowUndatedRequest\x1a\x0f.tessel.v1.Loss\x12I\n" +
+	"\n" +
+	"ImportKeys\x12\x1c.tessel.v1.ImportKeysRequest\x1a\x1d.tessel.v1.ImportKeysResponse\x12<\n" +
 	"\x06Backup\x12\x18.tessel.v1.BackupRequest\x1a\x16.tessel.v1.BackupPiece0\x01\x12D\n" +
 	"\vMoveSubject\x12\x1d.tessel.v1.MoveSubjectRequest\x1a\x16.tessel.v1.Description\x12L\n" +
 	"\x0fTakeOverSubject\x12!.tessel.v1.TakeOverSubjectRequest\x1a\x16.tessel.v1.Description\x12R\n" +
@@ -2295,9 +2300,15 @@ var file_tessel_v1_admin_proto_goTypes = []any{
 	(*Upgrade)(nil),                // 26: tessel.v1.Upgrade
 	(*RoomStatus)(nil),             // 27: tessel.v1.RoomStatus
 	(HostClass)(0),                 // 28: tessel.v1.HostClass
-	(*FinishUpgradeRequest)(nil),   // 29: tessel.v1.FinishUpgradeRequest
-	(*SetRoomRuleRequest)(nil),     // 30: tessel.v1.SetRoomRuleRequest
-	(*Description)(nil),            // 31: tessel.v1.Description
+	(*GetLossRequest)(nil),         // 29: tessel.v1.GetLossRequest
+	(*CloseLossRequest)(nil),       // 30: tessel.v1.CloseLossRequest
+	(*AllowUndatedRequest)(nil),    // 31: tessel.v1.AllowUndatedRequest
+	(*ImportKeysRequest)(nil),      // 32: tessel.v1.ImportKeysRequest
+	(*FinishUpgradeRequest)(nil),   // 33: tessel.v1.FinishUpgradeRequest
+	(*SetRoomRuleRequest)(nil),     // 34: tessel.v1.SetRoomRuleRequest
+	(*Loss)(nil),                   // 35: tessel.v1.Loss
+	(*ImportKeysResponse)(nil),     // 36: tessel.v1.ImportKeysResponse
+	(*Description)(nil),            // 37: tessel.v1.Description
 }
 var file_tessel_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: tessel.v1.Abandonment.shards:type_name -> tessel.v1.ShardLoss
@@ -2328,27 +2339,35 @@ var file_tessel_v1_admin_proto_depIdxs = []int32{
 	4,  // 25: tessel.v1.Admin.UndrainServer:input_type -> tessel.v1.ServerRequest
 	4,  // 26: tessel.v1.Admin.RemoveServer:input_type -> tessel.v1.ServerRequest
 	5,  // 27: tessel.v1.Admin.AbandonServers:input_type -> tessel.v1.AbandonRequest
-	8,  // 28: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
-	10, // 29: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
-	11, // 30: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
-	20, // 31: tessel.v1.Admin.RetireSubject:input_type -> tessel.v1.RetireSubjectRequest
-	12, // 32: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
-	29, // 33: tessel.v1.Admin.FinishUpgrade:input_type -> tessel.v1.FinishUpgradeRequest
-	30, // 34: tessel.v1.Admin.SetRoomRule:input_type -> tessel.v1.SetRoomRuleRequest
-	14, // 35: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
-	14, // 36: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
-	14, // 37: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
-	14, // 38: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
-	6,  // 39: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
-	9,  // 40: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
-	31, // 41: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
-	31, // 42: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
-	21, // 43: tessel.v1.Admin.RetireSubject:output_type -> tessel.v1.RetireSubjectResponse
-	13, // 44: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
-	14, // 45: tessel.v1.Admin.FinishUpgrade:output_type -> tessel.v1.SiteStatus
-	14, // 46: tessel.v1.Admin.SetRoomRule:output_type -> tessel.v1.SiteStatus
-	35, // [35:47] is the sub-list for method output_type
-	23, // [23:35] is the sub-list for method input_type
+	29, // 28: tessel.v1.Admin.GetLoss:input_type -> tessel.v1.GetLossRequest
+	30, // 29: tessel.v1.Admin.CloseLoss:input_type -> tessel.v1.CloseLossRequest
+	31, // 30: tessel.v1.Admin.AllowUndated:input_type -> tessel.v1.AllowUndatedRequest
+	32, // 31: tessel.v1.Admin.ImportKeys:input_type -> tessel.v1.ImportKeysRequest
+	8,  // 32: tessel.v1.Admin.Backup:input_type -> tessel.v1.BackupRequest
+	10, // 33: tessel.v1.Admin.MoveSubject:input_type -> tessel.v1.MoveSubjectRequest
+	11, // 34: tessel.v1.Admin.TakeOverSubject:input_type -> tessel.v1.TakeOverSubjectRequest
+	20, // 35: tessel.v1.Admin.RetireSubject:input_type -> tessel.v1.RetireSubjectRequest
+	12, // 36: tessel.v1.Admin.BeginDecision:input_type -> tessel.v1.BeginDecisionRequest
+	33, // 37: tessel.v1.Admin.FinishUpgrade:input_type -> tessel.v1.FinishUpgradeRequest
+	34, // 38: tessel.v1.Admin.SetRoomRule:input_type -> tessel.v1.SetRoomRuleRequest
+	14, // 39: tessel.v1.Admin.GetSite:output_type -> tessel.v1.SiteStatus
+	14, // 40: tessel.v1.Admin.DrainServer:output_type -> tessel.v1.SiteStatus
+	14, // 41: tessel.v1.Admin.UndrainServer:output_type -> tessel.v1.SiteStatus
+	14, // 42: tessel.v1.Admin.RemoveServer:output_type -> tessel.v1.SiteStatus
+	6,  // 43: tessel.v1.Admin.AbandonServers:output_type -> tessel.v1.Abandonment
+	35, // 44: tessel.v1.Admin.GetLoss:output_type -> tessel.v1.Loss
+	35, // 45: tessel.v1.Admin.CloseLoss:output_type -> tessel.v1.Loss
+	35, // 46: tessel.v1.Admin.AllowUndated:output_type -> tessel.v1.Loss
+	36, // 47: tessel.v1.Admin.ImportKeys:output_type -> tessel.v1.ImportKeysResponse
+	9,  // 48: tessel.v1.Admin.Backup:output_type -> tessel.v1.BackupPiece
+	37, // 49: tessel.v1.Admin.MoveSubject:output_type -> tessel.v1.Description
+	37, // 50: tessel.v1.Admin.TakeOverSubject:output_type -> tessel.v1.Description
+	21, // 51: tessel.v1.Admin.RetireSubject:output_type -> tessel.v1.RetireSubjectResponse
+	13, // 52: tessel.v1.Admin.BeginDecision:output_type -> tessel.v1.DecisionToken
+	14, // 53: tessel.v1.Admin.FinishUpgrade:output_type -> tessel.v1.SiteStatus
+	14, // 54: tessel.v1.Admin.SetRoomRule:output_type -> tessel.v1.SiteStatus
+	39, // [39:55] is the sub-list for method output_type
+	23, // [23:39] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name
@@ -2361,6 +2380,7 @@ func file_tessel_v1_admin_proto_init() {
 	}
 	file_tessel_v1_code_proto_init()
 	file_tessel_v1_journal_proto_init()
+	file_tessel_v1_loss_proto_init()
 	file_tessel_v1_parked_proto_init()
 	file_tessel_v1_rooms_proto_init()
 	file_tessel_v1_since_proto_init()

@@ -24,6 +24,10 @@ const (
 	Admin_UndrainServer_FullMethodName   = "/tessel.v1.Admin/UndrainServer"
 	Admin_RemoveServer_FullMethodName    = "/tessel.v1.Admin/RemoveServer"
 	Admin_AbandonServers_FullMethodName  = "/tessel.v1.Admin/AbandonServers"
+	Admin_GetLoss_FullMethodName         = "/tessel.v1.Admin/GetLoss"
+	Admin_CloseLoss_FullMethodName       = "/tessel.v1.Admin/CloseLoss"
+	Admin_AllowUndated_FullMethodName    = "/tessel.v1.Admin/AllowUndated"
+	Admin_ImportKeys_FullMethodName      = "/tessel.v1.Admin/ImportKeys"
 	Admin_Backup_FullMethodName          = "/tessel.v1.Admin/Backup"
 	Admin_MoveSubject_FullMethodName     = "/tessel.v1.Admin/MoveSubject"
 	Admin_TakeOverSubject_FullMethodName = "/tessel.v1.Admin/TakeOverSubject"
@@ -50,6 +54,14 @@ type AdminClient interface {
 	// AbandonServers has the shards that wait for lost servers go on without them,
 	// which may lose saved entries. Without `yes` it only says what that would cost.
 	AbandonServers(ctx context.Context, in *AbandonRequest, opts ...grpc.CallOption) (*Abandonment, error)
+	// GetLoss says what a restore, an abandonment or a lost file has left for an operator to decide.
+	GetLoss(ctx context.Context, in *GetLossRequest, opts ...grpc.CallOption) (*Loss, error)
+	// CloseLoss lets new claims of keys go on, once the site has the keys that its lost steps used.
+	CloseLoss(ctx context.Context, in *CloseLossRequest, opts ...grpc.CallOption) (*Loss, error)
+	// AllowUndated ends the refusals as needs_date. A retry of a lost request then runs again, unless it has a date.
+	AllowUndated(ctx context.Context, in *AllowUndatedRequest, opts ...grpc.CallOption) (*Loss, error)
+	// ImportKeys makes chosen keys used for good, so that every later claim of one is denied.
+	ImportKeys(ctx context.Context, in *ImportKeysRequest, opts ...grpc.CallOption) (*ImportKeysResponse, error)
 	// Backup streams a backup of the site of the server that is asked. The pieces,
 	// joined, are the file. It is whole only if the stream ends without an error. One that breaks off can be resumed.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPiece], error)
@@ -121,6 +133,46 @@ func (c *adminClient) AbandonServers(ctx context.Context, in *AbandonRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Abandonment)
 	err := c.cc.Invoke(ctx, Admin_AbandonServers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) GetLoss(ctx context.Context, in *GetLossRequest, opts ...grpc.CallOption) (*Loss, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Loss)
+	err := c.cc.Invoke(ctx, Admin_GetLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) CloseLoss(ctx context.Context, in *CloseLossRequest, opts ...grpc.CallOption) (*Loss, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Loss)
+	err := c.cc.Invoke(ctx, Admin_CloseLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) AllowUndated(ctx context.Context, in *AllowUndatedRequest, opts ...grpc.CallOption) (*Loss, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Loss)
+	err := c.cc.Invoke(ctx, Admin_AllowUndated_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ImportKeys(ctx context.Context, in *ImportKeysRequest, opts ...grpc.CallOption) (*ImportKeysResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ImportKeysResponse)
+	err := c.cc.Invoke(ctx, Admin_ImportKeys_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -223,6 +275,14 @@ type AdminServer interface {
 	// AbandonServers has the shards that wait for lost servers go on without them,
 	// which may lose saved entries. Without `yes` it only says what that would cost.
 	AbandonServers(context.Context, *AbandonRequest) (*Abandonment, error)
+	// GetLoss says what a restore, an abandonment or a lost file has left for an operator to decide.
+	GetLoss(context.Context, *GetLossRequest) (*Loss, error)
+	// CloseLoss lets new claims of keys go on, once the site has the keys that its lost steps used.
+	CloseLoss(context.Context, *CloseLossRequest) (*Loss, error)
+	// AllowUndated ends the refusals as needs_date. A retry of a lost request then runs again, unless it has a date.
+	AllowUndated(context.Context, *AllowUndatedRequest) (*Loss, error)
+	// ImportKeys makes chosen keys used for good, so that every later claim of one is denied.
+	ImportKeys(context.Context, *ImportKeysRequest) (*ImportKeysResponse, error)
 	// Backup streams a backup of the site of the server that is asked. The pieces,
 	// joined, are the file. It is whole only if the stream ends without an error. One that breaks off can be resumed.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPiece]) error
@@ -264,6 +324,18 @@ func (UnimplementedAdminServer) RemoveServer(context.Context, *ServerRequest) (*
 }
 func (UnimplementedAdminServer) AbandonServers(context.Context, *AbandonRequest) (*Abandonment, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbandonServers not implemented")
+}
+func (UnimplementedAdminServer) GetLoss(context.Context, *GetLossRequest) (*Loss, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLoss not implemented")
+}
+func (UnimplementedAdminServer) CloseLoss(context.Context, *CloseLossRequest) (*Loss, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloseLoss not implemented")
+}
+func (UnimplementedAdminServer) AllowUndated(context.Context, *AllowUndatedRequest) (*Loss, error) {
+	return nil, status.Error(codes.Unimplemented, "method AllowUndated not implemented")
+}
+func (UnimplementedAdminServer) ImportKeys(context.Context, *ImportKeysRequest) (*ImportKeysResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ImportKeys not implemented")
 }
 func (UnimplementedAdminServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPiece]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -393,6 +465,78 @@ func _Admin_AbandonServers_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).AbandonServers(ctx, req.(*AbandonRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_GetLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLossRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetLoss(ctx, req.(*GetLossRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_CloseLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CloseLossRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).CloseLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_CloseLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).CloseLoss(ctx, req.(*CloseLossRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_AllowUndated_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AllowUndatedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AllowUndated(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AllowUndated_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AllowUndated(ctx, req.(*AllowUndatedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ImportKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ImportKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ImportKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ImportKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ImportKeys(ctx, req.(*ImportKeysRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -542,6 +686,22 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AbandonServers",
 			Handler:    _Admin_AbandonServers_Handler,
+		},
+		{
+			MethodName: "GetLoss",
+			Handler:    _Admin_GetLoss_Handler,
+		},
+		{
+			MethodName: "CloseLoss",
+			Handler:    _Admin_CloseLoss_Handler,
+		},
+		{
+			MethodName: "AllowUndated",
+			Handler:    _Admin_AllowUndated_Handler,
+		},
+		{
+			MethodName: "ImportKeys",
+			Handler:    _Admin_ImportKeys_Handler,
 		},
 		{
 			MethodName: "MoveSubject",

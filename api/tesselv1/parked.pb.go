@@ -642,6 +642,8 @@ type Stalled struct {
 	FailingAppExample string `protobuf:"bytes,361,opt,name=failing_app_example,json=failingAppExample,proto3" json:"failing_app_example,omitempty"`
 	// A kind whose code was found in the last 10 minutes to give another state than a snapshot has.
 	ChangedKind string `protobuf:"bytes,370,opt,name=changed_kind,json=changedKind,proto3" json:"changed_kind,omitempty"`
+	// Shards that may have lost steps, and in which new claims of keys wait for Admin.CloseLoss.
+	OpenLosses uint64 `protobuf:"varint,430,opt,name=open_losses,json=openLosses,proto3" json:"open_losses,omitempty"`
 	// For each count that is not 0: a subject, and what is wrong with it.
 	ParkedExample        string `protobuf:"bytes,6,opt,name=parked_example,json=parkedExample,proto3" json:"parked_example,omitempty"`
 	FailedHandlerExample string `protobuf:"bytes,7,opt,name=failed_handler_example,json=failedHandlerExample,proto3" json:"failed_handler_example,omitempty"`
@@ -800,6 +802,13 @@ func (x *Stalled) GetChangedKind() string {
 	return ""
 }
 
+func (x *Stalled) GetOpenLosses() uint64 {
+	if x != nil {
+		return x.OpenLosses
+	}
+	return 0
+}
+
 func (x *Stalled) GetParkedExample() string {
 	if x != nil {
 		return x.ParkedExample
@@ -924,7 +933,7 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x19\n" +
 	"\bstuck_ms\x18\a \x01(\x04R\astuckMsB\r\n" +
-	"\vdestination\"\x9c\t\n" +
+	"\vdestination\"\xc8\t\n" +
 	"\aStalled\x12\x16\n" +
 	"\x06parked\x18\x01 \x01(\x04R\x06parked\x12'\n" +
 	"\x0ffailed_handlers\x18\x02 \x01(\x04R\x0efailedHandlers\x12\x1b\n" +
@@ -944,7 +953,9 @@ const file_tessel_v1_parked_proto_rawDesc = "" +
 	"cold_kinds\x18( \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\tcoldKinds\x12,\n" +
 	"\ffailing_apps\x18\xe8\x02 \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\vfailingApps\x129\n" +
 	"\x13failing_app_example\x18\xe9\x02 \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x11failingAppExample\x12,\n" +
-	"\fchanged_kind\x18\xf2\x02 \x01(\tB\b\xf8\xf3(\a\x80\xf4(\x01R\vchangedKind\x12%\n" +
+	"\fchanged_kind\x18\xf2\x02 \x01(\tB\b\xf8\xf3(\a\x80\xf4(\x01R\vchangedKind\x12*\n" +
+	"\vopen_losses\x18\xae\x03 \x01(\x04B\b\xf8\xf3(\a\x80\xf4(\x01R\n" +
+	"openLosses\x12%\n" +
 	"\x0eparked_example\x18\x06 \x01(\tR\rparkedExample\x124\n" +
 	"\x16failed_handler_example\x18\a \x01(\tR\x14failedHandlerExample\x12*\n" +
 	"\x11set_aside_example\x18\b \x01(\tR\x0fsetAsideExample\x12.\n" +

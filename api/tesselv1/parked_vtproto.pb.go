@@ -229,6 +229,7 @@ func (m *Stalled) CloneVT() *Stalled {
 	r.FailingApps = m.FailingApps
 	r.FailingAppExample = m.FailingAppExample
 	r.ChangedKind = m.ChangedKind
+	r.OpenLosses = m.OpenLosses
 	r.ParkedExample = m.ParkedExample
 	r.FailedHandlerExample = m.FailedHandlerExample
 	r.SetAsideExample = m.SetAsideExample
@@ -783,6 +784,13 @@ func (m *Stalled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OpenLosses != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenLosses))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.ChangedKind) > 0 {
 		i -= len(m.ChangedKind)
 		copy(dAtA[i:], m.ChangedKind)
@@ -1291,6 +1299,9 @@ func (m *Stalled) SizeVT() (n int) {
 	l = len(m.ChangedKind)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OpenLosses != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenLosses))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3267,6 +3278,25 @@ func (m *Stalled) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChangedKind = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenLosses", wireType)
+			}
+			m.OpenLosses = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenLosses |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5372,6 +5402,25 @@ func (m *Stalled) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ChangedKind = stringValue
 			iNdEx = postIndex
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenLosses", wireType)
+			}
+			m.OpenLosses = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenLosses |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -111,11 +111,15 @@ type SendRequest struct {
 	// If not 0, the receipt waits until each commitment that the step opens is settled, and has their settlements.
 	// It waits for no longer than this, counted from when the server got the request. The most is 60,000.
 	AwaitSettlementMs uint32 `protobuf:"varint,9,opt,name=await_settlement_ms,json=awaitSettlementMs,proto3" json:"await_settlement_ms,omitempty"`
-	// When the caller first sent a request under this id of its own, in Unix milliseconds. A site that was restored
-	// from a backup since, and has no record of the id, refuses it. A UUIDv7 or a ULID gives its own time if this is 0.
+	// When the caller first sent a request under this id of its own, in Unix milliseconds. A site that has no record of the id refuses it
+	// if it has lost steps since, or if that was over 24 hours ago. A UUIDv7 or a ULID gives its own time if this is 0.
+	// For 24 hours after a restore or an abandonment, such an id with no date is refused as needs_date.
 	FirstSentUnixMs int64 `protobuf:"varint,170,opt,name=first_sent_unix_ms,json=firstSentUnixMs,proto3" json:"first_sent_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For client libraries: that is only when this client first had the id, which another may have sent before. So it can show that
+	// the request is from before a loss, and never that it is new. Over HTTP, the header Tessel-Dated-By-Client sets it too.
+	DatedByClient bool `protobuf:"varint,171,opt,name=dated_by_client,json=datedByClient,proto3" json:"dated_by_client,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SendRequest) Reset() {
@@ -216,6 +220,13 @@ func (x *SendRequest) GetFirstSentUnixMs() int64 {
 		return x.FirstSentUnixMs
 	}
 	return 0
+}
+
+func (x *SendRequest) GetDatedByClient() bool {
+	if x != nil {
+		return x.DatedByClient
+	}
+	return false
 }
 
 // RequestID is a SendRequest's request_id and sequence.
@@ -482,7 +493,7 @@ var File_tessel_v1_request_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x17tessel/v1/request.proto\x12\ttessel.v1\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/since.proto\"\xc1\x02\n" +
+	"\x17tessel/v1/request.proto\x12\ttessel.v1\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/since.proto\"\xf4\x02\n" +
 	"\vSendRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\tR\acommand\x12\x12\n" +
@@ -494,7 +505,8 @@ const file_tessel_v1_request_proto_rawDesc = "" +
 	"\x05retry\x18\a \x01(\bR\x05retry\x12\x16\n" +
 	"\x06caller\x18\b \x01(\x06R\x06caller\x12.\n" +
 	"\x13await_settlement_ms\x18\t \x01(\rR\x11awaitSettlementMs\x12,\n" +
-	"\x12first_sent_unix_ms\x18\xaa\x01 \x01(\x03R\x0ffirstSentUnixMs\";\n" +
+	"\x12first_sent_unix_ms\x18\xaa\x01 \x01(\x03R\x0ffirstSentUnixMs\x121\n" +
+	"\x0fdated_by_client\x18\xab\x01 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\rdatedByClient\";\n" +
 	"\tRequestID\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xaf\x03\n" +

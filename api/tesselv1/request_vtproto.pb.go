@@ -35,6 +35,7 @@ func (m *SendRequest) CloneVT() *SendRequest {
 	r.Caller = m.Caller
 	r.AwaitSettlementMs = m.AwaitSettlementMs
 	r.FirstSentUnixMs = m.FirstSentUnixMs
+	r.DatedByClient = m.DatedByClient
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -159,6 +160,18 @@ func (m *SendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DatedByClient {
+		i--
+		if m.DatedByClient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.FirstSentUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstSentUnixMs))
@@ -479,6 +492,9 @@ func (m *SendRequest) SizeVT() (n int) {
 	}
 	if m.FirstSentUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstSentUnixMs))
+	}
+	if m.DatedByClient {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -842,6 +858,26 @@ func (m *SendRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatedByClient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DatedByClient = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1717,6 +1753,26 @@ func (m *SendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatedByClient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DatedByClient = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,6 +22,7 @@ func (s *Stalled) Plus(more *Stalled) *Stalled {
 		ContradictedExample:  cmp.Or(s.GetContradictedExample(), more.GetContradictedExample()),
 		Ashore:               s.GetAshore() + more.GetAshore(),
 		AshoreExample:        cmp.Or(s.GetAshoreExample(), more.GetAshoreExample()),
+		OpenLosses:           s.GetOpenLosses() + more.GetOpenLosses(),
 		ColdKinds:            s.GetColdKinds() + more.GetColdKinds(),
 		ColdKindExample:      cmp.Or(s.GetColdKindExample(), more.GetColdKindExample()),
 		FailingApps:          s.GetFailingApps() + more.GetFailingApps(),

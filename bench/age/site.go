@@ -123,7 +123,8 @@ func (s *site) restore(ctx context.Context) (time.Duration, error) {
 	if err == nil {
 		err = s.awaitWell(ctx)
 	}
-	return time.Since(began), err
+	took := time.Since(began)
+	return took, errors.Join(err, s.tessel(ctx, "loss", "close", "--no-keys-missing", "--reason", "the backup has every step", s.servers()))
 }
 
 func (s *site) withoutArchive(work func() error) error {

@@ -47,6 +47,7 @@ func sendCommand() *cobra.Command {
 		Example: `  tessel subject send yard/log/tractor-17 append '{"events":[{"type":"parked"}]}'`,
 	}
 	id := cmd.Flags().String("id", "", "the request's id; sending it again gets the first result (default: a new UUIDv7)")
+	firstSent := cmd.Flags().String("first-sent", "", "with --id: the `TIME` at which it was first sent, in RFC 3339, or now if it never was")
 	queue := cmd.Flags().Duration("queue", 0, "if the subject is away, let the request wait this long in its inbox")
 	await := cmd.Flags().Duration("await", 0, "wait this long for the step's commitments to be settled, and show how they stand")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
@@ -63,11 +64,28 @@ func sendCommand() *cobra.Command {
 			Subject: args[0], Command: args[1], RequestId: cmp.Or(*id, lane.NewDated(time.Now())),
 			QueueSeconds: uint32((*queue + time.Second - 1) / time.Second), AwaitSettlementMs: settle.Milliseconds(*await),
 		}
+		if request.FirstSentUnixMs, err = parseFirstSent(*firstSent); err != nil {
+			return err
+		}
 		if request.Data, err = r.data(ctx, args[2:]); err != nil {
 			return err
 		}
 		return r.send(ctx, request)
 	})
+}
+
+func parseFirstSent(text string) (unixMS int64, _ error) {
+	switch text {
+	case "":
+		return 0, nil
+	case "now":
+		return time.Now().UnixMilli(), nil
+	}
+	at, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return 0, fmt.Errorf("--first-sent must be now, or a time such as 2027-01-31T09:30:00Z: %w", err)
+	}
+	return at.UnixMilli(), nil
 }
 
 func (r *remote) data(ctx context.Context, args []string) ([]byte, error) {
@@ -97,6 +115,9 @@ func (r *remote) send(ctx context.Context, request *tesselv1.SendRequest) error 
 	receipt.RequestId = request.RequestId
 	if refusal.Is(err, refusal.Unknown) {
 		receipt.Refusal.Reason += "; it is safe to send it again with --id " + request.RequestId
+		if request.FirstSentUnixMs != 0 {
+			receipt.Refusal.Reason += " --first-sent " + time.UnixMilli(request.FirstSentUnixMs).UTC().Format(time.RFC3339Nano)
+		}
 	}
 	if err != nil {
 		return refusalIn(receipt)

@@ -34,6 +34,24 @@ func (l *ledger) mayHaveLost(req *tesselv1.SendRequest) *tesselv1.Receipt {
 	return cmp.Or(lane.Forgotten(l.era(), req.RequestId, req.FirstSentUnixMs), lane.Abandoned(l.abandonedUnixMS, l.era(), req.RequestId, sent))
 }
 
+// judgeDate is the answer to an id that the tractor does not know, if its date cannot rule out a retry. Otherwise it is nil.
+func (t *Tractor) judgeDate(req *tesselv1.SendRequest) *tesselv1.Receipt {
+	l, now := t.ledger, t.ledger.clock.Bounds()
+	lost := lane.Losses{Era: l.era(), AbandonedUnixMS: l.abandonedUnixMS}
+	// A client dates its retries by the routes, which may have the abandonment of another shard.
+	told := lane.Losses{Era: lost.Era, AbandonedUnixMS: t.routes.Load().GetAbandonedUnixMs()}
+	if told.AbandonedUnixMS > lost.AbandonedUnixMS && req.FirstSentUnixMs == told.AbandonedUnixMS {
+		req = &tesselv1.SendRequest{RequestId: req.RequestId, FirstSentUnixMs: lane.Date(lost.Era, lost.AbandonedUnixMS), DatedByClient: req.DatedByClient}
+	}
+	if receipt := lost.Untimely(req, now); receipt != nil {
+		return receipt
+	}
+	if reached, _ := now.UnixMilli(); !l.allowsUndated && !lane.IsNew(req) && lost.LacksDate(req, reached) {
+		return lane.NeedsDate(req.RequestId)
+	}
+	return nil
+}
+
 // rejectedWhileStale reports whether a request had a rejected step in a chain from before the last abandonment, whose time later epochs are above.
 func (l *ledger) rejectedWhileStale(name string, sequence uint64) bool {
 	if l.abandonedUnixMS == 0 {

@@ -97,6 +97,8 @@ type durable struct {
 	// These are as in the last base.
 	forcings        uint64
 	abandonedUnixMS int64
+	// allowsUndated is as in the last pb.Standing. It is kept on no disk, so after a start it waits for a link.
+	allowsUndated bool
 	// siteFormat is as in pb.Base.
 	siteFormat uint32
 	// lostEpoch is as in pb.Loss.
@@ -222,6 +224,7 @@ func (l *ledger) applyBase(base *pb.Base) {
 		l.requests.supersede() // Those that are left come back with the base, or as marks.
 	}
 	if base.EpochFloor != l.epochFloor || base.Forcings != l.forcings {
+		l.allowsUndated = false
 		l.requests.keepOnlyUnsaved()
 	}
 	l.epochFloor, l.forked, l.unlearnt, l.forgotten = base.EpochFloor, false, base.Rest, 0
@@ -295,7 +298,7 @@ func (l *ledger) askBase() *pb.GetBase {
 func (l *ledger) noteHistory(s *pb.Standing) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.heardFloor = s.EpochFloor
+	l.heardFloor, l.allowsUndated = s.EpochFloor, s.AllowsUndated
 	if l.trusted() && (s.EpochFloor > l.epochFloor || s.Forcings > l.forcings && l.mirror.Holder() == 0 && l.head == l.saved) {
 		l.forked = true
 		l.write(&pb.SpoolRecord{Record: &pb.SpoolRecord_Restored{Restored: true}}, nil)

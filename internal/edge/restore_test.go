@@ -112,6 +112,7 @@ func TestWhatATractorRanAfterTheBackupRunsAgainFromTheInbox(t *testing.T) {
 		tr.await("the inbox is empty", func() bool { return tr.describe().InboxCount == 0 })
 		require.Equal(t, []string{"queued"}, tr.events())
 		tr.awaitHolding()
+		y.AllowUndated()
 		again := tr.call("retried")
 		require.Equal(t, []string{"queued", "retried"}, tr.events())
 		require.Equal(t, again.Position, tr.record(tesselv1.Status_SAVED, "retried").Position)
@@ -148,6 +149,10 @@ func TestARetryOnBoardGetsNoReceiptFromTheLostHistory(t *testing.T) {
 		tr.awaitHolding()
 
 		_, err := tr.lookUp("lost9")
+		require.True(t, refusal.Is(err, refusal.Superseded), err)
+		y.AllowUndated()
+		time.Sleep(5 * time.Second)
+		_, err = tr.lookUp("lost9")
 		require.True(t, refusal.Is(err, refusal.NotFound), err)
 		verdict, err := tr.lookUp("unsynced")
 		require.NoError(t, err)
@@ -188,6 +193,7 @@ func TestADockedTractorStopsVouchingForTheLostHistory(t *testing.T) {
 
 		tr.heal()
 		tr.await("it is online", func() bool { return tr.Status().Online })
+		y.AllowUndated()
 		again := tr.record(tesselv1.Status_SAVED, "lost9")
 		require.Equal(t, "lost9", tr.journal()[again.Position-1].Events[0].Type)
 	})
@@ -242,6 +248,10 @@ func TestReleasedBackupsRestoreWhole(t *testing.T) {
 				require.Equal(t, "saved0", tr.journal()[tr.call("saved0").Position-1].Events[0].Type, "its request id is remembered")
 				require.Equal(t, want, tr.events())
 				require.Equal(t, inDoubt, tr.describe().Owes[0].State)
+				time.Sleep(time.Minute) // The backup is dated a little later than this clock.
+				_, err := y.client.Admin().TakeOverSubject(y.ctx, &tesselv1.TakeOverSubjectRequest{Subject: tr.subject, Stopped: true})
+				require.NoError(t, err)
+				y.CloseLoss()
 				tr.awaitState(tr.call("again", &tesselv1.Call{Target: "crane", Key: "k", Data: []byte("done")}).Commitments[0], cancelled)
 				require.Empty(t, y.crane.starts)
 			})

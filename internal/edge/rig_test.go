@@ -52,6 +52,7 @@ type yard struct {
 	restoredAt uint64
 	// abandonedAt is zero unless the site has abandoned servers.
 	abandonedAt time.Time
+	dates       sync.Map
 }
 
 func inYard(t *testing.T, seed uint64, test func(*testing.T, *yard), prepare ...func(*yard)) {
@@ -267,7 +268,16 @@ func (tr *tractor) calledFrom(machine string) *client.Client {
 
 func (tr *tractor) request(id string, calls ...*tesselv1.Call) *tesselv1.SendRequest {
 	command := &tesselv1.Append{Events: []*tesselv1.Event{{Type: id, Data: make([]byte, 200)}}, Commitments: calls}
-	return &tesselv1.SendRequest{Subject: tr.subject, Command: "append.proto", Data: pb.Encode(command), RequestId: id}
+	return &tesselv1.SendRequest{Subject: tr.subject, Command: "append.proto", Data: pb.Encode(command), RequestId: id, FirstSentUnixMs: tr.firstSent(tr.subject + " " + id)}
+}
+
+// firstSent dates the ids that are first used after a loss, as a caller then must.
+func (y *yard) firstSent(id string) (unixMS int64) {
+	if y.Restored || !y.abandonedAt.IsZero() {
+		unixMS = time.Now().UnixMilli()
+	}
+	first, _ := y.dates.LoadOrStore(id, unixMS)
+	return first.(int64)
 }
 
 // record appends an event, whose type is also the request's id.

@@ -153,6 +153,9 @@ func (t *Tractor) newTrip(req *tesselv1.SendRequest, first func(*tesselv1.Receip
 func (t *Tractor) newOwnTrip(req *tesselv1.SendRequest) (r *trip, tell func(*tesselv1.Receipt) *tesselv1.Receipt) {
 	r = t.newTrip(req.CloneVT(), nil) // What it opens points into its bytes until that is settled.
 	if r.fresh = req != nil && req.RequestId == "" && req.Sequence == 0; !r.fresh {
+		if req != nil && lane.IsNew(req) { // Its name is from an earlier receipt.
+			r.req.Retry = true
+		}
 		return r, func(receipt *tesselv1.Receipt) *tesselv1.Receipt { return receipt }
 	}
 	return r, t.giveID(r.req)
@@ -203,7 +206,7 @@ func (t *Tractor) route(r *trip) {
 		known = l.outcome(req.RequestId, req.Sequence)
 	}
 	doubted := ours && !r.fresh && req.RequestId != "" && known == nil && !l.covers(r.cleared) && l.doubts(req.RequestId, req.Sequence)
-	forgotten := l.mayHaveLost(req)
+	forgotten := cmp.Or(l.mayHaveLost(req), t.judgeDate(req))
 	conflict, outlived := l.conflict(req), t.outlived(r)
 	ashore := !ours || !l.holds() || l.windingUp
 	switch {

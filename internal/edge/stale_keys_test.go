@@ -100,6 +100,7 @@ func TestAKeyThatAStaleStepLeftUsedOutlastsTheNextAbandonment(t *testing.T) {
 			t.Run(fmt.Sprintf("format %d, opened in touch: %t", format, inTouch), func(t *testing.T) {
 				staleCancel{format, []tessel.OweOption{tessel.Key("box")}, inTouch}.run(t, func(t *testing.T, tr *tractor, id string) {
 					tr.await("the kept step is saved", func() bool { return tr.commitment(id) != nil })
+					tr.CloseLoss()
 					if inTouch { // The servers forget the tractor as they restart.
 						tr.awaitHolding().dock()
 						tr.awaitAshore()
@@ -112,6 +113,7 @@ func TestAKeyThatAStaleStepLeftUsedOutlastsTheNextAbandonment(t *testing.T) {
 					tr.AwaitHealth()
 					time.Sleep(5 * time.Second)
 					tr.loseWhatFollows(func() {})
+					tr.CloseLoss()
 
 					rival := tr.park("rival")
 					rival.subject = "yard/hauler/rival"

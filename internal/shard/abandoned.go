@@ -59,6 +59,7 @@ func (rc *recovery) abandon(unixMS int64) {
 		SinceUnixMs: min(since, unixMS), UnixMs: unixMS, MarkFrom: rowKey{0}, EpochFloor: rc.floorOfAbandonment(unixMS),
 		Undated: rc.follows(abandonmentsCoverFormatFour) && (rc.reachedUnixMS == 0 || rc.abandonment().GetUndated()),
 	})
+	rc.openLoss(min(since, unixMS), unixMS)
 }
 
 // echoOfAbandonment is that of what was pending then.
@@ -173,5 +174,16 @@ func (rq *requestStore) mayHaveLost(h *head, id *tesselv1.RequestID, firstSentUn
 			firstSentUnixMS = ids.Date(rq.era(), 0)
 		}
 	}
-	return ids.Abandoned(rq.abandonment().GetUnixMs(), rq.era(), id.Name, firstSentUnixMS)
+	losses := ids.Losses{Era: rq.era(), AbandonedUnixMS: rq.abandonment().GetUnixMs()}
+	if losses.AbandonedUnixMS == 0 {
+		return nil
+	}
+	// A request is asked for its date as it enters the site. This one may have done so before the abandonment.
+	if receipt := ids.Abandoned(losses.AbandonedUnixMS, losses.Era, id.Name, firstSentUnixMS); receipt != nil || firstSentUnixMS != 0 || !rq.follows(lossesAreRecorded) {
+		return receipt
+	}
+	if losses.Last() == losses.AbandonedUnixMS && !rq.loss().GetAllowsUndated() && losses.LacksDate(&tesselv1.SendRequest{RequestId: id.Name}, rq.wallUnixMS) {
+		return ids.NeedsDate(id.Name)
+	}
+	return nil
 }

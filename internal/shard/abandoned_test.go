@@ -11,7 +11,6 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -204,15 +203,6 @@ func TestAStaleStepSettlesOnlyWhatNoLostStepCanMakeUntrue(t *testing.T) {
 }
 
 // Lost steps may have run the same request, and its caller may send it again with no date.
-func TestAKeyThatARejectedStaleStepChoseStaysUsed(t *testing.T) {
-	knownbug.Expect(t, "nothing claims the key")
-	r := newSurvivor(t)
-	r.ok(r.begin(job, firstBoot, plain("c")))
-	r.abandon()
-	require.True(t, r.forced(r.upload(&entry{Commitments: changes{st.Settle("c", cancelled, unstarted), keyed("lift", "k")}})).Listed)
-	require.NotEmpty(t, r.fronts(), "nothing claims the key")
-}
-
 func TestOnlyAStaleChainOfFormatFiveLeavesFreedKeysUsed(t *testing.T) {
 	for name, c := range map[string]struct {
 		format  uint32

@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/tessel-freight/tessel/internal/core/commitment"
+import (
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/version"
+)
 
 // A rule is a change to some verdict or row. Its value is the first format that has it.
 // A log can hold batches that an earlier release wrote, and a site writes the last release's
@@ -195,6 +198,8 @@ const (
 	abandonmentsCoverFormatFour rule = 6
 	// The keys that unproven steps gave up stay used.
 	unprovenStepsFreeNoKeys rule = 6
+	// A restore or an abandonment leaves a record, which an operator closes. For a day after the second, a request needs a date.
+	lossesAreRecorded rule = version.RecordsLosses
 )
 
 // Snapshots and comparisons.

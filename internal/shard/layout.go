@@ -17,7 +17,7 @@ const (
 	trailTable    table = 'J' // → the sum of all writes since format 4
 	upgradedTable table = 'B' // →, if the shard had subjects before format 4
 	segmentTable  table = 'S' // → the number of the last sealed entry; and ordinal → Segment
-	restoreTable  table = 'F' // → the latest Restoration; 'a' → AbandonedRow; 'k' → the forcings after which keys were claimed again
+	restoreTable  table = 'F' // → the latest Restoration; 'a' → AbandonedRow; 'k' → the forcings after which keys were claimed again; 'l' → LossRow
 
 	liveRunTable    table = 'L' // run → RunRow
 	endedRunTable   table = 'E' // run → RunRow
@@ -74,7 +74,7 @@ const (
 
 	unprovenTable table = 'h' // subject → Parcel: its first unproven entry, until the marking makes a cut of that
 
-	archivedTable table = 'Z' // → how many of the first segments are in the archive; site id → 1, once that site has marked its archive
+	archivedTable table = 'Z' // → how many of the first segments are in the archive; site id → 1, once that site has marked its archive; and the marks of a loss → 1
 
 	ownerTable  table = 'k' // key → KeyVerdict that names its holder
 	deniedTable table = 'd' // key, subject, commitment id → KeyVerdict

@@ -338,7 +338,10 @@ func (m *Machine) applyCommand(next *decoded) *pb.Result {
 		return nil
 	case *pb.Command_ArchiveMarked:
 		m.put(markKey(c.ArchiveMarked), encodeNumber(1))
+		m.memo.loss = m.readLoss()
 		return nil
+	case *pb.Command_LossRuling:
+		return refuse(m.recovery.ruleOnLoss(c.LossRuling))
 	case *pb.Command_Delivered:
 		return refuse(m.outboxes.delivered(c.Delivered))
 	default:

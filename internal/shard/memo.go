@@ -23,8 +23,9 @@ type Memo struct {
 	// trials counts the rows of trialTable, by a hash of their subjects. Copies share it, so they may miss a trial that has ended since.
 	trials   *[4096]atomic.Int32
 	restored *pb.Restoration
-	// abandoned is never changed, only replaced.
+	// These are never changed, only replaced.
 	abandoned *pb.AbandonedRow
+	loss      *pb.LossRow
 }
 
 // Memo returns a copy.
@@ -34,7 +35,7 @@ func (m *Machine) Memo() Memo { return *m.memo }
 func (k Memo) Query(tables Reader, q *pb.Query) (*pb.Answer, error) { return query(tables, &k, q) }
 
 func (rs *runStore) loadMemo() {
-	kept := &Memo{trials: new([4096]atomic.Int32), restored: rs.restoration(), abandoned: rs.abandonment()}
+	kept := &Memo{trials: new([4096]atomic.Int32), restored: rs.restoration(), abandoned: rs.abandonment(), loss: rs.readLoss()}
 	rs.scanUnder(trialTable.key(), func(rest, _ []byte) bool {
 		subject, _ := cutText(rest)
 		kept.trialsOf(subject).Add(1)

@@ -90,6 +90,8 @@ func (v *view) answer(q *pb.Query) *pb.Answer {
 		return v.listCommitments(q.Commitments)
 	case *pb.Query_UsedKeys:
 		return v.usedKeys(q.UsedKeys.GetKeys())
+	case *pb.Query_Loss:
+		return v.describeLoss()
 	case *pb.Query_Subjects:
 		return v.listSubjects(q.Subjects)
 	case *pb.Query_Parked:

@@ -55,6 +55,7 @@ func (rc *recovery) recallRestoration(batch *pb.Batch) {
 		rc.setRestoration(&pb.Restoration{
 			EpochFloor: batch.SiteEra, TakenUnixMs: cmp.Or(batch.BackupUnixMs, era), UntilUnixMs: era + RestoreSlack.Milliseconds(),
 		})
+		rc.memo.loss = rc.readLoss()
 	}
 }
 
@@ -118,6 +119,7 @@ func (rc *recovery) restore(r *pb.Restoration, rules uint32) (done bool) {
 		r.Earlier = slices.Replace(r.Earlier, 0, 2, merged)
 	}
 	rc.setRestoration(r)
+	rc.openLoss(r.TakenUnixMs, int64(r.EpochFloor))
 	rc.setArchived(r.Archived)
 	markAll := func(index table, mark func(*head, reecho)) {
 		rc.writeBack(Everything)
@@ -243,6 +245,7 @@ func (rc *recovery) awaitTractor(run *pb.Run) (awaited []*pb.AwaitedRun) {
 		rc.save(h)
 		awaited = append(awaited, &pb.AwaitedRun{Run: run.Id, Subject: subject})
 	}
+	rc.noteOnBoard(awaited)
 	return awaited
 }
 

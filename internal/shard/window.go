@@ -109,7 +109,7 @@ func (m *Machine) prefetchClaim(s *preparedStep, depth int) {
 }
 
 // The fields of a Command that get memory which is used again.
-var stepField, claimsField = commandField("step"), commandField("claims")
+var stepField, claimsField, deliverField = commandField("step"), commandField("claims"), commandField("deliver")
 
 func commandField(name protoreflect.Name) protowire.Number {
 	return new(pb.Command).ProtoReflect().Descriptor().Fields().ByName(name).Number()

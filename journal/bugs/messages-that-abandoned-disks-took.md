@@ -34,4 +34,4 @@ One count for the whole site would miss a shard that is forced a moment after an
 **The wait behind a lost segment was looked at again,** and kept. Going on would move the receiver's mark past the lost messages, so a copy that is put back from a backup could never deliver them.
 A model then tried it in memory, in "Try closing a gap past a segment that has no copy". The new message arrived. The segment was put back, and two minutes later the older message had still not come.
 Without the change both arrived, in order. A first try changed nothing, since a plain read of a journal does not tell a lost segment from one that is away.
-Going on thus turns a wait, which the status shows, into a loss. It needs an operator's word for each such gap, and no command gives one yet. `backup.TestALostSegmentHoldsUpNoNewMessageAfterTheReceiversAbandonment` is expected to fail.
+Going on thus turns a wait, which the status shows, into a loss. It needs an operator's word for each such gap, which [`loss close --write-off`](../one-record-of-a-loss.md#lost-files) now gives. `backup.TestALostSegmentHoldsUpNoNewMessageAfterTheReceiversAbandonment` tests that.

@@ -16,6 +16,6 @@ By reading, one old key that waited for the archive also held up the new keys of
 **Cost.** A key can be granted again if its claim was among the abandoned steps, its commitment's digests are lost, and its entries are lost or within 256 after a lost one. While history is lost, claims take up to a second longer.
 
 **Left.** The claims of the shard that has lost its own digests still wait. A sweep could make those rows again only if no entries were lost, and a survivor mostly lacks both, since it fetches digests first.
-Going on without them would repeat actions that are saved as done. `archiver.TestNoClaimWaitsForKeysThatOnlyAbandonedServersHad` is expected to fail.
+Going on without them would repeat actions that are saved as done. That now takes [an operator's word](../one-record-of-a-loss.md#lost-files), which `archiver.TestNoClaimWaitsForKeysThatOnlyAbandonedServersHad` tests.
 
 **Tests.** `archiver.TestOneShardsLostHistoryStopsNoOtherShardsKeys` failed without the fix. `replica.TestUsedKeysThatWaitForTheArchiveHoldUpNoNewOne`.

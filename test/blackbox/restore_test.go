@@ -109,6 +109,13 @@ func (m *machine) restore(seeds *rand.Rand) {
 		p.start()
 	}
 	m.require("the restored site to be well", m.site(home).unwell)
+	// These callers give no dates, and the judge takes a lost request or key to be new.
+	for _, ruling := range [][]string{{"loss", "close", "--no-keys-missing"}, {"loss", "allow-undated"}} {
+		m.require("a ruling on the loss", func() error {
+			_, err := m.command(append(ruling, "--reason", "a test", "--server", m.site(home).anyServer().api, "--credential", m.credential(operator))...)
+			return err
+		})
+	}
 	for _, req := range retries {
 		m.require("an answer to a dated retry", func() error {
 			r := receiptOf(ask(m.near(req.Subject).subjects.Send, req))

@@ -52,6 +52,8 @@ var limitSources = map[string]string{
 	"A request's or a message's data":                       "core/limits.RequestBytes",
 	"`queue_seconds`":                                       "core/limits.QueueTime",
 	"A request id is remembered for at least":               "core/limits.RequestMemory",
+	"A request's date may be ahead by":                      "core/limits.DateAhead",
+	"Keys that one call imports":                            "core/limits.ImportedKeys",
 	"HTTP body, or gRPC message":                            "api/apiwire.RequestMessageBytes",
 	"A gRPC message from a server":                          "api/apiwire.ReplyMessageBytes",
 	"`await_settlement_ms`":                                 "core/limits.AwaitSettlement",

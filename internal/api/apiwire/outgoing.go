@@ -26,11 +26,12 @@ type OutgoingRequest struct {
 	Retry             bool
 	AwaitSettlementMs uint32
 	FirstSentUnixMs   int64
+	DatedByClient     bool
 }
 
 func (r *OutgoingRequest) addTo(fields *tesselv1.SendRequest) {
 	fields.RequestId, fields.Sequence, fields.Retry, fields.AwaitSettlementMs = r.RequestID, r.Sequence, r.Retry, r.AwaitSettlementMs
-	fields.FirstSentUnixMs = r.FirstSentUnixMs
+	fields.FirstSentUnixMs, fields.DatedByClient = r.FirstSentUnixMs, r.DatedByClient
 }
 
 // trailer is all of the batch but its requests.

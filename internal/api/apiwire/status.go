@@ -47,7 +47,7 @@ func Statuses(refused *tesselv1.Refusal) (codes.Code, int) {
 		return codes.PermissionDenied, http.StatusForbidden
 	case refusal.IDConflict:
 		return codes.AlreadyExists, http.StatusConflict
-	case refusal.WrongPosition, refusal.WrongState, refusal.WrongCursor, refusal.Fenced:
+	case refusal.WrongPosition, refusal.WrongState, refusal.WrongCursor, refusal.Fenced, refusal.NeedsDate:
 		return codes.FailedPrecondition, http.StatusConflict
 	case refusal.Superseded, refusal.Expired, refusal.Discarded, refusal.Retired:
 		return codes.FailedPrecondition, http.StatusGone

@@ -40,6 +40,8 @@ func (d direct) Invoke(ctx context.Context, method string, in, out any, _ ...grp
 		return err
 	}
 	if send, ok := req.(*tesselv1.SendRequest); ok {
+		// A header, since version 6 refuses a field that it does not know.
+		send.DatedByClient = send.DatedByClient || r.Header.Get("Tessel-Dated-By-Client") != ""
 		if err := d.subjects.takeIdempotencyKey(ctx, r, send); err != nil {
 			return err
 		}

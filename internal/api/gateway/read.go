@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
+	"github.com/tessel-freight/tessel/internal/api/lane"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
@@ -18,7 +19,8 @@ func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeReques
 	if refused = cmp.Or(refused, checkName("request_id", req.RequestId)); refused != nil {
 		return nil, refused
 	}
-	answer, err := site.shardOf(req.Subject).settledOutcome(ctx, req)
+	undated := lane.LossesIn(site.Backend.Routes()).LacksDate(&tesselv1.SendRequest{RequestId: req.RequestId}, s.clock.Now().UnixMilli())
+	answer, err := site.shardOf(req.Subject).settledOutcome(ctx, req, undated)
 	switch outcome := answer.GetOutcome(); {
 	case err != nil:
 		return nil, err
@@ -30,6 +32,8 @@ func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeReques
 	case outcome.GetContested():
 		return nil, refusal.New(refusal.IDConflict, "two requests had the id %q: the one that was queued never runs, and the one sent on board the tractor was answered at position %d",
 			req.RequestId, outcome.Receipt.GetPosition())
+	case outcome.GetReceipt() == nil && undated && !answer.TakesUndated:
+		return nil, refusal.New(refusal.Superseded, "the site has lost steps in a restore or an abandonment, so request %q may have run and been forgotten", req.RequestId)
 	case outcome.GetReceipt() == nil:
 		return nil, refusal.New(refusal.NotFound, "%s has no record of request %q", req.Subject, req.RequestId)
 	default:
@@ -38,9 +42,9 @@ func (s *service) GetOutcome(ctx context.Context, req *tesselv1.GetOutcomeReques
 }
 
 // settledOutcome waits briefly for a request that is refusable to be decided or kept.
-func (s shard) settledOutcome(ctx context.Context, req *tesselv1.GetOutcomeRequest) (*pb.Answer, error) {
+func (s shard) settledOutcome(ctx context.Context, req *tesselv1.GetOutcomeRequest, undated bool) (*pb.Answer, error) {
 	for pause := 2 * time.Millisecond; ; pause *= 2 {
-		answer, err := s.query(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: req}, AsksHost: true})
+		answer, err := s.query(ctx, &pb.Query{Query: &pb.Query_Outcome{Outcome: req}, AsksHost: true, AsksAboutDates: undated})
 		if !answer.GetOutcome().GetRefusable() || pause > time.Second || !syncx.Sleep(ctx, pause) {
 			return answer, err
 		}

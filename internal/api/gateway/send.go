@@ -21,6 +21,7 @@ func (s *service) Send(ctx context.Context, req *tesselv1.SendRequest) (*tesselv
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout+limits.RoundTrip(len(req.Data))+settle.Bound(req))
 	defer cancel()
 	named := req.RequestId != ""
+	req.Retry = req.Retry || lane.IsNew(req) // Only a client's stream brings such a name for the first time.
 	answer := make(chan *tesselv1.Receipt, 1)
 	from := &caller{digest: connOf(ctx).caller(), alone: true, answer: func(_ []uint64, replies []reply.Reply) { answer <- replies[0].Receipt }}
 	s.submit(from, &tesselv1.SendBatch{Requests: []*tesselv1.SendRequest{req}, Tags: []uint64{0}})

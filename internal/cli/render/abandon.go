@@ -24,7 +24,7 @@ func Abandonment(a *tesselv1.Abandonment) string {
 	lines = append(lines, "Steps saved only on the lost disks vanish, though they were acknowledged. Their positions will be used again.")
 	if some(a, tesselv1.PendingWork_PENDING_WORK_ECHOES) {
 		lines = append(lines, "An echo starts only harmless actions. Afterwards, see to `tessel commitment list --state in-doubt`, `tessel parked list`",
-			"and `tessel subject end-echo --all`. A retry of a lost request runs again, unless it says when it was first sent.")
+			"and `tessel subject end-echo --all`. New claims of keys wait for `tessel loss close`, and for a day a caller's own id needs a date.")
 	}
 	return strings.Join(append(lines,
 		"Abandoned servers that still run, or start again with their disks, may save steps that are lost when they hear the others.",

@@ -16,6 +16,9 @@ func stalledWarnings(s *tesselv1.Stalled) (warnings []string) {
 		}
 	}
 	const list = "see tessel parked list"
+	if open := s.GetOpenLosses(); open > 0 {
+		warnings = append(warnings, fmt.Sprintf("a loss is open, so new claims of keys wait in %d of the shards; see tessel loss show", open))
+	}
 	add(s.GetSetAside(), "a subject is set aside for killing its process", "subjects are set aside for killing their processes", s.GetSetAsideExample(), list)
 	add(s.GetNotRunning(), "a subject cannot run", "subjects cannot run", s.GetNotRunningExample(), "its work waits until a host has code for it")
 	add(s.GetNoPerformer(), "a subject owes an action that its host cannot perform", "subjects owe actions that their hosts cannot perform", s.GetNoPerformerExample(),

@@ -106,6 +106,8 @@ const (
 const (
 	// RequestMemory is the least time for which a shard remembers a request id.
 	RequestMemory = 24 * time.Hour
+	// DateAhead is how far a request's date may be ahead of the site's time. A restore or an abandonment comes later than that after the loss.
+	DateAhead = 5 * time.Second
 	// QueueTime is the longest that a request may ask to wait in an inbox.
 	QueueTime = 24 * time.Hour
 )
@@ -115,3 +117,6 @@ const (
 	MinReportWithin = 100 * time.Millisecond
 	MaxReportWithin = 30 * 24 * time.Hour
 )
+
+// ImportedKeys is how many keys one call may import.
+const ImportedKeys = 1000

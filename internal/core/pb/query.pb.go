@@ -44,6 +44,7 @@ type Query struct {
 	//	*Query_Needs
 	//	*Query_Holder
 	//	*Query_UsedKeys
+	//	*Query_Loss
 	//	*Query_Parked
 	//	*Query_Run
 	//	*Query_AtWork
@@ -70,9 +71,11 @@ type Query struct {
 	// For a commitment: leave out its payload and answers, which may take long to cross a link.
 	WithoutData bool `protobuf:"varint,670,opt,name=without_data,json=withoutData,proto3" json:"without_data,omitempty"`
 	// For a commitment: asks for Answer.may_be_stale.
-	AsksIfStale   bool `protobuf:"varint,433,opt,name=asks_if_stale,json=asksIfStale,proto3" json:"asks_if_stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AsksIfStale bool `protobuf:"varint,433,opt,name=asks_if_stale,json=asksIfStale,proto3" json:"asks_if_stale,omitempty"`
+	// Asks for Answer.takes_undated.
+	AsksAboutDates bool `protobuf:"varint,435,opt,name=asks_about_dates,json=asksAboutDates,proto3" json:"asks_about_dates,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -265,6 +268,15 @@ func (x *Query) GetUsedKeys() *IdempotencyKeys {
 	return nil
 }
 
+func (x *Query) GetLoss() *AskLoss {
+	if x != nil {
+		if x, ok := x.Query.(*Query_Loss); ok {
+			return x.Loss
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetParked() *tesselv1.ListParkedRequest {
 	if x != nil {
 		if x, ok := x.Query.(*Query_Parked); ok {
@@ -382,6 +394,13 @@ func (x *Query) GetAsksIfStale() bool {
 	return false
 }
 
+func (x *Query) GetAsksAboutDates() bool {
+	if x != nil {
+		return x.AsksAboutDates
+	}
+	return false
+}
+
 type isQuery_Query interface {
 	isQuery_Query()
 }
@@ -457,6 +476,10 @@ type Query_UsedKeys struct {
 	UsedKeys *IdempotencyKeys `protobuf:"bytes,202,opt,name=used_keys,json=usedKeys,proto3,oneof"`
 }
 
+type Query_Loss struct {
+	Loss *AskLoss `protobuf:"bytes,430,opt,name=loss,proto3,oneof"`
+}
+
 type Query_Parked struct {
 	// Lists this shard only.
 	Parked *tesselv1.ListParkedRequest `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
@@ -520,6 +543,8 @@ func (*Query_Holder) isQuery_Query() {}
 
 func (*Query_UsedKeys) isQuery_Query() {}
 
+func (*Query_Loss) isQuery_Query() {}
+
 func (*Query_Parked) isQuery_Query() {}
 
 func (*Query_Run) isQuery_Query() {}
@@ -554,6 +579,7 @@ type Answer struct {
 	//	*Answer_Needs
 	//	*Answer_Holder
 	//	*Answer_UsedKeys
+	//	*Answer_Loss
 	//	*Answer_Parked
 	//	*Answer_Run
 	//	*Answer_AtWork
@@ -573,8 +599,10 @@ type Answer struct {
 	MayBeStale *bool `protobuf:"varint,433,opt,name=may_be_stale,json=mayBeStale,proto3,oneof" json:"may_be_stale,omitempty"`
 	// With a commitment in doubt: so many of its shard's forced recoveries, at least, came before it was opened.
 	ForcingsBeforeOpening uint64 `protobuf:"varint,434,opt,name=forcings_before_opening,json=forcingsBeforeOpening,proto3" json:"forcings_before_opening,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The shard has lost no steps in the last day, or an operator lets requests with no date run all the same.
+	TakesUndated  bool `protobuf:"varint,435,opt,name=takes_undated,json=takesUndated,proto3" json:"takes_undated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -776,6 +804,15 @@ func (x *Answer) GetUsedKeys() *IdempotencyKeys {
 	return nil
 }
 
+func (x *Answer) GetLoss() *tesselv1.Loss {
+	if x != nil {
+		if x, ok := x.Answer.(*Answer_Loss); ok {
+			return x.Loss
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetParked() *tesselv1.ParkedPage {
 	if x != nil {
 		if x, ok := x.Answer.(*Answer_Parked); ok {
@@ -872,6 +909,13 @@ func (x *Answer) GetForcingsBeforeOpening() uint64 {
 	return 0
 }
 
+func (x *Answer) GetTakesUndated() bool {
+	if x != nil {
+		return x.TakesUndated
+	}
+	return false
+}
+
 type isAnswer_Answer interface {
 	isAnswer_Answer()
 }
@@ -948,6 +992,10 @@ type Answer_UsedKeys struct {
 	UsedKeys *IdempotencyKeys `protobuf:"bytes,202,opt,name=used_keys,json=usedKeys,proto3,oneof"`
 }
 
+type Answer_Loss struct {
+	Loss *tesselv1.Loss `protobuf:"bytes,430,opt,name=loss,proto3,oneof"`
+}
+
 type Answer_Parked struct {
 	Parked *tesselv1.ParkedPage `protobuf:"bytes,55,opt,name=parked,proto3,oneof"`
 }
@@ -1007,6 +1055,8 @@ func (*Answer_Needs) isAnswer_Answer() {}
 func (*Answer_Holder) isAnswer_Answer() {}
 
 func (*Answer_UsedKeys) isAnswer_Answer() {}
+
+func (*Answer_Loss) isAnswer_Answer() {}
 
 func (*Answer_Parked) isAnswer_Answer() {}
 
@@ -1988,6 +2038,8 @@ type Standing struct {
 	EpochFloor uint64 `protobuf:"varint,8,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// As in Base.
 	Forcings uint64 `protobuf:"varint,20,opt,name=forcings,proto3" json:"forcings,omitempty"`
+	// An operator lets requests with no date run after the shard's last loss.
+	AllowsUndated bool `protobuf:"varint,21,opt,name=allows_undated,json=allowsUndated,proto3" json:"allows_undated,omitempty"`
 	// An operator's move is in the inbox, perhaps behind this page.
 	MoveWaits bool `protobuf:"varint,9,opt,name=move_waits,json=moveWaits,proto3" json:"move_waits,omitempty"`
 	// A time that the site's had surely come to, and one that it had surely not.
@@ -2104,6 +2156,13 @@ func (x *Standing) GetForcings() uint64 {
 		return x.Forcings
 	}
 	return 0
+}
+
+func (x *Standing) GetAllowsUndated() bool {
+	if x != nil {
+		return x.AllowsUndated
+	}
+	return false
 }
 
 func (x *Standing) GetMoveWaits() bool {
@@ -3015,7 +3074,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\xa6\f\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\x91\r\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -3035,7 +3094,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.ReadFeedH\x00R\x04feed\x120\n" +
 	"\x05needs\x18M \x01(\v2\x18.tessel.cluster.GetNeedsH\x00R\x05needs\x124\n" +
 	"\x06holder\x18\xc8\x01 \x01(\v2\x19.tessel.cluster.KeyHolderH\x00R\x06holder\x12E\n" +
-	"\tused_keys\x18\xca\x01 \x01(\v2\x1f.tessel.cluster.IdempotencyKeysB\x04\xf8\xf3(\x06H\x00R\busedKeys\x126\n" +
+	"\tused_keys\x18\xca\x01 \x01(\v2\x1f.tessel.cluster.IdempotencyKeysB\x04\xf8\xf3(\x06H\x00R\busedKeys\x124\n" +
+	"\x04loss\x18\xae\x03 \x01(\v2\x17.tessel.cluster.AskLossB\x04\xf8\xf3(\aH\x00R\x04loss\x126\n" +
 	"\x06parked\x187 \x01(\v2\x1c.tessel.v1.ListParkedRequestH\x00R\x06parked\x12\x12\n" +
 	"\x03run\x182 \x01(\x06H\x00R\x03run\x124\n" +
 	"\aat_work\x186 \x01(\v2\x19.tessel.cluster.AskAtWorkH\x00R\x06atWork\x12!\n" +
@@ -3051,8 +3111,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x06reader\x18\x85\x02 \x01(\bR\x06reader\x12/\n" +
 	"\x10passes_over_lost\x18\xe0\x03 \x01(\bB\x04\xf8\xf3(\x06R\x0epassesOverLost\x12,\n" +
 	"\fwithout_data\x18\x9e\x05 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\vwithoutData\x12)\n" +
-	"\rasks_if_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\vasksIfStaleB\a\n" +
-	"\x05query\"\xab\f\n" +
+	"\rasks_if_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\vasksIfStale\x123\n" +
+	"\x10asks_about_dates\x18\xb3\x03 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\x0easksAboutDatesB\a\n" +
+	"\x05query\"\x89\r\n" +
 	"\x06Answer\x12.\n" +
 	"\arefusal\x18\x01 \x01(\v2\x12.tessel.v1.RefusalH\x00R\arefusal\x12:\n" +
 	"\vdescription\x18\x02 \x01(\v2\x16.tessel.v1.DescriptionH\x00R\vdescription\x122\n" +
@@ -3073,7 +3134,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\x04feed\x18\x1f \x01(\v2\x18.tessel.cluster.FeedPartH\x00R\x04feed\x12-\n" +
 	"\x05needs\x18M \x01(\v2\x15.tessel.cluster.NeedsH\x00R\x05needs\x125\n" +
 	"\x06holder\x18\xc8\x01 \x01(\v2\x1a.tessel.cluster.HolderWordH\x00R\x06holder\x12E\n" +
-	"\tused_keys\x18\xca\x01 \x01(\v2\x1f.tessel.cluster.IdempotencyKeysB\x04\xf8\xf3(\x06H\x00R\busedKeys\x12/\n" +
+	"\tused_keys\x18\xca\x01 \x01(\v2\x1f.tessel.cluster.IdempotencyKeysB\x04\xf8\xf3(\x06H\x00R\busedKeys\x12,\n" +
+	"\x04loss\x18\xae\x03 \x01(\v2\x0f.tessel.v1.LossB\x04\xf8\xf3(\aH\x00R\x04loss\x12/\n" +
 	"\x06parked\x187 \x01(\v2\x15.tessel.v1.ParkedPageH\x00R\x06parked\x12'\n" +
 	"\x03run\x182 \x01(\v2\x13.tessel.cluster.RunH\x00R\x03run\x12\x19\n" +
 	"\aat_work\x186 \x01(\bH\x00R\x06atWork\x128\n" +
@@ -3087,7 +3149,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\tjudged_by\x18\x9e\x05 \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\bjudgedBy\x12,\n" +
 	"\fmay_be_stale\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06H\x01R\n" +
 	"mayBeStale\x88\x01\x01\x12=\n" +
-	"\x17forcings_before_opening\x18\xb2\x03 \x01(\x04B\x04\xf8\xf3(\x06R\x15forcingsBeforeOpeningB\b\n" +
+	"\x17forcings_before_opening\x18\xb2\x03 \x01(\x04B\x04\xf8\xf3(\x06R\x15forcingsBeforeOpening\x12.\n" +
+	"\rtakes_undated\x18\xb3\x03 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\ftakesUndatedB\b\n" +
 	"\x06answerB\x0f\n" +
 	"\r_may_be_stale\"\xc7\x03\n" +
 	"\aOutcome\x12,\n" +
@@ -3176,7 +3239,7 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vinbox_after\x18\x03 \x01(\x04R\n" +
 	"inboxAfter\x12$\n" +
 	"\rsilent_docked\x18\xf0\x01 \x01(\bR\fsilentDocked\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\xaa\x05\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\xdb\x05\n" +
 	"\bStanding\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
@@ -3189,7 +3252,8 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\rheard_earlier\x18\xf1\x01 \x03(\v2\x13.tessel.cluster.RunB\b\xf8\xf3(\x06\x80\xf4(\x01R\fheardEarlier\x12\x1f\n" +
 	"\vepoch_floor\x18\b \x01(\x04R\n" +
 	"epochFloor\x12$\n" +
-	"\bforcings\x18\x14 \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\bforcings\x12'\n" +
+	"\bforcings\x18\x14 \x01(\x04B\b\xf8\xf3(\x05\x80\xf4(\x01R\bforcings\x12/\n" +
+	"\x0eallows_undated\x18\x15 \x01(\bB\b\xf8\xf3(\a\x80\xf4(\x01R\rallowsUndated\x12'\n" +
 	"\n" +
 	"move_waits\x18\t \x01(\bB\b\xf8\xf3(\x05\x80\xf4(\x01R\tmoveWaits\x120\n" +
 	"\x0freached_unix_ms\x18\n" +
@@ -3324,31 +3388,33 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*tesselv1.ListSubjectsRequest)(nil),    // 32: tessel.v1.ListSubjectsRequest
 	(*ReadFeed)(nil),                        // 33: tessel.cluster.ReadFeed
 	(*KeyHolder)(nil),                       // 34: tessel.cluster.KeyHolder
-	(*tesselv1.ListParkedRequest)(nil),      // 35: tessel.v1.ListParkedRequest
-	(*tesselv1.GetStateRequest)(nil),        // 36: tessel.v1.GetStateRequest
-	(*tesselv1.Refusal)(nil),                // 37: tessel.v1.Refusal
-	(*tesselv1.Description)(nil),            // 38: tessel.v1.Description
-	(*tesselv1.JournalPage)(nil),            // 39: tessel.v1.JournalPage
-	(*tesselv1.Commitment)(nil),             // 40: tessel.v1.Commitment
-	(*tesselv1.CommitmentPage)(nil),         // 41: tessel.v1.CommitmentPage
-	(*tesselv1.RejectedPage)(nil),           // 42: tessel.v1.RejectedPage
-	(*tesselv1.SubjectPage)(nil),            // 43: tessel.v1.SubjectPage
-	(*FeedPart)(nil),                        // 44: tessel.cluster.FeedPart
-	(*HolderWord)(nil),                      // 45: tessel.cluster.HolderWord
-	(*tesselv1.ParkedPage)(nil),             // 46: tessel.v1.ParkedPage
-	(*tesselv1.SiteStatus)(nil),             // 47: tessel.v1.SiteStatus
-	(*tesselv1.SubjectState)(nil),           // 48: tessel.v1.SubjectState
-	(*Validity)(nil),                        // 49: tessel.cluster.Validity
-	(*tesselv1.Receipt)(nil),                // 50: tessel.v1.Receipt
-	(*tesselv1.Snapshot)(nil),               // 51: tessel.v1.Snapshot
-	(*tesselv1.JournalEntry)(nil),           // 52: tessel.v1.JournalEntry
-	(*tesselv1.SetTimer)(nil),               // 53: tessel.v1.SetTimer
-	(*tesselv1.Host)(nil),                   // 54: tessel.v1.Host
-	(*Trial)(nil),                           // 55: tessel.cluster.Trial
-	(*tesselv1.Form)(nil),                   // 56: tessel.v1.Form
-	(*KindChanges)(nil),                     // 57: tessel.cluster.KindChanges
-	(*tesselv1.InboxItem)(nil),              // 58: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 59: tessel.v1.RequestID
+	(*AskLoss)(nil),                         // 35: tessel.cluster.AskLoss
+	(*tesselv1.ListParkedRequest)(nil),      // 36: tessel.v1.ListParkedRequest
+	(*tesselv1.GetStateRequest)(nil),        // 37: tessel.v1.GetStateRequest
+	(*tesselv1.Refusal)(nil),                // 38: tessel.v1.Refusal
+	(*tesselv1.Description)(nil),            // 39: tessel.v1.Description
+	(*tesselv1.JournalPage)(nil),            // 40: tessel.v1.JournalPage
+	(*tesselv1.Commitment)(nil),             // 41: tessel.v1.Commitment
+	(*tesselv1.CommitmentPage)(nil),         // 42: tessel.v1.CommitmentPage
+	(*tesselv1.RejectedPage)(nil),           // 43: tessel.v1.RejectedPage
+	(*tesselv1.SubjectPage)(nil),            // 44: tessel.v1.SubjectPage
+	(*FeedPart)(nil),                        // 45: tessel.cluster.FeedPart
+	(*HolderWord)(nil),                      // 46: tessel.cluster.HolderWord
+	(*tesselv1.Loss)(nil),                   // 47: tessel.v1.Loss
+	(*tesselv1.ParkedPage)(nil),             // 48: tessel.v1.ParkedPage
+	(*tesselv1.SiteStatus)(nil),             // 49: tessel.v1.SiteStatus
+	(*tesselv1.SubjectState)(nil),           // 50: tessel.v1.SubjectState
+	(*Validity)(nil),                        // 51: tessel.cluster.Validity
+	(*tesselv1.Receipt)(nil),                // 52: tessel.v1.Receipt
+	(*tesselv1.Snapshot)(nil),               // 53: tessel.v1.Snapshot
+	(*tesselv1.JournalEntry)(nil),           // 54: tessel.v1.JournalEntry
+	(*tesselv1.SetTimer)(nil),               // 55: tessel.v1.SetTimer
+	(*tesselv1.Host)(nil),                   // 56: tessel.v1.Host
+	(*Trial)(nil),                           // 57: tessel.cluster.Trial
+	(*tesselv1.Form)(nil),                   // 58: tessel.v1.Form
+	(*KindChanges)(nil),                     // 59: tessel.cluster.KindChanges
+	(*tesselv1.InboxItem)(nil),              // 60: tessel.v1.InboxItem
+	(*tesselv1.RequestID)(nil),              // 61: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	26, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -3368,76 +3434,78 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	13, // 14: tessel.cluster.Query.needs:type_name -> tessel.cluster.GetNeeds
 	34, // 15: tessel.cluster.Query.holder:type_name -> tessel.cluster.KeyHolder
 	24, // 16: tessel.cluster.Query.used_keys:type_name -> tessel.cluster.IdempotencyKeys
-	35, // 17: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
-	20, // 18: tessel.cluster.Query.at_work:type_name -> tessel.cluster.AskAtWork
-	21, // 19: tessel.cluster.Query.settlements:type_name -> tessel.cluster.WatchSettlements
-	36, // 20: tessel.cluster.Query.state:type_name -> tessel.v1.GetStateRequest
-	37, // 21: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
-	38, // 22: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
-	39, // 23: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
-	2,  // 24: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
-	40, // 25: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
-	41, // 26: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
-	4,  // 27: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
-	8,  // 28: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
-	10, // 29: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
-	42, // 30: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
-	12, // 31: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
-	16, // 32: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
-	18, // 33: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
-	43, // 34: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
-	44, // 35: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
-	14, // 36: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
-	45, // 37: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
-	24, // 38: tessel.cluster.Answer.used_keys:type_name -> tessel.cluster.IdempotencyKeys
-	46, // 39: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
-	6,  // 40: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
-	47, // 41: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
-	22, // 42: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
-	48, // 43: tessel.cluster.Answer.state:type_name -> tessel.v1.SubjectState
-	49, // 44: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
-	50, // 45: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
-	37, // 46: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
-	6,  // 47: tessel.cluster.Outcome.runs:type_name -> tessel.cluster.Run
-	5,  // 48: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
-	51, // 49: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
-	52, // 50: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
-	40, // 51: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
-	53, // 52: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
-	8,  // 53: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
-	54, // 54: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
-	55, // 55: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
-	56, // 56: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
-	57, // 57: tessel.cluster.Image.kind_changes:type_name -> tessel.cluster.KindChanges
-	6,  // 58: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
-	54, // 59: tessel.cluster.Run.host:type_name -> tessel.v1.Host
-	58, // 60: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
-	6,  // 61: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
-	5,  // 62: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 63: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	40, // 64: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 65: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	6,  // 66: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
-	6,  // 67: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
-	56, // 68: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 69: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 70: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 71: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	25, // 72: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
-	23, // 73: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
-	59, // 74: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
-	59, // 75: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 76: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	19, // 77: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
-	59, // 78: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	50, // 79: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	29, // 80: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	40, // 81: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	35, // 17: tessel.cluster.Query.loss:type_name -> tessel.cluster.AskLoss
+	36, // 18: tessel.cluster.Query.parked:type_name -> tessel.v1.ListParkedRequest
+	20, // 19: tessel.cluster.Query.at_work:type_name -> tessel.cluster.AskAtWork
+	21, // 20: tessel.cluster.Query.settlements:type_name -> tessel.cluster.WatchSettlements
+	37, // 21: tessel.cluster.Query.state:type_name -> tessel.v1.GetStateRequest
+	38, // 22: tessel.cluster.Answer.refusal:type_name -> tessel.v1.Refusal
+	39, // 23: tessel.cluster.Answer.description:type_name -> tessel.v1.Description
+	40, // 24: tessel.cluster.Answer.journal:type_name -> tessel.v1.JournalPage
+	2,  // 25: tessel.cluster.Answer.outcome:type_name -> tessel.cluster.Outcome
+	41, // 26: tessel.cluster.Answer.commitment:type_name -> tessel.v1.Commitment
+	42, // 27: tessel.cluster.Answer.commitments:type_name -> tessel.v1.CommitmentPage
+	4,  // 28: tessel.cluster.Answer.image:type_name -> tessel.cluster.Image
+	8,  // 29: tessel.cluster.Answer.inbox:type_name -> tessel.cluster.Inbox
+	10, // 30: tessel.cluster.Answer.held:type_name -> tessel.cluster.Held
+	43, // 31: tessel.cluster.Answer.rejected:type_name -> tessel.v1.RejectedPage
+	12, // 32: tessel.cluster.Answer.standing:type_name -> tessel.cluster.Standing
+	16, // 33: tessel.cluster.Answer.base:type_name -> tessel.cluster.Base
+	18, // 34: tessel.cluster.Answer.recalled:type_name -> tessel.cluster.Recalled
+	44, // 35: tessel.cluster.Answer.subjects:type_name -> tessel.v1.SubjectPage
+	45, // 36: tessel.cluster.Answer.feed:type_name -> tessel.cluster.FeedPart
+	14, // 37: tessel.cluster.Answer.needs:type_name -> tessel.cluster.Needs
+	46, // 38: tessel.cluster.Answer.holder:type_name -> tessel.cluster.HolderWord
+	24, // 39: tessel.cluster.Answer.used_keys:type_name -> tessel.cluster.IdempotencyKeys
+	47, // 40: tessel.cluster.Answer.loss:type_name -> tessel.v1.Loss
+	48, // 41: tessel.cluster.Answer.parked:type_name -> tessel.v1.ParkedPage
+	6,  // 42: tessel.cluster.Answer.run:type_name -> tessel.cluster.Run
+	49, // 43: tessel.cluster.Answer.site_status:type_name -> tessel.v1.SiteStatus
+	22, // 44: tessel.cluster.Answer.settlements:type_name -> tessel.cluster.Settlements
+	50, // 45: tessel.cluster.Answer.state:type_name -> tessel.v1.SubjectState
+	51, // 46: tessel.cluster.Answer.validity:type_name -> tessel.cluster.Validity
+	52, // 47: tessel.cluster.Outcome.receipt:type_name -> tessel.v1.Receipt
+	38, // 48: tessel.cluster.Outcome.failure:type_name -> tessel.v1.Refusal
+	6,  // 49: tessel.cluster.Outcome.runs:type_name -> tessel.cluster.Run
+	5,  // 50: tessel.cluster.Image.authority:type_name -> tessel.cluster.Authority
+	53, // 51: tessel.cluster.Image.snapshot:type_name -> tessel.v1.Snapshot
+	54, // 52: tessel.cluster.Image.tail:type_name -> tessel.v1.JournalEntry
+	41, // 53: tessel.cluster.Image.commitments:type_name -> tessel.v1.Commitment
+	55, // 54: tessel.cluster.Image.timers:type_name -> tessel.v1.SetTimer
+	8,  // 55: tessel.cluster.Image.inbox:type_name -> tessel.cluster.Inbox
+	56, // 56: tessel.cluster.Image.fallen:type_name -> tessel.v1.Host
+	57, // 57: tessel.cluster.Image.trials:type_name -> tessel.cluster.Trial
+	58, // 58: tessel.cluster.Image.forms:type_name -> tessel.v1.Form
+	59, // 59: tessel.cluster.Image.kind_changes:type_name -> tessel.cluster.KindChanges
+	6,  // 60: tessel.cluster.Authority.holder:type_name -> tessel.cluster.Run
+	56, // 61: tessel.cluster.Run.host:type_name -> tessel.v1.Host
+	60, // 62: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
+	6,  // 63: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
+	5,  // 64: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 65: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	41, // 66: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 67: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	6,  // 68: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
+	6,  // 69: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
+	58, // 70: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 71: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 72: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 73: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	25, // 74: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
+	23, // 75: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
+	61, // 76: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
+	61, // 77: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 78: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	19, // 79: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
+	61, // 80: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	52, // 81: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	29, // 82: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	41, // 83: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -3447,6 +3515,7 @@ func file_tessel_cluster_query_proto_init() {
 	}
 	file_tessel_cluster_command_proto_init()
 	file_tessel_cluster_feed_proto_init()
+	file_tessel_cluster_loss_proto_init()
 	file_tessel_cluster_parking_proto_init()
 	file_tessel_cluster_query_proto_msgTypes[0].OneofWrappers = []any{
 		(*Query_Describe)(nil),
@@ -3466,6 +3535,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Query_Needs)(nil),
 		(*Query_Holder)(nil),
 		(*Query_UsedKeys)(nil),
+		(*Query_Loss)(nil),
 		(*Query_Parked)(nil),
 		(*Query_Run)(nil),
 		(*Query_AtWork)(nil),
@@ -3492,6 +3562,7 @@ func file_tessel_cluster_query_proto_init() {
 		(*Answer_Needs)(nil),
 		(*Answer_Holder)(nil),
 		(*Answer_UsedKeys)(nil),
+		(*Answer_Loss)(nil),
 		(*Answer_Parked)(nil),
 		(*Answer_Run)(nil),
 		(*Answer_AtWork)(nil),

@@ -36,6 +36,7 @@ func (m *Query) CloneVT() *Query {
 	r.PassesOverLost = m.PassesOverLost
 	r.WithoutData = m.WithoutData
 	r.AsksIfStale = m.AsksIfStale
+	r.AsksAboutDates = m.AsksAboutDates
 	if m.Query != nil {
 		r.Query = m.Query.(interface{ CloneVT() isQuery_Query }).CloneVT()
 	}
@@ -259,6 +260,15 @@ func (m *Query_UsedKeys) CloneVT() isQuery_Query {
 	return r
 }
 
+func (m *Query_Loss) CloneVT() isQuery_Query {
+	if m == nil {
+		return (*Query_Loss)(nil)
+	}
+	r := new(Query_Loss)
+	r.Loss = m.Loss.CloneVT()
+	return r
+}
+
 func (m *Query_Parked) CloneVT() isQuery_Query {
 	if m == nil {
 		return (*Query_Parked)(nil)
@@ -339,6 +349,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Reassured = m.Reassured
 	r.JudgedBy = m.JudgedBy
 	r.ForcingsBeforeOpening = m.ForcingsBeforeOpening
+	r.TakesUndated = m.TakesUndated
 	if m.Answer != nil {
 		r.Answer = m.Answer.(interface{ CloneVT() isAnswer_Answer }).CloneVT()
 	}
@@ -560,6 +571,21 @@ func (m *Answer_UsedKeys) CloneVT() isAnswer_Answer {
 	}
 	r := new(Answer_UsedKeys)
 	r.UsedKeys = m.UsedKeys.CloneVT()
+	return r
+}
+
+func (m *Answer_Loss) CloneVT() isAnswer_Answer {
+	if m == nil {
+		return (*Answer_Loss)(nil)
+	}
+	r := new(Answer_Loss)
+	if rhs := m.Loss; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *tesselv1.Loss }); ok {
+			r.Loss = vtpb.CloneVT()
+		} else {
+			r.Loss = proto.Clone(rhs).(*tesselv1.Loss)
+		}
+	}
 	return r
 }
 
@@ -988,6 +1014,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.HolderSilent = m.HolderSilent
 	r.EpochFloor = m.EpochFloor
 	r.Forcings = m.Forcings
+	r.AllowsUndated = m.AllowsUndated
 	r.MoveWaits = m.MoveWaits
 	r.ReachedUnixMs = m.ReachedUnixMs
 	r.UnreachedUnixMs = m.UnreachedUnixMs
@@ -1432,6 +1459,18 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1e
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.AsksAboutDates {
+		i--
+		if m.AsksAboutDates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.AsksIfStale {
 		i--
@@ -2181,6 +2220,33 @@ func (m *Query_State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Query_Loss) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Loss != nil {
+		size, err := m.Loss.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Answer) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2238,6 +2304,18 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x29
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.TakesUndated {
+		i--
+		if m.TakesUndated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.ForcingsBeforeOpening != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForcingsBeforeOpening))
@@ -3002,6 +3080,45 @@ func (m *Answer_State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x16
 		i--
 		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Answer_Loss) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Answer_Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Loss != nil {
+		if vtmsg, ok := interface{}(m.Loss).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Loss)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf2
 	}
 	return len(dAtA) - i, nil
 }
@@ -4116,6 +4233,18 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.AllowsUndated {
+		i--
+		if m.AllowsUndated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Forcings != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forcings))
 		i--
@@ -5144,6 +5273,9 @@ func (m *Query) SizeVT() (n int) {
 	if m.AsksIfStale {
 		n += 3
 	}
+	if m.AsksAboutDates {
+		n += 3
+	}
 	if m.PassesOverLost {
 		n += 3
 	}
@@ -5520,6 +5652,20 @@ func (m *Query_State) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Query_Loss) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Loss != nil {
+		l = m.Loss.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Answer) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5541,6 +5687,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.ForcingsBeforeOpening != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForcingsBeforeOpening))
+	}
+	if m.TakesUndated {
+		n += 3
 	}
 	if m.JudgedBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.JudgedBy))
@@ -5936,6 +6085,26 @@ func (m *Answer_State) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.State)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Answer_Loss) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Loss != nil {
+		if size, ok := interface{}(m.Loss).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Loss)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
@@ -6410,6 +6579,9 @@ func (m *Standing) SizeVT() (n int) {
 	}
 	if m.Forcings != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Forcings))
+	}
+	if m.AllowsUndated {
+		n += 3
 	}
 	if len(m.SilentDocked) > 0 {
 		for _, e := range m.SilentDocked {
@@ -7971,6 +8143,47 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Query = &Query_State{State: v}
 			}
 			iNdEx = postIndex
+		case 430:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Loss", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Query.(*Query_Loss); ok {
+				if err := oneof.Loss.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AskLoss{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Query = &Query_Loss{Loss: v}
+			}
+			iNdEx = postIndex
 		case 433:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AsksIfStale", wireType)
@@ -7991,6 +8204,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AsksIfStale = bool(v != 0)
+		case 435:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsksAboutDates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsksAboutDates = bool(v != 0)
 		case 480:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassesOverLost", wireType)
@@ -9262,6 +9495,63 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				m.Answer = &Answer_State{State: v}
 			}
 			iNdEx = postIndex
+		case 430:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Loss", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Answer.(*Answer_Loss); ok {
+				if unmarshal, ok := interface{}(oneof.Loss).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Loss); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &tesselv1.Loss{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Answer = &Answer_Loss{Loss: v}
+			}
+			iNdEx = postIndex
 		case 433:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayBeStale", wireType)
@@ -9302,6 +9592,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 435:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesUndated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesUndated = bool(v != 0)
 		case 670:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field JudgedBy", wireType)
@@ -11976,6 +12286,26 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsUndated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsUndated = bool(v != 0)
 		case 240:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SilentDocked", wireType)
@@ -15394,6 +15724,47 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Query = &Query_State{State: v}
 			}
 			iNdEx = postIndex
+		case 430:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Loss", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Query.(*Query_Loss); ok {
+				if err := oneof.Loss.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AskLoss{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Query = &Query_Loss{Loss: v}
+			}
+			iNdEx = postIndex
 		case 433:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AsksIfStale", wireType)
@@ -15414,6 +15785,26 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AsksIfStale = bool(v != 0)
+		case 435:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsksAboutDates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsksAboutDates = bool(v != 0)
 		case 480:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassesOverLost", wireType)
@@ -16685,6 +17076,63 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Answer = &Answer_State{State: v}
 			}
 			iNdEx = postIndex
+		case 430:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Loss", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Answer.(*Answer_Loss); ok {
+				if unmarshal, ok := interface{}(oneof.Loss).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Loss); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &tesselv1.Loss{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Answer = &Answer_Loss{Loss: v}
+			}
+			iNdEx = postIndex
 		case 433:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayBeStale", wireType)
@@ -16725,6 +17173,26 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 435:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakesUndated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakesUndated = bool(v != 0)
 		case 670:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field JudgedBy", wireType)
@@ -19441,6 +19909,26 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsUndated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsUndated = bool(v != 0)
 		case 240:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SilentDocked", wireType)

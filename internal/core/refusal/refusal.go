@@ -38,6 +38,8 @@ const (
 	Discarded Code = "discarded"
 	// MayRepeat means that a message is parked since its sender may have sent it before a restore or an abandonment.
 	MayRepeat Code = "may_repeat"
+	// NeedsDate means that a request may have run in steps that its site has lost, and that only its date can tell.
+	NeedsDate Code = "needs_date"
 	// Retired means that the subject has ended for good.
 	Retired Code = "retired"
 	// Unauthenticated means that the caller has no good credential, and Forbidden that its role is not enough.
@@ -57,6 +59,8 @@ const (
 	SpoolFull Code = "spool_full"
 	// Stopped means that the subject's journal holds an event that its code cannot apply, or that the subject is set aside.
 	Stopped Code = "subject_stopped"
+	// FutureDate means that the site's time has yet to come to when the request was first sent.
+	FutureDate Code = "future_date"
 )
 
 // Unknown goes with the status UNKNOWN: the request may have run.
@@ -71,6 +75,7 @@ var retryAfter = map[Code]time.Duration{
 	SpoolFull:   time.Second,
 	Unavailable: 100 * time.Millisecond,
 	DiskFull:    time.Second,
+	FutureDate:  time.Second,
 	Stopped:     10 * time.Second,
 	Unknown:     10 * time.Millisecond,
 }

@@ -36,6 +36,11 @@ func FullKey(site, key string) string {
 	return site + chosenKeyMark + key
 }
 
+// ChosenKey undoes FullKey. It returns false for a key that the runtime made.
+func ChosenKey(site, key string) (string, bool) {
+	return strings.CutPrefix(FullKey(site, key), site+chosenKeyMark)
+}
+
 // CommitmentIn returns the id in a commitment's first key, if the runtime made that, and otherwise "".
 func CommitmentIn(key string) string {
 	site, _, _ := strings.Cut(key, "/")

@@ -16,6 +16,8 @@ const (
 	Oldest = Previous
 	// ExactSnapshots is the first whose snapshots of a Go kind cannot differ from the journal.
 	ExactSnapshots = 4
+	// RecordsLosses is the first whose shards have a row for the record of a loss.
+	RecordsLosses = 7
 )
 
 // Of turns a message's field into a version.

@@ -90,6 +90,7 @@ func (s *Site) RestoreFrom(objects archive.Store, backupName string) (found *pb.
 
 func (s *Site) replace(restore func(server string) error) {
 	s.T.Helper()
+	s.Restored = true
 	s.Kill(s.Servers()...)
 	clear(s.Disks)
 	name := s.Founders[len(s.Founders)-1].Name

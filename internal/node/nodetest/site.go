@@ -38,6 +38,8 @@ type Site struct {
 	// cluster is "" for "test".
 	cluster   string
 	replacing bool
+	// Restored says that Restore or RestoreFrom has been called.
+	Restored bool
 
 	T    *testing.T
 	Name string

@@ -14,8 +14,10 @@ func (r *Replica) forcings() uint64 { return multiraft.Forcings(r.state.Mark().I
 // Abandoned returns the entry that tells the shard of its loss, as it is forced to go on.
 func (r *Replica) Abandoned(unixMS int64) []byte {
 	site := r.Map()
+	format := r.formatToWrite()
 	return pb.Encode(&pb.Batch{
-		Format: r.formatToWrite(), SiteEra: site.GetEra(), BackupUnixMs: site.GetBackupUnixMs(), AbandonedUnixMs: unixMS, MostAlarms: new(uint32(0)),
+		Format: format, SiteEra: site.GetEra(), BackupUnixMs: site.GetBackupUnixMs(), AbandonedUnixMs: unixMS, MostAlarms: new(uint32(0)),
+		Commands: shard.OpenLoss(format, unixMS),
 	})
 }
 

@@ -37,6 +37,7 @@ type courier struct {
 	// These ring when the log has a new era or new forcings for a site, and gapsOpened also as a search goes on.
 	gapsOpened syncx.Bell
 	searchDue  map[string]syncx.Bell
+	lost       lostWork
 
 	mu sync.Mutex
 	// Each of the queues is ready, on a trip or resting.

@@ -10,6 +10,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 	"github.com/tessel-freight/tessel/internal/storage/store"
+	"github.com/tessel-freight/tessel/internal/storage/store/segment"
 )
 
 const (
@@ -124,6 +125,9 @@ func (r *Replica) fetchExcerpt(lack *pb.Excerpt) *excerptFetch {
 func (r *Replica) readExcerpt(ctx context.Context, lack *pb.Excerpt) (*pb.Excerpt, error) {
 	ctx, cancel := context.WithTimeout(ctx, excerptFetchTime)
 	defer cancel()
+	if lack.Row != nil { // So that an operator is told which file it waits for.
+		ctx = segment.TellingLosses(ctx, false)
+	}
 	return r.state.Excerpt(ctx, lack)
 }
 

@@ -30,7 +30,7 @@ const (
 	gapBytes = 256 << 10
 )
 
-var errGap = refusal.New(refusal.Unavailable, "its receiver is first sent the earlier messages that it lost in a restore or an abandonment")
+var errGap = refusal.New(refusal.Unavailable, "its receiver is first sent the earlier messages that it lost in a restore or an abandonment; see tessel loss show")
 
 // finishAtEachRing repeats some work until it reports that none is left, now and after each ring.
 func finishAtEachRing(ctx context.Context, bell syncx.Bell, work func(context.Context) bool) {
@@ -103,6 +103,7 @@ func (c *courier) closeGap(ctx context.Context, gap shard.Gap) error {
 			return err
 		}
 	}
+	c.lost.forget(e.From, e.GetTo())
 	for c.held() && ctx.Err() == nil { // A backup's copy of the receiver may be from before these deliveries.
 		syncx.Sleep(ctx, holdPoll)
 	}
@@ -132,7 +133,16 @@ func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept,
 		firstSentIn = cmp.Or(firstSentIn, shard.FirstEra)
 	}
 	for after < last.Position {
-		entries, err := c.entriesAfter(ctx, gap.Envelope.From, after)
+		entries, err := c.entriesAfter(ctx, gap.Envelope.From, after, 0)
+		if shard.MetLostHistory(err) {
+			var lastLost uint64
+			if entries, lastLost, err = c.pastLostEntries(ctx, gap.Envelope.From, after, last.Position); err == nil && entries == nil {
+				if !c.lost.passesOver(lostStretch{gap.Envelope.From, gap.Envelope.GetTo(), after + 1, lastLost}) {
+					return fmt.Errorf("entries %d to %d have no copy left; see tessel loss show", after+1, lastLost)
+				}
+				after = lastLost
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -161,10 +171,11 @@ func (c *courier) resend(ctx context.Context, gap shard.Gap, stretch *pb.Unkept,
 	return nil
 }
 
-func (c *courier) entriesAfter(ctx context.Context, subject string, after uint64) ([]*tesselv1.JournalEntry, error) {
+// entriesAfter tells a lost segment from one that is away. A limit of 0 is a whole page.
+func (c *courier) entriesAfter(ctx context.Context, subject string, after uint64, limit uint32) ([]*tesselv1.JournalEntry, error) {
 	ctx, cancel := context.WithTimeout(ctx, gapTime)
 	defer cancel()
-	answer, err := c.Ask(ctx, &pb.Query{Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: subject, After: after}}})
+	answer, err := c.Ask(ctx, &pb.Query{PassesOverLost: true, Query: &pb.Query_Journal{Journal: &tesselv1.ReadJournalRequest{Subject: subject, After: after, Limit: limit}}})
 	entries := answer.GetJournal().GetEntries()
 	if err == nil && len(entries) == 0 {
 		err = refusal.New(refusal.Internal, "the journal of %s ends at %d", subject, after)

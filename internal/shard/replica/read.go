@@ -25,10 +25,13 @@ func (r *Replica) ownAnswer(ctx context.Context, t *tenure, q *pb.Query) *pb.Ans
 	if q.GetCommitment() != nil && q.WaitMs > 0 {
 		r.awaitSettlement(ctx, t, q)
 	}
+	if ask := q.GetLoss(); ask != nil {
+		return r.answerLoss(ctx, t, ask)
+	}
 	read := q.GetJournal()
 	if read == nil || q.WaitMs == 0 {
 		answer := t.courier.explain(r.withSurvivors(ctx, q, r.withAbandonments(r.askWithRuns(ctx, t, r.inThisHistory(q)))))
-		return r.withBounds(r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, answer))))
+		return r.withBounds(r.withExpiries(t, r.withHearsay(t, q, r.withRetryTimes(t, r.withDates(q, answer)))))
 	}
 	grown, leave := r.followers.join(read.Subject)
 	defer leave()

@@ -38,6 +38,9 @@ func (r *Replica) recheckKeys(ctx context.Context, t *tenure) {
 	c, wentAhead := t.courier, false
 	for savedAt := r.Clock.Uptime(); !progress.Done && ctx.Err() == nil; {
 		next, err := c.recheckPage(ctx, progress, false)
+		if writtenOff := c.lost.noteRecheck(shard.MetLostHistory(err)); writtenOff { // It has been past the loss by now.
+			next, err = &pb.KeyRecheck{Done: true}, nil
+		}
 		if now := r.Clock.Uptime(); err == nil && (next.Done || now-savedAt >= recheckSavedEvery) {
 			savedAt = now
 			_, err = c.applyOwn(ctx, &pb.Command{Command: &pb.Command_KeyStep{KeyStep: &pb.KeyStep{Step: &pb.KeyStep_Recheck{Recheck: next}}}})

@@ -84,7 +84,7 @@ func (c *courier) searchPage(ctx context.Context, site string, journals []shard.
 		finders[i] = shard.Finder{Subject: journal.Subject, Site: site}
 		reads.Go(func() error {
 			for after := uint64(0); after < journal.Position; {
-				entries, err := c.entriesAfter(ctx, journal.Subject, after)
+				entries, err := c.entriesAfter(ctx, journal.Subject, after, 0)
 				if err != nil {
 					err = fmt.Errorf("%s: %w", journal.Subject, err)
 					c.noteResend(resending{site: site, search: true}, err) // A round of reads that hang takes long.

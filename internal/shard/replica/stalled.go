@@ -36,7 +36,7 @@ func (r *Replica) countStalled(ctx context.Context, t *tenure) {
 		if err != nil {
 			r.Log.Error("counting what is parked", "shard", r.shard, "error", err)
 		}
-		t.stalled.Store(stored.Plus(t.courier.stuck()))
+		t.stalled.Store(stored.Plus(t.courier.stuck()).Plus(r.openLosses()))
 		if !syncx.Sleep(ctx, countStalledEvery) {
 			return
 		}

@@ -2,6 +2,8 @@ package seeded
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,6 +19,11 @@ func (a *lifting) loseSteps(ctx context.Context) error {
 	defer cancel()
 	if a.day.has(Upgrade) { // Until then, pending work runs again.
 		a.finish(finishing)
+	}
+	a.vary = func(j *job) {
+		if len(a.sent)%3 == 0 {
+			j.Key = fmt.Sprint("box", len(a.sent)%40)
+		}
 	}
 	for range a.between(1, 2) {
 		if err := a.abandon(ctx); err != nil {
@@ -70,7 +77,7 @@ func (a *lifting) abandon(ctx context.Context) error {
 	a.network.HealAll()
 	a.work(ctx, a.upTo(2*time.Second))
 	a.lifts.setAway(false)
-	return a.insist(ctx, a.demandRecovered)
+	return errors.Join(a.insist(ctx, a.demandRecovered), a.insist(ctx, a.closeLoss))
 }
 
 // giveUp names the lost servers on most days, and the survivor may then crash at once. They come back empty.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -113,7 +114,28 @@ func (a *lifting) demandRecovered(ctx context.Context) error {
 	return errors.Join(err, a.demandCarried(ctx))
 }
 
-// work sends jobs for a while. Each is dated, so it may be sent again.
+// closeLoss gives the site the keys that the crane has seen, once it awaits no tractor.
+func (a *lifting) closeLoss(ctx context.Context) error {
+	admin := a.at.Client.Admin()
+	loss, err := admin.GetLoss(ctx, new(tesselv1.GetLossRequest))
+	if err != nil {
+		return err
+	}
+	if refused := loss.CheckClosable(); refused != nil {
+		return refused
+	}
+	closing := &tesselv1.CloseLossRequest{LossUnixMs: loss.UnixMs, By: "operator", Reason: "the crane's log"}
+	for _, call := range a.lifts.made() {
+		if call.Payload.Key != "" && strings.HasPrefix(call.Subject, a.at.Name+"/") {
+			closing.Keys = append(closing.Keys, call.IdempotencyKey)
+		}
+	}
+	closing.NoKeysMissing = len(closing.Keys) == 0
+	_, err = admin.CloseLoss(ctx, closing)
+	return err
+}
+
+// work sends jobs for a while. Most are dated, and any may be sent again.
 func (a *lifting) work(ctx context.Context, lasts time.Duration) {
 	for end := time.Now().Add(lasts); time.Now().Before(end); time.Sleep(a.upTo(200 * time.Millisecond)) {
 		j := job{Name: fmt.Sprint("job", len(a.sent))}
@@ -124,7 +146,9 @@ func (a *lifting) work(ctx context.Context, lasts time.Duration) {
 			a.vary(&j)
 		}
 		request, _ := a.lifts.do.Request(a.lifter(pick(a.dice, 0, a.IntN(lifters))), j, tessel.RequestID(j.Name), tessel.Queue(time.Hour))
-		request.FirstSentUnixMs, a.sent = time.Now().UnixMilli(), append(a.sent, request)
+		if a.sent = append(a.sent, request); len(a.sent)%4 > 0 {
+			request.FirstSentUnixMs = time.Now().UnixMilli()
+		}
 		a.send(ctx, request)
 		if a.oneIn(10) {
 			a.lifts.setAway(a.oneIn(2))

@@ -100,13 +100,13 @@ func (l *lifts) lifted(name string) bool {
 	return slices.ContainsFunc(l.made(), func(call tessel.Call[job]) bool { return call.Payload.Name == name })
 }
 
-// breaches names the jobs that were lifted twice, and the keys that the runtime made twice.
+// breaches names the jobs that were lifted twice, and the keys that were used twice.
 func (l *lifts) breaches() (err error) {
 	jobs, keys := map[string]tessel.Call[job]{}, map[string]bool{}
 	for _, call := range l.made() {
 		if first, again := jobs[call.Payload.Name]; again {
 			err = errors.Join(err, fmt.Errorf("a job was lifted twice: %+v and %+v", first, call))
-		} else if keys[call.IdempotencyKey] && call.Payload.Key == "" {
+		} else if keys[call.IdempotencyKey] {
 			err = errors.Join(err, fmt.Errorf("two jobs were given the key %s", call.IdempotencyKey))
 		}
 		jobs[call.Payload.Name], keys[call.IdempotencyKey] = call, true

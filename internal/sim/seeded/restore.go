@@ -104,7 +104,7 @@ func (r *restoring) loseOnce(ctx context.Context) error {
 	if !from.continuous && r.oneIn(2) {
 		from = pick(r.dice, r.backups...)
 	}
-	r.log.Info(string(Restore), "backup", slices.Index(r.backups, from)+1, "of", len(r.backups), "continuous", from.continuous, "receipts", len(from.receipts), "keys", len(from.keys))
+	r.log.Info(string(Restore), "backup", slices.Index(r.backups, from)+1, "of", len(r.backups), "continuous", from.continuous, "receipts", len(from.receipts))
 	if err := r.replaceSite(ctx, from); err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (r *restoring) loseOnce(ctx context.Context) error {
 	r.network.HealAll()
 	r.work(ctx, r.upTo(2*time.Second))
 	r.lifts.setAway(false)
-	if err := r.insist(ctx, r.demandRecovered); err != nil {
+	if err := errors.Join(r.insist(ctx, r.demandRecovered), r.insist(ctx, r.closeLoss)); err != nil {
 		return err
 	}
 	return r.demandHeads(ctx, from.heads)

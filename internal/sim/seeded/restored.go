@@ -22,9 +22,8 @@ import (
 // standing is what the site had saved at some moment.
 type standing struct {
 	heads []*tesselv1.Description
-	// receipts is by job, and keys names the job that was lifted under each chosen key.
+	// receipts is by job.
 	receipts map[string]*tesselv1.Receipt
-	keys     map[string]string
 }
 
 // history is a site's life from its founding or a restore, until it is lost.
@@ -39,9 +38,6 @@ func (r *restoring) homeOf(subject string) *reach.Site {
 }
 
 func (r *restoring) stand(ctx context.Context) (s standing, err error) {
-	if s.keys, err = r.usedKeys(); err != nil {
-		return s, err
-	}
 	for _, subject := range r.subjects {
 		if d, err := r.at.Client.API().Describe(ctx, &tesselv1.DescribeRequest{Subject: subject}); err == nil {
 			s.heads = append(s.heads, d)
@@ -80,33 +76,17 @@ func (r *restoring) ownCalls() []tessel.Call[job] {
 	})
 }
 
-// usedKeys fails if this history has used a key twice. One that only a lost history used is free again.
-func (r *restoring) usedKeys() (map[string]string, error) {
-	keys := map[string]string{}
-	maps.Copy(keys, r.now.inherited.keys)
-	for _, call := range r.ownCalls() {
-		if j := call.Payload; keys[j.Key] != "" {
-			return nil, fmt.Errorf("the key %s was used by %s, and again by %s", j.Key, keys[j.Key], j.Name)
-		} else if j.Key != "" {
-			keys[j.Key] = j.Name
-		}
-	}
-	return keys, nil
-}
-
 func (r *restoring) beginHistory(inherited standing, floor uint64) error {
-	_, err := r.usedKeys()
 	if r.now = (history{inherited, floor}); len(r.ownCalls()) > 0 {
 		return fmt.Errorf("epochs go on from %d, which is below that of %+v", floor, r.ownCalls()[0])
 	}
-	return err
+	return nil
 }
 
 // demandHistory judges the last one, once it is at rest.
-func (r *restoring) demandHistory(ctx context.Context) error {
-	_, err := r.usedKeys()
+func (r *restoring) demandHistory(ctx context.Context) (err error) {
 	if made, own := r.lifts.made(), r.ownCalls(); len(own) < lifters {
-		err = errors.Join(err, fmt.Errorf("new work has epochs up to the floor, %d: %+v", r.now.floor, made[len(made)-1]))
+		err = fmt.Errorf("new work has epochs up to the floor, %d: %+v", r.now.floor, made[len(made)-1])
 	}
 	return errors.Join(err, r.demandFirstResults(ctx), r.insist(ctx, r.demandTrueEndings))
 }

@@ -40,6 +40,7 @@ func TestAnAbandonmentLeavesKeysAsTheirSurvivingCommitmentsDid(t *testing.T) {
 					y.awaitState("done", fulfilled)
 					time.Sleep(5 * time.Second)
 				})
+				y.CloseLoss()
 				if pause > 0 {
 					time.Sleep(pause)
 					y.restart()
@@ -71,6 +72,7 @@ func TestAUsedKeyIsRefusedBeforeTheSweepComesToItsCommitment(t *testing.T) {
 				}
 			}
 		})
+		y.CloseLoss()
 		y.send(named("voice"), order{Job: "repeat", Key: used})
 		y.awaitState("repeat", cancelled)
 	})

@@ -91,6 +91,7 @@ func TestABackupUnderLoadIsAConsistentCut(t *testing.T) {
 					y.Founders = append(y.Founders, node.Member{Name: y.Server(n), Address: y.Server(n) + ":1"})
 				}
 				y.Restore(file)
+				y.CloseLoss()
 				require.Equal(t, saved[len(saved)-1].Hash, y.journal(sender(0))[len(saved)-1].Hash)
 				for i := range pairs {
 					y.send(sender(i), order{Note: "after", To: receiver(i), Then: &order{Note: "after"}})

@@ -35,6 +35,7 @@ func backUpMergedDigests(t *testing.T, y *yard) {
 
 	y.Restore(file)
 	y.client = y.Client()
+	y.CloseLoss()
 	y.send(named("b"), order{Job: "rival", Key: "0"})
 	y.awaitState("rival", cancelled)
 }

@@ -94,6 +94,7 @@ func TestPendingWorkIsHandledAgainAndStartsNothing(t *testing.T) {
 		for _, job := range []string{"request", "relayed", "timer"} {
 			require.True(t, y.awaitState(job, inDoubt).Reopened, job)
 		}
+		y.CloseLoss()
 		rivalsInDoubt := func() bool {
 			rivals := y.commitments()["keyed"]
 			return len(rivals) == 2 && rivals[0].State == inDoubt && rivals[1].State == inDoubt

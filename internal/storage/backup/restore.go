@@ -55,7 +55,7 @@ func (r *Reader) Restore(ctx context.Context, into *store.Store, to archive.Stor
 		}
 		mark := multiraft.Seed(max(state.Mark().Index, 1)+1, site.Groups[id].Want)
 		for applied := (store.Applied{Restoring: true}); applied.Restoring; {
-			if applied, err = state.Apply([]*pb.Batch{{Format: site.Logs(), Restore: restoration}}, store.Mark(mark)); err != nil {
+			if applied, err = state.Apply([]*pb.Batch{{Format: site.Logs(), Restore: restoration, Commands: shard.OpenLoss(site.Logs(), int64(restoration.EpochFloor))}}, store.Mark(mark)); err != nil {
 				return err
 			}
 		}

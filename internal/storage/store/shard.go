@@ -139,6 +139,9 @@ func (s *Shard) start(next *state, saved checkpoint, t *tape.Tape) error {
 
 func (s *Shard) summarize(next *state, mark Mark) {
 	next.mark = Mark{Index: mark.Index, Term: mark.Term, Members: slices.Clone(mark.Members)}
+	if loss := s.machine.Memo().Loss(); loss != next.memo.Loss() {
+		next.keys = withoutWrittenOff(next.keys, loss)
+	}
 	next.rules, next.memo = s.machine.Rules(), s.machine.Memo()
 	next.clock, next.live = s.machine.Clock(), s.machine.Runs()
 	next.nextDue, next.anyDue = s.machine.NextDue()

@@ -12,8 +12,10 @@ import { Unsure } from './unsure.js';
 export interface SendOptions {
   /** A retry with the same id gets the first result, even from another process. The default is a new one. */
   requestId?: string;
-  /** When that id was first sent, if it was before. A site that has since lost its record then refuses it. */
+  /** When that id was first sent. A site that has since lost its record then refuses it. For a day after a loss, an id that is no UUIDv7 or ULID needs this. */
   firstSent?: Date;
+  /** From `again`: `firstSent` is only when a client first had the id, and another may have sent it before. */
+  datedByClient?: boolean;
   /** Says that the request may have run already, as `firstSent` does too. A refusal of this attempt alone is then an OutcomeUnknown. */
   retry?: boolean;
   /** Lets the request wait in the subject's inbox for so long, if it cannot be handled now. */
@@ -67,6 +69,9 @@ const isFinal = (body: Body) =>
 /** Every attempt meets these alike. Of other refusals, only one that is in the journal speaks for an earlier attempt. */
 const refusedAlike = ['invalid', 'too_large', 'id_conflict', 'retired'];
 
+/** These say that the request may have run in steps that the site has lost. */
+const forgotten = ['superseded', 'needs_date'];
+
 /** Calls a site over HTTP. It goes from server to server, and sends a request again only under the same id. */
 export class Client {
   readonly #servers: Servers;
@@ -81,7 +86,8 @@ export class Client {
     const requestId = text(options.requestId ?? datedId(), 'a request id');
     const earlier = () => this.#unsure.get(subject, requestId);
     const first = options.firstSent ?? earlier()?.firstSent ?? (holdsTime.test(requestId) ? undefined : new Date());
-    const again: Again = { requestId, firstSent: first && new Date(first), retry: true };
+    const datedByClient = options.firstSent ? options.datedByClient : first && (earlier()?.datedByClient ?? !earlier()?.firstSent);
+    const again: Again = { requestId, firstSent: first && new Date(first), ...(datedByClient && { datedByClient }), retry: true };
     const { body, source, mayHaveRun } = await this.#servers.call({
       path: `/v1/subjects/${encodeURIComponent(subjectOf(command.kind, subject))}`,
       request: {
@@ -91,11 +97,12 @@ export class Client {
         first_sent_unix_ms: again.firstSent && milliseconds(again.firstSent),
         queue_seconds: options.queueSeconds,
       },
+      headers: datedByClient ? { 'tessel-dated-by-client': 'true' } : {},
       waitMs: options.awaitSettlementMs,
       isAnswer: isReceipt,
     });
     const decided = !body.code || body.position !== undefined || refusedAlike.includes(body.code);
-    const unknown = !decided && (mayHaveRun || options.retry || options.firstSent || earlier() || body.code === 'superseded');
+    const unknown = !decided && (mayHaveRun || options.retry || options.firstSent || earlier() || forgotten.includes(body.code ?? ''));
     if (unknown || (decided && !isFinal(body))) this.#unsure.add(subject, again);
     if (unknown) throw new OutcomeUnknown(again, refusalIn(body));
     if (body.code) throw refusalIn(body);

@@ -20,6 +20,7 @@ export class Refusal extends Error {
 export interface Again {
   requestId: string;
   firstSent?: Date;
+  datedByClient?: boolean;
   retry: true;
 }
 

@@ -47,6 +47,7 @@ interface Question {
   path: string;
   /** Without one it is a GET. */
   request?: object;
+  headers?: http.OutgoingHttpHeaders;
   /** How long the servers may wait for settlements, over all attempts. */
   waitMs?: number;
   /** Tells a server's success from what a proxy may say in its place. */
@@ -124,9 +125,10 @@ export class Servers {
   }
 
   /** Any failure becomes a refusal's body: `unavailable` if it never connected, and otherwise `unknown`. */
-  async #attempt(url: URL, { request, waitMs, isAnswer }: Question, patience: number, end: number): Promise<Heard & { silent?: boolean }> {
+  async #attempt(url: URL, question: Question, patience: number, end: number): Promise<Heard & { silent?: boolean }> {
+    const { request, headers, waitMs, isAnswer } = question;
     const [protocol, aborter] = [this.#secure ? https : http, new AbortController()];
-    const options = { agent: this.#agent, signal: aborter.signal, headers: this.#headersFor(url) };
+    const options = { agent: this.#agent, signal: aborter.signal, headers: { ...headers, ...this.#headersFor(url) } };
     const giveUpAfter = (ms: number) => setTimeout(() => aborter.abort(), Math.min(ms, 2 ** 31 - 1));
     const text = request && JSON.stringify({ ...request, await_settlement_ms: waitMs });
     const [silence, deadline] = [giveUpAfter(patience + (text?.length ?? 0) / slowestBytesPerMs), giveUpAfter(msUntil(end))];

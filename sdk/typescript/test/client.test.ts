@@ -44,6 +44,20 @@ for (const code of ['offline', 'forbidden']) {
   });
 }
 
+test("a date that the client gives to a caller's id is marked as its own", async (t) => {
+  const server = await serve(t, answer(409, { code: 'needs_date', reason: 'no' }), saved, saved, saved);
+  const client = new Client({ servers: [server.address] });
+  const error = await client.send(add, 'yard/sum/a', 1, { requestId: 'r' }).catch((e) => e);
+  assert.ok(error instanceof OutcomeUnknown);
+  await new Client({ servers: [server.address] }).send(add, 'yard/sum/a', 1, JSON.parse(JSON.stringify(error.again)));
+  await client.send(add, 'yard/sum/a', 1, { requestId: 'r' });
+  await client.send(add, 'yard/sum/a', 1, { requestId: 'r', firstSent: new Date() });
+  assert.deepEqual(
+    server.got.map((request) => request.headers['tessel-dated-by-client']),
+    ['true', 'true', 'true', undefined],
+  );
+});
+
 test("a handler's refusal stands after a lost answer", async (t) => {
   const server = await serve(t, hangUp, answer(422, { code: 'busy', position: '2' }));
   await assert.rejects(new Client({ servers: [server.address] }).send(add, 'yard/sum/a', 1), { code: 'busy', retryable: false });

@@ -15,7 +15,8 @@ import (
 type Keys struct {
 	list List
 	// runs has the parts of each run of digests that is not replaced, the newest and smallest run first.
-	runs [][]*digestFile
+	runs       [][]*digestFile
+	writtenOff map[Info]bool
 }
 
 // In returns the keys of another list, with the filters that still serve.
@@ -24,7 +25,7 @@ func (k Keys) In(list List) Keys {
 	for _, f := range slices.Concat(k.runs...) {
 		known[f.Info] = f
 	}
-	next := Keys{list: list}
+	next := Keys{list: list, writtenOff: k.writtenOff}
 	for level := uint32(shard.DigestsLevel); list.merged(level) > 0; level++ {
 		for through := list.merged(level); through > list.merged(level+1); through -= spanAt(level) {
 			var run []*digestFile
@@ -41,9 +42,9 @@ func (k Keys) In(list List) Keys {
 }
 
 // partFor returns the one of a run's files that may have a stem, or nil if its filter says that it has not.
-func partFor(run []*digestFile, stem digest) *digestFile {
+func (k Keys) partFor(run []*digestFile, stem digest) *digestFile {
 	part, _ := stem.part(run[0].Level)
-	if filter := run[part].filter.Load(); filter != nil && stem.claimed() && !filter.MayHave(stem.hash()) {
+	if filter := run[part].filter.Load(); filter != nil && stem.claimed() && !filter.MayHave(stem.hash()) || k.WrittenOff(run[part].Info) {
 		return nil
 	}
 	return run[part]
@@ -53,7 +54,7 @@ func partFor(run []*digestFile, stem digest) *digestFile {
 func (k Keys) Absent(key []byte) (absent, unfiltered bool) {
 	stem := digestOf(shard.StemOf(key))
 	for _, run := range k.runs {
-		if f := partFor(run, stem); f != nil {
+		if f := k.partFor(run, stem); f != nil {
 			return false, f.filter.Load() == nil
 		}
 	}
@@ -118,6 +119,10 @@ func (k KeysReader) Listed(key []byte) (listed bool, err error) {
 // SealedRow returns the newest value of a row, or nil.
 func (k KeysReader) SealedRow(key []byte) (value []byte, _ error) {
 	err := k.eachGeneration(key, func(rows Info) (bool, error) {
+		if k.keys.WrittenOff(rows) {
+			value = shard.InPlaceOfLost(key)
+			return false, nil
+		}
 		more := true
 		err := k.scan(rows, key, append(slices.Clip(key), 0), func(_, found []byte) bool {
 			value, more = bytes.Clone(found), false
@@ -137,7 +142,7 @@ func (k KeysReader) ScanSealed(from, to []byte, visit func(key, value []byte) bo
 func (k KeysReader) eachGeneration(key []byte, visit func(rows Info) (more bool, _ error)) error {
 	stem := digestOf(shard.StemOf(key))
 	for _, run := range k.keys.runs {
-		f := partFor(run, stem)
+		f := k.keys.partFor(run, stem)
 		if f == nil {
 			continue
 		}
@@ -167,6 +172,9 @@ type noSource struct{}
 func (noSource) ReadAt(context.Context, Info, []byte, int64) error { return ErrUnavailable }
 
 func (k KeysReader) scan(rows Info, from, to []byte, visit func(key, value []byte) bool) error {
+	if k.keys.WrittenOff(rows) {
+		return nil
+	}
 	stem, whole := shard.StemOf(from)
 	read := func(ctx context.Context, source Source) error {
 		promised := whole

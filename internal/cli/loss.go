@@ -1,0 +1,204 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/api/paging"
+	"github.com/tessel-freight/tessel/internal/cli/render"
+	"github.com/tessel-freight/tessel/internal/core/limits"
+	"github.com/tessel-freight/tessel/internal/core/subject"
+)
+
+// lossTimeout is added to --timeout, since a shard may have to ask the archive.
+const lossTimeout = time.Minute
+
+const keysFileHelp = "The file has one key on each line, as the application chose it or as the outside system sees it: SITE/k/KEY. Keys that the runtime made are skipped."
+
+func lossCommand() *cobra.Command {
+	return group("loss", "After a restore or an abandonment, see what waits for your word, and give it", showLossCommand(), closeLossCommand(), allowUndatedCommand())
+}
+
+func keysCommand() *cobra.Command {
+	return group("keys", "Tell a site of chosen keys that were used elsewhere", importKeysCommand())
+}
+
+func showLossCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "show", Short: "Say what the site may have lost, and what waits", Args: cobra.NoArgs}
+	var site string
+	siteFlag(cmd, &site, "the site")
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		loss, err := r.loss(ctx, site)
+		if err != nil {
+			return err
+		}
+		return emit(r, loss, render.Loss)
+	})
+}
+
+func (r *remote) loss(ctx context.Context, site string) (*tesselv1.Loss, error) {
+	return paging.Call(ctx, r.Timeout+lossTimeout, r.client.Admin().GetLoss, &tesselv1.GetLossRequest{Site: site})
+}
+
+func closeLossCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "close (--keys FILE | --no-keys-missing) --reason TEXT", Short: "Let claims of keys go on, once the site has the keys that its lost steps used",
+		Long: "Let claims of keys go on. Lost steps may have used any chosen key, and only the outside systems know which.\n" +
+			"Wait until `tessel loss show` awaits no tractor, and then ask each system for the keys that it has seen since the time shown there.\n\n" + keysFileHelp,
+		Example: `  tessel loss close --keys seen.txt --reason "from the cranes' logs"`,
+	}
+	req := new(tesselv1.CloseLossRequest)
+	siteFlag(cmd, &req.Site, "the site")
+	path := cmd.Flags().String("keys", "", "a `FILE` of the keys that outside systems have seen, or - for standard input")
+	cmd.Flags().BoolVar(&req.NoKeysMissing, "no-keys-missing", false, "you know that no outside system has seen a chosen key that the site lacks")
+	cmd.Flags().BoolVar(&req.WriteOff, "write-off", false, "go on for good without the files that have no copy left; if they hold keys, give every key that was ever used")
+	cmd.Flags().StringVar(&req.Reason, "reason", "", "how you know")
+	by := byFlag(cmd)
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if req.NoKeysMissing == (*path != "") || strings.TrimSpace(req.Reason) == "" {
+			return errors.New("give --reason, and either --keys or --no-keys-missing")
+		}
+		return cobra.NoArgs(cmd, args)
+	}
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		loss, err := r.loss(ctx, req.Site)
+		if err != nil {
+			return err
+		}
+		if refused := loss.CheckClosable(); refused != nil {
+			return refused
+		}
+		req.By, req.LossUnixMs = *by, loss.UnixMs
+		if *path != "" {
+			if req.Keys, err = r.readKeys(ctx, *path, loss.Site); err != nil {
+				return err
+			}
+		}
+		// The last page goes with the closing, and so does any write-off that an earlier page needs.
+		if extra := len(req.Keys) - limits.ImportedKeys; extra > 0 {
+			if req.WriteOff {
+				if _, err := r.ruleOnLoss(ctx, &tesselv1.CloseLossRequest{Site: req.Site, LossUnixMs: req.LossUnixMs, By: req.By, Reason: req.Reason, WriteOff: true, StaysOpen: true}); err != nil {
+					return err
+				}
+			}
+			if _, err := r.importKeys(ctx, &tesselv1.ImportKeysRequest{Site: req.Site, Keys: req.Keys[:extra]}); err != nil {
+				return err
+			}
+			req.Keys = req.Keys[extra:]
+		}
+		if loss, err = r.ruleOnLoss(ctx, req); err != nil {
+			return err
+		}
+		return emit(r, loss, render.Loss)
+	})
+}
+
+func (r *remote) ruleOnLoss(ctx context.Context, req *tesselv1.CloseLossRequest) (*tesselv1.Loss, error) {
+	return paging.Call(ctx, r.Timeout+lossTimeout, r.client.Admin().CloseLoss, req)
+}
+
+func allowUndatedCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "allow-undated --reason TEXT", Short: "Let requests with no date run, though the retry of a lost one then runs again", Args: cobra.NoArgs,
+		Long: "For 24 hours after a loss, a request under a caller's own id needs a date. End that sooner only once no caller will retry a request from before the loss.",
+	}
+	req := new(tesselv1.AllowUndatedRequest)
+	siteFlag(cmd, &req.Site, "the site")
+	cmd.Flags().StringVar(&req.Reason, "reason", "", "how you know that no such retry will come")
+	by := byFlag(cmd)
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, _ []string) error {
+		loss, err := r.loss(ctx, req.Site)
+		if err != nil {
+			return err
+		}
+		req.By, req.LossUnixMs = *by, loss.UnixMs
+		return emitAnswer(ctx, r, r.client.Admin().AllowUndated, req, render.Loss)
+	})
+}
+
+func importKeysCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "import FILE", Short: "Make keys used for good, so that every later claim of one is denied", Args: cobra.ExactArgs(1),
+		Long: "Make keys used for good, so that every later claim of one is denied. This cannot be undone. With -, they come from standard input.\n\n" + keysFileHelp,
+	}
+	req := new(tesselv1.ImportKeysRequest)
+	siteFlag(cmd, &req.Site, "the site that takes them")
+	cmd.Flags().StringVar(&req.FromSite, "from-site", "", "the site whose name they begin with, if that is another")
+	return remoteCommand(cmd, func(ctx context.Context, r *remote, args []string) error {
+		from := req.FromSite
+		if from == "" {
+			status, err := r.site(ctx, req.Site)
+			if err != nil {
+				return err
+			}
+			from = status.Site
+		}
+		var err error
+		if req.Keys, err = r.readKeys(ctx, args[0], from); err != nil {
+			return err
+		}
+		sum, err := r.importKeys(ctx, req)
+		if err != nil {
+			return err
+		}
+		return emit(r, sum, func(sum *tesselv1.ImportKeysResponse) string {
+			return fmt.Sprintf("keys that are now used: %d; skipped, since the runtime made them: %d", sum.Used, sum.Skipped)
+		})
+	})
+}
+
+// importKeys takes any number.
+func (r *remote) importKeys(ctx context.Context, all *tesselv1.ImportKeysRequest) (*tesselv1.ImportKeysResponse, error) {
+	sum := new(tesselv1.ImportKeysResponse)
+	for keys := range slices.Chunk(all.Keys, limits.ImportedKeys) {
+		page, err := paging.Call(ctx, r.Timeout+lossTimeout, r.client.Admin().ImportKeys, &tesselv1.ImportKeysRequest{Site: all.Site, FromSite: all.FromSite, Keys: keys})
+		if err != nil {
+			return nil, fmt.Errorf("%w (after %d keys; it is safe to give them all again)", err, sum.Used+sum.Skipped)
+		}
+		sum.Used, sum.Skipped = sum.Used+page.Used, sum.Skipped+page.Skipped
+	}
+	return sum, nil
+}
+
+// readKeys checks every line before any key is imported. A key of some site may be in quotes, as a target with quote_key is sent it.
+func (r *remote) readKeys(ctx context.Context, path, site string) (keys []string, _ error) {
+	in, name, err := openInput(ctx, path, r.in)
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
+	lines := bufio.NewScanner(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
+	for number := 1; lines.Scan(); number++ {
+		text := strings.TrimSpace(lines.Text())
+		if bare, err := strconv.Unquote(text); err == nil && text[0] == '"' {
+			text = bare
+		}
+		if text == "" {
+			continue
+		}
+		if key, chosen := subject.ChosenKey(site, text); chosen {
+			if err := subject.CheckName("the key", key); err != nil {
+				return nil, fmt.Errorf("%s, line %d: %w", name, number, err)
+			}
+		}
+		keys = append(keys, text)
+	}
+	if err := lines.Err(); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	if len(keys) == 0 {
+		return nil, fmt.Errorf("%s has no keys", name)
+	}
+	return keys, nil
+}

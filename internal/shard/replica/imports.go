@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+	"github.com/tessel-freight/tessel/internal/platform/syncx"
+	"github.com/tessel-freight/tessel/internal/shard"
+)
+
+// importTime bounds the wait for one key's sealed rows.
+const importTime = 10 * time.Second
+
+// importKeys makes some of the shard's keys used for good.
+func (c *courier) importKeys(ctx context.Context, keys []string) error {
+	claims := &pb.Claims{Keys: keys}
+	for range keys {
+		claims.Subjects, claims.Commitments = append(claims.Subjects, shard.ImporterSubject), append(claims.Commitments, shard.ImporterCommitment)
+	}
+	free, err := c.applyOwn(ctx, &pb.Command{Command: &pb.Command_Claims{Claims: claims}})
+	if err != nil {
+		return err
+	}
+	work, ctx := errgroup.WithContext(ctx)
+	work.SetLimit(reclaimsAtOnce)
+	for i, key := range keys {
+		if granted := free.GetGranted(); i >= len(granted) || !granted[i] {
+			work.Go(func() error { return c.importHeldKey(ctx, key) })
+		}
+	}
+	return work.Wait()
+}
+
+// importHeldKey takes a key from a holder that might give it up, or be granted it late. Lost steps may have let another use it.
+func (c *courier) importHeldKey(ctx context.Context, key string) error {
+	front := &pb.Parcels{From: shard.ImporterSubject, Destination: &pb.Parcels_Key{Key: key}, Parcels: []*pb.Parcel{
+		{Position: 1, Content: &pb.Parcel_Claim{Claim: shard.ImporterCommitment}},
+	}}
+	for try, began := 1, c.Clock.Uptime(); ; try++ {
+		result, err := c.applyOwn(ctx, &pb.Command{Command: &pb.Command_Deliver{Deliver: front}})
+		switch holder := result.GetContested(); {
+		case holder != nil && c.keepsForGood(ctx, holder), holder == nil && err == nil && isGranted(result.Delivered):
+			return nil
+		case holder != nil:
+			front.Holder = &pb.HolderWord{Of: holder, GaveUp: true}
+		case err == nil:
+			return refusal.New(refusal.Internal, "the import of the key %q was denied", key)
+		case c.Clock.Uptime()-began > importTime || !syncx.Sleep(ctx, recheckRetry.After(try)):
+			return refusal.New(refusal.Unavailable, "the key %q cannot be imported yet: %s", key, refusal.From(err).Reason)
+		}
+	}
+}
+
+func isGranted(d *pb.Delivered) bool { return len(d.GetVerdicts()) == 1 && d.Verdicts[0].Granted }
+
+// keepsForGood lets later denials go on naming the commitment that used a key. One that cannot be read may not keep it.
+func (c *courier) keepsForGood(ctx context.Context, holder *pb.KeyHolder) bool {
+	ctx, cancel := context.WithTimeout(ctx, holderTime)
+	defer cancel()
+	which := &tesselv1.GetCommitmentRequest{Subject: holder.Subject, Id: holder.Commitment}
+	answer, _ := c.askAbout(ctx, &pb.Query{WithoutData: true, Query: &pb.Query_Commitment{Commitment: which}})
+	user := answer.GetCommitment()
+	return user.GetState().Settled() && !commitment.HasFreedKey(user)
+}
