@@ -100,18 +100,7 @@ func (rc *recovery) markFrom(from rowKey) rowKey {
 			done.items += 1 + int64(len(rc.awaitTractor(run)))
 		}
 	}
-	// Each index lists the subjects that have some sort of work. They are in the order of their keys.
-	for _, work := range []struct {
-		index rowKey
-		mark  func(*head, reecho)
-	}{
-		{parkedTable.key(), rc.parking.echoParked},
-		{retryTable.key().tag(retryAlarm), rc.echoRetriesOf},
-		{unprovenTable.key(), rc.cutUnproven},
-		{pendingTable.key(), rc.echoPendingAshore},
-		{queueTable.key(), rc.outboxes.echoOutbox},
-		{timerTable.key(), rc.schedule.echoTimers},
-	} {
+	for _, work := range rc.pendingWork() {
 		rc.writeBack(Everything)
 		for subject := rc.nextSubjectIn(work.index, from); subject != ""; subject = rc.nextSubjectIn(work.index, from) {
 			if done.items >= markRows || done.bytes >= markBytes {

@@ -121,18 +121,7 @@ func (rc *recovery) restore(r *pb.Restoration, rules uint32) (done bool) {
 	rc.setRestoration(r)
 	rc.openLoss(r.TakenUnixMs, int64(r.EpochFloor))
 	rc.setArchived(r.Archived)
-	markAll := func(index table, mark func(*head, reecho)) {
-		rc.writeBack(Everything)
-		for _, subject := range rc.subjectsIn(index.key()) {
-			mark(rc.head(subject), again)
-			rc.heads.endCommand()
-		}
-	}
-	markAll(pendingTable, rc.echoInbox)
-	markAll(pendingTable, rc.echoUnsettled)
-	rc.echoRetries(again)
-	markAll(parkedTable, rc.parking.echoParked)
-	markAll(queueTable, rc.outboxes.echoOutbox)
+	rc.markRestored(again)
 	for _, run := range rc.runs.list {
 		if rc.live[run.Id] == nil {
 			rc.runs.endYielded(run.Id, describeRestoration(r))
