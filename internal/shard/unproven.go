@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
@@ -14,13 +15,21 @@ func unprovenKey(subject string) rowKey { return unprovenTable.key().last(subjec
 // CoversFormatFour reports whether an abandonment in some format sets pb.Batch.AbandonedIn.
 func CoversFormatFour(format uint32) bool { return abandonmentsCoverFormatFour.isIn(format) }
 
-// noteUnproven records a journal's first unproven entry.
+// noteUnproven records a journal's first unproven entry, and the settlements that hold only if no step is lost.
 func (rc *recovery) noteUnproven(d *draft) {
 	if !rc.unproven {
 		return
 	}
 	if _, found := rc.get(unprovenKey(d.head.subject)); !found {
 		rc.write(unprovenKey(d.head.subject), &pb.Parcel{Position: d.entry.Position, Era: rc.restored.GetEpochFloor(), Leaps: pb.Leaps(rc.term)})
+	}
+	if !rc.follows(unprovenSettlementsAreWithdrawn) {
+		return
+	}
+	for _, change := range d.entry.Commitments {
+		if commitment.AssumesNoLoss(d.commitments.find(change.Id).after.Commitment, change) {
+			rc.put(unprovenTable.of(d.head.subject).last(change.Id), nil)
+		}
 	}
 }
 
@@ -46,6 +55,7 @@ func (rc *recovery) cutUnproven(h *head, again reecho) {
 		rc.write(rowKey(key), parcel)
 	}
 	rc.keepKeys(h, cut)
+	rc.withdrawSettlements(h)
 	rc.save(h)
 }
 
@@ -60,6 +70,43 @@ func (rc *recovery) keepKeys(h *head, cut *pb.Parcel) {
 			rc.write(rowKey(key), parcel)
 		}
 	}
+}
+
+// withdrawSettlements comes before the subject's unsettled commitments are marked. The steps stay, since they may have been
+// acknowledged and later verdicts rest on them. What their handlers began is pending work, and so an echo.
+func (rc *recovery) withdrawSettlements(h *head) {
+	var ids []string
+	rc.scanUnder(unprovenTable.of(h.subject), func(id, _ []byte) bool {
+		ids = append(ids, string(id))
+		return true
+	})
+	for _, id := range ids {
+		rc.remove(unprovenTable.of(h.subject).last(id))
+		if row := rc.commitments.find(h.subject, id); commitment.Settled.Has(row.GetCommitment()) && !wasShed(row) {
+			rc.commitments.withdraw(h, row)
+		}
+	}
+}
+
+const withdrawnReason = "servers were abandoned, and it was settled in a step that may never have been saved; the lost steps may have decided it otherwise"
+
+// withdraw puts a settled commitment in doubt. Its next holder records that, and only a ruling can cancel it again.
+func (s *commitmentStore) withdraw(h *head, settled *commitment.Record) {
+	row := settled.CloneVT()
+	c := row.Commitment
+	if h.Retired { // It takes no further step.
+		if c.Contradiction == nil {
+			c.Contradiction = &tesselv1.Settlement{State: tesselv1.CommitmentState_IN_DOUBT, Reason: withdrawnReason}
+			s.amend(row)
+			s.listContradiction(nil, c)
+		}
+		return
+	}
+	commitment.Withdraw(row, withdrawnReason)
+	s.retries.clear(retry{retryAlarm, h.subject, c.Id})
+	s.store(h, settled, row)
+	h.UnsettledItems, h.UnsettledBytes = h.UnsettledItems+1, h.UnsettledBytes+weighCommitment(row).bytes
+	h.UnsettledFloor = min(h.UnsettledFloor, row.Ordinal-1)
 }
 
 // EchoOfMessages is the echo of an entry's messages, for sending them again from a journal with some cuts.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard"
 	st "github.com/tessel-freight/tessel/internal/shard/shardtest"
 )
@@ -122,8 +121,16 @@ func TestAnUnsavedCancelThatAnAbandonmentKeepsFreesNoKey(t *testing.T) {
 }
 
 func TestAnUnsavedCancelThatAnAbandonmentKeepsIsInDoubt(t *testing.T) {
-	knownbug.Expect(t, "it is cancelled")
-	require.Equal(t, inDoubt, afterAnUnsavedCancel(t).commitment("c").State, "it is cancelled")
+	r := afterAnUnsavedCancel(t)
+	require.Equal(t, cancelled, r.commitment("saved").State)
+	for range 2 {
+		c := r.commitment("c")
+		require.Equal(t, inDoubt, c.State, "it is cancelled")
+		require.Equal(t, cancelled, c.Withdrawn.State)
+		require.Equal(t, lostEcho, shard.EchoIn(c))
+		require.Len(t, r.image(job).Commitments, 1)
+		r.reopen()
+	}
 }
 
 func TestAnEarlierFoundingsMessagesAreNotTakenForLostOnes(t *testing.T) {

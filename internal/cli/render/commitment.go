@@ -121,6 +121,7 @@ func Commitment(c *tesselv1.Commitment) string {
 	s.add("pending", settlement(c.PendingRuling))
 	s.add("settled", settlement(c.Settlement))
 	s.add("answer", Data(c.Settlement.GetData()))
+	s.add("withdrawn", settlement(c.Withdrawn))
 	s.add("evidence", settlement(c.Contradiction))
 	s.add("stray report", outsideReport(c.StrayReport))
 	s.add("handler", Text(c.HandlerFailure))

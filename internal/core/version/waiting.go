@@ -24,6 +24,7 @@ var gainsOf7 = []string{
 	"A second replica confirms each grant of a key, and each answer that nothing was found.",
 
 	// Recovery.
+	"A cancel in the unsaved steps that an abandonment keeps is put in doubt.",
 	"Files of keys that have no copy left can be written off, and the record of a loss keeps who closed it.",
 	"After an abandonment, a shard asks for the date of a request that was on its way. Until then only a server that takes one in does.",
 

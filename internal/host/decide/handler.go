@@ -60,6 +60,9 @@ func (d *Draft) notify(before *tesselv1.Commitment, change *tesselv1.CommitmentC
 	if change.GetSettle() != nil {
 		d.tellFollowers(c)
 	}
+	if commitment.IsNoNews(c) {
+		return
+	}
 	putOff := c.State.Settled() && before.GetOverduePutOff() && !d.catchUpOverdue(before)
 	if d.in = (kind.Input{Overdue: c}); c.State.Settled() {
 		d.in = kind.Input{Settled: c}

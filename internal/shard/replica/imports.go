@@ -23,10 +23,7 @@ func (c *courier) importKeys(ctx context.Context, keys []string) error {
 	for range keys {
 		claims.Subjects, claims.Commitments = append(claims.Subjects, shard.ImporterSubject), append(claims.Commitments, shard.ImporterCommitment)
 	}
-	free, err := c.applyOwn(ctx, &pb.Command{Command: &pb.Command_Claims{Claims: claims}})
-	if err != nil {
-		return err
-	}
+	free, _ := c.applyOwn(ctx, &pb.Command{Command: &pb.Command_Claims{Claims: claims}}) // Whatever that leaves is tried by itself.
 	work, ctx := errgroup.WithContext(ctx)
 	work.SetLimit(reclaimsAtOnce)
 	for i, key := range keys {

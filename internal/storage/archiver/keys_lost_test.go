@@ -37,6 +37,7 @@ func TestOneShardsLostHistoryStopsNoOtherShardsKeys(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		_, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true})
 		require.NoError(t, err)
+		s.CloseLoss()
 		sound := "s/log/x"
 		for ids.Shard(sound, 2) == 0 {
 			sound += "x"
@@ -78,6 +79,7 @@ func TestASweepPassesOverNothingThatTheArchiveHas(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		_, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s1", "s2"}, Yes: true})
 		require.NoError(t, err)
+		s.CloseLoss()
 		time.Sleep(30 * time.Second)
 		s.archive.Set(fault.ArchiveFaults{})
 		time.Sleep(30 * time.Second)

@@ -182,6 +182,7 @@ func TestUsedKeysOutlastRebuildsAndRestores(t *testing.T) {
 				}
 				s.requireKeysKept(1000)
 				s.Restore(s.Backup())
+				s.CloseLoss()
 				s.requireKeysKept(2000)
 			})
 		})
@@ -205,6 +206,7 @@ func TestAnArchiveThatComesLateDoesWithoutReplacedDigests(t *testing.T) {
 			return status.Archive.GetBackedUp() != nil && len(status.Problems) == 0
 		})
 		require.Zero(t, s.RestoreFrom(s.archive, "").MissingSegments)
+		s.CloseLoss()
 		s.requireKeysKept(1000)
 	})
 }
@@ -257,6 +259,7 @@ func TestUsedKeysOutlastAnAbandonment(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		_, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: []string{"s2", "s3"}, Yes: true})
 		require.NoError(t, err)
+		s.CloseLoss()
 		before := len(s.files("s1", isRows))
 		for round := range 3 {
 			s.requireKeysKept(2000 + 100*round)

@@ -59,6 +59,8 @@ type order struct {
 	IfLate *order
 	// Asks has the crane answer Job with the next of these times, which becomes Then's At.
 	Asks []time.Time
+	// CallsOff is the id of a commitment to cancel.
+	CallsOff string `json:",omitempty"`
 	// Job is owed to the crane. Then follows if it is fulfilled, and Else if it is cancelled.
 	Job, Key   string
 	Then, Else *order
@@ -100,6 +102,8 @@ func defineClerk() *clerk {
 		switch {
 		case o.IfLate != nil && d.Late():
 			c.obey.Schedule(d, "next", d.Now().Add(o.IfLate.After), *o.IfLate.Then)
+		case o.CallsOff != "":
+			d.Cancel(o.CallsOff)
 		case o.Rounds:
 			c.lift.Owe(d, order{Job: o.Job})
 			c.obey.Schedule(d, d.Now().Add(o.After).Format("150405"), d.Now().Add(o.After), *o)
