@@ -39,12 +39,13 @@ A backup of version 6 is restored in format 6, and that is just when the record 
 
 - A request with no date is refused where it enters the site, after one read of its shard, so no handler runs for it and no format is needed. A request can pass that place and then wait through an abandonment, so from format 7 the shard asks too.
 - The first guess was that only callers' own ids need this. But a name that a server made has the era and not the abandonment, and an HTTP caller sends it back with no date. So a server dates such a name on its first way, and any later one is a retry.
+- A test of frozen servers then failed: one that thawed took in a new request before it heard of its own abandonment, and the survivor asked for its date. So a server also dates a made name by its arrival whenever it must send that again.
 - Both clients dated a caller's id by when they first saw it. After a caller's restart that is the wrong date, and the retry would run. The first fix had them give none. The conformance tests showed its price:
   wherever `needs_date` does not apply, as on a tractor of version 6, a retry that version 6 refused would run. So they still give it, marked as `dated_by_client`. That can show a request to be old, and never to be new.
   The Go client of version 6 makes its dates from the era, so a site knows those too.
 - A date that is ahead must be refused when it is first sent, since after the loss it looks new. With no margin, a clock that is 50 ms ahead would delay every request. A margin of a minute would be longer than a scripted restore takes. It is 5 s.
 
-**Cost.** One reading of the clock for each batch of requests. After an abandonment, each step of a made id bears its date, 7 bytes. A caller whose clock is over 5 s ahead now waits or is refused, which version 6 let pass.
+**Cost.** One reading of the clock for each batch of requests, and one for each shard in it. After an abandonment, each step of a made id bears its date, 7 bytes. A caller whose clock is over 5 s ahead now waits or is refused, which version 6 let pass.
 
 ## Lost files
 

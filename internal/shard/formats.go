@@ -200,8 +200,8 @@ const (
 	unprovenStepsFreeNoKeys rule = 6
 	// A restore or an abandonment leaves a record, which an operator closes. For a day after the second, a request needs a date.
 	lossesAreRecorded rule = version.RecordsLosses
-	// A settlement in an unproven step is withdrawn, if the lost steps may have made it untrue.
-	unprovenSettlementsAreWithdrawn rule = 7
+	// A cancel in an unproven step is withdrawn, if the lost steps may have made it untrue.
+	unprovenCancelsAreWithdrawn rule = 7
 )
 
 // Snapshots and comparisons.

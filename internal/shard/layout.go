@@ -72,7 +72,7 @@ const (
 	unreadTable table = 'Q' // another site, subject whose journal the search could not read →
 	cutsTable   table = 'l' // subject → Marks: where its journal went on after each forced recovery
 
-	unprovenTable table = 'h' // subject → Parcel: its first unproven entry, until the marking makes a cut of that; subject, id of a commitment that those settled →
+	unprovenTable table = 'h' // subject → Parcel: its first unproven entry, until the marking makes a cut of that; subject, id of a commitment that those cancelled →
 
 	archivedTable table = 'Z' // → how many of the first segments are in the archive; site id → 1, once that site has marked its archive; and the marks of a loss → 1
 

@@ -15,7 +15,7 @@ func unprovenKey(subject string) rowKey { return unprovenTable.key().last(subjec
 // CoversFormatFour reports whether an abandonment in some format sets pb.Batch.AbandonedIn.
 func CoversFormatFour(format uint32) bool { return abandonmentsCoverFormatFour.isIn(format) }
 
-// noteUnproven records a journal's first unproven entry, and the settlements that hold only if no step is lost.
+// noteUnproven records a journal's first unproven entry, and the cancels that hold only if no step is lost.
 func (rc *recovery) noteUnproven(d *draft) {
 	if !rc.unproven {
 		return
@@ -23,11 +23,11 @@ func (rc *recovery) noteUnproven(d *draft) {
 	if _, found := rc.get(unprovenKey(d.head.subject)); !found {
 		rc.write(unprovenKey(d.head.subject), &pb.Parcel{Position: d.entry.Position, Era: rc.restored.GetEpochFloor(), Leaps: pb.Leaps(rc.term)})
 	}
-	if !rc.follows(unprovenSettlementsAreWithdrawn) {
+	if !rc.follows(unprovenCancelsAreWithdrawn) {
 		return
 	}
 	for _, change := range d.entry.Commitments {
-		if commitment.AssumesNoLoss(d.commitments.find(change.Id).after.Commitment, change) {
+		if c := d.commitments.find(change.Id).after.Commitment; c.State == tesselv1.CommitmentState_CANCELLED && commitment.AssumesNoLoss(c, change) {
 			rc.put(unprovenTable.of(d.head.subject).last(change.Id), nil)
 		}
 	}
@@ -55,7 +55,7 @@ func (rc *recovery) cutUnproven(h *head, again reecho) {
 		rc.write(rowKey(key), parcel)
 	}
 	rc.keepKeys(h, cut)
-	rc.withdrawSettlements(h)
+	rc.withdrawCancels(h)
 	rc.save(h)
 }
 
@@ -72,9 +72,9 @@ func (rc *recovery) keepKeys(h *head, cut *pb.Parcel) {
 	}
 }
 
-// withdrawSettlements comes before the subject's unsettled commitments are marked. The steps stay, since they may have been
+// withdrawCancels comes before the subject's unsettled commitments are marked. The steps stay, since they may have been
 // acknowledged and later verdicts rest on them. What their handlers began is pending work, and so an echo.
-func (rc *recovery) withdrawSettlements(h *head) {
+func (rc *recovery) withdrawCancels(h *head) {
 	var ids []string
 	rc.scanUnder(unprovenTable.of(h.subject), func(id, _ []byte) bool {
 		ids = append(ids, string(id))
@@ -88,9 +88,9 @@ func (rc *recovery) withdrawSettlements(h *head) {
 	}
 }
 
-const withdrawnReason = "servers were abandoned, and it was settled in a step that may never have been saved; the lost steps may have decided it otherwise"
+const withdrawnReason = "servers were abandoned, and it was cancelled in a step that may never have been saved; the lost steps may have carried it out"
 
-// withdraw puts a settled commitment in doubt. Its next holder records that, and only a ruling can cancel it again.
+// withdraw puts a cancelled commitment in doubt. Its next holder records that, and only a ruling can cancel it again.
 func (s *commitmentStore) withdraw(h *head, settled *commitment.Record) {
 	row := settled.CloneVT()
 	c := row.Commitment

@@ -126,7 +126,7 @@ func TestAnUnsavedCancelThatAnAbandonmentKeepsIsInDoubt(t *testing.T) {
 	for range 2 {
 		c := r.commitment("c")
 		require.Equal(t, inDoubt, c.State, "it is cancelled")
-		require.Equal(t, cancelled, c.Withdrawn.State)
+		require.True(t, c.CancelWithdrawn)
 		require.Equal(t, lostEcho, shard.EchoIn(c))
 		require.Len(t, r.image(job).Commitments, 1)
 		r.reopen()

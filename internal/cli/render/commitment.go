@@ -121,7 +121,9 @@ func Commitment(c *tesselv1.Commitment) string {
 	s.add("pending", settlement(c.PendingRuling))
 	s.add("settled", settlement(c.Settlement))
 	s.add("answer", Data(c.Settlement.GetData()))
-	s.add("withdrawn", settlement(c.Withdrawn))
+	if c.CancelWithdrawn {
+		s.add("withdrawn", "a cancel that its subject has heard of, in a step that may never have been saved")
+	}
 	s.add("evidence", settlement(c.Contradiction))
 	s.add("stray report", outsideReport(c.StrayReport))
 	s.add("handler", Text(c.HandlerFailure))

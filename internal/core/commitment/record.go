@@ -31,7 +31,7 @@ func WithoutData(c *tesselv1.Commitment) *tesselv1.Commitment {
 	if c = c.CloneVT(); c.Promise != nil {
 		c.Promise.Data = nil
 	}
-	for _, ending := range []*tesselv1.Settlement{c.Settlement, c.Contradiction, c.Withdrawn} {
+	for _, ending := range []*tesselv1.Settlement{c.Settlement, c.Contradiction} {
 		if ending != nil {
 			ending.Data = nil
 		}
@@ -64,7 +64,7 @@ func copyTo(to, c *tesselv1.Commitment) {
 		Overdue:         c.Overdue,
 		Settlement:      c.Settlement,
 		Contradiction:   c.Contradiction,
-		Withdrawn:       c.Withdrawn,
+		CancelWithdrawn: c.CancelWithdrawn,
 		HandlerFailure:  c.HandlerFailure,
 		HandlerFailures: c.HandlerFailures,
 		OverduePutOff:   c.OverduePutOff,

@@ -56,6 +56,14 @@ func dateNewOnes(requests []*tesselv1.SendRequest, losses lane.Losses) {
 	}
 }
 
+// date is for a new request that is to be sent again. Servers may have been abandoned that this one has yet to hear of.
+func (j *journey) date() {
+	if j.from == "" && lane.IsNew(j.req) {
+		j.req = j.req.CloneVT()
+		j.req.FirstSentUnixMs = j.enteredUnixMS
+	}
+}
+
 // ifUnknown is the answer to a request unless its shard has a record of it, or nil if it may run.
 func (d *Dispatcher) ifUnknown(req *tesselv1.SendRequest, losses lane.Losses, now time.Time) *tesselv1.Receipt {
 	if losses.Era == 0 {

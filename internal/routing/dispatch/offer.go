@@ -26,11 +26,12 @@ type offer struct {
 	unanswered     int
 	at             membership.Link
 	arrived, began time.Duration
+	enteredUnixMS  int64
 }
 
 // accept takes requests for the desk's shard.
 func (d *desk) accept(requests []*tesselv1.SendRequest, indexes []int, replyTo reply.Receiver) {
-	o := &offer{desk: d, requests: requests[:0], indexes: indexes[:0], replyTo: replyTo, arrived: time.Duration(d.patrolled.Load())}
+	o := &offer{desk: d, requests: requests[:0], indexes: indexes[:0], replyTo: replyTo, arrived: time.Duration(d.patrolled.Load()), enteredUnixMS: d.Clock.Now().UnixMilli()}
 	var legs []leg
 	d.mu.Lock()
 	if d.closed {
@@ -65,7 +66,7 @@ func (d *desk) accept(requests []*tesselv1.SendRequest, indexes []int, replyTo r
 
 // follow begins a request's journey, from the host that it was offered to.
 func (o *offer) follow(req *tesselv1.SendRequest, index int) *journey {
-	j := &journey{req: req, done: reply.To(o.replyTo, index), arrived: o.arrived, began: o.began, at: o.at, leader: o.at}
+	j := &journey{req: req, done: reply.To(o.replyTo, index), arrived: o.arrived, began: o.began, enteredUnixMS: o.enteredUnixMS, at: o.at, leader: o.at}
 	if relayed, ok := o.replyTo.(takenOn); ok {
 		j.from = relayed.from
 	}

@@ -53,7 +53,7 @@ func TestAnUnsavedCancelOfWhatLostStepsDidIsWithdrawn(t *testing.T) {
 					y.rule(y.awaitState("lift", inDoubt), fulfilled)
 				}
 				lift := y.awaitState("lift", fulfilled)
-				require.Equal(t, tesselv1.Basis_UNSTARTED, lift.Withdrawn.GetBasis())
+				require.True(t, lift.CancelWithdrawn)
 				require.True(t, slices.ContainsFunc(y.journal(named("voice")), func(e *tesselv1.JournalEntry) bool {
 					return slices.ContainsFunc(e.Entry.Commitments, func(c *tesselv1.CommitmentChange) bool { return c.Id == lift.Id && c.GetDoubt() != "" })
 				}), "an entry records the doubt")
