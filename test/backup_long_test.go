@@ -97,11 +97,12 @@ func TestABackupUnderLoadRestoresWholeAndRepeatsNothing(t *testing.T) {
 	require.Len(t, found, 3)
 
 	// New work runs, once the tractor has confirmed that its earlier run has stopped.
+	restored := time.Now()
 	for subject := range saved {
 		var receipt *tesselv1.Receipt
 		await(t, subject+" takes a request", func() bool {
 			request := appendRequest(subject, owe)
-			request.RequestId = "new"
+			request.RequestId, request.FirstSentUnixMs = "new", restored.UnixMilli()
 			receipt, _ = s.client.Send(s.context(), request)
 			return receipt.GetStatus() == tesselv1.Status_SAVED
 		})
