@@ -371,6 +371,9 @@ type Commitment struct {
 	Doubt           string `protobuf:"bytes,9,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	CancelRequested bool   `protobuf:"varint,10,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
 	Overdue         bool   `protobuf:"varint,11,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// Its subject has heard of a cancel, in a step that an abandonment kept and that may never have been saved. Lost steps
+	// may have carried it out, so it went back in doubt. The subject hears of its end again only if it is fulfilled.
+	CancelWithdrawn bool `protobuf:"varint,434,opt,name=cancel_withdrawn,json=cancelWithdrawn,proto3" json:"cancel_withdrawn,omitempty"`
 	// The commitment that its promise names in `after` is fulfilled.
 	PriorFulfilled bool `protobuf:"varint,50,opt,name=prior_fulfilled,json=priorFulfilled,proto3" json:"prior_fulfilled,omitempty"`
 	// With cancel_requested: nobody asked, but this term of its promise can no longer be met.
@@ -550,6 +553,13 @@ func (x *Commitment) GetCancelRequested() bool {
 func (x *Commitment) GetOverdue() bool {
 	if x != nil {
 		return x.Overdue
+	}
+	return false
+}
+
+func (x *Commitment) GetCancelWithdrawn() bool {
+	if x != nil {
+		return x.CancelWithdrawn
 	}
 	return false
 }
@@ -1840,7 +1850,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xad\v\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xdf\v\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -1860,7 +1870,8 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05doubt\x18\t \x01(\tR\x05doubt\x12)\n" +
 	"\x10cancel_requested\x18\n" +
 	" \x01(\bR\x0fcancelRequested\x12\x18\n" +
-	"\aoverdue\x18\v \x01(\bR\aoverdue\x12-\n" +
+	"\aoverdue\x18\v \x01(\bR\aoverdue\x120\n" +
+	"\x10cancel_withdrawn\x18\xb2\x03 \x01(\bB\x04\xf8\xf3(\aR\x0fcancelWithdrawn\x12-\n" +
 	"\x0fprior_fulfilled\x182 \x01(\bB\x04\xf8\xf3(\x05R\x0epriorFulfilled\x12+\n" +
 	"\x05unmet\x183 \x01(\x0e2\x0f.tessel.v1.TermB\x04\xf8\xf3(\x05R\x05unmet\x125\n" +
 	"\n" +

@@ -44,6 +44,7 @@ func (m *Commitment) CloneVT() *Commitment {
 	r.Doubt = m.Doubt
 	r.CancelRequested = m.CancelRequested
 	r.Overdue = m.Overdue
+	r.CancelWithdrawn = m.CancelWithdrawn
 	r.PriorFulfilled = m.PriorFulfilled
 	r.Unmet = m.Unmet
 	r.Settlement = m.Settlement.CloneVT()
@@ -475,6 +476,18 @@ func (m *Commitment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CancelWithdrawn {
+		i--
+		if m.CancelWithdrawn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.EchoUntilUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoUntilUnixMs))
@@ -2006,6 +2019,9 @@ func (m *Commitment) SizeVT() (n int) {
 	if m.EchoUntilUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoUntilUnixMs))
 	}
+	if m.CancelWithdrawn {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3416,6 +3432,26 @@ func (m *Commitment) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 434:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelWithdrawn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CancelWithdrawn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6952,6 +6988,26 @@ func (m *Commitment) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 434:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelWithdrawn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CancelWithdrawn = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

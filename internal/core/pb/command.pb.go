@@ -480,6 +480,7 @@ type Command struct {
 	//	*Command_Sending
 	//	*Command_KeyStep
 	//	*Command_KeysReclaimed
+	//	*Command_LossRuling
 	//	*Command_ArchiveMarked
 	//	*Command_FinishUpgrade
 	//	*Command_RoomRule
@@ -714,6 +715,15 @@ func (x *Command) GetKeysReclaimed() uint64 {
 	return 0
 }
 
+func (x *Command) GetLossRuling() *LossRuling {
+	if x != nil {
+		if x, ok := x.Command.(*Command_LossRuling); ok {
+			return x.LossRuling
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetArchiveMarked() uint64 {
 	if x != nil {
 		if x, ok := x.Command.(*Command_ArchiveMarked); ok {
@@ -837,8 +847,12 @@ type Command_KeysReclaimed struct {
 	KeysReclaimed uint64 `protobuf:"varint,162,opt,name=keys_reclaimed,json=keysReclaimed,proto3,oneof"`
 }
 
+type Command_LossRuling struct {
+	LossRuling *LossRuling `protobuf:"bytes,163,opt,name=loss_ruling,json=lossRuling,proto3,oneof"`
+}
+
 type Command_ArchiveMarked struct {
-	// For the first shard: the site with this id has put its mark in its archive.
+	// For the first shard: the site with this id has put its mark in its archive. For any before format 7: a mark of a loss.
 	ArchiveMarked uint64 `protobuf:"fixed64,240,opt,name=archive_marked,json=archiveMarked,proto3,oneof"`
 }
 
@@ -893,6 +907,8 @@ func (*Command_Sending) isCommand_Command() {}
 func (*Command_KeyStep) isCommand_Command() {}
 
 func (*Command_KeysReclaimed) isCommand_Command() {}
+
+func (*Command_LossRuling) isCommand_Command() {}
 
 func (*Command_ArchiveMarked) isCommand_Command() {}
 
@@ -3523,7 +3539,7 @@ var File_tessel_cluster_command_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\x88\x06\n" +
+	"\x1ctessel/cluster/command.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/compare.proto\x1a\x1ctessel/cluster/history.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/rooms.proto\x1a\x15tessel/v1/since.proto\"\x88\x06\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12 \n" +
@@ -3561,7 +3577,7 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\n" +
 	"AwaitedRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
-	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xac\n" +
+	"\asubject\x18\x02 \x01(\tR\asubjectJ\x04\b\x03\x10\x04\"\xf2\n" +
 	"\n" +
 	"\aCommand\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.tessel.cluster.StepH\x00R\x04step\x12:\n" +
@@ -3585,7 +3601,9 @@ const file_tessel_cluster_command_proto_rawDesc = "" +
 	"\barchived\x18\xaa\x01 \x01(\x04H\x00R\barchived\x124\n" +
 	"\asending\x18\xab\x01 \x01(\v2\x17.tessel.cluster.SendingH\x00R\asending\x12;\n" +
 	"\bkey_step\x18\xa1\x01 \x01(\v2\x17.tessel.cluster.KeyStepB\x04\xf8\xf3(\x05H\x00R\akeyStep\x12.\n" +
-	"\x0ekeys_reclaimed\x18\xa2\x01 \x01(\x04B\x04\xf8\xf3(\x06H\x00R\rkeysReclaimed\x12(\n" +
+	"\x0ekeys_reclaimed\x18\xa2\x01 \x01(\x04B\x04\xf8\xf3(\x06H\x00R\rkeysReclaimed\x12D\n" +
+	"\vloss_ruling\x18\xa3\x01 \x01(\v2\x1a.tessel.cluster.LossRulingB\x04\xf8\xf3(\aH\x00R\n" +
+	"lossRuling\x12(\n" +
 	"\x0earchive_marked\x18\xf0\x01 \x01(\x06H\x00R\rarchiveMarked\x12.\n" +
 	"\x0efinish_upgrade\x18\xfa\x01 \x01(\bB\x04\xf8\xf3(\x05H\x00R\rfinishUpgrade\x12C\n" +
 	"\troom_rule\x18\xf9\x01 \x01(\v2\x1d.tessel.v1.SetRoomRuleRequestB\x04\xf8\xf3(\x05H\x00R\broomRuleB\t\n" +
@@ -3890,20 +3908,21 @@ var file_tessel_cluster_command_proto_goTypes = []any{
 	(*tesselv1.BeginDecisionRequest)(nil), // 37: tessel.v1.BeginDecisionRequest
 	(*Trial)(nil),                         // 38: tessel.cluster.Trial
 	(*KeyStep)(nil),                       // 39: tessel.cluster.KeyStep
-	(*tesselv1.SetRoomRuleRequest)(nil),   // 40: tessel.v1.SetRoomRuleRequest
-	(*tesselv1.Refusal)(nil),              // 41: tessel.v1.Refusal
-	(*tesselv1.Snapshot)(nil),             // 42: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),               // 43: tessel.v1.Report
-	(*tesselv1.Uptime)(nil),               // 44: tessel.v1.Uptime
-	(*tesselv1.InboxItem)(nil),            // 45: tessel.v1.InboxItem
-	(*tesselv1.Retirement)(nil),           // 46: tessel.v1.Retirement
-	(*tesselv1.Host)(nil),                 // 47: tessel.v1.Host
-	(*tesselv1.FiredTimer)(nil),           // 48: tessel.v1.FiredTimer
-	(*tesselv1.Message)(nil),              // 49: tessel.v1.Message
-	(*tesselv1.KeyVerdict)(nil),           // 50: tessel.v1.KeyVerdict
-	(*tesselv1.Receipt)(nil),              // 51: tessel.v1.Receipt
-	(*tesselv1.DecisionToken)(nil),        // 52: tessel.v1.DecisionToken
-	(*tesselv1.OvertakenRuling)(nil),      // 53: tessel.v1.OvertakenRuling
+	(*LossRuling)(nil),                    // 40: tessel.cluster.LossRuling
+	(*tesselv1.SetRoomRuleRequest)(nil),   // 41: tessel.v1.SetRoomRuleRequest
+	(*tesselv1.Refusal)(nil),              // 42: tessel.v1.Refusal
+	(*tesselv1.Snapshot)(nil),             // 43: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),               // 44: tessel.v1.Report
+	(*tesselv1.Uptime)(nil),               // 45: tessel.v1.Uptime
+	(*tesselv1.InboxItem)(nil),            // 46: tessel.v1.InboxItem
+	(*tesselv1.Retirement)(nil),           // 47: tessel.v1.Retirement
+	(*tesselv1.Host)(nil),                 // 48: tessel.v1.Host
+	(*tesselv1.FiredTimer)(nil),           // 49: tessel.v1.FiredTimer
+	(*tesselv1.Message)(nil),              // 50: tessel.v1.Message
+	(*tesselv1.KeyVerdict)(nil),           // 51: tessel.v1.KeyVerdict
+	(*tesselv1.Receipt)(nil),              // 52: tessel.v1.Receipt
+	(*tesselv1.DecisionToken)(nil),        // 53: tessel.v1.DecisionToken
+	(*tesselv1.OvertakenRuling)(nil),      // 54: tessel.v1.OvertakenRuling
 }
 var file_tessel_cluster_command_proto_depIdxs = []int32{
 	32, // 0: tessel.cluster.Batch.compare:type_name -> tessel.cluster.Slice
@@ -3932,50 +3951,51 @@ var file_tessel_cluster_command_proto_depIdxs = []int32{
 	17, // 23: tessel.cluster.Command.fire_timer:type_name -> tessel.cluster.FireTimer
 	28, // 24: tessel.cluster.Command.sending:type_name -> tessel.cluster.Sending
 	39, // 25: tessel.cluster.Command.key_step:type_name -> tessel.cluster.KeyStep
-	40, // 26: tessel.cluster.Command.room_rule:type_name -> tessel.v1.SetRoomRuleRequest
-	14, // 27: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
-	41, // 28: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
-	42, // 29: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
-	43, // 30: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
-	44, // 31: tessel.cluster.Upload.sent:type_name -> tessel.v1.Uptime
-	42, // 32: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
-	9,  // 33: tessel.cluster.KindChanges.changes:type_name -> tessel.cluster.KindChange
-	45, // 34: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
-	14, // 35: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
-	11, // 36: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
-	41, // 37: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
-	14, // 38: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
-	46, // 39: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
-	14, // 40: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
-	47, // 41: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
-	48, // 42: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
-	11, // 43: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
-	25, // 44: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
-	23, // 45: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
-	22, // 46: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
-	25, // 47: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
-	21, // 48: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
-	25, // 49: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
-	49, // 50: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
-	50, // 51: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
-	0,  // 52: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
-	41, // 53: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
-	51, // 54: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
-	26, // 55: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
-	21, // 56: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
-	52, // 57: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
-	34, // 58: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
-	24, // 59: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
-	53, // 60: tessel.cluster.Result.unrecorded_rulings:type_name -> tessel.v1.OvertakenRuling
-	29, // 61: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
-	30, // 62: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
-	31, // 63: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
-	25, // 64: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	40, // 26: tessel.cluster.Command.loss_ruling:type_name -> tessel.cluster.LossRuling
+	41, // 27: tessel.cluster.Command.room_rule:type_name -> tessel.v1.SetRoomRuleRequest
+	14, // 28: tessel.cluster.Step.validity:type_name -> tessel.cluster.Validity
+	42, // 29: tessel.cluster.Upload.forbidden:type_name -> tessel.v1.Refusal
+	43, // 30: tessel.cluster.Upload.snapshot:type_name -> tessel.v1.Snapshot
+	44, // 31: tessel.cluster.Upload.reports:type_name -> tessel.v1.Report
+	45, // 32: tessel.cluster.Upload.sent:type_name -> tessel.v1.Uptime
+	43, // 33: tessel.cluster.SaveSnapshot.snapshot:type_name -> tessel.v1.Snapshot
+	9,  // 34: tessel.cluster.KindChanges.changes:type_name -> tessel.cluster.KindChange
+	46, // 35: tessel.cluster.Post.item:type_name -> tessel.v1.InboxItem
+	14, // 36: tessel.cluster.Post.validity:type_name -> tessel.cluster.Validity
+	11, // 37: tessel.cluster.Post.seen:type_name -> tessel.cluster.Whereabouts
+	42, // 38: tessel.cluster.Unpark.discard:type_name -> tessel.v1.Refusal
+	14, // 39: tessel.cluster.Unpark.validity:type_name -> tessel.cluster.Validity
+	47, // 40: tessel.cluster.Retire.retirement:type_name -> tessel.v1.Retirement
+	14, // 41: tessel.cluster.Retire.validity:type_name -> tessel.cluster.Validity
+	48, // 42: tessel.cluster.Confirm.enrols:type_name -> tessel.v1.Host
+	49, // 43: tessel.cluster.FireTimer.timer:type_name -> tessel.v1.FiredTimer
+	11, // 44: tessel.cluster.Takeover.seen:type_name -> tessel.cluster.Whereabouts
+	25, // 45: tessel.cluster.Parcels.parcels:type_name -> tessel.cluster.Parcel
+	23, // 46: tessel.cluster.Parcels.from_eras:type_name -> tessel.cluster.EraStart
+	22, // 47: tessel.cluster.Parcels.holder:type_name -> tessel.cluster.HolderWord
+	25, // 48: tessel.cluster.Parcels.from_cuts:type_name -> tessel.cluster.Parcel
+	21, // 49: tessel.cluster.HolderWord.of:type_name -> tessel.cluster.KeyHolder
+	25, // 50: tessel.cluster.Marks.last:type_name -> tessel.cluster.Parcel
+	50, // 51: tessel.cluster.Parcel.message:type_name -> tessel.v1.Message
+	51, // 52: tessel.cluster.Delivered.verdicts:type_name -> tessel.v1.KeyVerdict
+	0,  // 53: tessel.cluster.Result.verdict:type_name -> tessel.cluster.Verdict
+	42, // 54: tessel.cluster.Result.refusal:type_name -> tessel.v1.Refusal
+	52, // 55: tessel.cluster.Result.receipt:type_name -> tessel.v1.Receipt
+	26, // 56: tessel.cluster.Result.delivered:type_name -> tessel.cluster.Delivered
+	21, // 57: tessel.cluster.Result.contested:type_name -> tessel.cluster.KeyHolder
+	53, // 58: tessel.cluster.Result.token:type_name -> tessel.v1.DecisionToken
+	34, // 59: tessel.cluster.Result.lacks:type_name -> tessel.cluster.Excerpt
+	24, // 60: tessel.cluster.Result.marks:type_name -> tessel.cluster.Marks
+	54, // 61: tessel.cluster.Result.unrecorded_rulings:type_name -> tessel.v1.OvertakenRuling
+	29, // 62: tessel.cluster.Sending.search:type_name -> tessel.cluster.Search
+	30, // 63: tessel.cluster.Search.found:type_name -> tessel.cluster.FoundQueue
+	31, // 64: tessel.cluster.FoundQueue.stretches:type_name -> tessel.cluster.Unkept
+	25, // 65: tessel.cluster.Unkept.last:type_name -> tessel.cluster.Parcel
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_command_proto_init() }
@@ -3985,6 +4005,7 @@ func file_tessel_cluster_command_proto_init() {
 	}
 	file_tessel_cluster_compare_proto_init()
 	file_tessel_cluster_history_proto_init()
+	file_tessel_cluster_loss_proto_init()
 	file_tessel_cluster_parking_proto_init()
 	file_tessel_cluster_site_proto_init()
 	file_tessel_cluster_command_proto_msgTypes[0].OneofWrappers = []any{}
@@ -4010,6 +4031,7 @@ func file_tessel_cluster_command_proto_init() {
 		(*Command_Sending)(nil),
 		(*Command_KeyStep)(nil),
 		(*Command_KeysReclaimed)(nil),
+		(*Command_LossRuling)(nil),
 		(*Command_ArchiveMarked)(nil),
 		(*Command_FinishUpgrade)(nil),
 		(*Command_RoomRule)(nil),

@@ -350,6 +350,15 @@ func (m *Command_KeysReclaimed) CloneVT() isCommand_Command {
 	return r
 }
 
+func (m *Command_LossRuling) CloneVT() isCommand_Command {
+	if m == nil {
+		return (*Command_LossRuling)(nil)
+	}
+	r := new(Command_LossRuling)
+	r.LossRuling = m.LossRuling.CloneVT()
+	return r
+}
+
 func (m *Command_ArchiveMarked) CloneVT() isCommand_Command {
 	if m == nil {
 		return (*Command_ArchiveMarked)(nil)
@@ -2129,6 +2138,33 @@ func (m *Command_KeysReclaimed) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	dAtA[i] = 0xa
 	i--
 	dAtA[i] = 0x90
+	return len(dAtA) - i, nil
+}
+func (m *Command_LossRuling) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_LossRuling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.LossRuling != nil {
+		size, err := m.LossRuling.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x9a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x9a
+	}
 	return len(dAtA) - i, nil
 }
 func (m *Command_Archived) MarshalToVT(dAtA []byte) (int, error) {
@@ -5319,6 +5355,20 @@ func (m *Command_KeysReclaimed) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.KeysReclaimed))
 	return n
 }
+func (m *Command_LossRuling) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.LossRuling != nil {
+		l = m.LossRuling.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Command_Archived) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8099,6 +8149,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Command = &Command_KeysReclaimed{KeysReclaimed: v}
+		case 163:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossRuling", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*Command_LossRuling); ok {
+				if err := oneof.LossRuling.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LossRuling{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &Command_LossRuling{LossRuling: v}
+			}
+			iNdEx = postIndex
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archived", wireType)
@@ -16242,6 +16333,47 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Command = &Command_KeysReclaimed{KeysReclaimed: v}
+		case 163:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossRuling", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*Command_LossRuling); ok {
+				if err := oneof.LossRuling.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LossRuling{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Command = &Command_LossRuling{LossRuling: v}
+			}
+			iNdEx = postIndex
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archived", wireType)
