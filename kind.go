@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/platform/fingerprint"
 )
 
 // Kind is the behaviour of the subjects whose state is an S.
@@ -18,6 +19,11 @@ type Kind[S any] struct {
 	actions   map[string]actionHandlers[S]
 	// reads and writes list the events and actions.
 	reads, writes kind.Forms
+	// printer is nil if a handler cannot change the state, or if that is unprintable and so always has a twin.
+	printer     *fingerprint.Printer[S]
+	unprintable bool
+	// tampers says that a handler has changed some state. All take prints from then on, since a twin notices late.
+	tampers atomic.Bool
 	// inUse is set once other goroutines may be reading the maps.
 	inUse atomic.Bool
 }
@@ -37,6 +43,8 @@ func Define[S any](name string, options ...Option) *Kind[S] {
 	}
 	k.must(subject.CheckLabel("the name", name))
 	k.snapshots = defineSchema[S](k, snapshotRole, name, options)
+	printer, safe := fingerprint.For[S]()
+	k.printer, k.unprintable = printer, !safe
 	return k
 }
 

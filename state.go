@@ -52,6 +52,7 @@ func (k *Kind[S]) restore(version uint32, data []byte) (*state[S], error) {
 type state[S any] struct {
 	kind  *Kind[S]
 	value S
+	guard tamperGuard[S]
 }
 
 // Value returns the S, for package tesseltest to compare.
@@ -59,7 +60,7 @@ func (s *state[S]) Value() any { return s.value }
 
 func (s *state[S]) Decide(in *kind.Input, out *kind.Output) *tesselv1.Refusal {
 	d := &Decision{kind: s.kind.name, in: in, out: out}
-	if err := s.handle(d); err != nil {
+	if err := s.watch(d); err != nil {
 		return finalRefusal(err)
 	}
 	if d.mistake != nil {
@@ -97,11 +98,14 @@ func (s *state[S]) Apply(_ uint64, event *tesselv1.Event) error {
 	if apply == nil {
 		return fmt.Errorf("kind %q has no event %q", s.kind.name, event.Type)
 	}
-	return apply(&s.value, event)
+	if err := apply(&s.value, event); err != nil || s.guard.twin == nil {
+		return err
+	}
+	return apply(s.guard.twin, event)
 }
 
 func (s *state[S]) Snapshot() (uint32, []byte, error) {
-	data, err := s.kind.snapshots.encode(&s.value)
+	data, err := s.encode()
 	if inexact, is := errors.AsType[*exactjson.InexactError](err); is {
 		err = &kind.InexactError{Version: s.kind.snapshots.version, Shown: inexact.JSON, Why: err}
 	}

@@ -24,6 +24,12 @@ type failureLog struct {
 // HandlerFailed implements decide.Host.
 func (a *incarnation) HandlerFailed(f decide.Failure) {
 	h := a.table.host
+	if f.Tampered {
+		if h.failures.lines.Allow() {
+			h.log.Error("a handler changed its state, which only events may, so the subject is loaded again", "subject", a.id, "noticed_in", f.Handler)
+		}
+		return
+	}
 	h.failures.total.Add(1)
 	if refusal.Is(f.Why, refusal.Stopped) {
 		h.stopped.Note(a.id, f.Why.Reason, a.uptime())

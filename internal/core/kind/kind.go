@@ -24,13 +24,16 @@ type Kind interface {
 // and recovers its panics.
 type State interface {
 	// Decide fills out with what an input leads to, and leaves the state as it
-	// is. If it refuses, the host ignores all of out but Unreadable.
+	// is. If it refuses, the host ignores all of out but its flags.
 	Decide(in *Input, out *Output) *tesselv1.Refusal
 	// Apply folds in one event of the entry at position. It may keep event.Data,
 	// but must not change it.
 	Apply(position uint64, event *tesselv1.Event) error
 	Snapshot() (version uint32, data []byte, err error)
 }
+
+// Twinned is a State that may keep more than one copy of itself.
+type Twinned interface{ Copies() int }
 
 // Input is one thing for a subject to decide on. Exactly one of Command,
 // Settled and Overdue is set.
@@ -78,6 +81,8 @@ type Output struct {
 	Unreadable bool
 	// Undecided goes with a refusal too: the handler did not run to its end. Only such a one may be retryable.
 	Undecided bool
+	// Tampered says that a handler has changed the state. The decision stands, and the state must be built again.
+	Tampered bool
 }
 
 // Open is a new commitment.

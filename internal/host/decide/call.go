@@ -40,6 +40,8 @@ func (c *Calls) End(call uint64) bool { return call != 0 && c.count.CompareAndSw
 
 // Failure is a try that ended with no decision.
 type Failure struct {
+	// Tampered says that it has only changed its state, and so has no Why.
+	Tampered bool
 	// Handler names the command, or the commitment.
 	Handler string
 	Why     *tesselv1.Refusal

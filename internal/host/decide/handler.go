@@ -139,6 +139,10 @@ func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
 		}
 	}
 	refused, err := d.decide()
+	if d.out.Tampered {
+		d.view.tampered = true
+		d.host.HandlerFailed(Failure{Handler: d.Handler(), Tampered: true})
+	}
 	if err != nil {
 		return nil, false, err
 	}

@@ -65,4 +65,4 @@ func (v *View) End() (position uint64, hash []byte) {
 func (v *View) EndsAt(hash []byte) bool { return string(hash) == string(v.hash[:]) && v.Whole() }
 
 // Whole reports whether the view has a state, and that holds nothing but its entries' events.
-func (v *View) Whole() bool { return v.state != nil && !v.spoiled }
+func (v *View) Whole() bool { return v.state != nil && !v.Spoiled() }

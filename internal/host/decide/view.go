@@ -29,6 +29,8 @@ type View struct {
 	begins *tesselv1.Begin
 	// spoiled means that the view holds changes that no entry records.
 	spoiled bool
+	// tampered is the same for a handler's changes, which leave the step sound.
+	tampered bool
 	// suspectsEncoder means that the next encoding may be what killed an earlier host.
 	suspectsEncoder bool
 	// forms has the events that the shard is known to list, if marksForms is set.
@@ -151,11 +153,19 @@ func (v *View) Prefetch(depth int) {
 func (v *View) Begins() bool { return v.begins != nil }
 
 // Spoiled reports whether the view must be thrown away and loaded again.
-func (v *View) Spoiled() bool { return v.spoiled }
+func (v *View) Spoiled() bool { return v.spoiled || v.tampered }
 
 // Bytes is the encoded size of the unsettled commitments and the timers.
 func (v *View) Bytes() int {
 	return v.owed.bytes + v.timerBytes + (v.owed.count+len(v.timers))*itemBytes
+}
+
+// Copies is how many the state keeps of itself.
+func (v *View) Copies() int {
+	if twinned, is := v.state.(kind.Twinned); is {
+		return twinned.Copies()
+	}
+	return 1
 }
 
 // itemBytes is about what even the smallest commitment or timer adds.
