@@ -17,7 +17,7 @@ type ActionType[S, A any] struct {
 	overdue                func(*Decision, S, Owed[A])
 	onBoard, startsOffline bool
 	repeat                 tesselv1.Repeat
-	within                 time.Duration
+	within, window         time.Duration
 }
 
 // actionHandlers is an ActionType without its payload's type.
@@ -27,6 +27,7 @@ type actionHandlers[S any] interface {
 	handleOverdue(*Decision, *S) error
 	repeats() tesselv1.Repeat
 	reportWithin() time.Duration
+	keyWindow() time.Duration
 }
 
 // Owed is a commitment to carry out an action.
@@ -76,9 +77,13 @@ func (a *ActionType[S, A]) OnOverdue(handle func(d *Decision, state S, owed Owed
 	return a
 }
 
-// Deduplicated declares that the outside system drops repeats of an idempotency key. After an
-// unknown outcome the action is sent again under the same key, until it succeeds.
-func (a *ActionType[S, A]) Deduplicated() *ActionType[S, A] {
+// Deduplicated declares that the outside system drops repeats of an idempotency key for at least window, of a second or more, from the
+// first call. After an unknown outcome the action is sent again under the same key, until it succeeds or half of the window has passed.
+func (a *ActionType[S, A]) Deduplicated(window time.Duration) *ActionType[S, A] {
+	if err := kind.CheckWindow(window); err != nil {
+		a.kind.must(fmt.Errorf("%s: Deduplicated: %w", a.schema, err))
+	}
+	a.window = window
 	return a.declare(tesselv1.Repeat_DEDUPLICATED)
 }
 
@@ -93,6 +98,8 @@ func (a *ActionType[S, A]) declare(repeat tesselv1.Repeat) *ActionType[S, A] {
 	a.repeat = repeat
 	return a
 }
+
+func (a *ActionType[S, A]) keyWindow() time.Duration { return a.window }
 
 func (a *ActionType[S, A]) repeats() tesselv1.Repeat { return a.repeat }
 

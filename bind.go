@@ -26,6 +26,7 @@ type Binding[S any] struct {
 	action    actionHandlers[S]
 	performer kind.Performer // nil if there is no Do
 	limits    kind.Limits
+	system    kind.System
 }
 
 // With pairs the action with a performer, for [Kind.Bind].
@@ -38,7 +39,7 @@ func (a *ActionType[S, A]) With(performer Performer[A]) Binding[S] {
 	if performer.Do == nil {
 		return Binding[S]{action: a}
 	}
-	return Binding[S]{a, boundPerformer[A]{performer, a.Decode}, kind.Limits{MinCalls: performer.MinCalls, MaxCalls: performer.MaxCalls, LongestCall: performer.LongestCall}}
+	return Binding[S]{a, boundPerformer[A]{performer, a.Decode}, kind.Limits{MinCalls: performer.MinCalls, MaxCalls: performer.MaxCalls, LongestCall: performer.LongestCall}, performer.system()}
 }
 
 // Bind gives each of the kind's actions a performer. It leaves the kind as it
@@ -58,11 +59,16 @@ func (k *Kind[S]) Bind(bindings ...Binding[S]) (Hostable, error) {
 		case performers[b.action.Name()].performer != nil:
 			return nil, fmt.Errorf("tessel: kind %q: action %q is bound twice", k.name, b.action.Name())
 		}
+		if err := kind.CheckSystemName(b.system.Name); err != nil {
+			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q: %w; a URL goes in Address", k.name, b.action.Name(), err)
+		}
+		b.system.Window = b.action.keyWindow()
 		performers[b.action.Name()] = b
 	}
 	for _, stored := range slices.Sorted(maps.Keys(k.actions)) {
 		name := k.actions[stored].Name()
 		hosted.Performers[stored], hosted.Limits[stored] = performers[name].performer, performers[name].limits
+		hosted.Systems[stored] = performers[name].system
 		if performers[name].performer == nil {
 			return nil, fmt.Errorf("tessel: kind %q: action %q has no performer; give it one with Bind", k.name, name)
 		}
@@ -89,11 +95,13 @@ func (k *Kind[S]) Unbound() Hosted {
 	k.inUse.Store(true)
 	performers, aliases := map[string]kind.Performer{}, map[string]string{}
 	repeats, within := map[string]tesselv1.Repeat{}, map[string]time.Duration{}
+	systems := map[string]kind.System{}
 	for name, action := range k.actions {
+		systems[name] = kind.System{Window: action.keyWindow()}
 		performers[name], repeats[name], within[name] = nil, action.repeats(), action.reportWithin()
 		if name != action.Name() {
 			aliases[name] = action.Name()
 		}
 	}
-	return Hosted{Kind: untypedKind[S]{k}, Code: k.code(), Performers: performers, Aliases: aliases, Repeats: repeats, ReportWithin: within, Show: k.show, Maker: kind.Executable(), SameState: k.sameState}
+	return Hosted{Kind: untypedKind[S]{k}, Code: k.code(), Performers: performers, Aliases: aliases, Repeats: repeats, ReportWithin: within, Systems: systems, Show: k.show, Maker: kind.Executable(), SameState: k.sameState}
 }

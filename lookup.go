@@ -58,12 +58,19 @@ func (l *LookupType[S, A]) Ask(d *Decision, key string, payload A, options ...Ow
 	})...)
 }
 
-// With pairs the lookup with the Check of the action that it asks about, for [Kind.Bind].
-func (l *LookupType[S, A]) With(check func(ctx context.Context, call Call[A]) (answer []byte, err error)) Binding[S] {
-	if check == nil {
+// At pairs the lookup with the performer of the action that it asks about, for [Kind.Bind]. It uses its Check, and its System or Address.
+func (l *LookupType[S, A]) At(performer Performer[A]) Binding[S] {
+	if performer.Check == nil {
 		return Binding[S]{action: l.action}
 	}
-	return Binding[S]{action: l.action, performer: lookupPerformer[A]{check, l.action.Decode}}
+	return Binding[S]{action: l.action, performer: lookupPerformer[A]{performer, l.action.Decode}, system: performer.system()}
+}
+
+// With is [LookupType.At] for a Check of an unknown system.
+//
+// Deprecated: such a lookup finds a key closed only if no commitment has chosen it.
+func (l *LookupType[S, A]) With(check func(ctx context.Context, call Call[A]) (answer []byte, err error)) Binding[S] {
+	return l.At(Performer[A]{Check: check})
 }
 
 // A lookup that gets no decision, as while a crane is still lifting, is asked
@@ -73,7 +80,7 @@ const lookupTries = 12
 var lookupBackoff = syncx.Backoff{First: 250 * time.Millisecond, Last: 2 * time.Second}
 
 type lookupPerformer[A any] struct {
-	check  func(context.Context, Call[A]) ([]byte, error)
+	of     Performer[A]
 	decode func(*Commitment) (Owed[A], error)
 }
 
@@ -101,8 +108,8 @@ func (p lookupPerformer[A]) ask(ctx context.Context, c *Commitment) kind.Result 
 		return classify(nil, NotSent(err))
 	}
 	owed.Key = c.Promise.LooksUp
-	call := Call[A]{Owed: owed, Subject: c.Subject, IdempotencyKey: subject.IdempotencyKey(c.Subject, c.Id, owed.Key), Epoch: c.Release.GetEpoch()}
-	switch result := classify(p.check(ctx, call)); {
+	call := Call[A]{Owed: owed, Subject: c.Subject, IdempotencyKey: subject.IdempotencyKey(c.Subject, c.Id, owed.Key), Epoch: c.Release.GetEpoch(), System: p.of.System}
+	switch result := classify(p.of.Check(ctx, call)); {
 	case result.Ending == kind.Done && len(kind.KeyUsed(result.Data).Data) > limits.RequestBytes:
 		// The host would drop all of so large an answer, and the finding with it.
 		return kind.KeyUsed(nil)

@@ -15,6 +15,12 @@ import (
 // Performer carries out an action. Its functions run concurrently, and should
 // return when ctx ends. An answer is saved with the settlement.
 type Performer[A any] struct {
+	// System or Address says which outside system it calls. A release records that, and no other system may close its key or is sent a repeat.
+	// With neither, only the process that made a call can do those, so a doubt after a crash ends only if the work is found done.
+	//
+	// System is the id that the outside system states itself, as a label: see [Call.System]. It holds wherever that is reached.
+	// If it states none, set Address to the URL or other text from which Do and Check take where they go. Only its hash is saved.
+	System, Address string
 	// Do starts the action. A nil error fulfils the commitment, [Failed]
 	// cancels it, [NotSent] or [TryLater] has it tried again, and [Accepted] awaits a report. Any other error
 	// leaves it in doubt. Do is then called for it again only after proof that
@@ -34,6 +40,10 @@ type Performer[A any] struct {
 	LongestCall time.Duration
 }
 
+func (p Performer[A]) system() kind.System {
+	return kind.System{Name: p.System, Call: kind.PerformerAddress(p.Address)}
+}
+
 // Call is what a performer is given.
 type Call[A any] struct {
 	Owed[A]
@@ -44,6 +54,8 @@ type Call[A any] struct {
 	// Epoch is that of the incarnation which the action was released to. An
 	// outside system can refuse a call below the subject's highest epoch so far.
 	Epoch uint64
+	// System is the performer's. Name it in each request, so that any other system refuses that, and believe no check's answer that does not state it.
+	System string
 	// Token is what the outside system reports with. It is empty unless the action was declared [ActionType.ReportsWithin] when it started.
 	Token string
 }
@@ -121,7 +133,7 @@ type boundPerformer[A any] struct {
 
 func (b boundPerformer[A]) call(c *Commitment) (Call[A], error) {
 	owed, err := b.decode(c)
-	return Call[A]{Owed: owed, Subject: c.Subject, IdempotencyKey: c.IdempotencyKey, Epoch: c.Release.GetEpoch(), Token: commitment.TokenOf(c)}, err
+	return Call[A]{Owed: owed, Subject: c.Subject, IdempotencyKey: c.IdempotencyKey, Epoch: c.Release.GetEpoch(), Token: commitment.TokenOf(c), System: b.performer.System}, err
 }
 
 func (b boundPerformer[A]) Do(ctx context.Context, c *Commitment) kind.Result {

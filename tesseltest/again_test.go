@@ -2,6 +2,7 @@ package tesseltest_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,7 +30,7 @@ func TestAHarmlessActionIsRepeated(t *testing.T) {
 		ask.Owe(d, 1)
 		return nil
 	})
-	require.Panics(t, func() { ask.Deduplicated() })
+	require.Panics(t, func() { ask.Deduplicated(time.Hour) })
 	tesseltest.Run(t, []tesseltest.Kind{sensors}, func(t *testing.T, site *tesseltest.Site) {
 		tesseltest.Send(site, tick, "test/sensor/a", 0)
 		c := site.LastCommitment("test/sensor/a")

@@ -22,7 +22,7 @@ func withDrives(t *testing.T, test func(t *testing.T, site *tesseltest.Site, dri
 		}
 	}
 	drive := tessel.Action(carts, "drive", note).OnBoard().ReportsWithin(time.Minute)
-	wash := tessel.Action(carts, "wash", note).Deduplicated().ReportsWithin(time.Minute)
+	wash := tessel.Action(carts, "wash", note).Deduplicated(24 * time.Hour).ReportsWithin(time.Minute)
 	owe := tessel.Command(carts, "owe", func(d *tessel.Decision, _, _ tessel.None) error {
 		drive.Owe(d, "")
 		wash.Owe(d, "")

@@ -68,7 +68,9 @@ func newSite(t testing.TB, kinds []Kind) *Site {
 		}
 		s.kinds[h.Kind.Name()] = true
 		for action := range h.Performers {
-			h.Performers[action] = s.outside
+			system := h.Systems[action]
+			system.Name = "outside"
+			h.Performers[action], h.Systems[action] = s.outside, system
 		}
 		h.Kind = auditedKind{h.Kind, s.auditor}
 		hosted = append(hosted, h)

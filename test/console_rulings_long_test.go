@@ -144,7 +144,7 @@ func TestConsoleDoesNotCancelACallThatCameAfterItsForm(t *testing.T) {
 	const subject = "yard/log/a"
 	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGatewayTimeout) }))
 	defer target.Close()
-	s, b := startSiteWith(t, map[string]config.Target{"crane": {URL: target.URL, Repeat: "deduplicated"}}), startBrowser(t)
+	s, b := startSiteWith(t, map[string]config.Target{"crane": {URL: target.URL, Repeat: "deduplicated", RemembersKeys: 24 * time.Hour}}), startBrowser(t)
 	id := s.append(subject, `{"commitments":[{"target":"crane"}]}`).Commitments[0]
 	b.open(s.Servers[0].API, subjectPage(subject))
 	rule := func() {

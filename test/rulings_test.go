@@ -174,7 +174,7 @@ func TestASavedRulingDoesNotCancelALaterCallUnderTheSameKey(t *testing.T) {
 	const subject = "yard/log/a"
 	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusGatewayTimeout) }))
 	defer target.Close()
-	s := startSiteWith(t, map[string]config.Target{"crane": {URL: target.URL, Repeat: "deduplicated"}})
+	s := startSiteWith(t, map[string]config.Target{"crane": {URL: target.URL, Repeat: "deduplicated", RemembersKeys: 24 * time.Hour}})
 	tessel := func(exit int, args ...string) string {
 		t.Helper()
 		return run(t, exit, append(append([]string{"commitment"}, args...), "--reason", "I looked", "--server", strings.Join(s.Addresses(), ","), "--timeout", "1m")...)

@@ -68,7 +68,7 @@ func work(args []string) {
 		}
 	}
 	settings, loadErr := worker.LoadConfig(args[1])
-	kind, bindErr := pads.Bind(handOff.With(tessel.Performer[string]{Do: ask("/move", "moved"), Check: ask("/check", "done")}))
+	kind, bindErr := pads.Bind(handOff.With(tessel.Performer[string]{Address: "the crane", Do: ask("/move", "moved"), Check: ask("/check", "done")}))
 	if err := errors.Join(loadErr, bindErr); err != nil {
 		log.Fatal(err)
 	}

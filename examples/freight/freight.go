@@ -31,7 +31,7 @@ func Kinds(drive tessel.Performer[Move]) ([]tessel.Hostable, error) {
 			return nil, errors.New("the crane cannot be asked")
 		}
 	}
-	jobs, err := Jobs.Bind(CheckHaul.With(drive.Check))
+	jobs, err := Jobs.Bind(CheckHaul.At(drive))
 	if err != nil {
 		return nil, err
 	}

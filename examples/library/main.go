@@ -33,7 +33,7 @@ func run(args []string) error {
 		return err
 	}
 	cards := bank(args[1])
-	charging, err := members.Bind(charge.With(tessel.Performer[Fine]{Do: cards.charge, Check: cards.check}))
+	charging, err := members.Bind(charge.With(tessel.Performer[Fine]{System: "cards", Do: cards.charge, Check: cards.check}))
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ const freightJob = "yard/job/J-1"
 
 func inTerminal(t *testing.T, seed uint64, test func(*testing.T, *terminal)) {
 	f := &terminal{quay: &quay{used: map[string]bool{}, closed: map[string]bool{}}}
-	kinds, err := freight.Kinds(tessel.Performer[freight.Move]{Do: f.quay.lift, Check: f.quay.lookUp})
+	kinds, err := freight.Kinds(tessel.Performer[freight.Move]{System: "quay", Do: f.quay.lift, Check: f.quay.lookUp})
 	require.NoError(t, err)
 	for _, k := range kinds {
 		f.hosted = append(f.hosted, k.Hosted())

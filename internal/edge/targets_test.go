@@ -101,7 +101,7 @@ func (unchecked) CanCheck() bool { return false }
 func TestATargetThatComesBackIsCalledBesideOneThatIsDown(t *testing.T) {
 	inYard(t, 1, func(_ *testing.T, y *yard) {
 		dead, back := &gate{Performer: y.crane, shut: kind.Result{Ending: kind.NotSent}}, &gate{Performer: y.crane}
-		hosted := builtin.Log(map[string]builtin.Target{"dead": {URL: "http://dead.invalid"}, "gate": {URL: "http://gate.invalid", Repeat: tesselv1.Repeat_DEDUPLICATED}}).Hosted()
+		hosted := builtin.Log(map[string]builtin.Target{"dead": {URL: "http://dead.invalid"}, "gate": {URL: "http://gate.invalid", Repeat: tesselv1.Repeat_DEDUPLICATED, RemembersKeys: 24 * time.Hour}}).Hosted()
 		hosted.Performers = map[string]kind.Performer{"dead": dead, "gate": unchecked{back}}
 		tr := y.park("t1").startWith(hosted).awaitHolding()
 		tr.record(saved, "kept", slices.Repeat([]*tesselv1.Call{{Target: "dead"}}, 256)...)
@@ -148,7 +148,7 @@ func TestATractorsWaitingCallsHeedALongerWaitThatComesMeanwhile(t *testing.T) {
 func TestTheWaitThatATargetAsksForOutlastsATractorsPowerCut(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		target := &gate{Performer: y.crane, shut: kind.Result{Ending: kind.NotSent, RetryAfter: 2 * time.Minute}}
-		hosted := builtin.Log(map[string]builtin.Target{"gate": {URL: "http://gate.invalid", Repeat: tesselv1.Repeat_DEDUPLICATED}}).Hosted()
+		hosted := builtin.Log(map[string]builtin.Target{"gate": {URL: "http://gate.invalid", Repeat: tesselv1.Repeat_DEDUPLICATED, RemembersKeys: 24 * time.Hour}}).Hosted()
 		hosted.Performers = map[string]kind.Performer{"gate": unchecked{target}}
 		tr := y.park("t1").startWith(hosted).awaitHolding()
 		tr.oweGate("job", "", 1)
@@ -222,7 +222,7 @@ func TestTheWaitThatATargetAsksForOutlastsATakeover(t *testing.T) {
 func TestAnActionThatWasInDoubtStartsOfflineAfterItsTargetsWait(t *testing.T) {
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		target := &gate{Performer: y.crane, shut: kind.Result{Ending: kind.NotSent, RetryAfter: time.Minute}}
-		hosted := builtin.Log(map[string]builtin.Target{"gate": {URL: "http://gate.invalid", Repeat: tesselv1.Repeat_DEDUPLICATED}}).Hosted()
+		hosted := builtin.Log(map[string]builtin.Target{"gate": {URL: "http://gate.invalid", Repeat: tesselv1.Repeat_DEDUPLICATED, RemembersKeys: 24 * time.Hour}}).Hosted()
 		hosted.Performers = map[string]kind.Performer{"gate": unchecked{slowToDoubt{target}}}
 		tr := y.park("t1").startWith(hosted).awaitHolding()
 		id := tr.oweGate("job", "job", 1)[0]

@@ -42,8 +42,7 @@ type action struct {
 	reportWithin  time.Duration
 	calls, checks *executor.Pool
 	mayCall       func() error
-	// These are as in kind.Hosted.
-	address, checkAddress, formerAddress uint64
+	system        kind.System
 }
 
 func (action *action) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
@@ -56,6 +55,9 @@ func (action *action) Do(ctx context.Context, c *tesselv1.Commitment) kind.Resul
 func (action *action) Check(ctx context.Context, c *tesselv1.Commitment) kind.Result {
 	if why := action.barred(); why != nil {
 		return kind.Result{Reason: why.Error()}
+	}
+	if why := rivalOf(c, &action.system); why != "" {
+		return kind.Result{Reason: "it is not asked: " + why}
 	}
 	return action.Performer.Check(ctx, c)
 }
@@ -80,8 +82,7 @@ func newHostedKind(hosted kind.Hosted, e *executor.Executor, mayCall func() erro
 		calls, checks := e.Add(k.Name(), name, hosted.Limits[name], hosted.CallsAtOnce)
 		within := hosted.ReportWithin[name]
 		k.actions[name] = &action{Performer: performer, names: []string{name}, repeat: hosted.Repeats[name], canCheck: kind.CanCheck(performer), reportWithin: within, calls: calls, checks: checks, mayCall: mayCall}
-		k.actions[name].address, k.actions[name].formerAddress = hosted.Addresses[name], hosted.FormerAddresses[name]
-		k.actions[name].checkAddress = hosted.Addresses[kind.CheckOf(name)]
+		k.actions[name].system = hosted.Systems[name]
 		k.hasLongActions = k.hasLongActions || within > 0
 	}
 	for alias, name := range hosted.Aliases {

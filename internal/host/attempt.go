@@ -98,7 +98,7 @@ func (at *attempt) makeCall(trial *callTrial) {
 	t, h := at.table, at.table.host
 	t.ending.actions.Add(1)
 	leased := kind.WithLease(h.ctx, at.checkLease)
-	at.call.Do(leased, executor.Performance{Commitment: at.commitment, Call: at.action.Do, Excused: at.lapsed.Load}, func(result kind.Result) {
+	at.call.Do(leased, executor.Performance{Commitment: at.commitment, Call: at.do, Excused: at.lapsed.Load}, func(result kind.Result) {
 		trial.end(true)
 		at.keepWait(result.RetryAfter)
 		t.ending.actions.Add(-1)
@@ -108,6 +108,14 @@ func (at *attempt) makeCall(trial *callTrial) {
 		at.result = result
 		at.mailResult()
 	})
+}
+
+// do sends no repeat that has waited too long since its release.
+func (at *attempt) do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	if err := at.lateRepeat(); err != nil {
+		return kind.Result{Ending: kind.NotSent, Reason: err.Error()}
+	}
+	return at.table.host.weighLookup(ctx, c, &at.action.system, at.action.Do(ctx, c))
 }
 
 func (at *attempt) mailResult() {

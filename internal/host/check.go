@@ -36,6 +36,9 @@ func (a *incarnation) startChecks() {
 			continue
 		}
 		repeats := a.repeats(c, action)
+		if !repeats && !action.canCheck {
+			a.noteWithheld(c, action)
+		}
 		// A closed key makes a check safe at any time. The quiet time only spares an earlier run, and not past the deadline.
 		if !repeats && !action.canCheck || a.quiet() && (repeats || !c.Overdue) && !c.Promise.StartsOffline {
 			continue
@@ -83,7 +86,7 @@ func (a *incarnation) repeats(c *tesselv1.Commitment, action *action) bool {
 	checkDue := r.unasked && (action.checksAfter(c, c.Repeats) || r.refused && action.canCheck && c.EchoMs == 0)
 	// A server checks what only a tractor may repeat. A harmless one waits instead, since the tractor would take a closed key for a refusal.
 	awaitsRepeat := a.mayStart(c) || c.Promise.Repeat == tesselv1.Repeat_HARMLESS
-	return commitment.MayRepeat(c) && !wasTakenOn(c) && action.repeat == c.Promise.Repeat && awaitsRepeat && !checkDue && !a.sentElsewhere(c, action)
+	return commitment.MayRepeat(c) && !wasTakenOn(c) && action.repeat == c.Promise.Repeat && awaitsRepeat && !checkDue && a.whyNoRepeat(c, action) == ""
 }
 
 // checksAfter reports whether a check follows a commitment's nth repeat. One that was restored could not go on under a fresh key.
@@ -118,7 +121,10 @@ func (a *incarnation) check(call *executor.Call, action *action, c *tesselv1.Com
 		a.tell(func() { a.checked(call, c, nil) })
 		return
 	}
-	call.Do(ctx, executor.Performance{Commitment: c, Call: action.Check}, func(result kind.Result) {
+	check := func(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+		return h.weighLookup(ctx, c, &action.system, action.Check(ctx, c))
+	}
+	call.Do(ctx, executor.Performance{Commitment: c, Call: check}, func(result kind.Result) {
 		trial.end(true)
 		a.tell(func() { a.checked(call, c, a.weighCheck(c, action, result)) })
 	})

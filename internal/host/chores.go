@@ -47,6 +47,8 @@ type retry struct {
 	fruitless int
 	// rested means that the log has said that its performer rests.
 	rested bool
+	// withheld is the last reason that was given for sending no repeat.
+	withheld string
 }
 
 // choreCause is the cause of the steps that stepChores takes.

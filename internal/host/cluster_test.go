@@ -257,7 +257,7 @@ func (s *site) start(name string, options ...func(*host.Config)) *node {
 	config := host.Config{
 		Self:   &tesselv1.Host{Name: name, Class: tesselv1.HostClass_SERVER, Boot: s.boots.Add(1), LeaseMs: uint32(lease.Milliseconds())},
 		Shards: 1, Cluster: n, Clock: s.clock,
-		Kinds: []kind.Hosted{{Kind: scripted{}, Performers: map[string]kind.Performer{"lift": s.crane}}},
+		Kinds: []kind.Hosted{{Kind: scripted{}, Performers: map[string]kind.Performer{"lift": s.crane}, Systems: map[string]kind.System{"lift": {Name: "cranes", Window: 24 * time.Hour}}}},
 	}
 	for _, option := range options {
 		option(&config)

@@ -48,8 +48,6 @@ type Config struct {
 	HostOfCommand func(kind, command string) string
 	// MayCall says why no performer may be called now, or returns nil. It must be quick, and may be nil.
 	MayCall func() error
-	// KeepsTarget reports whether just one of the site's hosts is known to have an address that matches, and none to have left it. It may be nil.
-	KeepsTarget func(matches func(address uint64) bool) bool
 	// Cores may be nil.
 	Cores env.Cores
 	// Build names the program, so that a subject which killed one is tried on another.
@@ -113,7 +111,6 @@ type Host struct {
 	log         *slog.Logger
 	memory      Memory
 	kinds       map[string]*hostedKind
-	keepsTarget func(func(uint64) bool) bool
 	tables      []*table
 	// unreadable has the subjects whose events this code does not know, and stopped those that it fails on.
 	unreadable, stopped refusal.Recent
@@ -208,10 +205,10 @@ func New(config Config) *Host {
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.executor = executor.New(executor.Config{Clock: h.clock, Log: h.log, Go: h.goroutines.Go, OnBoard: h.provisional != nil, Unguarded: config.WithoutBreakers})
-	h.keepsTarget = config.KeepsTarget
 	for _, hosted := range config.Kinds {
 		h.kinds[hosted.Kind.Name()] = newHostedKind(hosted, h.executor, config.MayCall)
 		h.kinds[hosted.Kind.Name()].lineage = newLineage(hosted, h.provisional != nil)
+		h.kinds[hosted.Kind.Name()].warnOfUnknownSystems(h.log)
 	}
 	for shard := range config.Shards {
 		h.tables = append(h.tables, newTable(h, uint32(shard), config.Shards))

@@ -31,7 +31,7 @@ var keptReleaseBackoff = syncx.Backoff{First: 100 * time.Millisecond, Last: time
 
 // keepRelease reports whether an attempt whose call was not sent is tried again.
 func (a *incarnation) keepRelease(at *attempt, result kind.Result) bool {
-	if at.wanted == nil || at.wanted.Err() != nil {
+	if at.wanted == nil || at.wanted.Err() != nil || at.lateRepeat() != nil {
 		return false
 	}
 	at.tries++

@@ -82,6 +82,7 @@ func TestASuccessorMakesNoCheckWhileItHearsTheHostThatIsAtWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var checks atomic.Int32
 		site, owed := withBell(t, tessel.Performer[int]{
+			System: "bell",
 			Do: func(context.Context, tessel.Call[int]) ([]byte, error) {
 				time.Sleep(20 * time.Second)
 				return nil, errors.New("no reply")
@@ -108,6 +109,7 @@ func TestAWorkerMakesNoCheckWhileAnotherWorkerIsAtWork(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var checks atomic.Int32
 			code := porches(t, tessel.Performer[int]{
+				System: "bell",
 				Do: func(ctx context.Context, _ tessel.Call[int]) ([]byte, error) {
 					syncx.Sleep(ctx, 20*time.Second)
 					return nil, ctx.Err()
@@ -183,7 +185,7 @@ func TestACheckAfterARepeatWaitsForTheHostOfAnEarlierCall(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var calls, checks atomic.Int32
 			porches := tessel.Define[int]("porch")
-			ring := tessel.Action[int, int](porches, "ring", nil).Deduplicated()
+			ring := tessel.Action[int, int](porches, "ring", nil).Deduplicated(24 * time.Hour)
 			tessel.Command(porches, "visit", func(d *tessel.Decision, _, n int) error {
 				if n > 0 {
 					ring.Owe(d, n)
@@ -191,6 +193,7 @@ func TestACheckAfterARepeatWaitsForTheHostOfAnEarlierCall(t *testing.T) {
 				return nil
 			})
 			bound, err := porches.Bind(ring.With(tessel.Performer[int]{
+				System: "bell",
 				Do: func(ctx context.Context, _ tessel.Call[int]) ([]byte, error) {
 					if calls.Add(1) > 1 {
 						return nil, tessel.Failed(errors.New("the first call is under way"))

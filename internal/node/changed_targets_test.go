@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,7 +14,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 // lossyCrane gets no call until it is mended. Its checks close their keys, but until then their answers are lost.
@@ -89,7 +87,7 @@ func TestAnotherSystemDoesNotRepeatACallThatIsInDoubt(t *testing.T) {
 	t.Parallel()
 	const first, second = "http://first.invalid/lift", "http://second.invalid/lift"
 	for _, repeat := range []tesselv1.Repeat{tesselv1.Repeat_NEVER, tesselv1.Repeat_DEDUPLICATED} {
-		c, lifts := changedDuringADoubt(t, builtin.Target{URL: first, Repeat: repeat}, builtin.Target{URL: second, Repeat: repeat})
+		c, lifts := changedDuringADoubt(t, builtin.Target{URL: first, Repeat: repeat, RemembersKeys: time.Hour}, builtin.Target{URL: second, Repeat: repeat, RemembersKeys: time.Hour})
 		require.Equal(t, tesselv1.CommitmentState_IN_DOUBT, c.State)
 		require.Contains(t, c.LastFailure, "moved_from")
 		require.Zero(t, lifts)
@@ -103,6 +101,23 @@ func TestACheckURLOfAnotherSystemRepeatsNoCall(t *testing.T) {
 	const url, first, second = "http://first.invalid/lift", "http://first.invalid/check", "http://second.invalid/check"
 	_, lifts := changedDuringADoubt(t, builtin.Target{URL: url, CheckURL: first}, builtin.Target{URL: url, CheckURL: second})
 	require.Zero(t, lifts, "it was called again")
+	_, lifts = changedDuringADoubt(t, builtin.Target{URL: url}, builtin.Target{URL: url, CheckURL: second})
+	require.Zero(t, lifts, "a check that was added later was believed")
+}
+
+func TestASystemOfAnotherNameAtTheSameAddressRepeatsNoCall(t *testing.T) {
+	t.Parallel()
+	for _, repeat := range []tesselv1.Repeat{tesselv1.Repeat_NEVER, tesselv1.Repeat_DEDUPLICATED} {
+		for _, next := range []string{"new-cranes", ""} {
+			first := builtin.Target{URL: "http://cranes.invalid", System: "old-cranes", Repeat: repeat, RemembersKeys: time.Hour}
+			second := first
+			second.System = next
+			c, lifts := changedDuringADoubt(t, first, second)
+			require.Zero(t, lifts, "it was called again")
+			require.Equal(t, "old-cranes", c.System)
+			require.Contains(t, c.LastFailure, `the call went to the system "old-cranes"`)
+		}
+	}
 }
 
 func TestASystemThatDiffersByItsQueryOrUserRepeatsNoCall(t *testing.T) {
@@ -112,7 +127,7 @@ func TestASystemThatDiffersByItsQueryOrUserRepeatsNoCall(t *testing.T) {
 		"http://north:p@cranes.invalid/lift": "http://south:p@cranes.invalid/lift",
 	} {
 		for _, repeat := range []tesselv1.Repeat{tesselv1.Repeat_NEVER, tesselv1.Repeat_DEDUPLICATED} {
-			c, lifts := changedDuringADoubt(t, builtin.Target{URL: first, Repeat: repeat}, builtin.Target{URL: second, Repeat: repeat})
+			c, lifts := changedDuringADoubt(t, builtin.Target{URL: first, Repeat: repeat, RemembersKeys: time.Hour}, builtin.Target{URL: second, Repeat: repeat, RemembersKeys: time.Hour})
 			require.Zero(t, lifts, "it was called again")
 			require.Contains(t, c.LastFailure, "moved_from")
 		}
@@ -124,9 +139,11 @@ func TestADoubtIsEndedAtTheSameSystemUnderOtherURLs(t *testing.T) {
 	const url, check = "http://first.invalid/lift", "http://first.invalid/check"
 	const deduplicated = tesselv1.Repeat_DEDUPLICATED
 	for name, targets := range map[string][2]builtin.Target{
-		"a check is added":        {{URL: url}, {URL: url, CheckURL: check}},
+		"a check is added":        {{URL: url}, {URL: url, CheckURL: check, MovedFrom: url}},
+		"it states its id":        {{URL: url, System: "cranes"}, {URL: url + "s", CheckURL: check, System: "cranes"}},
+		"it gains an id":          {{URL: url, CheckURL: check}, {URL: url, CheckURL: check, System: "cranes"}},
 		"a check is corrected":    {{URL: url, CheckURL: check + "s"}, {URL: url, CheckURL: check, MovedFrom: check + "s"}},
-		"a repeat needs no check": {{URL: url, CheckURL: check + "s", Repeat: deduplicated}, {URL: url, CheckURL: check, Repeat: deduplicated}},
+		"a repeat needs no check": {{URL: url, CheckURL: check + "s", Repeat: deduplicated, RemembersKeys: time.Hour}, {URL: url, CheckURL: check, Repeat: deduplicated, RemembersKeys: time.Hour}},
 		"a token is rotated":      {{URL: url + "?t=1", CheckURL: check + "?t=1"}, {URL: url + "?t=2", CheckURL: check + "?t=2", MovedFrom: url + "?t=1"}},
 		"a password is rotated":   {{URL: "http://u:1@first.invalid?a=1&b=2"}, {URL: "http://u:2@first.invalid?b=2&a=1"}},
 	} {
@@ -165,7 +182,6 @@ func (s *oneSystem) at(url string) []kind.Hosted {
 }
 
 func TestAPerformerThatCallsAnotherSystemAfterADeployRepeatsNoCall(t *testing.T) {
-	knownbug.Expect(t, "it was called again")
 	t.Parallel()
 	first, second := new(oneSystem), new(oneSystem)
 	synctest.Test(t, func(t *testing.T) {
@@ -223,7 +239,6 @@ func TestANewServerWithAnotherURLRepeatsNoCall(t *testing.T) {
 }
 
 func TestANewServerWithAnotherSystemRepeatsNoCallWhereEachHasItsOwnURL(t *testing.T) {
-	knownbug.Expect(t, "it was called again")
 	t.Parallel()
 	first, second := joinDuringADoubt(t, func(name string) string { return "http://proxy-of-" + name + ".invalid" })
 	require.Equal(t, 1, first)
@@ -259,7 +274,7 @@ func TestServersThatReachOneSystemByTheirOwnURLsEndEachOthersDoubts(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
 		s.Adjust = func(cfg *node.Config) {
-			hosted := builtin.Log(map[string]builtin.Target{"crane": {URL: "http://proxy-of-" + cfg.Name + ".invalid/lift"}}).Hosted()
+			hosted := builtin.Log(map[string]builtin.Target{"crane": {URL: "http://proxy-of-" + cfg.Name + ".invalid/lift", System: "cranes"}}).Hosted()
 			hosted.Performers = map[string]kind.Performer{"crane": crane}
 			cfg.Kinds, cfg.Shards = []kind.Hosted{hosted}, 1
 		}
@@ -282,26 +297,4 @@ func TestServersThatReachOneSystemByTheirOwnURLsEndEachOthersDoubts(t *testing.T
 		require.Equal(t, tesselv1.CommitmentState_FULFILLED, after(40*time.Second).State)
 	})
 	require.Equal(t, 1, crane.lifts)
-}
-
-// A restored site has no record of the addresses that were left either.
-func TestAChangeOfURLThatNoServerRecallsRepeatsNoCall(t *testing.T) {
-	t.Parallel()
-	first, second := new(oneSystem), new(oneSystem)
-	synctest.Test(t, func(t *testing.T) {
-		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
-		s.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = first.at("http://first.invalid"), 1 }
-		_, err := s.Found().Client().Send(t.Context(), &tesselv1.SendRequest{Subject: "s/log/a", Command: "append", Data: []byte(`{"commitments":[{"target":"crane"}]}`)})
-		require.NoError(t, err)
-		time.Sleep(10 * time.Second)
-		s.Kill("s1", "s2", "s3")
-		s.Adjust = func(cfg *node.Config) {
-			cfg.Kinds, cfg.Shards = second.at("http://second.invalid"), 1
-			require.NoError(t, cfg.Env.FS.Remove(filepath.Join(cfg.DataDir, "targets")))
-		}
-		s.Start("s1", "s2", "s3")
-		time.Sleep(40 * time.Second)
-	})
-	require.Equal(t, 1, first.lifts())
-	require.Zero(t, second.lifts(), "it was called again")
 }

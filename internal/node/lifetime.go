@@ -155,11 +155,8 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.data = data
 	for _, hosted := range cfg.Kinds {
 		presence.Kinds = append(presence.Kinds, hosted.Kind.Name())
-		if len(hosted.Addresses) > 0 {
-			presence.Targets = hosted.Addresses
-		}
 	}
-	changedTargets := n.recallTargets(presence)
+	presence.Targets = membership.Places(cfg.Kinds)
 	presence.Actions = actionNames(cfg.Kinds)
 	presence.Code = kind.Describe(cfg.Kinds)
 	presence.Code.Version = cmp.Or(cfg.SaysVersion, presence.Code.Version)
@@ -220,14 +217,10 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.inquiries = &inquiries{node: n}
 	n.host = host.New(host.Config{
 		Inquire: n.inquiries.ask, Build: kind.Describe(cfg.Kinds).Build, MarkTrial: markTrial, MarkSuspect: markSuspect, DiedIn: n.aServerDiedIn, Replicas: replicas, WarmFiles: warmFiles, Cores: cfg.Env.Cores,
-		KeepsTarget: func(matches func(uint64) bool) bool { return n.roster.View().KeepsTarget(matches) },
 		Format:      n.roster.Format, HostOfCommand: func(kind, command string) string { return n.roster.View().HostOfCommand(kind, command) },
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake}, MayCall: n.mayReachOut,
 	})
-	if changedTargets != nil {
-		n.spawn(func(ctx context.Context) { n.storeTargets(ctx, changedTargets) })
-	}
 	n.inquiries.listen()
 	n.states.listen(n)
 	n.dispatcher = dispatch.New(dispatch.Config{

@@ -52,6 +52,7 @@ func newErrands(t *testing.T) *errands {
 		return nil
 	})
 	bound, err := k.Bind(run.With(tessel.Performer[errand]{
+		System: "errands",
 		Do: func(ctx context.Context, call tessel.Call[errand]) ([]byte, error) {
 			answer := bytes.Repeat([]byte(call.Payload.Name), max(call.Payload.Repeat, 1))
 			if _, used := e.calls.LoadOrStore(call.IdempotencyKey, answer); used {

@@ -36,7 +36,7 @@ func (c *steadyCrane) owedAcrossARestart(t *testing.T, repeat tesselv1.Repeat) (
 	synctest.Test(t, func(t *testing.T) {
 		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
 		s.Adjust = func(cfg *node.Config) {
-			hosted := builtin.Log(map[string]builtin.Target{"crane": {Repeat: repeat}}).Hosted()
+			hosted := builtin.Log(map[string]builtin.Target{"crane": {URL: "http://crane.invalid", Repeat: repeat, RemembersKeys: time.Hour}}).Hosted()
 			hosted.Performers = map[string]kind.Performer{"crane": c}
 			cfg.Kinds = []kind.Hosted{hosted}
 		}

@@ -71,6 +71,7 @@ func (r *unwrittenRecord) copyFrom(from *commitment.Record, size int) bool {
 	r.commitment = tesselv1.Commitment{
 		Subject: r.ownText(c.Subject), Id: r.ownText(c.Id), IdempotencyKey: r.ownText(c.IdempotencyKey),
 		State: c.State, Promise: &r.promise, OpenedAt: c.OpenedAt, AwaitingKey: c.AwaitingKey,
+		KeySpelling: c.KeySpelling, SentTo: c.SentTo, System: r.ownText(c.System), FirstCallUnixMs: c.FirstCallUnixMs,
 	}
 	r.promise = tesselv1.Promise{
 		Action: r.ownText(p.Action), Key: r.ownText(p.Key), Destination: r.ownText(p.Destination), Data: own(&r.text, p.Data),

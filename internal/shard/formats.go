@@ -46,6 +46,8 @@ const (
 	failuresAreNoted rule = commitment.NotesFailures
 	// A release says how its key is written, and where its call goes.
 	spellingsAreNoted rule = commitment.NotesSpellings
+	// So does an open, and both may name their system.
+	systemsAreNamed rule = commitment.NamesSystems
 	// A promise's destination is a name.
 	destinationsAreNames rule = commitment.HasDestinations
 	// A commitment that is fulfilled without trouble leaves no row, and is read from the journal. Others are shed later.

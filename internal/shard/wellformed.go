@@ -155,13 +155,18 @@ func (a *applying) checkChange(change *tesselv1.CommitmentChange) *tesselv1.Refu
 	if !a.follows(spellingsAreNoted) {
 		change.KeySpelling, change.SentTo = 0, 0
 	}
+	if !a.follows(systemsAreNamed) {
+		if change.System, change.FirstCallUnixMs = "", 0; !change.GetRelease() {
+			change.SentTo = 0
+		}
+	}
 	if change.Unmet != 0 && !a.follows(startsHaveTerms) {
 		change.Unmet = 0
 	}
 	if !a.follows(actionsMayBeLong) {
 		change.Token, change.ReportWithinMs = nil, 0
 	}
-	if refused := checkText("a failure", change.Failure, limits.FailureBytes); refused != nil {
+	if refused := cmp.Or(checkText("a failure", change.Failure, limits.FailureBytes), checkText("a system", change.System, limits.LabelBytes)); refused != nil {
 		return refused
 	}
 	switch c := change.Change.(type) {

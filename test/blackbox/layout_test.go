@@ -95,6 +95,7 @@ func (l *layout) prepare(tessel, dir string) {
 		targets[name] = object{"url": at.URL(name, "offer"), "check_url": at.URL(name, "check"), "timeout": office.Patience.String()}
 	}
 	targets[office.Ledger]["repeat"], targets[office.Sensor]["repeat"] = "deduplicated", "harmless"
+	targets[office.Ledger]["remembers_keys"] = "24h"
 	targets[office.Hoist]["reuse_connections"], targets[office.Ledger]["reuse_connections"] = true, true
 	delete(targets[office.Sensor], "check_url")
 	write := func(name string, config object) {

@@ -129,7 +129,7 @@ func (o order) owe(d *tessel.Decision, earlier []string) string {
 }
 
 func boundProbe() (tessel.Hostable, error) {
-	checked := tessel.Performer[string]{Do: post(""), Check: post("?check")}
+	checked := tessel.Performer[string]{Address: "the crane", Do: post(""), Check: post("?check")}
 	return probe.Bind(call.With(checked), drive.With(checked), sense.With(tessel.Performer[string]{Do: post("")}))
 }
 

@@ -103,6 +103,7 @@ func Commitment(c *tesselv1.Commitment) string {
 	if c.Release != nil {
 		s.add("released", fmt.Sprintf("at position %d, in epoch %d, to run %016x", c.Release.Position, c.Release.Epoch, c.Release.Run))
 	}
+	s.add("system", Text(c.System))
 	s.add("accepted", acceptance(c.Acceptance))
 	if !c.State.Settled() {
 		s.add("token", commitment.TokenOf(c))

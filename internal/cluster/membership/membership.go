@@ -102,7 +102,6 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 
 	view := newView(r.cfg.Site, r.cfg.Name, r.cfg.Shards, heard)
 	view.SilentSince = silentSince(old, heard, r.cfg.Clock.Now())
-	view.targets = lastTargets(old, heard)
 	view.lost = losses(old, heard, r.cfg.Clock.Uptime())
 	if view.Format = max(view.Format, own.ActiveFormat); own.SiteId != 0 && old.Heard[r.cfg.Name].GetSiteId() != 0 {
 		view.Format = max(view.Format, old.Format)

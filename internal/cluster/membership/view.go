@@ -73,8 +73,6 @@ type View struct {
 	// suspicions counts the servers that suspect each host.
 	suspicions map[string]int
 	lost       []loss
-	// targets has the present and former targets of each server that has been heard.
-	targets map[string]*pb.Presence
 
 	mixedKinds func() map[string]bool
 }

@@ -16,6 +16,9 @@ func MayHaveRun(c *tesselv1.Commitment) bool { return InDoubt.Has(c) || c.EchoMs
 // NotesSpellings is the first format in which a release says how its key is written, and where its call goes.
 const NotesSpellings = 6
 
+// NamesSystems is the first in which it names its system and its time, for any performer.
+const NamesSystems = 7
+
 // MayRepeat reports whether a commitment may be released although its action may have run.
 func MayRepeat(c *tesselv1.Commitment) bool {
 	repeat := c.Promise.GetRepeat()

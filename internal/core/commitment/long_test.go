@@ -100,5 +100,5 @@ func TestOnlyAWholeTokenNamesACall(t *testing.T) {
 
 // A host allocates one for each change. The order of the message's small fields decides how much is padding.
 func TestACommitmentStaysInItsSizeClass(t *testing.T) {
-	require.LessOrEqual(t, unsafe.Sizeof(tesselv1.Commitment{}), uintptr(288))
+	require.LessOrEqual(t, unsafe.Sizeof(tesselv1.Commitment{}), uintptr(320))
 }

@@ -79,6 +79,8 @@ func copyTo(to, c *tesselv1.Commitment) {
 		PriorFulfilled:  c.PriorFulfilled,
 		Unmet:           c.Unmet,
 		SentTo:          c.SentTo,
+		System:          c.System,
+		FirstCallUnixMs: c.FirstCallUnixMs,
 		KeySpelling:     c.KeySpelling,
 		ReportWithinMs:  c.ReportWithinMs,
 		Acceptance:      c.Acceptance,

@@ -226,6 +226,8 @@ func begin(c *tesselv1.Commitment, owner string, change *Change, entry *tesselv1
 		EchoMs:          entry.EchoMs,
 		EchoUntilUnixMs: entry.EchoUntilUnixMs,
 		Reopened:        entry.EchoMs > 0,
+		SentTo:          change.SentTo,
+		System:          change.System,
 	}
 }
 
@@ -253,6 +255,9 @@ func settle(c *tesselv1.Commitment, s *tesselv1.Settlement) {
 func noteRelease(c *tesselv1.Commitment, change *Change) {
 	if c.KeySpelling == 0 || !MayHaveRun(c) {
 		c.KeySpelling, c.SentTo = change.KeySpelling, change.SentTo
+	}
+	if !MayHaveRun(c) || c.Promise.GetRepeat() == tesselv1.Repeat_HARMLESS {
+		c.System, c.FirstCallUnixMs = change.System, change.FirstCallUnixMs
 	}
 	if c.ReportWithinMs = change.ReportWithinMs; MayHaveRun(c) {
 		c.Repeats++

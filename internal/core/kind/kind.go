@@ -130,9 +130,6 @@ const (
 	Accepted
 )
 
-// CheckOf is the key of an action's check in Hosted.Addresses.
-func CheckOf(action string) string { return action + "\x00check" }
-
 // Hosted is a kind with the means to carry out its actions.
 type Hosted struct {
 	Kind Kind
@@ -146,11 +143,8 @@ type Hosted struct {
 	CallsAtOnce int
 	// Limits has what the application says of its actions' calls.
 	Limits map[string]Limits
-	// Addresses has a hash of where each action goes, and under CheckOf where it is checked, if the runtime knows that.
-	// The upper half is of all the address. The lower half leaves out what may be each site's own secret.
-	Addresses map[string]uint64
-	// FormerAddresses has the same of where each such system was before it moved.
-	FormerAddresses map[string]uint64
+	// Systems has what is declared of the outside system of each action.
+	Systems map[string]System
 	// Repeats has the actions that may be sent again after an unknown outcome.
 	Repeats map[string]tesselv1.Repeat
 	// ReportWithin says how long each action's accepted work may go without a report. It is zero unless the action is long.

@@ -112,6 +112,9 @@ const (
 	QueueTime = 24 * time.Hour
 )
 
+// MinKeyWindow is the least time for which a deduplicated action's outside system may remember a key.
+const MinKeyWindow = time.Second
+
 // These bound how long the accepted work of a long action may go without a report.
 const (
 	MinReportWithin = 100 * time.Millisecond

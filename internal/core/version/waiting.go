@@ -11,6 +11,8 @@ func Waiting(format uint32) []string {
 
 var gainsOf7 = []string{
 	// Outside systems and calls.
+	"A release records its system. Until then a performer's doubt or lookup can be checked at another, and targets are known only by their URLs.",
+	"A deduplicated action's repeats end within the time for which its system remembers keys. Until then they go on.",
 
 	// Rulings and tractors.
 	"What a tractor records after a reboot with no link is dated at its first link. Until then late work may go unflagged, and a `WORKING` counts from when it stopped.",

@@ -20,6 +20,10 @@ import (
 type Target struct {
 	// URL is sent each commitment's body, by POST.
 	URL string
+	// System, if set, is the id that the outside system states in each answer.
+	System string
+	// RemembersKeys is how long a target that is deduplicated surely does.
+	RemembersKeys time.Duration
 	// MovedFrom, if set, is a URL that the same system had before.
 	MovedFrom string
 	// Counts makes the target a Counter, and the rest but Repeat and the bounds on calls is then ignored.

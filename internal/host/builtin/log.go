@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/tessel-freight/tessel"
@@ -26,11 +27,11 @@ const (
 // Log returns the kind "log". Each target is an action, under the target's name.
 func Log(targets map[string]Target) tessel.Hostable {
 	l := &logKind{targets: map[string]kind.Performer{}, repeats: map[string]tesselv1.Repeat{}, limits: map[string]kind.Limits{}, offline: map[string]bool{}}
-	l.within = map[string]time.Duration{}
+	l.within, l.systems = map[string]time.Duration{}, map[string]kind.System{}
 	for name, target := range targets {
 		l.targets[name], l.repeats[name] = newCaller(target), target.Repeat
 		limits := kind.Limits{MinCalls: target.MinCalls, MaxCalls: target.MaxCalls, TotalCalls: target.TotalCalls, Timeout: cmp.Or(target.Timeout, sender.DefaultTimeout)}
-		l.within[name] = target.ReportWithin
+		l.within[name], l.systems[name] = target.ReportWithin, target.system(name)
 		if target.StartsOffline {
 			l.offline[name], l.repeats[name] = true, tesselv1.Repeat_HARMLESS
 		}
@@ -46,14 +47,14 @@ type logKind struct {
 	targets map[string]kind.Performer
 	repeats map[string]tesselv1.Repeat
 	limits  map[string]kind.Limits
+	systems map[string]kind.System
 	within  map[string]time.Duration
 	// offline has the targets that start offline.
 	offline map[string]bool
 }
 
 func (l *logKind) Hosted() kind.Hosted {
-	present, former := l.addresses()
-	return kind.Hosted{Addresses: present, FormerAddresses: former, Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, Show: show}
+	return kind.Hosted{Systems: maps.Clone(l.systems), Kind: l, Performers: l.targets, Repeats: l.repeats, Limits: l.limits, ReportWithin: l.within, Show: show}
 }
 
 func (*logKind) Name() string { return subject.LogKind }

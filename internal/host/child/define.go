@@ -49,7 +49,7 @@ func (a *App) defineKind(d kindDefinition) (kind.Hosted, error) {
 		Kind: k, ForReaders: &forReaders, Code: code, Build: a.description.Build, Trouble: a.recentTrouble, Show: show, CopiesState: true,
 		Maker: (a.files ^ xxhash.Sum64String(a.description.Build+k.outline.Kind)) | 1, SameState: sameState, OtherApply: k.otherApply,
 		Performers: map[string]kind.Performer{}, Aliases: map[string]string{}, Limits: map[string]kind.Limits{}, Repeats: map[string]tesselv1.Repeat{},
-		ReportWithin: map[string]time.Duration{}, Away: a.awaitsChild,
+		ReportWithin: map[string]time.Duration{}, Systems: map[string]kind.System{}, Away: a.awaitsChild,
 	}
 	mistakes := []error{subject.CheckLabel("the name", d.Name)}
 	if d.Version == 0 || !json.Valid([]byte(d.Initial)) {
@@ -103,11 +103,18 @@ func (k *childKind) addAction(hosted *kind.Hosted, action actionDefinition) erro
 	if err := kind.CheckReportWithin(within); within != 0 && err != nil {
 		return fmt.Errorf("action %q: reportsWithinMs: %w", action.Name, err)
 	}
+	system := kind.System{Name: action.System, Call: kind.PerformerAddress(action.Address), Window: time.Duration(action.RemembersKeysMS) * time.Millisecond}
+	if err := kind.CheckSystemName(system.Name); err != nil {
+		return fmt.Errorf("action %q: %w; a URL goes in address", action.Name, err)
+	}
+	if err := kind.CheckWindow(system.Window); repeat == tesselv1.Repeat_DEDUPLICATED && err != nil {
+		return fmt.Errorf("action %q is deduplicated, so it needs remembersKeysMs: %w", action.Name, err)
+	}
 	for _, alias := range action.Aliases {
 		hosted.Aliases[alias] = action.Name
 	}
 	for _, name := range action.names() {
-		k.actions[name], hosted.ReportWithin[name] = &action, within
+		k.actions[name], hosted.ReportWithin[name], hosted.Systems[name] = &action, within, system
 		hosted.Performers[name], hosted.Limits[name], hosted.Repeats[name] = performer{k, action.Check}, calls, repeat
 	}
 	return nil

@@ -39,6 +39,9 @@ type actionDefinition struct {
 	MaxCalls        int    `json:"maxCalls"`
 	LongestCallMS   int64  `json:"longestCallMs"`
 	ReportsWithinMS int64  `json:"reportsWithinMs"`
+	RemembersKeysMS int64  `json:"remembersKeysMs"`
+	System          string `json:"system"`
+	Address         string `json:"address"`
 	// These say which of the optional functions it has.
 	Check   bool `json:"check"`
 	Settled bool `json:"settled"`

@@ -136,7 +136,8 @@ func (d *Draft) release(c *tesselv1.Commitment) {
 	})
 	if change != nil {
 		change.ReportWithinMs = cmp.Or(uint32(d.host.ReportWithin(c).Milliseconds()), c.Promise.ReportWithinMs)
-		change.KeySpelling, change.SentTo = d.host.KeySpelling(c), d.host.SendsTo(c)
+		change.KeySpelling = d.host.KeySpelling(c)
+		d.host.Address(c.Promise, change)
 		d.take(change)
 	}
 }

@@ -25,8 +25,8 @@ type Host interface {
 	MayRelease(c *tesselv1.Commitment) bool
 	// ReportWithin is 0 for a commitment that it has let be released, unless its action is long.
 	ReportWithin(c *tesselv1.Commitment) time.Duration
-	// SendsTo is the sent_to of such a commitment, if it is released now.
-	SendsTo(c *tesselv1.Commitment) uint64
+	// Address notes in a change that opens or releases a promise which outside system this host would call for it.
+	Address(promise *tesselv1.Promise, change *commitment.Change)
 	// KeySpelling is how the performer of such a commitment writes keys now.
 	KeySpelling(c *tesselv1.Commitment) uint32
 	// Format is the newest that a step may have.

@@ -195,7 +195,12 @@ func (d *Draft) add(out *kind.Output) {
 		d.view.putTimer(shard.HeldAs(entry, timer))
 	}
 	for _, open := range out.Opens {
-		d.take(commitment.Promise(open.ID, open.Promise))
+		change := commitment.Promise(open.ID, open.Promise)
+		// A restore or an abandonment may lose its release, and a check of its key can still cancel it.
+		if open.Promise.Key != "" && d.host.Format() >= commitment.NamesSystems {
+			d.host.Address(open.Promise, change)
+		}
+		d.take(change)
 	}
 	d.cancels = append(d.cancels, out.Cancels...)
 	if out.Retire {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/subject"
@@ -200,6 +201,14 @@ func (t Target) check(name string) error {
 	}
 	if err := kind.CheckReportWithin(t.ReportWithin); err != nil && t.ReportWithin != 0 {
 		mistakes = append(mistakes, fmt.Errorf("the report_within of target %q: %w", name, err))
+	}
+	if err := kind.CheckSystemName(t.System); err != nil {
+		mistakes = append(mistakes, fmt.Errorf("target %q: %w", name, err))
+	}
+	if deduplicated := Repeats[t.Repeat] == tesselv1.Repeat_DEDUPLICATED; !deduplicated && t.RemembersKeys != 0 {
+		mistakes = append(mistakes, fmt.Errorf("target %q has remembers_keys, which is only for repeat: deduplicated", name))
+	} else if err := kind.CheckWindow(t.RemembersKeys); deduplicated && err != nil {
+		mistakes = append(mistakes, fmt.Errorf("target %q is deduplicated, so it needs remembers_keys, such as 24h: %w", name, err))
 	}
 	if t.AcceptedIsDone && t.ReportWithin != 0 {
 		mistakes = append(mistakes, fmt.Errorf("target %q has both report_within and accepted_is_done, which say opposite things of a 202", name))

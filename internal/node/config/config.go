@@ -106,6 +106,8 @@ type Site struct {
 // Target is an outside system that takes commitments as HTTP calls.
 type Target struct {
 	URL string `yaml:"url"`
+	// System is the id that the outside system states in each answer. Without it, the system is known only by its URLs.
+	System string `yaml:"system,omitempty"`
 	// MovedFrom is a URL that the same system had before, so that calls which went there can be checked and repeated here.
 	MovedFrom string `yaml:"moved_from,omitempty"`
 	// CheckURL is asked about a call in doubt. Without it, only a late report
@@ -134,6 +136,8 @@ type Target struct {
 	InsecurePassword bool `yaml:"insecure_password,omitempty"`
 	// Repeat is a key of Repeats.
 	Repeat string `yaml:"repeat,omitempty"`
+	// RemembersKeys is how long a target that is deduplicated surely drops the repeats of a key.
+	RemembersKeys time.Duration `yaml:"remembers_keys,omitempty"`
 	// StartsOffline has a tractor, and no server, call it with no link and no lease.
 	StartsOffline bool `yaml:"starts_offline,omitempty"`
 	// ReportWithin lets it accept a call by a 202, and report later.

@@ -48,6 +48,8 @@ export interface Call<A> extends Owed<A> {
   idempotencyKey: string;
   /** An outside system can refuse a call below the subject's highest epoch so far. */
   epoch: number;
+  /** The action's. Name it in each request, and believe no check's answer that does not state it. `post` does both. */
+  system?: string;
   /** What the outside system reports with, if the action has `reportsWithinMs`. */
   token?: string;
   /** Aborts when the host stops waiting. */
@@ -85,6 +87,15 @@ export interface ActionOptions<S, A> extends History<A> {
   overdue?(d: Decision, state: Frozen<S>, owed: Owed<A>): void;
   /** Has it sent again after an unknown outcome, since the outside system drops repeats of a key, or they do no harm. */
   repeat?: 'deduplicated' | 'harmless';
+  /** Required with `repeat: 'deduplicated'`: how long the outside system surely remembers a key. Repeats end after half of that. */
+  remembersKeysMs?: number;
+  /**
+   * The id that the outside system states itself. No other system may close a key of this action, or is sent a repeat.
+   * With neither this nor `address`, a doubt after a crash ends only if the work is found done.
+   */
+  system?: string;
+  /** For a system that states no id: the URL or other text from which `do` and `check` take where they go. Only its hash is saved. */
+  address?: string;
   /** Only a tractor may start it. */
   onBoard?: boolean;
   /** A tractor starts it with no link and no lease. It implies `onBoard` and `repeat: 'harmless'`. */
@@ -155,9 +166,13 @@ export class Action<A> {
   /** @internal */
   describe() {
     const { reportsWithinMs, repeat, onBoard, startsOffline, minCalls, maxCalls, longestCallMs, check, settled, overdue } = this.options;
+    const { system, address, remembersKeysMs } = this.options;
     return {
       ...this.#form.describe(),
       repeat,
+      remembersKeysMs,
+      system,
+      address,
       onBoard,
       startsOffline,
       minCalls,

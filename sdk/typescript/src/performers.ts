@@ -37,7 +37,7 @@ export class Performance {
     const action = find(kind.actions, 'action', commitment.action);
     let call: Call<unknown>;
     try {
-      call = this.#callOf(action.decode(commitment));
+      call = this.#callOf(action.decode(commitment), action.options.system);
     } catch (error) {
       return { ending: 'notSent', reason: explain(error), unreadable: true };
     }
@@ -78,7 +78,7 @@ export class Performance {
     return this.#aborter;
   }
 
-  #callOf(owed: Owed<unknown>): Call<unknown> {
+  #callOf(owed: Owed<unknown>, system?: string): Call<unknown> {
     const { subject, idempotencyKey, epoch, token } = this.request.commitment;
     const signal = () => this.aborter.signal;
     return {
@@ -87,6 +87,7 @@ export class Performance {
       idempotencyKey,
       epoch,
       token,
+      system,
       checkLease: async () => {
         await this.#checkLease();
         this.#cleared++;

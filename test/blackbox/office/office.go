@@ -180,7 +180,7 @@ func define(k *tessel.Kind[tally], hear mailboxes) map[string]*action {
 			overdue.Record(d, Ending{ID: o.ID})
 		})
 	}
-	actions[Ledger].Deduplicated()
+	actions[Ledger].Deduplicated(24 * time.Hour)
 	actions[Sensor].Harmless()
 	tessel.CommandWithReply(k, "append", func(d *tessel.Decision, t tally, a Append) (tally, error) {
 		for _, n := range a.Events {

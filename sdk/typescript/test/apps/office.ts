@@ -67,6 +67,8 @@ function define(name: string) {
     };
     return kind.action<unknown>(target, {
       repeat,
+      remembersKeysMs: 86_400_000,
+      address: target,
       do: async (call) => void (await ask(call, target, 'offer')),
       check: target === 'sensor' ? undefined : check,
       settled(d, _, { id, fulfilled, payload, deadline }) {

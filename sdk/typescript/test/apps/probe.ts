@@ -49,11 +49,12 @@ const settled = (d: Decision, _: unknown, o: Outcome<string>) =>
 const call = probe.action('call', {
   do: ask(''),
   check: ask('?check'),
+  address: 'the crane',
   settled,
   overdue: (d, _, { id }) => noted.record(d, `overdue ${id}`),
 });
 const sense = probe.action('sense', { do: ask(''), settled, repeat: 'harmless' });
-const drive = probe.action('drive', { do: ask(''), check: ask('?check'), settled, reportsWithinMs: 3_600_000 });
+const drive = probe.action('drive', { do: ask(''), check: ask('?check'), settled, reportsWithinMs: 3_600_000, address: 'the crane' });
 
 const harms = {
   exit: () => process.exit(3),

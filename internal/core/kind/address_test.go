@@ -1,0 +1,33 @@
+package kind
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel/internal/core/version"
+)
+
+func TestALoopbackAddressIsAnotherSystemOnEachMachine(t *testing.T) {
+	own := machine
+	t.Cleanup(func() { machine = own })
+	on := func(name, text string) Address {
+		machine = func() string { return name }
+		return PerformerAddress(text)
+	}
+	for text, shared := range map[string]bool{
+		"http://127.0.0.1:9000/lift": false, "http://[::1]/": false, "localhost:9000": false, "http://cranes.example": true, "cranes:9000": true, "the quay's cranes": true,
+	} {
+		recorded := on("tractor-1", text).Mark(version.Current)
+		require.True(t, on("tractor-1", text).Has(recorded), text)
+		require.Equal(t, shared, on("s1", text).Has(recorded), text)
+		require.False(t, on("tractor-1", text+"1").Has(recorded), text)
+	}
+}
+
+func TestATargetKnowsTheAddressThatVersion6Recorded(t *testing.T) {
+	address := TargetAddress("crane", "http://127.0.0.1:9000/lift")
+	require.True(t, address.Has(address.Mark(6)))
+	require.True(t, address.Has(address.Mark(6)|1), "a tractor recorded it")
+	require.Zero(t, PerformerAddress("http://cranes.example").Mark(6), "version 6 would take it for a target's")
+}
