@@ -15,6 +15,7 @@ type history struct {
 	aliases  []string
 	upgrades []upgrade
 	lenient  bool
+	internal bool
 }
 
 type upgrade struct {
@@ -77,6 +78,11 @@ func IgnoreUnknownFields() Option {
 	return func(h *history) { h.lenient = true }
 }
 
+// Internal keeps a command for timers and for messages from other subjects. A caller that sends it is refused as forbidden.
+func Internal() Option {
+	return func(h *history) { h.internal = true }
+}
+
 // role is what a type is used for, which sets the rules for storing it.
 type role struct {
 	noun      string
@@ -116,6 +122,9 @@ func defineSchema[T, S any](k *Kind[S], r role, name string, options []Option) *
 	var err error
 	s.codec, err = newCodec[T](r)
 	s.lenient = h.lenient
+	if h.internal {
+		k.internal = append(k.internal, s.names...)
+	}
 	if err = errors.Join(err, r.allow(h), s.adopt(h.upgrades)); err != nil {
 		k.must(fmt.Errorf("%s: %w", s, err))
 	}
@@ -128,8 +137,8 @@ func (r role) allow(h history) error {
 		return errors.New("a kind takes no Alias, since its name is part of each subject's id")
 	case !r.versioned && (h.version != 1 || len(h.upgrades) > 0):
 		return errors.New("a command takes no Version or Upgrade; give a new form a new name")
-	case h.lenient && r != commandRole:
-		return errors.New("only a command takes IgnoreUnknownFields")
+	case (h.lenient || h.internal) && r != commandRole:
+		return errors.New("only a command takes IgnoreUnknownFields or Internal")
 	case h.version == 0:
 		return errors.New("versions count from 1")
 	}

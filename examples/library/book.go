@@ -50,7 +50,7 @@ var giveBack = tessel.Command(books, "return", func(d *tessel.Decision, b Book, 
 })
 
 var fallDue = tessel.Command(books, "fall-due", func(d *tessel.Decision, b Book, _ struct{}) error {
-	if d.Timer() != dueTimer { // Any caller may send any command.
+	if d.Timer() != dueTimer {
 		return tessel.Refuse("not_due", "only the book's own timer says when it is due")
 	}
 	fine.Tell(d, members.Subject(d.Site(), b.Member), Fine{Book: d.Name(), Cents: fineCents})

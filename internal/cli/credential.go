@@ -50,6 +50,7 @@ func issueCommand() *cobra.Command {
 	flags.StringVar(&id.Site, "site", "", "a server's or worker's site")
 	flags.StringVar(&id.Subject, "subject", "", "the one subject that a tractor may host")
 	sendTo := flags.StringArray("send-to", nil, "what a tractor's messages may address besides its own subject, as [COMMAND@]SITE/KIND/NAME with * for any; repeat it for more")
+	systems := flags.StringArray("system", nil, "whose work a credential of the role report may report on: a system's id, or SITE/KIND/ACTION; repeat it for more")
 	hosts := flags.StringSlice("host", nil, "a server's names and addresses, which curl and the like check")
 	days := flags.Int("days", int(ca.DefaultLife/day), "how long it lasts")
 	out := flags.StringP("out", "o", "", "the file, which must not exist (default NAME.pem)")
@@ -58,6 +59,7 @@ func issueCommand() *cobra.Command {
 			return fmt.Errorf("--days must be from 1 to %d", maxDays)
 		}
 		id.Role, id.Name, id.SendTo = pki.Role(args[0]), args[1], pki.ReachOf(*sendTo...)
+		id.Systems = pki.SystemsOf(*systems...)
 		return id.Check()
 	}
 	cmd.RunE = action(func(cmd *cobra.Command, _ []string) error {
@@ -146,7 +148,7 @@ func listCredentials(out io.Writer, records []ca.Record) error {
 		if r.Revoked {
 			expires = "revoked"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", render.Text(r.Name), r.Role, render.Text(cmp.Or(r.Site, r.Subject, "-")),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", render.Text(r.Name), r.Role, render.Text(cmp.Or(r.Site, r.Subject, r.Systems.String(), "-")),
 			render.Text(r.Cluster), expires, r.Serial, render.Text(cmp.Or(strings.Join(r.Hosts, ","), "-")), render.Text(cmp.Or(r.SendTo.String(), "-")))
 	}
 	return table.Flush()

@@ -423,7 +423,7 @@ func TestAReportersCredentialDoesNothingElse(t *testing.T) {
 		tr := y.tractor("t1")
 		tr.dock()
 		tr.awaitAshore()
-		agv := y.Client(client.WithCredential(pkitest.File(t, y.Authority.Issue(pki.Identity{Role: pki.Report, Name: "agv"}))))
+		agv := y.Client(client.WithCredential(pkitest.File(t, y.Authority.Issue(pki.Identity{Role: pki.Report, Systems: pki.AnySystem, Name: "agv"}))))
 		for name, through := range map[string]*client.Client{"agv": agv, "t1": tr.onBoard()} {
 			id, token := tr.accepted(name, "")
 			y.told(through.ReportDone(y.ctx, token, nil))
@@ -433,6 +433,25 @@ func TestAReportersCredentialDoesNothingElse(t *testing.T) {
 		require.True(t, refusal.Is(err, refusal.Forbidden), err)
 		_, err = agv.API().Describe(y.ctx, &tesselv1.DescribeRequest{Subject: tr.subject})
 		require.True(t, refusal.Is(err, refusal.Forbidden), err)
+	}, withTLS)
+}
+
+func TestAReporterSettlesOnlyItsOwnSystemsWork(t *testing.T) {
+	inYard(t, 1, func(t *testing.T, y *yard) {
+		tr := y.tractor("t1")
+		tr.dock()
+		tr.awaitAshore()
+		id, token := tr.accepted("job", "")
+		reporterOf := func(system string) *client.Client {
+			return y.Client(client.WithCredential(pkitest.File(t, y.Authority.Issue(pki.Identity{Role: pki.Report, Systems: pki.SystemsOf(system), Name: "agv"}))))
+		}
+		action := tr.commitment(id).Promise.Action
+		for _, other := range []string{"scales", "elsewhere/log/" + action} {
+			_, err := reporterOf(other).ReportFailed(y.ctx, token, "it is not mine")
+			require.True(t, refusal.Is(err, refusal.Forbidden), err)
+		}
+		y.told(reporterOf(y.Name+"/log/"+action).ReportDone(y.ctx, token, nil))
+		require.Nil(t, tr.awaitState(id, fulfilled).Contradiction)
 	}, withTLS)
 }
 

@@ -25,6 +25,7 @@ type hostedKind struct {
 	away           func() bool
 	code           *tesselv1.KindCode
 	actions        map[string]*action
+	internal       []string
 	hasLongActions bool
 	slowness       slowness
 	size           usualSize
@@ -71,6 +72,7 @@ func (action *action) barred() error {
 
 func newHostedKind(hosted kind.Hosted, e *executor.Executor, mayCall func() error) *hostedKind {
 	k := &hostedKind{Kind: hosted.Kind, code: hosted.Code, copiesState: hosted.CopiesState, show: hosted.Show, trouble: hosted.Trouble, away: hosted.Away, actions: map[string]*action{}}
+	k.internal = hosted.Internal
 	k.apart, k.forReaders = hosted.Trouble != nil, hosted.ForReaders
 	if k.forReaders == nil {
 		k.forReaders = hosted.Kind
@@ -106,6 +108,9 @@ func (h *Host) HeldBack(kind, action, destination string) bool {
 func (a *incarnation) KeySpelling(c *tesselv1.Commitment) uint32 {
 	return kind.KeySpelling(a.kind.actions[c.Promise.Action].Performer)
 }
+
+// Internal implements decide.Host.
+func (a *incarnation) Internal(command string) bool { return slices.Contains(a.kind.internal, command) }
 
 // Offer implements executor.Waiter.
 func (a *incarnation) Offer(offer executor.Offer) {

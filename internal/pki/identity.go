@@ -49,11 +49,13 @@ type Identity struct {
 	Subject string
 	// SendTo is what a tractor's messages may address.
 	SendTo Reach
+	// Systems is those whose work a credential of the role Report may report on.
+	Systems Systems
 }
 
 // Is reports whether two credentials are of one holder, whatever their reach.
 func (id Identity) Is(other Identity) bool {
-	id.SendTo = other.SendTo
+	id.SendTo, id.Systems = other.SendTo, other.Systems
 	return id == other
 }
 
@@ -75,6 +77,12 @@ func (id Identity) Check() error {
 	}
 	if id.SendTo != "" && id.Role != Tractor {
 		return errors.New("only a tractor's credential names what it may send to")
+	}
+	if id.Role != Report && id.Systems != "" {
+		return errors.New("only a credential of the role report names systems")
+	}
+	if err := id.Systems.check(); id.Role == Report && err != nil {
+		return err
 	}
 	switch id.Role {
 	case Read, Send, Operate, Report:
@@ -102,6 +110,9 @@ const (
 
 func (id Identity) uri() *url.URL {
 	fields := url.Values{"role": {string(id.Role)}, "name": {id.Name}, "site": {id.Site}, "subject": {id.Subject}, "send_to": {string(id.SendTo)}}
+	if id.Role == Report {
+		fields.Set("systems", string(id.Systems))
+	}
 	return &url.URL{Scheme: uriScheme, Opaque: uriFormat, RawQuery: fields.Encode()}
 }
 
@@ -109,9 +120,12 @@ func identityOf(certificate *x509.Certificate) (Identity, error) {
 	for _, uri := range certificate.URIs {
 		if uri.Scheme == uriScheme && uri.Opaque == uriFormat {
 			fields := uri.Query()
-			id := Identity{Role(fields.Get("role")), fields.Get("name"), fields.Get("site"), fields.Get("subject"), Reach(fields.Get("send_to"))}
+			id := Identity{Role(fields.Get("role")), fields.Get("name"), fields.Get("site"), fields.Get("subject"), Reach(fields.Get("send_to")), Systems(fields.Get("systems"))}
 			if id.Role == Tractor && !fields.Has("send_to") {
 				id.SendTo = Everywhere
+			}
+			if id.Role == Report && !fields.Has("systems") {
+				id.Systems = AnySystem
 			}
 			return id, id.Check()
 		}

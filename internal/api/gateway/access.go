@@ -149,6 +149,15 @@ func (p *proof) introduce(ctx context.Context) context.Context {
 // allow decides a call of whoever ctx is from.
 func allow(ctx context.Context, call string) *tesselv1.Refusal { return connOf(ctx).proof.allow(call) }
 
+// allowReport keeps one outside system from settling another's work. c may be nil.
+func allowReport(ctx context.Context, c *tesselv1.Commitment) error {
+	id, proved := pki.Caller(ctx)
+	if c == nil || !proved || id.Role != pki.Report || id.Systems.Has(c.System, c.Subject, c.Promise.GetAction()) {
+		return nil
+	}
+	return refusal.New(refusal.Forbidden, "%v may report only on the work of %s, which this is not", id, id.Systems)
+}
+
 // guardRoute puts a hand-written route under the table.
 func guardRoute(serve runtime.HandlerFunc) runtime.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request, path map[string]string) {

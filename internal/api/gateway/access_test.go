@@ -83,6 +83,8 @@ func (g *guarded) credential(role pki.Role) []byte {
 		id.Site = "north"
 	case pki.Tractor:
 		id.Subject = tractor
+	case pki.Report:
+		id.Systems = pki.AnySystem
 	}
 	return g.authority.Issue(id)
 }

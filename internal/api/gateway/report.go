@@ -99,6 +99,9 @@ func (s *service) reportAtSite(ctx context.Context, subject string, report *tess
 		}
 	}
 	first, format := seen.GetCommitment(), seen.GetJudgedBy()
+	if refused := allowReport(ctx, first); refused != nil {
+		return nil, refused
+	}
 	if strays(seen, err) {
 		outside.Stray = true
 		s.monitor.noteStray(subject, report)

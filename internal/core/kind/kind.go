@@ -143,6 +143,8 @@ type Hosted struct {
 	CallsAtOnce int
 	// Limits has what the application says of its actions' calls.
 	Limits map[string]Limits
+	// Internal has the commands that only timers and messages may send, with their aliases.
+	Internal []string
 	// Systems has what is declared of the outside system of each action.
 	Systems map[string]System
 	// Repeats has the actions that may be sent again after an unknown outcome.

@@ -49,7 +49,7 @@ func (a *App) defineKind(d kindDefinition) (kind.Hosted, error) {
 		Kind: k, ForReaders: &forReaders, Code: code, Build: a.description.Build, Trouble: a.recentTrouble, Show: show, CopiesState: true,
 		Maker: (a.files ^ xxhash.Sum64String(a.description.Build+k.outline.Kind)) | 1, SameState: sameState, OtherApply: k.otherApply,
 		Performers: map[string]kind.Performer{}, Aliases: map[string]string{}, Limits: map[string]kind.Limits{}, Repeats: map[string]tesselv1.Repeat{},
-		ReportWithin: map[string]time.Duration{}, Systems: map[string]kind.System{}, Away: a.awaitsChild,
+		ReportWithin: map[string]time.Duration{}, Systems: map[string]kind.System{}, Internal: d.Internal, Away: a.awaitsChild,
 	}
 	mistakes := []error{subject.CheckLabel("the name", d.Name)}
 	if d.Version == 0 || !json.Valid([]byte(d.Initial)) {

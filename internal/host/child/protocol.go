@@ -12,10 +12,12 @@ type description struct {
 }
 
 type kindDefinition struct {
-	Name     string             `json:"name"`
-	Initial  string             `json:"initial"`
-	Version  uint32             `json:"version"`
-	Commands []string           `json:"commands"`
+	Name     string   `json:"name"`
+	Initial  string   `json:"initial"`
+	Version  uint32   `json:"version"`
+	Commands []string `json:"commands"`
+	// Internal has those of them that callers may not send.
+	Internal []string           `json:"internal"`
 	Events   []form             `json:"events"`
 	Actions  []actionDefinition `json:"actions"`
 }

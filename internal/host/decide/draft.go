@@ -29,6 +29,8 @@ type Host interface {
 	Address(promise *tesselv1.Promise, change *commitment.Change)
 	// KeySpelling is how the performer of such a commitment writes keys now.
 	KeySpelling(c *tesselv1.Commitment) uint32
+	// Internal reports whether only timers and messages may send a command.
+	Internal(command string) bool
 	// Format is the newest that a step may have.
 	Format() uint32
 	// OnTractor reports whether the subject's steps are provisional.

@@ -129,6 +129,9 @@ func (d *Draft) failed(refused *tesselv1.Refusal, own bool) bool {
 func (d *Draft) try() (_ *tesselv1.Refusal, own bool, _ error) {
 	d.in.Subject, d.in.Position, d.in.Now, d.in.NewID = d.view.subject, d.view.position, d.now, d.newID
 	d.in.OnBoard, d.in.TimeInDoubt, d.out = d.host.Self().IsTractor(), d.undated != nil, kind.Output{}
+	if d.decidesRequest() && d.host.Internal(d.in.Command) {
+		return refusal.New(refusal.Forbidden, "command %q is only for timers and for messages from other subjects", d.in.Command), true, nil
+	}
 	// A commitment that this step opened has another id at each try, so the handler that opened it answers for it.
 	if d.in.Settled.GetOpenedAt() != d.step.Entry.Position {
 		if deadly := d.host.Deciding(&d.in, d.step.Entry.Takes != 0 || d.in.Timer != ""); deadly != nil {
@@ -196,8 +199,8 @@ func (d *Draft) add(out *kind.Output) {
 	}
 	for _, open := range out.Opens {
 		change := commitment.Promise(open.ID, open.Promise)
-		// A restore or an abandonment may lose its release, and a check of its key can still cancel it.
-		if open.Promise.Key != "" && d.host.Format() >= commitment.NamesSystems {
+		// Its release may be lost or unsynced when a check of its key, or a report, comes.
+		if (open.Promise.Key != "" || open.Promise.ReportWithinMs > 0) && d.host.Format() >= commitment.NamesSystems {
 			d.host.Address(open.Promise, change)
 		}
 		d.take(change)

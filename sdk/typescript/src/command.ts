@@ -4,6 +4,13 @@ import { Unreadable } from './errors.js';
 import { encode, synchronous } from './json.js';
 import type { Timer } from './protocol.js';
 
+export interface CommandOptions {
+  /** Its earlier names. */
+  aliases?: string[];
+  /** Keeps it for timers and for messages from other subjects. A caller that sends it is refused as `forbidden`. */
+  internal?: boolean;
+}
+
 /** A request that takes a C, and replies with an R. */
 export class Command<C, R> {
   readonly kind: string;

@@ -1,7 +1,7 @@
 export type { Action, ActionOptions, Basis, Call, Outcome, Owed, Terms } from './action.js';
 export { accepted } from './action.js';
 export { Client, type Receipt, type Reported, type SendOptions, type Settlement, type SubjectState } from './client.js';
-export type { Command } from './command.js';
+export type { Command, CommandOptions } from './command.js';
 export type { Decision } from './decision.js';
 export { type Again, Failed, NotSent, OutcomeUnknown, Refusal, TryLater } from './errors.js';
 export type { Event } from './event.js';

@@ -1,6 +1,6 @@
 import type { StandardSchemaV1 } from '@standard-schema/spec';
 import { Action, type ActionOptions } from './action.js';
-import { Command } from './command.js';
+import { Command, type CommandOptions } from './command.js';
 import { type Decision, text } from './decision.js';
 import { Event } from './event.js';
 import { Form, type History } from './form.js';
@@ -13,6 +13,7 @@ export class Kind<S extends object> {
   readonly events = new Map<string, Event<unknown>>();
   /** @internal */
   readonly commands = new Map<string, Command<unknown, unknown>>();
+  readonly #internal: string[] = [];
   /** @internal */
   readonly actions = new Map<string, Action<unknown>>();
   /** @internal */
@@ -47,10 +48,11 @@ export class Kind<S extends object> {
     name: string,
     schema: StandardSchemaV1<C, Checked>,
     handle: (d: Decision, state: Frozen<S>, command: Checked) => R,
-    history: { aliases?: string[] } = {},
+    options: CommandOptions = {},
   ): Command<C, R> {
     if (!schema?.['~standard'] || typeof handle !== 'function') throw new TypeError(`command "${name}" needs a schema and a handler`);
-    return this.#register(this.commands, new Command(this.name, name, schema, handle), history.aliases);
+    if (options.internal) this.#internal.push(name, ...(options.aliases ?? []));
+    return this.#register(this.commands, new Command(this.name, name, schema, handle), options.aliases);
   }
 
   /** Defines an action, whose payload is an A. */
@@ -72,6 +74,7 @@ export class Kind<S extends object> {
       ...this.form.describe(),
       initial: this.#initial,
       commands: [...this.commands.keys()],
+      internal: this.#internal,
       events: [...new Set(this.events.values())].map((event) => event.describe()),
       actions: [...new Set(this.actions.values())].map((action) => action.describe()),
     };
