@@ -190,7 +190,7 @@ func (d *dev) suggestCommands() {
   curl http://%[2]s/v1/journal/%[1]s
   curl %[3]s   # the calls that the crane has had
   kill -9 %[4]d   # %[5]s's subjects move, and it is started again
-  tessel subject send %[6]s append '{"events":[{"type":"moved"}]}' --server %[7]s --api-token-file %[8]s   # on board, offline too
+  tessel subject send %[6]s append '{"events":[{"type":"moved"}]}' --id move-1 --server %[7]s --api-token-file %[8]s   # on board, offline too
   tessel host list
 
 Press Ctrl-C to stop.

@@ -44,7 +44,7 @@ func sendCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "send SUBJECT COMMAND [DATA | -]", Short: "Ask a subject to run a command", Args: cobra.RangeArgs(2, 3),
 		Long:    "Ask a subject, named site/kind/name, to run a command. With -, the data comes from standard input.",
-		Example: `  tessel subject send yard/log/tractor-17 append '{"events":[{"type":"parked"}]}'`,
+		Example: `  tessel subject send yard/log/tractor-17 append '{"events":[{"type":"parked"}]}' --id park-1`,
 	}
 	id := cmd.Flags().String("id", "", "the request's id; sending it again gets the first result (default: a new UUIDv7)")
 	firstSent := cmd.Flags().String("first-sent", "", "with --id: the `TIME` at which it was first sent, in RFC 3339, or now if it never was")
