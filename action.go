@@ -131,6 +131,7 @@ func Deadline(by time.Time) OweOption {
 
 // Key claims an idempotency key for the whole site, across all kinds. Of the
 // commitments with one key, only one ever takes effect. The others are cancelled.
+// On a cluster of several sites, the action's [Performer] needs a KeyHome.
 func Key(key string) OweOption {
 	return func(p *tesselv1.Promise) error {
 		p.Key = key

@@ -59,8 +59,8 @@ func (k *Kind[S]) Bind(bindings ...Binding[S]) (Hostable, error) {
 		case performers[b.action.Name()].performer != nil:
 			return nil, fmt.Errorf("tessel: kind %q: action %q is bound twice", k.name, b.action.Name())
 		}
-		if err := kind.CheckSystemName(b.system.Name); err != nil {
-			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q: %w; a URL goes in Address", k.name, b.action.Name(), err)
+		if err := b.system.CheckNames(); err != nil {
+			return nil, fmt.Errorf("tessel: kind %q: the performer of action %q: %w", k.name, b.action.Name(), err)
 		}
 		b.system.Window = b.action.keyWindow()
 		performers[b.action.Name()] = b

@@ -50,12 +50,22 @@ func Lookup[S, A any](k *Kind[S], name string, found func(d *Decision, state S, 
 // Ask adds a question about a [Key] to a decision, and returns its id. If the key is
 // unused, asking closes it: a tractor that is still on its way will be turned away. Give it the action's [Destination], if that has one.
 //
-// The key is that of the asking subject's site. The finding says nothing of a commitment in another site.
+// On a cluster of several sites the decision is refused: use [LookupType.AskAbout].
 func (l *LookupType[S, A]) Ask(d *Decision, key string, payload A, options ...OweOption) string {
 	return l.action.Owe(d, payload, append(slices.Clip(options), func(p *tesselv1.Promise) error {
 		p.LooksUp = key
 		return subject.CheckName("a key", key)
 	})...)
+}
+
+// AskAbout is [LookupType.Ask] with the id of the subject that has the key, or was offered it. The decision
+// is refused if that is in another site, whose keys this one cannot ask about.
+func (l *LookupType[S, A]) AskAbout(d *Decision, owner, key string, payload A, options ...OweOption) string {
+	_, err := subject.Parse(owner)
+	d.check(err)
+	id := l.Ask(d, key, payload, options...)
+	d.out.Opens[len(d.out.Opens)-1].Owner = owner
+	return id
 }
 
 // At pairs the lookup with the performer of the action that it asks about, for [Kind.Bind]. It uses its Check, and its System or Address.

@@ -21,6 +21,8 @@ type Performer[A any] struct {
 	// System is the id that the outside system states itself, as a label: see [Call.System]. It holds wherever that is reached.
 	// If it states none, set Address to the URL or other text from which Do and Check take where they go. Only its hash is saved.
 	System, Address string
+	// KeyHome says whose each [Key] is: that of the one site which it names, or [EachSite]'s own. A cluster of several sites takes no Key without it.
+	KeyHome string
 	// Do starts the action. A nil error fulfils the commitment, [Failed]
 	// cancels it, [NotSent] or [TryLater] has it tried again, and [Accepted] awaits a report. Any other error
 	// leaves it in doubt. Do is then called for it again only after proof that
@@ -40,8 +42,11 @@ type Performer[A any] struct {
 	LongestCall time.Duration
 }
 
+// EachSite is the KeyHome of an action whose keys mean different work in each site, as each terminal's move numbers do.
+const EachSite = kind.EachSite
+
 func (p Performer[A]) system() kind.System {
-	return kind.System{Name: p.System, Call: kind.PerformerAddress(p.Address)}
+	return kind.System{Name: p.System, KeyHome: p.KeyHome, Call: kind.PerformerAddress(p.Address)}
 }
 
 // Call is what a performer is given.

@@ -23,7 +23,7 @@ func Crane(baseURL string) tessel.Performer[Move] {
 			return nil, post(ctx, baseURL+"/lifts/"+url.PathEscape(call.IdempotencyKey)+suffix, call)
 		}
 	}
-	return tessel.Performer[Move]{Address: baseURL, Do: at(""), Check: at("/close")}
+	return tessel.Performer[Move]{Address: baseURL, KeyHome: tessel.EachSite, Do: at(""), Check: at("/close")}
 }
 
 func post(ctx context.Context, to string, call tessel.Call[Move]) error {

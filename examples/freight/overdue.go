@@ -72,7 +72,7 @@ func onOverdueAndSilent(d *tessel.Decision, j Job, _ struct{}) error {
 		return onNoAnswer(d, j, struct{}{})
 	}
 	if j.Lookup == "" {
-		lookupChanged.Record(d, CheckHaul.Ask(d, j.key(d.Subject()), j.Move))
+		lookupChanged.Record(d, CheckHaul.AskAbout(d, Tractors.Subject(d.Site(), j.Takers[0]), j.key(d.Subject()), j.Move))
 	}
 	return nil
 }

@@ -172,7 +172,7 @@ func (t *Tractor) start(site string) (err error) {
 	})
 	t.host = host.New(host.Config{
 		Self: t.self, Shards: 1, Kinds: withinReach(cfg.Kinds, keys), Cluster: watchedShard{localShard{t.ledger, t.uplink}, t.deaths, waits}, Clock: t.ledger.clock, Log: cfg.Log,
-		Format: t.ledger.Format,
+		Format: t.ledger.Format, KeyRules: t.ledger.keyRules.Load,
 	})
 	t.code.watch(t.host)
 	t.parts.AddStop(func() {

@@ -24,6 +24,9 @@ const inTouchBytes = 256 << 10
 // ledger is all that a tractor knows of its subject. What must survive a reboot
 // changes only by a record that goes to the spool, and is rebuilt from those.
 type ledger struct {
+	// keyRules is the site's last word. No chosen key is granted or released without a link, so it need not be stored.
+	keyRules atomic.Pointer[pb.KeyRules]
+
 	*Config
 	self   *tesselv1.Host
 	data   *datadir.Folder

@@ -199,6 +199,7 @@ func (s *steward) look(ctx context.Context, now glance) (*pb.Standing, error) {
 	s.ledger.hearTime(standing, asked)
 	s.ledger.noteHistory(standing)
 	s.ledger.noteFormat(standing.SiteFormat)
+	s.ledger.keyRules.Store(standing.KeyRules)
 	s.tidyDue = false
 	for _, run := range standing.Runs {
 		if run.Id == now.run || run.Id == standing.Authority.GetHolder().GetId() || !s.ledger.vouchesFor(run.Host) {

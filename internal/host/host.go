@@ -48,6 +48,8 @@ type Config struct {
 	HostOfCommand func(kind, command string) string
 	// MayCall says why no performer may be called now, or returns nil. It must be quick, and may be nil.
 	MayCall func() error
+	// KeyRules returns what the site knows of who may choose keys. It must be quick. It and its result may be nil.
+	KeyRules func() *pb.KeyRules
 	// Cores may be nil.
 	Cores env.Cores
 	// Build names the program, so that a subject which killed one is tried on another.
@@ -124,10 +126,11 @@ type Host struct {
 	// failedTimers is the set of alarms that a tractor leaves to the inbox.
 	failedTimers sync.Map
 
-	mayStart func(*tesselv1.Commitment) bool
-	onBoard  func(subject string) bool
-	inquire  func(ctx context.Context, host, subject, commitment string) bool
-	executor *executor.Executor
+	mayStart      func(*tesselv1.Commitment) bool
+	heardKeyRules func() *pb.KeyRules
+	onBoard       func(subject string) bool
+	inquire       func(ctx context.Context, host, subject, commitment string) bool
+	executor      *executor.Executor
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -202,6 +205,7 @@ func New(config Config) *Host {
 		h.cores.count, _ = config.Cores()
 		h.costlyTurns = make(chan struct{}, max(h.cores.count/2, 1))
 	}
+	h.heardKeyRules = config.KeyRules
 	h.provisional, _ = config.Cluster.(Provisional)
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.executor = executor.New(executor.Config{Clock: h.clock, Log: h.log, Go: h.goroutines.Go, OnBoard: h.provisional != nil, Unguarded: config.WithoutBreakers})

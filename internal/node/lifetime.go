@@ -156,7 +156,10 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	for _, hosted := range cfg.Kinds {
 		presence.Kinds = append(presence.Kinds, hosted.Kind.Name())
 	}
-	presence.Targets = membership.Places(cfg.Kinds)
+	presence.Targets, presence.KeyHomes = membership.Places(cfg.Kinds), membership.KeyHomes(cfg.Kinds)
+	if len(n.otherSites()) > 0 {
+		presence.KeyRules = &pb.KeyRules{SeveralSites: true}
+	}
 	presence.Actions = actionNames(cfg.Kinds)
 	presence.Code = kind.Describe(cfg.Kinds)
 	presence.Code.Version = cmp.Or(cfg.SaysVersion, presence.Code.Version)
@@ -217,7 +220,8 @@ func (n *lifetime) assemble(peers net.Listener, data *datadir.Folder, presence *
 	n.inquiries = &inquiries{node: n}
 	n.host = host.New(host.Config{
 		Inquire: n.inquiries.ask, Build: kind.Describe(cfg.Kinds).Build, MarkTrial: markTrial, MarkSuspect: markSuspect, DiedIn: n.aServerDiedIn, Replicas: replicas, WarmFiles: warmFiles, Cores: cfg.Env.Cores,
-		Format:      n.roster.Format, HostOfCommand: func(kind, command string) string { return n.roster.View().HostOfCommand(kind, command) },
+		KeyRules: func() *pb.KeyRules { return n.roster.View().KeyRules() },
+		Format:   n.roster.Format, HostOfCommand: func(kind, command string) string { return n.roster.View().HostOfCommand(kind, command) },
 		Self:   &tesselv1.Host{Name: cfg.Name, Class: presence.Class, Boot: n.boot, LeaseMs: uint32(lease.Milliseconds()), Version: version.Current},
 		Shards: cfg.Shards, Kinds: cfg.Kinds, Cluster: n.router, Clock: n.clock, Log: cfg.Log, Memory: host.Memory{Bytes: awake}, MayCall: n.mayReachOut,
 	})

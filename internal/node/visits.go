@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/env"
@@ -18,6 +19,8 @@ import (
 // A guest starts on first use, so sites that never talk cost each other nothing.
 type visits struct {
 	configs map[string]Config
+	// keyHomes is nil until some host of this site has named one.
+	keyHomes atomic.Pointer[map[string]string]
 
 	mu     sync.RWMutex
 	guests map[string]*lifetime // nil once closed
@@ -71,6 +74,7 @@ func (v *visits) to(site string) *lifetime {
 			return nil
 		}
 		v.guests[site] = guest
+		v.tellKeyHomes(guest)
 		v.tasks.Go(func(ctx context.Context) { v.replaceOnFailure(ctx, site, guest) })
 	}
 	return v.guests[site]

@@ -92,7 +92,7 @@ func (l *layout) prepare(tessel, dir string) {
 	}
 	at, targets := office.Addresses{Steady: l.Crane, Shaky: cmp.Or(l.shaky, l.Crane)}, map[string]object{}
 	for _, name := range office.Targets {
-		targets[name] = object{"url": at.URL(name, "offer"), "check_url": at.URL(name, "check"), "timeout": office.Patience.String()}
+		targets[name] = object{"url": at.URL(name, "offer"), "check_url": at.URL(name, "check"), "timeout": office.Patience.String(), "key_home": "each"}
 	}
 	targets[office.Ledger]["repeat"], targets[office.Sensor]["repeat"] = "deduplicated", "harmless"
 	targets[office.Ledger]["remembers_keys"] = "24h"

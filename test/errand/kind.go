@@ -60,7 +60,7 @@ func defineTake() (take *tessel.CommandType[note, tessel.None]) {
 
 // Kind is for every server to host.
 func Kind() tessel.Hostable {
-	bound, err := kind.Bind(chore.With(tessel.Performer[string]{Do: func(context.Context, tessel.Call[string]) ([]byte, error) { return nil, nil }}))
+	bound, err := kind.Bind(chore.With(tessel.Performer[string]{KeyHome: tessel.EachSite, Do: func(context.Context, tessel.Call[string]) ([]byte, error) { return nil, nil }}))
 	if err != nil {
 		panic(err) // Only a mistake in the lines above fails.
 	}

@@ -75,6 +75,7 @@ type View struct {
 	lost       []loss
 
 	mixedKinds func() map[string]bool
+	keyRules   func() *pb.KeyRules
 }
 
 // Link returns the link to a process, which is zero if it is silent.
@@ -143,6 +144,7 @@ func (v *View) lastAbandonment() (unixMS int64) {
 func newView(site, self string, shards int, heard map[string]Member) *View {
 	view := &View{Heard: heard, Leaders: make([]Leader, shards+1), Routes: &tesselv1.Routes{Site: site}}
 	view.mixedKinds = sync.OnceValue(view.findMixedKinds)
+	view.keyRules = sync.OnceValue(view.joinKeyRules)
 	view.suspicions, view.Forcings = map[string]int{}, make([]uint64, shards+1)
 	view.Format = version.Oldest
 	fromAfar := map[string]bool{}

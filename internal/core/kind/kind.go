@@ -89,6 +89,8 @@ type Output struct {
 type Open struct {
 	ID      string
 	Promise *tesselv1.Promise
+	// Owner, in a lookup, is the subject whose key it asks about. It may be empty.
+	Owner string
 }
 
 // Performer carries out one action of one kind in the outside world.

@@ -17,6 +17,19 @@ type System struct {
 	Call, Check, Former Address
 	// Window is how long it surely remembers a deduplicated action's key.
 	Window time.Duration
+	// KeyHome is the one site that may choose its keys, or EachSite, or "" if nobody has said.
+	KeyHome string
+}
+
+// EachSite as a KeyHome says that each site's chosen keys are its own.
+const EachSite = "each"
+
+// KeyNames are those under which hosts compare the KeyHome of a kind's action.
+func (s System) KeyNames(kind, action string) []string {
+	if s.Name == "" {
+		return []string{kind + "/" + action}
+	}
+	return []string{kind + "/" + action, s.Name}
 }
 
 // Known reports whether another process could tell that it calls the same system.
@@ -30,12 +43,15 @@ func (s System) Place() uint64 {
 	return s.Call.hash
 }
 
-// CheckSystemName takes "" for none.
-func CheckSystemName(name string) error {
-	if name == "" {
-		return nil
+// CheckNames checks Name and KeyHome, which may be "".
+func (s System) CheckNames() error {
+	if err := subject.CheckLabel("the system", s.Name); err != nil && s.Name != "" {
+		return fmt.Errorf("%w: it is an id, and no address", err)
 	}
-	return subject.CheckLabel("the system", name)
+	if err := subject.CheckLabel("the key home", s.KeyHome); err != nil && s.KeyHome != "" {
+		return fmt.Errorf("%w: it is a site, or %q", err, EachSite)
+	}
+	return nil
 }
 
 // CheckWindow checks a value for System.Window.

@@ -176,5 +176,5 @@ func (l *link) ask(ctx context.Context, q *pb.Query) *pb.Answer {
 	if err != nil {
 		return shard.Refused(refusal.From(err))
 	}
-	return l.addFormat(answer)
+	return l.addKeyRules(l.addFormat(answer))
 }

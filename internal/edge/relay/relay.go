@@ -74,6 +74,7 @@ func New(cfg Config) *Relay {
 	r.tasks.Go(r.beat)
 	r.tasks.Go(r.warn)
 	r.tasks.Go(r.announceFinish)
+	r.tasks.Go(r.announceKeyRules)
 	r.tasks.Go(r.keepRefusedLeases)
 	return r
 }

@@ -22,6 +22,8 @@ type Target struct {
 	URL string
 	// System, if set, is the id that the outside system states in each answer.
 	System string
+	// KeyHome is as in kind.System.
+	KeyHome string
 	// RemembersKeys is how long a target that is deduplicated surely does.
 	RemembersKeys time.Duration
 	// MovedFrom, if set, is a URL that the same system had before.

@@ -103,9 +103,9 @@ func (k *childKind) addAction(hosted *kind.Hosted, action actionDefinition) erro
 	if err := kind.CheckReportWithin(within); within != 0 && err != nil {
 		return fmt.Errorf("action %q: reportsWithinMs: %w", action.Name, err)
 	}
-	system := kind.System{Name: action.System, Call: kind.PerformerAddress(action.Address), Window: time.Duration(action.RemembersKeysMS) * time.Millisecond}
-	if err := kind.CheckSystemName(system.Name); err != nil {
-		return fmt.Errorf("action %q: %w; a URL goes in address", action.Name, err)
+	system := kind.System{Name: action.System, KeyHome: action.KeyHome, Call: kind.PerformerAddress(action.Address), Window: time.Duration(action.RemembersKeysMS) * time.Millisecond}
+	if err := system.CheckNames(); err != nil {
+		return fmt.Errorf("action %q: %w", action.Name, err)
 	}
 	if err := kind.CheckWindow(system.Window); repeat == tesselv1.Repeat_DEDUPLICATED && err != nil {
 		return fmt.Errorf("action %q is deduplicated, so it needs remembersKeysMs: %w", action.Name, err)

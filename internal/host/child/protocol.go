@@ -44,6 +44,7 @@ type actionDefinition struct {
 	RemembersKeysMS int64  `json:"remembersKeysMs"`
 	System          string `json:"system"`
 	Address         string `json:"address"`
+	KeyHome         string `json:"keyHome"`
 	// These say which of the optional functions it has.
 	Check   bool `json:"check"`
 	Settled bool `json:"settled"`

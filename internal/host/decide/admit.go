@@ -33,7 +33,7 @@ func (d *Draft) admit(out *kind.Output) *tesselv1.Refusal {
 	if bytes > decisionBytes {
 		return refusal.New(refusal.TooLarge, "the step has about %d bytes; the limit is %d", bytes, decisionBytes)
 	}
-	if refused := cmp.Or(d.checkTimers(out.Timers), d.checkTerms(out.Opens), d.checkOpens(out.Opens), d.checkRetirement(out), d.checkTimeKnown(out)); refused != nil {
+	if refused := cmp.Or(d.checkTimers(out.Timers), d.checkTerms(out.Opens), d.checkKeys(out.Opens), d.checkOpens(out.Opens), d.checkRetirement(out), d.checkTimeKnown(out)); refused != nil {
 		return refused
 	}
 	claims := slices.ContainsFunc(out.Opens, func(o kind.Open) bool { return o.Promise.Key != "" })
@@ -143,6 +143,15 @@ func (d *Draft) timersAfter(timers []*tesselv1.Timer) (count, bytes int) {
 		}
 	}
 	return count, bytes
+}
+
+func (d *Draft) checkKeys(opens []kind.Open) (refused *tesselv1.Refusal) {
+	for _, open := range opens {
+		if refused == nil && (open.Promise.Key != "" || open.Promise.LooksUp != "") {
+			refused = d.host.AdmitKey(open)
+		}
+	}
+	return refused
 }
 
 func (d *Draft) checkOpens(opens []kind.Open) *tesselv1.Refusal {

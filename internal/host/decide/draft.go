@@ -29,6 +29,8 @@ type Host interface {
 	Address(promise *tesselv1.Promise, change *commitment.Change)
 	// KeySpelling is how the performer of such a commitment writes keys now.
 	KeySpelling(c *tesselv1.Commitment) uint32
+	// AdmitKey says why the subject's site may not choose or look up the key of a new commitment, or returns nil.
+	AdmitKey(open kind.Open) *tesselv1.Refusal
 	// Internal reports whether only timers and messages may send a command.
 	Internal(command string) bool
 	// Format is the newest that a step may have.

@@ -202,7 +202,7 @@ func (t Target) check(name string) error {
 	if err := kind.CheckReportWithin(t.ReportWithin); err != nil && t.ReportWithin != 0 {
 		mistakes = append(mistakes, fmt.Errorf("the report_within of target %q: %w", name, err))
 	}
-	if err := kind.CheckSystemName(t.System); err != nil {
+	if err := (kind.System{Name: t.System, KeyHome: t.KeyHome}).CheckNames(); err != nil {
 		mistakes = append(mistakes, fmt.Errorf("target %q: %w", name, err))
 	}
 	if deduplicated := Repeats[t.Repeat] == tesselv1.Repeat_DEDUPLICATED; !deduplicated && t.RemembersKeys != 0 {

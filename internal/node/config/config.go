@@ -108,6 +108,8 @@ type Target struct {
 	URL string `yaml:"url"`
 	// System is the id that the outside system states in each answer. Without it, the system is known only by its URLs.
 	System string `yaml:"system,omitempty"`
+	// KeyHome is the one site that may choose keys for it, or "each". A cluster of several sites needs it for chosen keys.
+	KeyHome string `yaml:"key_home,omitempty"`
 	// MovedFrom is a URL that the same system had before, so that calls which went there can be checked and repeated here.
 	MovedFrom string `yaml:"moved_from,omitempty"`
 	// CheckURL is asked about a call in doubt. Without it, only a late report

@@ -52,8 +52,8 @@ func hosted(plan *scenario.Plan, system *outside.Client, liftTime LiftTime, link
 		}
 		return tally.Reply(), nil
 	})
-	crane := tessel.Performer[blob]{System: "outside", Do: performer(system.Do)}
-	lift, halt := tessel.Performer[blob]{System: "outside", Do: performer(timed(system))}, tessel.Performer[blob]{System: "outside", Do: performer(asHalt(system.Do))}
+	crane := tessel.Performer[blob]{System: "outside", KeyHome: tessel.EachSite, Do: performer(system.Do)}
+	lift, halt := tessel.Performer[blob]{System: "outside", KeyHome: tessel.EachSite, Do: performer(timed(system))}, tessel.Performer[blob]{System: "outside", KeyHome: tessel.EachSite, Do: performer(asHalt(system.Do))}
 	if plan.CanAsk {
 		crane.Check, lift.Check, halt.Check = performer(system.Check), performer(system.Check), performer(asHalt(system.Check))
 	}

@@ -51,7 +51,7 @@ func newBookings() *bookings {
 		reserve.Owe(d, order, tessel.Key(berthKey(order.Berth)))
 		return nil
 	})
-	bound, err := booker.Bind(reserve.With(tessel.Performer[booking]{Do: b.reserve}))
+	bound, err := booker.Bind(reserve.With(tessel.Performer[booking]{KeyHome: tessel.EachSite, Do: b.reserve}))
 	if err != nil {
 		panic(err) // Only a mistake in the lines above fails.
 	}

@@ -62,7 +62,7 @@ func newLifts() *lifts {
 		}
 		return nil
 	})
-	crane := tessel.Performer[job]{System: "crane", Do: l.lift}
+	crane := tessel.Performer[job]{System: "crane", KeyHome: tessel.EachSite, Do: l.lift}
 	bound, err := lifter.Bind(lift.With(crane), haul.With(crane))
 	if err != nil {
 		panic(err) // Only a mistake in the lines above fails.

@@ -216,7 +216,7 @@ func newYard(site *nodetest.Site) *yard {
 
 func newYardOf(site *nodetest.Site, clerks *clerk) *yard {
 	y := &yard{Site: site, clerk: clerks, crane: &crane{starts: map[string]int{}, done: map[string]bool{}}, hosted: true}
-	bound, err := y.Bind(y.lift.With(tessel.Performer[order]{System: "crane", Do: y.crane.do, Check: y.crane.check}))
+	bound, err := y.Bind(y.lift.With(tessel.Performer[order]{System: "crane", KeyHome: tessel.EachSite, Do: y.crane.do, Check: y.crane.check}))
 	require.NoError(y.T, err)
 	y.Adjust = func(cfg *node.Config) {
 		if cfg.Kinds = []kind.Hosted{builtin.Log(nil).Hosted()}; y.hosted {

@@ -96,6 +96,8 @@ export interface ActionOptions<S, A> extends History<A> {
   system?: string;
   /** For a system that states no id: the URL or other text from which `do` and `check` take where they go. Only its hash is saved. */
   address?: string;
+  /** The one site that may choose its keys, or `'each'` if each has its own. A cluster of several sites takes no `key` without it. */
+  keyHome?: string;
   /** Only a tractor may start it. */
   onBoard?: boolean;
   /** A tractor starts it with no link and no lease. It implies `onBoard` and `repeat: 'harmless'`. */
@@ -166,13 +168,14 @@ export class Action<A> {
   /** @internal */
   describe() {
     const { reportsWithinMs, repeat, onBoard, startsOffline, minCalls, maxCalls, longestCallMs, check, settled, overdue } = this.options;
-    const { system, address, remembersKeysMs } = this.options;
+    const { system, address, keyHome, remembersKeysMs } = this.options;
     return {
       ...this.#form.describe(),
       repeat,
       remembersKeysMs,
       system,
       address,
+      keyHome,
       onBoard,
       startsOffline,
       minCalls,

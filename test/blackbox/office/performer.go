@@ -26,6 +26,7 @@ type call = tessel.Call[json.RawMessage]
 // performer speaks to a target as the built-in kind does. Sensor cannot be asked.
 func performer(at Addresses, target string) tessel.Performer[json.RawMessage] {
 	p := tessel.Performer[json.RawMessage]{
+		KeyHome: tessel.EachSite,
 		Address: target, // Each host has its own way there.
 		Do: func(ctx context.Context, c call) ([]byte, error) {
 			_, err := post(ctx, at.URL(target, "offer"), c, c.Payload)

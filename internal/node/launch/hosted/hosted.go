@@ -20,7 +20,7 @@ func WithLog(listed map[string]config.Target, kinds []tessel.Hostable) []tessel.
 			URL: target.URL, MovedFrom: target.MovedFrom, CheckURL: target.CheckURL, Timeout: target.Timeout, QuoteKey: target.QuoteKey, ReuseConnections: target.ReuseConnections,
 			MinCalls: target.MinCalls, MaxCalls: target.MaxCalls, TryLater: target.TryLater, CancelOn: target.CancelOn, Repeat: config.Repeats[target.Repeat], Counts: target.URL == config.CounterURL,
 			StartsOffline: target.StartsOffline, ReportWithin: target.ReportWithin, AcceptedIsDone: target.AcceptedIsDone, DoubtOn: target.DoubtOn, TotalCalls: target.TotalCalls,
-			System: target.System, RemembersKeys: target.RemembersKeys,
+			System: target.System, KeyHome: target.KeyHome, RemembersKeys: target.RemembersKeys,
 		}
 	}
 	return append([]tessel.Hostable{builtin.Log(targets)}, kinds...)

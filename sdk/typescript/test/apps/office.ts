@@ -69,6 +69,7 @@ function define(name: string) {
       repeat,
       remembersKeysMs: 86_400_000,
       address: target,
+      keyHome: 'each',
       do: async (call) => void (await ask(call, target, 'offer')),
       check: target === 'sensor' ? undefined : check,
       settled(d, _, { id, fulfilled, payload, deadline }) {

@@ -1,0 +1,40 @@
+package membership
+
+import (
+	"maps"
+
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+)
+
+// KeyHomes is what a host announces of the actions whose chosen keys belong to one site.
+func KeyHomes(kinds []kind.Hosted) map[string]string {
+	homes := map[string]string{}
+	for _, hosted := range kinds {
+		for action, system := range hosted.Systems {
+			if system.KeyHome != "" && system.KeyHome != kind.EachSite {
+				for _, name := range system.KeyNames(hosted.Kind.Name(), action) {
+					homes[name] = system.KeyHome
+				}
+			}
+		}
+	}
+	return homes
+}
+
+// KeyRules joins what the servers say. It never changes, and may be nil.
+func (v *View) KeyRules() *pb.KeyRules {
+	if v.keyRules == nil {
+		return nil
+	}
+	return v.keyRules()
+}
+
+func (v *View) joinKeyRules() *pb.KeyRules {
+	joined := &pb.KeyRules{ForeignHomes: map[string]string{}}
+	for _, member := range v.Heard {
+		joined.SeveralSites = joined.SeveralSites || member.KeyRules.GetSeveralSites()
+		maps.Copy(joined.ForeignHomes, member.KeyRules.GetForeignHomes())
+	}
+	return joined
+}

@@ -1,0 +1,78 @@
+package host
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tessel-freight/tessel/api/tesselv1"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/refusal"
+)
+
+// Each site keeps its own chosen keys, so two could each run one. On a cluster of several sites an action must therefore say whose its keys are.
+
+func (h *Host) keyRules() *pb.KeyRules {
+	if h.heardKeyRules == nil {
+		return nil
+	}
+	return h.heardKeyRules()
+}
+
+func siteOf(subject string) string {
+	site, _, _ := strings.Cut(subject, "/")
+	return site
+}
+
+// AdmitKey implements decide.Host.
+func (a *incarnation) AdmitKey(open kind.Open) *tesselv1.Refusal {
+	action, why := a.kind.actions[open.Promise.Action], ""
+	switch several := a.table.host.keyRules().GetSeveralSites(); {
+	case action == nil:
+	case open.Promise.Key != "":
+		why = a.whyNoKey(action, several)
+	case open.Owner != "" && siteOf(open.Owner) != siteOf(a.id):
+		why = fmt.Sprintf("the key is of %s, so a subject of that site must ask about it", open.Owner)
+	case open.Owner == "" && several:
+		why = "the cluster has several sites, so a lookup must name the key's owner, by AskAbout"
+	default:
+		why = a.whyNoKey(action, false)
+	}
+	if why == "" {
+		return nil
+	}
+	return refusal.New(refusal.Invalid, "%s: %s", open.Promise.Action, why)
+}
+
+// whyNoKey goes by this host's own declaration.
+func (a *incarnation) whyNoKey(action *action, severalSites bool) string {
+	switch home := action.system.KeyHome; {
+	case home == "" && severalSites:
+		return fmt.Sprintf("the cluster has several sites, so say whose its chosen keys are: set key_home, KeyHome or keyHome to %q or to one site", kind.EachSite)
+	case home != "" && home != kind.EachSite && home != siteOf(a.id):
+		return fmt.Sprintf("its chosen keys belong to site %s, so send a message to a subject there", home)
+	default:
+		return ""
+	}
+}
+
+// keyIsBarred holds back what was decided by code that knew no better, or while declarations disagree. It lists the subject, and arranges to look again.
+func (a *incarnation) keyIsBarred(c *tesselv1.Commitment, action *action) bool {
+	if c.Promise.Key == "" {
+		return false
+	}
+	rules := a.table.host.keyRules()
+	why := a.whyNoKey(action, rules.GetSeveralSites())
+	if homes := rules.GetForeignHomes(); why == "" && len(homes) > 0 {
+		for _, name := range action.system.KeyNames(a.kind.Name(), action.names[0]) {
+			if home := homes[name]; home != "" {
+				why = fmt.Sprintf("another host says that the chosen keys of %s belong to site %s; give all hosts of all sites the same key home", name, home)
+			}
+		}
+	}
+	if why != "" {
+		a.noteUnperformed(c, why)
+		a.lookAgainIn(recheck)
+	}
+	return why != ""
+}

@@ -1,0 +1,196 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tessel-freight/tessel"
+	"github.com/tessel-freight/tessel/client"
+	"github.com/tessel-freight/tessel/internal/core/kind"
+	"github.com/tessel-freight/tessel/internal/node"
+	"github.com/tessel-freight/tessel/internal/node/nodetest"
+)
+
+// billing is a kind whose subjects charge under chosen keys, and ask about them.
+type billing struct {
+	kind   *tessel.Kind[int]
+	charge *tessel.ActionType[int, string]
+	lookup *tessel.LookupType[int, string]
+	bill   *tessel.CommandType[string, tessel.None]
+	// ask takes a key's owner, which may be empty.
+	ask *tessel.CommandType[string, tessel.None]
+
+	charges, closed, used atomic.Int32
+}
+
+const invoice = "invoice-1"
+
+func newBilling() *billing {
+	b := &billing{kind: tessel.Define[int]("bill")}
+	b.charge = tessel.Action[int, string](b.kind, "charge", nil)
+	b.lookup = tessel.Lookup(b.kind, "look", func(_ *tessel.Decision, _ int, found tessel.Finding[string]) {
+		if found.Closed {
+			b.closed.Add(1)
+		} else if found.Used {
+			b.used.Add(1)
+		}
+	})
+	b.bill = tessel.Command(b.kind, "bill", func(d *tessel.Decision, _ int, key string) error {
+		b.charge.Owe(d, key, tessel.Key(key))
+		return nil
+	})
+	b.ask = tessel.Command(b.kind, "ask", func(d *tessel.Decision, _ int, owner string) error {
+		if owner == "" {
+			b.lookup.Ask(d, invoice, "")
+		} else {
+			b.lookup.AskAbout(d, owner, invoice, "")
+		}
+		return nil
+	})
+	return b
+}
+
+// bank is a performer with a table of keys of its own. Its calls and checks end as answer says, once it has charged.
+func (b *billing) bank(system, home string, answer error) tessel.Performer[string] {
+	var charged sync.Map
+	return tessel.Performer[string]{
+		System: system, KeyHome: home,
+		Do: func(_ context.Context, call tessel.Call[string]) ([]byte, error) {
+			charged.Store(call.IdempotencyKey, true)
+			b.charges.Add(1)
+			return nil, answer
+		},
+		Check: func(_ context.Context, call tessel.Call[string]) ([]byte, error) {
+			if _, seen := charged.Load(call.IdempotencyKey); seen {
+				return nil, answer
+			}
+			return nil, tessel.Failed(errors.New("closed"))
+		},
+	}
+}
+
+func (b *billing) hosted(t *testing.T, charges, looks tessel.Performer[string]) []kind.Hosted {
+	bound, err := b.kind.Bind(b.charge.With(charges), b.lookup.At(looks))
+	require.NoError(t, err)
+	return []kind.Hosted{bound.Hosted()}
+}
+
+// inTwoSites founds north and south, whose subjects run on workers. It reads their key homes at each start.
+func (b *billing) inTwoSites(t *testing.T, homes map[string]string) (map[string]*nodetest.Site, *client.Client) {
+	net := nodetest.NewNetwork(1)
+	sites, others := map[string]*nodetest.Site{}, map[string]node.OtherSite{}
+	for _, name := range []string{"north", "south"} {
+		sites[name] = nodetest.NewSite(t, net, name, 3)
+		others[name] = node.OtherSite{Servers: sites[name].Founders, Shards: 1}
+	}
+	for _, name := range []string{"north", "south"} {
+		sites[name].Adjust = func(cfg *node.Config) {
+			if bank := b.bank("bank", homes[name], nil); cfg.Name == name+"-worker" {
+				cfg.Shards, cfg.DataDir, cfg.Kinds = 1, "", b.hosted(t, bank, bank)
+			} else {
+				cfg.Shards, cfg.Others = 1, others
+			}
+		}
+		sites[name].Found().Start(name + "-worker")
+	}
+	time.Sleep(3 * time.Second)
+	return sites, sites["north"].Client()
+}
+
+func TestTwoSitesDoNotEachRunAChosenKey(t *testing.T) {
+	t.Parallel()
+	for home, want := range map[string]struct {
+		north, south string
+		charges      int32
+	}{"": {"several sites", "several sites", 0}, "north": {"", "belong to site north", 1}, tessel.EachSite: {"", "", 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBilling()
+			_, c := b.inTwoSites(t, map[string]string{"north": home, "south": home})
+			_, _, north := b.bill.Send(t.Context(), c, "north/bill/a", invoice)
+			_, _, south := b.bill.Send(t.Context(), c, "south/bill/a", invoice)
+			time.Sleep(3 * time.Second)
+			require.Equal(t, want.charges, b.charges.Load(), "with the home %q", home)
+			for err, text := range map[*error]string{&north: want.north, &south: want.south} {
+				if text == "" {
+					require.NoError(t, *err)
+				} else {
+					require.ErrorContains(t, *err, text)
+				}
+			}
+		})
+	}
+}
+
+func TestSitesThatDisagreeOnAKeyHomeRunNoKeyOutsideIt(t *testing.T) {
+	t.Parallel()
+	for souths, charges := range map[string]int32{tessel.EachSite: 1, "south": 0} {
+		synctest.Test(t, func(t *testing.T) {
+			b, homes := newBilling(), map[string]string{"north": "north", "south": souths}
+			sites, c := b.inTwoSites(t, homes)
+			for _, subject := range []string{"north/bill/a", "south/bill/a"} {
+				_, _, err := b.bill.Send(t.Context(), c, subject, invoice)
+				require.NoError(t, err)
+			}
+			time.Sleep(5 * time.Second)
+			require.Equal(t, charges, b.charges.Load())
+			status, err := sites["south"].Client().Admin().GetSite(t.Context(), nil)
+			require.NoError(t, err)
+			require.Contains(t, fmt.Sprint(status), "belong to site north")
+
+			homes["south"] = "north"
+			sites["south"].Kill("south-worker")
+			sites["south"].Start("south-worker")
+			time.Sleep(15 * time.Second)
+			require.EqualValues(t, 1, b.charges.Load())
+		})
+	}
+}
+
+func TestALookupFromAnotherSiteIsRefused(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBilling()
+		_, c := b.inTwoSites(t, map[string]string{"north": tessel.EachSite, "south": tessel.EachSite})
+		_, _, err := b.bill.Send(t.Context(), c, "north/bill/a", invoice)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		_, _, named := b.ask.Send(t.Context(), c, "south/bill/b", "north/bill/a")
+		_, _, unnamed := b.ask.Send(t.Context(), c, "south/bill/b", "")
+		_, _, atHome := b.ask.Send(t.Context(), c, "north/bill/b", "north/bill/a")
+		time.Sleep(3 * time.Second)
+		require.Zero(t, b.closed.Load(), "a used key was called closed")
+		require.ErrorContains(t, named, "a subject of that site must ask")
+		require.ErrorContains(t, unnamed, "AskAbout")
+		require.NoError(t, atHome)
+		require.EqualValues(t, 1, b.used.Load())
+	})
+}
+
+func TestALookupAtAnotherSystemCallsNoUsedKeyClosed(t *testing.T) {
+	t.Parallel()
+	for answer, used := range map[error]int32{nil: 1, errSilence: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			b, s := newBilling(), nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+			kinds := b.hosted(t, b.bank("old-bank", "", answer), b.bank("new-bank", "", nil))
+			s.Adjust = func(cfg *node.Config) { cfg.Kinds = kinds }
+			c := s.Found().Client()
+			_, _, err := b.bill.Send(t.Context(), c, "s/bill/a", invoice)
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+			_, _, err = b.ask.Send(t.Context(), c, "s/bill/b", "")
+			require.NoError(t, err)
+			time.Sleep(10 * time.Second)
+			require.EqualValues(t, 1, b.charges.Load())
+			require.Zero(t, b.closed.Load(), "a used key was called closed")
+			require.Equal(t, used, b.used.Load())
+		})
+	}
+}
