@@ -40,6 +40,8 @@ var errExposedPassword = errors.New("the URL's password would go unencrypted, be
 // Post makes one HTTP POST for a call or a check, with the headers that a target of the kind "log" gets. It connects, checks the
 // lease, and sends once. It never resends, follows a redirect or uses a proxy. options may be nil.
 //
+// If the performer has a System, it sends only to an address that states that, and an answer that lacks it is an error.
+//
 // Return its error as it is. If nothing was sent, or the answer was 307 or 308, that has the action tried again, unless Do
 // has made another request or passed a [CheckLease]. Any other status is for the caller to judge, as [Reply.Outcome] does.
 func Post[A any](ctx context.Context, call Call[A], address string, options *PostOptions) (Reply, error) {
@@ -65,15 +67,18 @@ func Post[A any](ctx context.Context, call Call[A], address string, options *Pos
 		}
 		return err
 	})
-	endpoint := sender.New(address, sender.Options{Timeout: options.Timeout, Header: options.Header, TLS: options.TLS})
+	endpoint := sender.New(address, sender.Options{Timeout: options.Timeout, Header: options.Header, TLS: options.TLS, System: call.System})
 	answer, sent, err := endpoint.Post(counted, &request)
 	switch {
 	case err != nil && !sent:
 		return Reply{}, unsent(err, sends)
 	case err != nil:
 		return Reply{}, err
-	case answer.Elsewhere():
+	case answer.Elsewhere(), endpoint.Stranger(answer) != nil && answer.Ending() == kind.NotSent:
 		return Reply{}, refusalOf(answer)
+	}
+	if err := endpoint.Stranger(answer); err != nil {
+		return Reply{}, err
 	}
 	return Reply{Status: answer.Status, Header: answer.Header, Body: answer.Body}, nil
 }

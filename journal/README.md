@@ -77,6 +77,8 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 ## Commitments and actions
 
 - [The commitment protocol](commitment-protocol.md): releases, outcomes and doubt.
+- [Which system a call went to](which-system.md): who may close a key or be sent a repeat, and for how long.
+- [Whose a chosen key is](key-homes.md): one site's, or each site's own.
 - [The commitment package](a-commitment-has-one-home.md): one home for the rules, and one table.
 - [Writing rows back](writing-rows-back.md): a trail of changes, and how readers find what is only in memory.
 - [New subjects](new-subjects.md): what the first step costs, and a look at messages and timers.

@@ -78,8 +78,8 @@ type caller struct {
 func newCaller(target Target) *caller {
 	return &caller{
 		target: target,
-		calls:  sender.New(target.URL, sender.Options{Timeout: target.Timeout, Reuse: target.ReuseConnections}),
-		checks: sender.New(target.CheckURL, sender.Options{Timeout: target.Timeout}),
+		calls:  sender.New(target.URL, sender.Options{Timeout: target.Timeout, Reuse: target.ReuseConnections, System: target.System}),
+		checks: sender.New(target.CheckURL, sender.Options{Timeout: target.Timeout, System: target.System}),
 	}
 }
 
@@ -145,7 +145,7 @@ func (c *caller) Check(ctx context.Context, owed *tesselv1.Commitment) kind.Resu
 func (c *caller) ask(ctx context.Context, owed *tesselv1.Commitment) (_ kind.Result, status int) {
 	request := c.request(owed, nil)
 	answer, _, err := c.checks.Post(ctx, &request)
-	if err != nil {
+	if err = cmp.Or(err, c.checks.Stranger(answer)); err != nil {
 		return kind.Result{Reason: refusal.Clip(err.Error())}, answer.Status
 	}
 	var verdict struct{ Outcome string }

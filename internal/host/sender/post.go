@@ -46,6 +46,8 @@ type Options struct {
 	// Header goes with every request. Of those that the sender writes, it may have only Content-Type.
 	Header http.Header
 	TLS    *tls.Config
+	// System, if set, is the id that the other end must state.
+	System string
 }
 
 // Endpoint is a URL that takes POSTs.
@@ -56,6 +58,9 @@ type Endpoint struct {
 	invalid error
 	typed   bool
 	timeout time.Duration
+	// stated is nil unless it expects a system.
+	system string
+	stated *statement
 }
 
 var (
@@ -85,6 +90,7 @@ func New(address string, options Options) *Endpoint {
 		return e
 	}
 	e.head = bytes.TrimSuffix(bytes.Replace(head.Bytes(), []byte("\r\nContent-Length: 0\r\n"), []byte("\r\n"), 1), []byte("\r\n"))
+	e.expect(options.System, to.Scheme)
 	e.typed = request.Header.Get("Content-Type") != ""
 	e.open(net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), defaultPorts[to.Scheme])), to.Scheme == "https", options)
 	return e
@@ -142,6 +148,10 @@ func (e *Endpoint) Post(ctx context.Context, request *Request) (answer Reply, se
 	if e.invalid != nil {
 		return Reply{}, false, e.invalid
 	}
+	if err := e.confirmSystem(ctx); err != nil {
+		return Reply{}, false, err
+	}
+	defer func() { e.noteAnswer(answer) }()
 	c, deadline, err := e.ready(ctx)
 	if err != nil {
 		return Reply{}, false, err

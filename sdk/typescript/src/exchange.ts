@@ -28,7 +28,7 @@ export class Exchange {
     this.#fail = reject;
   });
 
-  constructor(url: URL, headers: http.OutgoingHttpHeaders) {
+  constructor(url: URL, headers: http.OutgoingHttpHeaders, method = 'POST') {
     this.#failed.catch(() => {});
     this.#secure = url.protocol === 'https:';
     const { Agent, request } = this.#secure ? https : http;
@@ -38,7 +38,7 @@ export class Exchange {
       this.#socket = connect({ ...options, allowHalfOpen: true }) as Socket;
       return lend(this.#socket);
     };
-    this.#request = request(url, { method: 'POST', agent: agent as unknown as http.Agent, maxHeaderSize: headerBytes, headers });
+    this.#request = request(url, { method, agent: agent as unknown as http.Agent, maxHeaderSize: headerBytes, headers });
     this.#request.on('error', this.#fail).on('upgrade', () => this.#fail(new Error('the target switched protocols')));
   }
 

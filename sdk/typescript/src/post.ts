@@ -3,6 +3,7 @@ import type { Call } from './action.js';
 import { PartNotSent, Redirected, Undeclared } from './errors.js';
 import { Exchange, type Posted } from './exchange.js';
 import { notePost } from './performers.js';
+import { Expected } from './system.js';
 
 export interface PostOptions {
   /** Defaults to the call's payload as JSON. */
@@ -20,8 +21,11 @@ const longestMs = 2 ** 31 - 1;
 /**
  * Makes one HTTP POST for an action, with its idempotency key, on a new connection. It never retries or follows a redirect.
  * It checks the lease once it has connected, and throws NotSent if nothing was sent, or on a 307 or 308. The caller judges any other status.
+ * If the action has a `system`, it sends only to an address that states that, and throws on an answer that lacks it.
  */
 export async function post(call: Call<unknown>, url: string | URL, options: PostOptions = {}): Promise<Posted> {
+  const expected = call.system ? new Expected(call.system, url) : undefined;
+  if (expected && !expected.justStated) await confirm(expected, call, url, options);
   const { exchange, body } = prepare(call, url, options);
   const { timeoutMs = 60_000 } = options;
   const giveUpOn = (what: string) =>
@@ -40,16 +44,38 @@ export async function post(call: Call<unknown>, url: string | URL, options: Post
     timer = giveUpOn('answer');
     notePost(call.id);
     const reply = await exchange.send(body);
+    const stranger = expected?.stranger(reply);
     if (reply.status === 307 || reply.status === 308) throw new Redirected(`HTTP ${reply.status}${destinationOf(reply)}`);
+    if (stranger) throw reply.status === 421 ? new Redirected(stranger) : new Error(stranger);
     if (reply.status === 202 && !call.token && !options.acceptedIsDone)
       throw new Undeclared(
         'HTTP 202 says that the target has taken the work on, and not that it is done; give the action reportsWithinMs, or the post acceptedIsDone',
       );
     return reply;
+  } catch (error) {
+    expected?.forget();
+    throw error;
   } finally {
     clearTimeout(timer);
     call.signal.removeEventListener('abort', abort);
     exchange.end();
+  }
+}
+
+async function confirm(expected: Expected, call: Call<unknown>, url: string | URL, { headers, timeoutMs = 10_000 }: PostOptions) {
+  let exchange: Exchange | undefined;
+  const limit = AbortSignal.any([call.signal, AbortSignal.timeout(Math.min(timeoutMs, longestMs))]);
+  const abort = () => exchange?.end(limit.reason);
+  limit.addEventListener('abort', abort);
+  try {
+    limit.throwIfAborted();
+    exchange = new Exchange(refuseExposedPassword(new URL(url)), { 'Tessel-System': call.system, ...headers }, 'OPTIONS');
+    await expected.confirm(exchange);
+  } catch (cause) {
+    throw notSent(cause);
+  } finally {
+    limit.removeEventListener('abort', abort);
+    exchange?.end();
   }
 }
 
@@ -85,6 +111,7 @@ function prepare(call: Call<unknown>, url: string | URL, options: PostOptions) {
       'Tessel-Subject': escaped(call.subject),
       'Tessel-Commitment': call.id,
       'Tessel-Epoch': call.epoch,
+      ...(call.system && { 'Tessel-System': call.system }),
       ...(call.token && { 'Tessel-Token': call.token }),
       ...(call.destination && { 'Tessel-Destination': escaped(call.destination) }),
       ...options.headers,
