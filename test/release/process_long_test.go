@@ -81,7 +81,7 @@ func buildCommit(t *testing.T, commit string, number int) release {
 	const script = `set -euo pipefail
 		git -C ../.. archive "$1" | tar -x -C "$2"
 		mkdir -p "$2/test/release" "$2/bin" && cp -r depot "$2/test/release/"
-		go build -C "$2" -trimpath -o bin/ ./cmd/tessel ./cmd/tessel-sim ./test/release/depot/cmd`
+		go build -C "$2" -tags before7 -trimpath -o bin/ ./cmd/tessel ./cmd/tessel-sim ./test/release/depot/cmd`
 	out, err := exec.Command("bash", "-c", script, "build", commit, dir).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	return release{depot: filepath.Join(dir, "bin", "cmd"), tessel: filepath.Join(dir, "bin", "tessel"), simulator: filepath.Join(dir, "bin", "tessel-sim"), version: number}

@@ -133,5 +133,5 @@ func Crane(ask func(ctx context.Context, verb, key, job string) string) tessel.P
 			return nil, err
 		}
 	}
-	return tessel.Performer[string]{Address: "the crane", KeyHome: tessel.EachSite, Do: call("do"), Check: call("check")}
+	return declare(tessel.Performer[string]{Do: call("do"), Check: call("check")})
 }
