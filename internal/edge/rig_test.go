@@ -72,7 +72,7 @@ func inYard(t *testing.T, seed uint64, test func(*testing.T, *yard), prepare ...
 
 func (y *yard) kinds() []kind.Hosted {
 	hosted := builtin.Log(map[string]builtin.Target{
-		"crane": {URL: "http://crane.invalid"}, "brake": {Counts: true, StartsOffline: true}, "drive": {Counts: true, ReportWithin: y.reportWithin},
+		"crane": {URL: "http://crane.invalid"}, "brake": {Counts: true, StartsOffline: true}, "drive": {URL: "http://vehicle.invalid", Counts: true, ReportWithin: y.reportWithin},
 		"coast": {Counts: true, StartsOffline: true, ReportWithin: y.reportWithin},
 	}).Hosted()
 	hosted.Performers = map[string]kind.Performer{"crane": y.crane, "brake": y.crane}
