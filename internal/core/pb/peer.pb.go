@@ -111,10 +111,12 @@ type Presence struct {
 	Abandonments *Abandonments `protobuf:"bytes,202,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
 	// It read those from its disk, and has heard of no leader since.
 	Dormant bool `protobuf:"varint,433,opt,name=dormant,proto3" json:"dormant,omitempty"`
-	// The hashes that a server's targets had before, and have no more.
-	LeftTargets []uint64 `protobuf:"fixed64,286,rep,packed,name=left_targets,json=leftTargets,proto3" json:"left_targets,omitempty"`
-	// For each target of the built-in kind, a hash of its address.
+	// A hash of the system of each target of the built-in kind, and of each other action as KIND/ACTION.
 	Targets map[string]uint64 `protobuf:"bytes,275,rep,name=targets,proto3" json:"targets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The site that has the chosen keys of each KIND/ACTION or system, unless each has its own. A guest speaks for all its site's hosts.
+	KeyHomes map[string]string `protobuf:"bytes,710,rep,name=key_homes,json=keyHomes,proto3" json:"key_homes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// From a server.
+	KeyRules *KeyRules `protobuf:"bytes,711,opt,name=key_rules,json=keyRules,proto3" json:"key_rules,omitempty"`
 	// From a founder that has no map and no replica: a random id, which is stored on its disk.
 	UnusedDisk uint64 `protobuf:"fixed64,75,opt,name=unused_disk,json=unusedDisk,proto3" json:"unused_disk,omitempty"`
 	// How far its wall clock is ahead of the site's time. 0 unless that is a second or more.
@@ -492,16 +494,23 @@ func (x *Presence) GetDormant() bool {
 	return false
 }
 
-func (x *Presence) GetLeftTargets() []uint64 {
+func (x *Presence) GetTargets() map[string]uint64 {
 	if x != nil {
-		return x.LeftTargets
+		return x.Targets
 	}
 	return nil
 }
 
-func (x *Presence) GetTargets() map[string]uint64 {
+func (x *Presence) GetKeyHomes() map[string]string {
 	if x != nil {
-		return x.Targets
+		return x.KeyHomes
+	}
+	return nil
+}
+
+func (x *Presence) GetKeyRules() *KeyRules {
+	if x != nil {
+		return x.KeyRules
 	}
 	return nil
 }
@@ -1666,7 +1675,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xd6\x15\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xff\x16\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1723,9 +1732,10 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
 	"awaits_map\x18\xc9\x01 \x01(\bR\tawaitsMap\x12A\n" +
 	"\fabandonments\x18\xca\x01 \x01(\v2\x1c.tessel.cluster.AbandonmentsR\fabandonments\x12#\n" +
-	"\adormant\x18\xb1\x03 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\adormant\x12,\n" +
-	"\fleft_targets\x18\x9e\x02 \x03(\x06B\b\xf8\xf3(\x06\x80\xf4(\x01R\vleftTargets\x12J\n" +
-	"\atargets\x18\x93\x02 \x03(\v2%.tessel.cluster.Presence.TargetsEntryB\b\xf8\xf3(\x06\x80\xf4(\x01R\atargets\x12\x1f\n" +
+	"\adormant\x18\xb1\x03 \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\adormant\x12J\n" +
+	"\atargets\x18\x93\x02 \x03(\v2%.tessel.cluster.Presence.TargetsEntryB\b\xf8\xf3(\x06\x80\xf4(\x01R\atargets\x12N\n" +
+	"\tkey_homes\x18\xc6\x05 \x03(\v2&.tessel.cluster.Presence.KeyHomesEntryB\b\xf8\xf3(\a\x80\xf4(\x01R\bkeyHomes\x12@\n" +
+	"\tkey_rules\x18\xc7\x05 \x01(\v2\x18.tessel.cluster.KeyRulesB\b\xf8\xf3(\a\x80\xf4(\x01R\bkeyRules\x12\x1f\n" +
 	"\vunused_disk\x18K \x01(\x06R\n" +
 	"unusedDisk\x12\"\n" +
 	"\rclock_skew_ms\x18Z \x01(\x12R\vclockSkewMs\x12\x1a\n" +
@@ -1757,7 +1767,10 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a:\n" +
 	"\fTargetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"^\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a;\n" +
+	"\rKeyHomesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x06\b\x9e\x02\x10\x9f\x02\"^\n" +
 	"\x0eWorkerCommands\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x1a\n" +
@@ -1862,7 +1875,7 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),               // 0: tessel.cluster.Presence
 	(*WorkerCommands)(nil),         // 1: tessel.cluster.WorkerCommands
@@ -1886,63 +1899,67 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	nil,                            // 19: tessel.cluster.Presence.FindingsEntry
 	nil,                            // 20: tessel.cluster.Presence.BootsEntry
 	nil,                            // 21: tessel.cluster.Presence.TargetsEntry
-	nil,                            // 22: tessel.cluster.Lifetimes.LatestEntry
-	nil,                            // 23: tessel.cluster.Lifetimes.RivalsEntry
-	(tesselv1.HostClass)(0),        // 24: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),    // 25: tessel.v1.HostStatus
-	(*Lineage)(nil),                // 26: tessel.cluster.Lineage
-	(*tesselv1.Code)(nil),          // 27: tessel.v1.Code
-	(*HistoryReport)(nil),          // 28: tessel.cluster.HistoryReport
-	(*tesselv1.Unreadable)(nil),    // 29: tessel.v1.Unreadable
-	(*tesselv1.ArchiveStatus)(nil), // 30: tessel.v1.ArchiveStatus
-	(*Query)(nil),                  // 31: tessel.cluster.Query
-	(*Result)(nil),                 // 32: tessel.cluster.Result
-	(*Answer)(nil),                 // 33: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil),   // 34: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),       // 35: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),     // 36: tessel.v1.ShardLoss
-	(*GroupReport)(nil),            // 37: tessel.cluster.GroupReport
+	nil,                            // 22: tessel.cluster.Presence.KeyHomesEntry
+	nil,                            // 23: tessel.cluster.Lifetimes.LatestEntry
+	nil,                            // 24: tessel.cluster.Lifetimes.RivalsEntry
+	(tesselv1.HostClass)(0),        // 25: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),    // 26: tessel.v1.HostStatus
+	(*Lineage)(nil),                // 27: tessel.cluster.Lineage
+	(*KeyRules)(nil),               // 28: tessel.cluster.KeyRules
+	(*tesselv1.Code)(nil),          // 29: tessel.v1.Code
+	(*HistoryReport)(nil),          // 30: tessel.cluster.HistoryReport
+	(*tesselv1.Unreadable)(nil),    // 31: tessel.v1.Unreadable
+	(*tesselv1.ArchiveStatus)(nil), // 32: tessel.v1.ArchiveStatus
+	(*Query)(nil),                  // 33: tessel.cluster.Query
+	(*Result)(nil),                 // 34: tessel.cluster.Result
+	(*Answer)(nil),                 // 35: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil),   // 36: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),       // 37: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),     // 38: tessel.v1.ShardLoss
+	(*GroupReport)(nil),            // 39: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	24, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	25, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
 	16, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
 	17, // 2: tessel.cluster.Presence.upgrades:type_name -> tessel.cluster.Presence.UpgradesEntry
 	18, // 3: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
-	25, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	26, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
 	19, // 5: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
 	20, // 6: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
-	26, // 7: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
+	27, // 7: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
 	12, // 8: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
 	21, // 9: tessel.cluster.Presence.targets:type_name -> tessel.cluster.Presence.TargetsEntry
-	27, // 10: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
-	28, // 11: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
-	29, // 12: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
-	30, // 13: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
-	1,  // 14: tessel.cluster.Presence.worker_commands:type_name -> tessel.cluster.WorkerCommands
-	2,  // 15: tessel.cluster.Presence.expiry:type_name -> tessel.cluster.Expiry
-	6,  // 16: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	31, // 17: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	5,  // 18: tessel.cluster.Ask.piece:type_name -> tessel.cluster.StatePiece
-	6,  // 19: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	32, // 20: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
-	33, // 21: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	5,  // 22: tessel.cluster.Reply.piece:type_name -> tessel.cluster.StatePiece
-	6,  // 23: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	34, // 24: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	6,  // 25: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	35, // 26: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	12, // 27: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
-	0,  // 28: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
-	36, // 29: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	22, // 30: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
-	23, // 31: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
-	3,  // 32: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
-	37, // 33: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	22, // 10: tessel.cluster.Presence.key_homes:type_name -> tessel.cluster.Presence.KeyHomesEntry
+	28, // 11: tessel.cluster.Presence.key_rules:type_name -> tessel.cluster.KeyRules
+	29, // 12: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
+	30, // 13: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
+	31, // 14: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
+	32, // 15: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
+	1,  // 16: tessel.cluster.Presence.worker_commands:type_name -> tessel.cluster.WorkerCommands
+	2,  // 17: tessel.cluster.Presence.expiry:type_name -> tessel.cluster.Expiry
+	6,  // 18: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	33, // 19: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	5,  // 20: tessel.cluster.Ask.piece:type_name -> tessel.cluster.StatePiece
+	6,  // 21: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	34, // 22: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
+	35, // 23: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	5,  // 24: tessel.cluster.Reply.piece:type_name -> tessel.cluster.StatePiece
+	6,  // 25: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	36, // 26: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	6,  // 27: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	37, // 28: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	12, // 29: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
+	0,  // 30: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
+	38, // 31: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	23, // 32: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
+	24, // 33: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
+	3,  // 34: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
+	39, // 35: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -1952,6 +1969,7 @@ func file_tessel_cluster_peer_proto_init() {
 	}
 	file_tessel_cluster_command_proto_init()
 	file_tessel_cluster_history_proto_init()
+	file_tessel_cluster_key_rules_proto_init()
 	file_tessel_cluster_query_proto_init()
 	file_tessel_cluster_site_proto_init()
 	type x struct{}
@@ -1960,7 +1978,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
