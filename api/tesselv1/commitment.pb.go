@@ -397,8 +397,12 @@ type Commitment struct {
 	// If not 0, the action may have run in steps that a restore or an abandonment lost, so only a harmless one is started. See Entry.
 	EchoMs          uint64 `protobuf:"varint,40,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`
 	EchoUntilUnixMs int64  `protobuf:"varint,240,opt,name=echo_until_unix_ms,json=echoUntilUnixMs,proto3" json:"echo_until_unix_ms,omitempty"`
-	// For a target: hashes of its url and check_url at the first call that may have run. It is odd if a tractor made that call. 0 if that is not known.
+	// Hashes of the addresses of its system and its check, at the first call that may have run. 0 if those are not known.
 	SentTo uint64 `protobuf:"fixed64,76,opt,name=sent_to,json=sentTo,proto3" json:"sent_to,omitempty"`
+	// The outside system of that call, if its target or performer named one.
+	System string `protobuf:"bytes,77,opt,name=system,proto3" json:"system,omitempty"`
+	// For a deduplicated action: that call was no earlier than this, by the site's time. 0 if that is not known.
+	FirstCallUnixMs int64 `protobuf:"varint,78,opt,name=first_call_unix_ms,json=firstCallUnixMs,proto3" json:"first_call_unix_ms,omitempty"`
 	// While it is in doubt: how often its shard has gone on without abandoned servers. It is in no journal.
 	Abandonments uint64 `protobuf:"varint,42,opt,name=abandonments,proto3" json:"abandonments,omitempty"`
 	// A ruling that is saved, and waits for the subject's holder to apply it.
@@ -651,6 +655,20 @@ func (x *Commitment) GetEchoUntilUnixMs() int64 {
 func (x *Commitment) GetSentTo() uint64 {
 	if x != nil {
 		return x.SentTo
+	}
+	return 0
+}
+
+func (x *Commitment) GetSystem() string {
+	if x != nil {
+		return x.System
+	}
+	return ""
+}
+
+func (x *Commitment) GetFirstCallUnixMs() int64 {
+	if x != nil {
+		return x.FirstCallUnixMs
 	}
 	return 0
 }
@@ -1343,8 +1361,12 @@ type CommitmentChange struct {
 	ReportWithinMs uint32 `protobuf:"varint,19,opt,name=report_within_ms,json=reportWithinMs,proto3" json:"report_within_ms,omitempty"`
 	// With release: as in Commitment.
 	KeySpelling uint32 `protobuf:"varint,75,opt,name=key_spelling,json=keySpelling,proto3" json:"key_spelling,omitempty"`
-	// With release: as in Commitment.
+	// With release, or an open that has a key or is long: as in Commitment.
 	SentTo uint64 `protobuf:"fixed64,76,opt,name=sent_to,json=sentTo,proto3" json:"sent_to,omitempty"`
+	// With the same: as in Commitment.
+	System string `protobuf:"bytes,77,opt,name=system,proto3" json:"system,omitempty"`
+	// With release: as in Commitment.
+	FirstCallUnixMs int64 `protobuf:"varint,78,opt,name=first_call_unix_ms,json=firstCallUnixMs,proto3" json:"first_call_unix_ms,omitempty"`
 	// With a tractor's hand_back, or its accept that has no token: the position of the release that it is about.
 	ReleasedAt uint64 `protobuf:"varint,700,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`
 	// With cancel_requested: as in Commitment.
@@ -1567,6 +1589,20 @@ func (x *CommitmentChange) GetKeySpelling() uint32 {
 func (x *CommitmentChange) GetSentTo() uint64 {
 	if x != nil {
 		return x.SentTo
+	}
+	return 0
+}
+
+func (x *CommitmentChange) GetSystem() string {
+	if x != nil {
+		return x.System
+	}
+	return ""
+}
+
+func (x *CommitmentChange) GetFirstCallUnixMs() int64 {
+	if x != nil {
+		return x.FirstCallUnixMs
 	}
 	return 0
 }
@@ -1850,7 +1886,7 @@ var File_tessel_v1_commitment_proto protoreflect.FileDescriptor
 
 const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xdf\v\n" +
+	"\x1atessel/v1/commitment.proto\x12\ttessel.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15tessel/v1/since.proto\"\xb8\f\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
@@ -1887,7 +1923,9 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x04wait\x18\x16 \x01(\v2\x0f.tessel.v1.WaitR\x04wait\x12\x17\n" +
 	"\aecho_ms\x18( \x01(\x04R\x06echoMs\x12,\n" +
 	"\x12echo_until_unix_ms\x18\xf0\x01 \x01(\x03R\x0fechoUntilUnixMs\x12!\n" +
-	"\asent_to\x18L \x01(\x06B\b\xf8\xf3(\x06\x80\xf4(\x01R\x06sentTo\x12\"\n" +
+	"\asent_to\x18L \x01(\x06B\b\xf8\xf3(\x06\x80\xf4(\x01R\x06sentTo\x12 \n" +
+	"\x06system\x18M \x01(\tB\b\xf8\xf3(\a\x80\xf4(\x01R\x06system\x125\n" +
+	"\x12first_call_unix_ms\x18N \x01(\x03B\b\xf8\xf3(\a\x80\xf4(\x01R\x0ffirstCallUnixMs\x12\"\n" +
 	"\fabandonments\x18* \x01(\x04R\fabandonments\x12<\n" +
 	"\x0epending_ruling\x18\x1e \x01(\v2\x15.tessel.v1.SettlementR\rpendingRuling\x129\n" +
 	"\n" +
@@ -1965,7 +2003,7 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12$\n" +
 	"\n" +
-	"keeps_echo\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\tkeepsEcho\"\xf8\b\n" +
+	"keeps_echo\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\tkeepsEcho\"\xd1\t\n" +
 	"\x10CommitmentChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x04open\x18\x02 \x01(\v2\x12.tessel.v1.PromiseH\x00R\x04open\x12!\n" +
@@ -1990,7 +2028,9 @@ const file_tessel_v1_commitment_proto_rawDesc = "" +
 	"\x05token\x18\x12 \x01(\v2\x10.tessel.v1.TokenB\x04\xf8\xf3(\x05R\x05token\x12.\n" +
 	"\x10report_within_ms\x18\x13 \x01(\rB\x04\xf8\xf3(\x05R\x0ereportWithinMs\x12+\n" +
 	"\fkey_spelling\x18K \x01(\rB\b\xf8\xf3(\x06\x80\xf4(\x01R\vkeySpelling\x12!\n" +
-	"\asent_to\x18L \x01(\x06B\b\xf8\xf3(\x06\x80\xf4(\x01R\x06sentTo\x12*\n" +
+	"\asent_to\x18L \x01(\x06B\b\xf8\xf3(\x06\x80\xf4(\x01R\x06sentTo\x12 \n" +
+	"\x06system\x18M \x01(\tB\b\xf8\xf3(\a\x80\xf4(\x01R\x06system\x125\n" +
+	"\x12first_call_unix_ms\x18N \x01(\x03B\b\xf8\xf3(\a\x80\xf4(\x01R\x0ffirstCallUnixMs\x12*\n" +
 	"\vreleased_at\x18\xbc\x05 \x01(\x04B\b\xf8\xf3(\a\x80\xf4(\x01R\n" +
 	"releasedAt\x12+\n" +
 	"\x05unmet\x18\x11 \x01(\x0e2\x0f.tessel.v1.TermB\x04\xf8\xf3(\x05R\x05unmet\x12'\n" +

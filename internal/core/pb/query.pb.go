@@ -2018,10 +2018,12 @@ func (x *GetStanding) GetVersion() uint32 {
 }
 
 type Standing struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Authority *Authority             `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
-	Position  uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	QuietMs   uint64                 `protobuf:"varint,3,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The server of the tractor's link adds these.
+	KeyRules  *KeyRules  `protobuf:"bytes,711,opt,name=key_rules,json=keyRules,proto3" json:"key_rules,omitempty"`
+	Authority *Authority `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
+	Position  uint64     `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	QuietMs   uint64     `protobuf:"varint,3,opt,name=quiet_ms,json=quietMs,proto3" json:"quiet_ms,omitempty"`
 	// Only if the tractor holds the subject.
 	Inbox *Inbox `protobuf:"bytes,4,opt,name=inbox,proto3" json:"inbox,omitempty"`
 	// The settled commitments that reports in the inbox are about.
@@ -2079,6 +2081,13 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
 	return file_tessel_cluster_query_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Standing) GetKeyRules() *KeyRules {
+	if x != nil {
+		return x.KeyRules
+	}
+	return nil
 }
 
 func (x *Standing) GetAuthority() *Authority {
@@ -3074,7 +3083,7 @@ var File_tessel_cluster_query_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\x91\r\n" +
+	"\x1atessel/cluster/query.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x19tessel/cluster/feed.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x19tessel/cluster/loss.proto\x1a\x1ctessel/cluster/parking.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x1atessel/v1/commitment.proto\x1a\x15tessel/v1/inbox.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/listing.proto\x1a\x14tessel/v1/loss.proto\x1a\x16tessel/v1/parked.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\x1a\x15tessel/v1/state.proto\x1a\x18tessel/v1/subjects.proto\"\x91\r\n" +
 	"\x05Query\x128\n" +
 	"\bdescribe\x18\x01 \x01(\v2\x1a.tessel.v1.DescribeRequestH\x00R\bdescribe\x129\n" +
 	"\ajournal\x18\x02 \x01(\v2\x1d.tessel.v1.ReadJournalRequestH\x00R\ajournal\x128\n" +
@@ -3239,8 +3248,9 @@ const file_tessel_cluster_query_proto_rawDesc = "" +
 	"\vinbox_after\x18\x03 \x01(\x04R\n" +
 	"inboxAfter\x12$\n" +
 	"\rsilent_docked\x18\xf0\x01 \x01(\bR\fsilentDocked\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\rR\aversion\"\xdb\x05\n" +
-	"\bStanding\x127\n" +
+	"\aversion\x18\x0f \x01(\rR\aversion\"\x9d\x06\n" +
+	"\bStanding\x12@\n" +
+	"\tkey_rules\x18\xc7\x05 \x01(\v2\x18.tessel.cluster.KeyRulesB\b\xf8\xf3(\a\x80\xf4(\x01R\bkeyRules\x127\n" +
 	"\tauthority\x18\x01 \x01(\v2\x19.tessel.cluster.AuthorityR\tauthority\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x19\n" +
 	"\bquiet_ms\x18\x03 \x01(\x04R\aquietMs\x12+\n" +
@@ -3414,7 +3424,8 @@ var file_tessel_cluster_query_proto_goTypes = []any{
 	(*tesselv1.Form)(nil),                   // 58: tessel.v1.Form
 	(*KindChanges)(nil),                     // 59: tessel.cluster.KindChanges
 	(*tesselv1.InboxItem)(nil),              // 60: tessel.v1.InboxItem
-	(*tesselv1.RequestID)(nil),              // 61: tessel.v1.RequestID
+	(*KeyRules)(nil),                        // 61: tessel.cluster.KeyRules
+	(*tesselv1.RequestID)(nil),              // 62: tessel.v1.RequestID
 }
 var file_tessel_cluster_query_proto_depIdxs = []int32{
 	26, // 0: tessel.cluster.Query.describe:type_name -> tessel.v1.DescribeRequest
@@ -3481,31 +3492,32 @@ var file_tessel_cluster_query_proto_depIdxs = []int32{
 	56, // 61: tessel.cluster.Run.host:type_name -> tessel.v1.Host
 	60, // 62: tessel.cluster.Inbox.items:type_name -> tessel.v1.InboxItem
 	6,  // 63: tessel.cluster.Held.runs:type_name -> tessel.cluster.Run
-	5,  // 64: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
-	8,  // 65: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
-	41, // 66: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
-	6,  // 67: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
-	6,  // 68: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
-	6,  // 69: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
-	58, // 70: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
-	4,  // 71: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
-	19, // 72: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
-	17, // 73: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
-	25, // 74: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
-	23, // 75: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
-	61, // 76: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
-	61, // 77: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
-	17, // 78: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
-	19, // 79: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
-	61, // 80: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
-	52, // 81: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
-	29, // 82: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
-	41, // 83: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	61, // 64: tessel.cluster.Standing.key_rules:type_name -> tessel.cluster.KeyRules
+	5,  // 65: tessel.cluster.Standing.authority:type_name -> tessel.cluster.Authority
+	8,  // 66: tessel.cluster.Standing.inbox:type_name -> tessel.cluster.Inbox
+	41, // 67: tessel.cluster.Standing.settled:type_name -> tessel.v1.Commitment
+	6,  // 68: tessel.cluster.Standing.runs:type_name -> tessel.cluster.Run
+	6,  // 69: tessel.cluster.Standing.silent_docked:type_name -> tessel.cluster.Run
+	6,  // 70: tessel.cluster.Standing.heard_earlier:type_name -> tessel.cluster.Run
+	58, // 71: tessel.cluster.Needs.forms:type_name -> tessel.v1.Form
+	4,  // 72: tessel.cluster.Base.image:type_name -> tessel.cluster.Image
+	19, // 73: tessel.cluster.Base.requests:type_name -> tessel.cluster.Remembered
+	17, // 74: tessel.cluster.Base.rest:type_name -> tessel.cluster.Recall
+	25, // 75: tessel.cluster.Base.reserved:type_name -> tessel.cluster.Base.ReservedEntry
+	23, // 76: tessel.cluster.Recall.rows:type_name -> tessel.cluster.RowCursor
+	62, // 77: tessel.cluster.Recall.sought:type_name -> tessel.v1.RequestID
+	62, // 78: tessel.cluster.Recalled.ids:type_name -> tessel.v1.RequestID
+	17, // 79: tessel.cluster.Recalled.rest:type_name -> tessel.cluster.Recall
+	19, // 80: tessel.cluster.Recalled.found:type_name -> tessel.cluster.Remembered
+	62, // 81: tessel.cluster.Remembered.id:type_name -> tessel.v1.RequestID
+	52, // 82: tessel.cluster.Remembered.receipt:type_name -> tessel.v1.Receipt
+	29, // 83: tessel.cluster.WatchSettlements.look:type_name -> tessel.v1.GetCommitmentRequest
+	41, // 84: tessel.cluster.Settlements.found:type_name -> tessel.v1.Commitment
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_query_proto_init() }
@@ -3515,6 +3527,7 @@ func file_tessel_cluster_query_proto_init() {
 	}
 	file_tessel_cluster_command_proto_init()
 	file_tessel_cluster_feed_proto_init()
+	file_tessel_cluster_key_rules_proto_init()
 	file_tessel_cluster_loss_proto_init()
 	file_tessel_cluster_parking_proto_init()
 	file_tessel_cluster_query_proto_msgTypes[0].OneofWrappers = []any{

@@ -1007,6 +1007,7 @@ func (m *Standing) CloneVT() *Standing {
 		return (*Standing)(nil)
 	}
 	r := new(Standing)
+	r.KeyRules = m.KeyRules.CloneVT()
 	r.Authority = m.Authority.CloneVT()
 	r.Position = m.Position
 	r.QuietMs = m.QuietMs
@@ -4198,6 +4199,18 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyRules != nil {
+		size, err := m.KeyRules.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xba
+	}
 	if m.SiteFormat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteFormat))
 		i--
@@ -6597,6 +6610,10 @@ func (m *Standing) SizeVT() (n int) {
 	}
 	if m.SiteFormat != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SiteFormat))
+	}
+	if m.KeyRules != nil {
+		l = m.KeyRules.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12393,6 +12410,42 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 711:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyRules", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KeyRules == nil {
+				m.KeyRules = &KeyRules{}
+			}
+			if err := m.KeyRules.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20016,6 +20069,42 @@ func (m *Standing) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 711:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyRules", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.KeyRules == nil {
+				m.KeyRules = &KeyRules{}
+			}
+			if err := m.KeyRules.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
