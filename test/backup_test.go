@@ -48,6 +48,11 @@ func TestBackupVerbs(t *testing.T) {
 	servers := "--server=" + strings.Join(s.Addresses(), ",")
 	require.Contains(t, run(t, 1, "backup", "take", path, servers), "will not be overwritten")
 	s.append(subject, `{"events":[{"type":"lost"}]}`)
+	beside := []string{"--data-dir", filepath.Join(s.Dir, "beside")}
+	require.Contains(t, run(t, 1, s.restoreCommand(path, beside...)...), "the earlier site still runs")
+	drill := append(beside, "--replace=false")
+	require.Contains(t, run(t, 1, s.restoreCommand(path, drill...)...), "--from-cluster local")
+	require.Contains(t, run(t, 0, s.restoreCommand(path, append(drill, "--cluster", "drill", "--from-cluster", "local")...)...), "DRILL")
 	s.loseDisks()
 	run(t, 4, "backup", "take", path+"2", servers, "--timeout", "200ms")
 	left, err := os.ReadDir(filepath.Dir(path))
