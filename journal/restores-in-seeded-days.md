@@ -43,3 +43,5 @@ Only the first site is ever restored. The crane of these jobs answers no checks,
 
 The days' operator always gave `--old-disks`, so no day showed whether an ordinary abandonment goes through without it. On half the days it is now left out.
 A survivor that crashes while it has the only copy rightly needs the flag, so those days have no such crash. The dice for it are still rolled, which leaves the rest of the day as it was.
+
+When this came into version 7, about 350 more days with a restore passed, and so did the abandonments of seeds 1 to 70, about half of them with no override.
