@@ -50,7 +50,7 @@ func TestBackupVerbs(t *testing.T) {
 	s.append(subject, `{"events":[{"type":"lost"}]}`)
 	beside := []string{"--data-dir", filepath.Join(s.Dir, "beside")}
 	require.Contains(t, run(t, 1, s.restoreCommand(path, beside...)...), "the earlier site still runs")
-	drill := append(beside, "--replace=false")
+	drill := append([]string{"--replace=false"}, beside...)
 	require.Contains(t, run(t, 1, s.restoreCommand(path, drill...)...), "--from-cluster local")
 	require.Contains(t, run(t, 0, s.restoreCommand(path, append(drill, "--cluster", "drill", "--from-cluster", "local")...)...), "DRILL")
 	s.loseDisks()
