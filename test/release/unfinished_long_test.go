@@ -60,6 +60,7 @@ func TestASiteThatNeverFinishedItsLastUpgradeIsLeftAloneUntilItHas(t *testing.T)
 	s.hosts["t1"].Kill()
 	s.start(current, "t1")
 	s.awaitLog("t1", "keeps its steps until its site has finished an upgrade")
+	s.onBoard["t1"] = s.dialOnBoard(s.tractors["t1"]) // The last client still knows it as too old.
 	kept := depot.Order{Note: "kept", To: id("a"), After: time.Millisecond, Lift: true}
 	require.Equal(t, tesselv1.Status_PROVISIONAL, s.sendVia(s.onBoard["t1"], request("t1", kept)).Status)
 	require.Contains(t, finish(last.tessel), "finished: the site uses format 6")
