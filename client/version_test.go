@@ -11,12 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/api/apiwire"
-	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/refusal"
 	"github.com/tessel-freight/tessel/internal/core/version"
 )
@@ -53,7 +51,6 @@ func (c *cluster) servePrevious(old *previousServer) (stop func()) {
 }
 
 func TestARulingWaitsForAnUpgradedServerThatIsStillConnecting(t *testing.T) {
-	t.Skip("needs a feature of format 7")
 	inCluster(t, func(c *cluster) {
 		defer c.servePrevious(&previousServer{routes: &tesselv1.Routes{Cluster: "test", Site: "north", Servers: []string{"old:1", addresses[1]}}})()
 		rule := func(servers []string, options ...client.Option) error {
@@ -67,64 +64,31 @@ func TestARulingWaitsForAnUpgradedServerThatIsStillConnecting(t *testing.T) {
 			made, err := client.New(servers, append(options, slowly)...)
 			require.NoError(c, err)
 			defer made.Close()
-			_, err = made.API().ResolveCommitment(c.within(time.Minute), &tesselv1.ResolveCommitmentRequest{Subject: tractor, KeepsEcho: true})
+			_, err = made.API().ResolveCommitment(c.within(time.Minute), &tesselv1.ResolveCommitmentRequest{Subject: tractor, DryRun: true})
 			return err
 		}
 		requireCode(c, refusal.Invalid, rule([]string{"old:1", addresses[1]})) // Only the upgraded server checks it.
 		requireCode(c, refusal.Invalid, rule([]string{"old:1"}))
-		require.ErrorContains(c, rule([]string{"old:1", "dead:1"}, client.WithGivenAddressesOnly()), "needs version 6")
+		require.ErrorContains(c, rule([]string{"old:1", "dead:1"}, client.WithGivenAddressesOnly()), "needs version 7")
 	})
 }
 
 func TestAnOlderServerGetsNoDecisionThatItWouldMisread(t *testing.T) {
-	t.Skip("needs a feature of format 7")
 	inCluster(t, func(c *cluster) {
 		old := new(previousServer)
 		defer c.servePrevious(old)()
 
 		api := c.connect([]string{"old:1"}).API()
-		for _, newer := range []*tesselv1.ResolveCommitmentRequest{{DismissContradiction: true}, {KeepsEcho: true}, {ReportBy: timestamppb.Now()}} {
-			newer.Subject = tractor
-			_, err := api.ResolveCommitment(c.Context(), newer)
-			require.ErrorContains(c, err, "needs version 6")
-		}
-		_, err := api.ResolveCommitment(c.Context(), &tesselv1.ResolveCommitmentRequest{Subject: tractor})
+		_, err := api.ResolveCommitment(c.Context(), &tesselv1.ResolveCommitmentRequest{Subject: tractor, DryRun: true})
+		require.ErrorContains(c, err, "needs version 7")
+		_, err = api.ResolveCommitment(c.Context(), &tesselv1.ResolveCommitmentRequest{Subject: tractor})
 		require.NoError(c, err)
 		require.EqualValues(c, 1, old.rulings.Load())
 
 		mixed := c.connect([]string{"old:1", addresses[1]}, client.WithGivenAddressesOnly()).API()
 		for i := range 10 {
-			_, err = mixed.ResolveCommitment(c.Context(), &tesselv1.ResolveCommitmentRequest{Subject: fmt.Sprint(tractor, i), KeepsEcho: true})
+			_, err = mixed.ResolveCommitment(c.Context(), &tesselv1.ResolveCommitmentRequest{Subject: fmt.Sprint(tractor, i), DryRun: true})
 			requireCode(c, refusal.Invalid, err) // Only the upgraded server checks it.
 		}
-	})
-}
-
-func TestAnOlderShardGetsNoRulingThatItWouldMisread(t *testing.T) {
-	t.Skip("needs a feature of format 7")
-	inCluster(t, func(c *cluster) {
-		var commands atomic.Int64
-		var state atomic.Int32
-		for _, server := range c.servers {
-			server.OnQuery(func(context.Context, uint32, *pb.Query) (*pb.Answer, error) {
-				found := &tesselv1.Commitment{Id: "1", State: tesselv1.CommitmentState(state.Load()), Contradiction: new(tesselv1.Settlement)}
-				return &pb.Answer{Answer: &pb.Answer_Commitment{Commitment: found}}, nil
-			})
-			server.OnCommand(func(*pb.Command) (*pb.Result, error) {
-				commands.Add(1)
-				return &pb.Result{Verdict: pb.Verdict_ACCEPTED}, nil
-			})
-		}
-		api := c.connect(addresses).API()
-		for is, ruling := range map[tesselv1.CommitmentState]*tesselv1.ResolveCommitmentRequest{
-			tesselv1.CommitmentState_IN_DOUBT: {KeepsEcho: true}, tesselv1.CommitmentState_CANCELLED: {DismissContradiction: true},
-		} {
-			state.Store(int32(is))
-			ruling.Subject, ruling.Id, ruling.State, ruling.By, ruling.Reason = tractor, "1", tesselv1.CommitmentState_CANCELLED, "lee", "failed"
-			_, err := api.ResolveCommitment(c.Context(), ruling)
-			requireCode(c, refusal.WrongState, err)
-			require.ErrorContains(c, err, "needs version 6")
-		}
-		require.Zero(c, commands.Load())
 	})
 }

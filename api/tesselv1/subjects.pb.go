@@ -1490,8 +1490,9 @@ type ResolveCommitmentRequest struct {
 	// Settles nothing, but ends the warning that the commitment's settlement, in this state, was contradicted.
 	DismissContradiction bool `protobuf:"varint,670,opt,name=dismiss_contradiction,json=dismissContradiction,proto3" json:"dismiss_contradiction,omitempty"`
 	// With CANCELLED: the work failed, and the steps that a restore or an abandonment lost may have acted on that. What follows is then in doubt.
-	// A server before version 6 ignores it, so ask one whose site has finished its upgrade.
-	KeepsEcho     bool `protobuf:"varint,433,opt,name=keeps_echo,json=keepsEcho,proto3" json:"keeps_echo,omitempty"`
+	KeepsEcho bool `protobuf:"varint,433,opt,name=keeps_echo,json=keepsEcho,proto3" json:"keeps_echo,omitempty"`
+	// Gives the answer that the ruling would get, and saves nothing. Leave by empty, so that a server which does not know this field refuses.
+	DryRun        bool `protobuf:"varint,11,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1610,11 +1611,20 @@ func (x *ResolveCommitmentRequest) GetKeepsEcho() bool {
 	return false
 }
 
+func (x *ResolveCommitmentRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 type Decided struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Commitment *Commitment            `protobuf:"bytes,1,opt,name=commitment,proto3" json:"commitment,omitempty"`
-	// True if the decision is saved in the subject's inbox but not yet applied.
-	Pending       bool `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	// True if the decision is saved in the subject's inbox but not yet applied. For a dry run, true if it would be saved.
+	Pending bool `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	// For a dry run: steps that a restore or an abandonment lost may have done the work.
+	FollowsLoss   bool `protobuf:"varint,3,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1659,6 +1669,13 @@ func (x *Decided) GetCommitment() *Commitment {
 func (x *Decided) GetPending() bool {
 	if x != nil {
 		return x.Pending
+	}
+	return false
+}
+
+func (x *Decided) GetFollowsLoss() bool {
+	if x != nil {
+		return x.FollowsLoss
 	}
 	return false
 }
@@ -2080,7 +2097,7 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x03 \x01(\tR\x02by\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xdc\x03\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xfb\x03\n" +
 	"\x18ResolveCommitmentRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x120\n" +
@@ -2096,13 +2113,15 @@ const file_tessel_v1_subjects_proto_rawDesc = "" +
 	" \x01(\v2\x1a.google.protobuf.TimestampB\x04\xf8\xf3(\x06R\breportBy\x12:\n" +
 	"\x15dismiss_contradiction\x18\x9e\x05 \x01(\bB\x04\xf8\xf3(\x06R\x14dismissContradiction\x12$\n" +
 	"\n" +
-	"keeps_echo\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\tkeepsEchoB\x0f\n" +
-	"\r_abandonments\"Z\n" +
+	"keeps_echo\x18\xb1\x03 \x01(\bB\x04\xf8\xf3(\x06R\tkeepsEcho\x12\x1d\n" +
+	"\adry_run\x18\v \x01(\bB\x04\xf8\xf3(\aR\x06dryRunB\x0f\n" +
+	"\r_abandonments\"\x83\x01\n" +
 	"\aDecided\x125\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\v2\x15.tessel.v1.CommitmentR\n" +
 	"commitment\x12\x18\n" +
-	"\apending\x18\x02 \x01(\bR\apending\"\x84\x02\n" +
+	"\apending\x18\x02 \x01(\bR\apending\x12'\n" +
+	"\ffollows_loss\x18\x03 \x01(\bB\x04\xf8\xf3(\aR\vfollowsLoss\"\x84\x02\n" +
 	"\x17ReportCommitmentRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12D\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2*.tessel.v1.ReportCommitmentRequest.OutcomeR\aoutcome\x12\x0e\n" +

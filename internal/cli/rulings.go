@@ -73,6 +73,9 @@ func resolveManyCommand() *cobra.Command {
 		} else {
 			plan, err = r.planFromFile(ctx, *file, filter.Site, defaults)
 		}
+		if err == nil && *dryRun {
+			err = r.rehearse(ctx, plan, *file == "")
+		}
 		if err == nil && *save != "" {
 			err = atomicfile.Create(*save, ordinaryFile, func(out io.Writer) error { return writeRulings(out, plan) })
 		}
@@ -107,17 +110,22 @@ type ruling struct {
 
 func (r *ruling) fail(err error) { r.progress, r.why = failed, refusal.From(err) }
 
-// plan says what a ruling would do to its commitment.
+func (r *ruling) request() *tesselv1.ResolveCommitmentRequest {
+	request := &tesselv1.ResolveCommitmentRequest{Subject: r.commitment.Subject, Id: r.commitment.Id, State: r.state, Reason: r.reason}
+	request.IdempotencyKey, request.ReleasedAt, request.EchoMs = r.key, r.releasedAt, r.echoMS
+	if request.Abandonments = r.abandonments; r.state == tesselv1.CommitmentState_CANCELLED {
+		request.ReportBy = r.reportBy // It guards only a cancel.
+	}
+	return request
+}
+
+// plan sets aside the rulings that their commitment already answers. The site judges the rest.
 func (r *ruling) plan(c *tesselv1.Commitment) {
 	r.commitment = c
 	if site, _, _ := strings.Cut(c.Subject, "/"); r.wholeKey != "" && subject.FullKey(site, r.wholeKey) == c.IdempotencyKey {
 		r.key = r.wholeKey
 	}
-	outdated := cmp.Or(commitment.CheckRuledKey(c, r.key), commitment.CheckRuledRelease(c, r.state, r.releasedAt), commitment.CheckRuledEcho(c, r.state, r.echoMS),
-		commitment.CheckRuledHistory(c, r.state, r.abandonments))
-	if r.reportBy != nil {
-		outdated = cmp.Or(outdated, commitment.CheckRuledReport(c, r.state, r.reportBy))
-	}
+	outdated := commitment.CheckFinding(c, r.request())
 	switch first := cmp.Or(c.Settlement, c.PendingRuling); {
 	case outdated != nil:
 		r.fail(outdated)
@@ -142,18 +150,10 @@ func (r *remote) planByFilter(ctx context.Context, filter *tesselv1.ListCommitme
 		next := &ruling{rulingRow: row}
 		next.key, next.releasedAt, next.echoMS = c.IdempotencyKey, commitment.RuledRelease(c), c.EchoMs
 		next.abandonments, next.reportBy = new(c.Abandonments), c.Acceptance.GetReportBy()
-		if followsALoss(c) {
-			next.state = 0
-		}
 		next.plan(c)
 		plan = append(plan, next)
 	}
 	return plan, nil
-}
-
-// followsALoss reports whether lost steps may have done a commitment's work. No filter can tell whether they did, so its row is left for a person to fill in.
-func followsALoss(c *tesselv1.Commitment) bool {
-	return c.EchoMs > 0 || c.Reopened || c.Abandonments > 0
 }
 
 func (r *remote) planFromFile(ctx context.Context, path, site string, defaults rulingRow) ([]*ruling, error) {
@@ -252,6 +252,36 @@ func withoutRepeats(plan []*ruling) (kept []*ruling, _ error) {
 	return kept, nil
 }
 
+// rehearse asks the site for its verdict on each planned ruling.
+// No filter can tell whether lost steps did a commitment's work, so then its row is left for a person to fill in.
+func (r *remote) rehearse(ctx context.Context, plan []*ruling, byFilter bool) error {
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(rulingsAtOnce)
+	for _, next := range plan {
+		if next.progress != planned || next.state == 0 {
+			continue
+		}
+		asking.Go(func() error {
+			request := next.request()
+			request.DryRun = true
+			decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request)
+			if byFilter && (err != nil || decided.FollowsLoss) {
+				next.state = 0
+			}
+			switch {
+			case err != nil && refusal.From(err).Retryable():
+				return err
+			case err != nil:
+				next.fail(err)
+			case !decided.Pending:
+				next.commitment, next.progress = decided.Commitment, already
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
+}
+
 // rule carries out a plan. Once a call has had no definite answer it starts no more, since each would take the whole timeout.
 func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
 	starting, stop := context.WithCancel(ctx)
@@ -270,7 +300,9 @@ func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
 				next.fail(refusal.New(refusal.Unavailable, "the command stopped before it came to this one"))
 				return
 			}
-			switch decided, err := r.sendRuling(ctx, next, by); {
+			request := next.request()
+			request.By = by
+			switch decided, err := paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request); {
 			case err != nil:
 				next.fail(err)
 				if next.why.Retryable() {
@@ -285,13 +317,4 @@ func (r *remote) rule(ctx context.Context, plan []*ruling, by string) {
 			}
 		})
 	}
-}
-
-func (r *remote) sendRuling(ctx context.Context, one *ruling, by string) (*tesselv1.Decided, error) {
-	request := &tesselv1.ResolveCommitmentRequest{Subject: one.commitment.Subject, Id: one.commitment.Id, State: one.state, By: by, Reason: one.reason}
-	request.IdempotencyKey, request.ReleasedAt, request.EchoMs = one.key, one.releasedAt, one.echoMS
-	if request.Abandonments = one.abandonments; one.state == tesselv1.CommitmentState_CANCELLED {
-		request.ReportBy = one.reportBy // It guards only a cancel.
-	}
-	return paging.Call(ctx, r.Timeout, r.API.ResolveCommitment, request)
 }

@@ -11,11 +11,9 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/gateway/gatewaytest"
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
 func TestADryRunPlansNoRowThatTheSiteRefuses(t *testing.T) {
-	knownbug.Expect(t, "the dry run planned it")
 	tessel := withDoubts(t, &tesselv1.Commitment{Id: "1", Abandonments: 1})
 	const file = "subject,id,ruling,reason\nnorth/log/a,1,cancelled,I looked\n"
 	_, out := tessel(file, "resolve-many", "--file", "-", "--yes")
@@ -24,8 +22,18 @@ func TestADryRunPlansNoRowThatTheSiteRefuses(t *testing.T) {
 	require.Contains(t, out, "servers were abandoned", "the dry run planned it")
 }
 
+func TestADryRunRulesOnNothing(t *testing.T) {
+	tessel := withDoubts(t, &tesselv1.Commitment{Id: "1"})
+	const file = "subject,id,ruling,reason\nnorth/log/a,1,cancelled,I looked\n"
+	for range 2 {
+		_, out := tessel(file, "resolve-many", "--file", "-", "--dry-run")
+		require.Contains(t, out, "planned    cancelled")
+	}
+	_, out := tessel("", "list", "--state", "in-doubt")
+	require.Contains(t, out, "north/log/a")
+}
+
 func TestADryRunFillsInARowThatWasOpenedAfterTheLastAbandonment(t *testing.T) {
-	knownbug.Expect(t, "the row was left blank")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	site := gatewaytest.NewSite()

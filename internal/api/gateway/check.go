@@ -67,11 +67,16 @@ func checkRuling(req *tesselv1.ResolveCommitmentRequest) *tesselv1.Refusal {
 	if !req.State.Settled() {
 		return refusal.New(refusal.Invalid, "state must be FULFILLED or CANCELLED")
 	}
-	if strings.TrimSpace(req.By) == "" || strings.TrimSpace(req.Reason) == "" {
-		return refusal.New(refusal.Invalid, "a ruling needs by and reason, which the journal records")
-	}
 	if len(req.IdempotencyKey) > limits.ReasonBytes {
 		return refusal.New(refusal.Invalid, "idempotency_key has %d bytes, which is more than any key", len(req.IdempotencyKey))
+	}
+	switch {
+	case req.DryRun && (req.By != "" || req.DismissContradiction):
+		return refusal.New(refusal.Invalid, "a dry run takes neither by nor dismiss_contradiction")
+	case req.DryRun:
+		return checkReason(req.Reason)
+	case strings.TrimSpace(req.By) == "" || strings.TrimSpace(req.Reason) == "":
+		return refusal.New(refusal.Invalid, "a ruling needs by and reason, which the journal records")
 	}
 	return cmp.Or(checkName("by", req.By), checkReason(req.Reason))
 }

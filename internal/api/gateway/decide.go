@@ -59,7 +59,7 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 		return s.dismiss(ctx, req, settlement)
 	}
 	return s.decide(ctx, decision{
-		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id},
+		about: &tesselv1.GetCommitmentRequest{Subject: req.Subject, Id: req.Id}, dryRun: req.DryRun,
 		check: func(seen *pb.Answer) error {
 			if err := checkKnown(seen, &tesselv1.Ruling{Settlement: settlement}); err != nil {
 				return err
@@ -84,12 +84,7 @@ func (s *service) ResolveCommitment(ctx context.Context, req *tesselv1.ResolveCo
 			return &tesselv1.InboxItem{Item: &tesselv1.InboxItem_Ruling{Ruling: ruling}}
 		},
 		applied: func(c *tesselv1.Commitment) (bool, error) {
-			outdated := cmp.Or(commitment.CheckRuledKey(c, req.IdempotencyKey), commitment.CheckRuledRelease(c, req.State, req.ReleasedAt), commitment.CheckRuledEcho(c, req.State, req.EchoMs),
-				commitment.CheckRuledHistory(c, req.State, req.Abandonments))
-			if req.ReportBy != nil {
-				outdated = cmp.Or(outdated, commitment.CheckRuledReport(c, req.State, req.ReportBy))
-			}
-			if refused := cmp.Or(commitment.CheckFirstRuling(c, settlement), outdated); refused != nil {
+			if refused := cmp.Or(commitment.CheckFirstRuling(c, settlement), commitment.CheckFinding(c, req)); refused != nil {
 				return false, refused
 			}
 			if c.PendingRuling == nil && c.State != req.State && c.State != tesselv1.CommitmentState_IN_DOUBT {
@@ -119,6 +114,7 @@ type decision struct {
 	about *tesselv1.GetCommitmentRequest
 	// withoutData is as in pb.Query.
 	withoutData bool
+	dryRun      bool
 	// check may be nil. It has the last word before the item is posted.
 	check func(seen *pb.Answer) error
 	item  func(seen *tesselv1.Commitment) *tesselv1.InboxItem
@@ -140,6 +136,9 @@ func (s *service) decide(ctx context.Context, d decision) (*tesselv1.Decided, er
 		if err := d.check(seen); err != nil {
 			return nil, err
 		}
+	}
+	if d.dryRun {
+		return &tesselv1.Decided{Commitment: c, Pending: true, FollowsLoss: c.EchoMs > 0 || c.Reopened || c.Abandonments > seen.ForcingsBeforeOpening}, nil
 	}
 	// If the commitment changed since the first look, perhaps by an earlier attempt, its new state gives the answer.
 	post := &pb.Post{Subject: d.about.Subject, Item: d.item(c), Validity: seen.GetValidity()}

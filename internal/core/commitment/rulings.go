@@ -1,6 +1,7 @@
 package commitment
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -134,6 +135,15 @@ func CheckRuledHistory(c *tesselv1.Commitment, state tesselv1.CommitmentState, a
 		return nil
 	}
 	return wrongState("servers were abandoned after commitment %s was looked into; find out whether it was carried out since, and name its abandonments, %d, in the ruling", c.Id, c.Abandonments)
+}
+
+// CheckFinding refuses a ruling that rests on a look at c which no longer holds.
+func CheckFinding(c *tesselv1.Commitment, req *tesselv1.ResolveCommitmentRequest) *tesselv1.Refusal {
+	outdated := cmp.Or(CheckRuledKey(c, req.IdempotencyKey), CheckRuledRelease(c, req.State, req.ReleasedAt), CheckRuledEcho(c, req.State, req.EchoMs), CheckRuledHistory(c, req.State, req.Abandonments))
+	if outdated == nil && req.ReportBy != nil {
+		return CheckRuledReport(c, req.State, req.ReportBy)
+	}
+	return outdated
 }
 
 // CheckRuledReport refuses to cancel on a finding from before the last word that c's work goes on. A commitment that has a ruling passes, as in CheckRuledKey.
