@@ -24,28 +24,35 @@ func TestATractorShowsAHandedBackCommitmentAsItsShardDoes(t *testing.T) {
 	})
 }
 
+// recordAfterAReboot has the tractor record a step whose time it cannot know, which only format 7 can say.
+func (tr *tractor) recordAfterAReboot(id string) {
+	tr.goOffline()
+	tr.reboot()
+	tr.record(tesselv1.Status_PROVISIONAL, id)
+}
+
+func (tr *tractor) lastEntryIsUndated() bool {
+	tr.heal()
+	after := tr.awaitHolding().describe().Position - 1
+	page, err := tr.client.API().ReadJournal(tr.ctx, &tesselv1.ReadJournalRequest{Subject: tr.subject, After: after, AnyHistory: true})
+	require.NoError(tr.T, err)
+	return page.Entries[0].Entry.Undated != nil
+}
+
 func TestATractorHearsOfAFinishAtOnceAndRemembersItOffline(t *testing.T) {
-	t.Skip("needs a feature of format 7")
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
-		call := &tesselv1.Call{Target: "crane", Destination: "north", Data: []byte("lift")}
-		_, err := tr.Send(y.ctx, tr.request("early", call))
-		require.ErrorContains(t, err, "upgrade finish")
+		tr.recordAfterAReboot("early")
+		require.False(t, tr.lastEntryIsUndated())
 
 		y.Finish()
 		time.Sleep(100 * time.Millisecond)
-		tr.record(tesselv1.Status_SAVED, "linked", call)
-
-		tr.goOffline()
-		tr.reboot()
-		id := tr.record(tesselv1.Status_PROVISIONAL, "offline", call).Commitments[0]
-		tr.heal()
-		require.Equal(t, "north", tr.awaitState(id, fulfilled).Promise.Destination)
+		tr.recordAfterAReboot("offline")
+		require.True(t, tr.lastEntryIsUndated())
 	}, func(y *yard) { y.Unfinished() })
 }
 
 func TestASiteRestoredToBeforeItsFinishListsATractorsNewerSteps(t *testing.T) {
-	t.Skip("needs a feature of format 7")
 	inYard(t, 1, func(t *testing.T, y *yard) {
 		tr := y.tractor("t1")
 		tr.record(tesselv1.Status_SAVED, "before")
@@ -55,36 +62,15 @@ func TestASiteRestoredToBeforeItsFinishListsATractorsNewerSteps(t *testing.T) {
 		tr.released("put off")
 		tr.goOffline()
 		tr.record(tesselv1.Status_PROVISIONAL, "plain")
-		tr.record(tesselv1.Status_PROVISIONAL, "named", &tesselv1.Call{Target: "crane", Destination: "north", Data: []byte("named")})
+		tr.recordAfterAReboot("undated")
 		time.Sleep(time.Minute)
 		y.Restore(file)
 		tr.heal()
 		tr.awaitHolding()
-		require.Equal(t, []string{"plain", "named"}, tr.rejectedEvents())
+		require.Equal(t, []string{"plain", "undated"}, tr.rejectedEvents())
 
-		_, err := tr.Send(y.ctx, tr.request("again", &tesselv1.Call{Target: "crane", Destination: "north"}))
-		require.ErrorContains(t, err, "upgrade finish", "the new chain has the site's format")
-		tr.record(tesselv1.Status_SAVED, "after")
+		tr.recordAfterAReboot("after")
+		require.False(t, tr.lastEntryIsUndated(), "the new chain has the site's format")
 		require.Equal(t, []string{"before", "after"}, tr.events())
-	}, func(y *yard) { y.Unfinished() })
-}
-
-func TestARetryOnATractorThatMissedTheFinishUsesUpNoQueuedRequest(t *testing.T) {
-	t.Skip("needs a feature of format 7")
-	inYard(t, 1, func(t *testing.T, y *yard) {
-		tr := y.tractor("t1")
-		tr.goOffline()
-		y.Finish()
-		request := tr.request("queued", &tesselv1.Call{Target: "crane", Destination: "north", Data: []byte("lift")})
-		request.QueueSeconds = 600
-		receipt, err := y.client.Send(y.ctx, request)
-		require.NoError(t, err)
-		require.Equal(t, tesselv1.Status_QUEUED, receipt.Status)
-
-		receipt, _ = tr.Send(y.ctx, request)
-		require.True(t, receipt.Refusal.Retryable(), receipt)
-		tr.heal()
-		y.await("it has run", func() bool { return len(tr.events()) > 0 })
-		require.Equal(t, []string{"queued"}, tr.events())
 	}, func(y *yard) { y.Unfinished() })
 }

@@ -16,8 +16,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 )
 
-func TestCommitmentsAreListedByAgeWithNoArchive(t *testing.T) {
-	knownbug.Expect(t, "old entries cannot be read now")
+func TestAListingByAgeThatNeedsTheArchiveIsRefusedAndNotCutShort(t *testing.T) {
 	onSite(t, limit, func(t *testing.T, s *site) {
 		adjust := s.Adjust
 		s.Adjust = func(cfg *node.Config) {
@@ -38,6 +37,14 @@ func TestCommitmentsAreListedByAgeWithNoArchive(t *testing.T) {
 		time.Sleep(time.Second)
 		open()
 		s.archive.Set(hung)
+		_, err := s.countCommitments(&tesselv1.ListCommitmentsRequest{OpenedBefore: between})
+		require.ErrorContains(t, err, "old entries cannot be read now")
+		unsettled, err := s.countCommitments(&tesselv1.ListCommitmentsRequest{OpenedBefore: between, States: []tesselv1.CommitmentState{tesselv1.CommitmentState_OPEN, tesselv1.CommitmentState_IN_DOUBT}})
+		require.NoError(t, err, "unsettled work needs no archive")
+		require.Zero(t, unsettled)
+
+		s.archive.Set(fault.ArchiveFaults{})
+		time.Sleep(time.Minute)
 		count, err := s.countCommitments(&tesselv1.ListCommitmentsRequest{OpenedBefore: between})
 		require.NoError(t, err)
 		require.Equal(t, 1, count)
