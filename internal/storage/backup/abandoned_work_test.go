@@ -172,7 +172,7 @@ func retryAbandonedRequests(t *testing.T, format uint32) {
 	})
 }
 
-func TestOnlyAnAbandonmentAfterTheFinishMakesEchoes(t *testing.T) {
+func TestAnAbandonmentMakesEchoesBeforeAndAfterTheFinish(t *testing.T) {
 	longtest.Only(t)
 	inYard(t, func(_ *testing.T, y *yard) {
 		upgrade := y.holdBack()
@@ -181,7 +181,7 @@ func TestOnlyAnAbandonmentAfterTheFinishMakesEchoes(t *testing.T) {
 		y.AwaitHealth()
 		upgrade()
 		y.Finish()
-		y.awaitState("before", fulfilled)
+		y.awaitState("before", inDoubt)
 
 		y.send(named("a"), order{After: time.Minute, Then: &order{Job: "after"}})
 		y.loseWhatFollows(func() {})
