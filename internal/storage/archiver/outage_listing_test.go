@@ -13,7 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
+	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
 
 func TestAListingByAgeThatNeedsTheArchiveIsRefusedAndNotCutShort(t *testing.T) {
