@@ -145,6 +145,7 @@ func scripts() []*job {
 		script("lint", "go", 4, "", "golangci-lint run --allow-parallel-runners --build-tags long ./... && go vet -tags long ./..."),
 		script("lint", "bench", 2, "", "cd bench && golangci-lint run --allow-parallel-runners ./... && go vet ./...", "bench/"),
 		script("lint", "alerts", 0, "", "promtool test rules deploy/alerts_test.yml", "deploy/"),
+		script("lint", "javascript", 0, sdk, ".ci/javascript", "internal/api/console/", "examples/node/"),
 		script("lint", "shell", 0, "", `git grep -lE "^#!.*\bbash$" | xargs shellcheck -x -P SCRIPTDIR`, ".ci/", "spec/check"),
 		script("lint", "removed-tests", 0, "", ".ci/runner removed", ""),
 		// The README's command, on Go's own runtime and many threads. The flags only name each test, and take no result from a cache.

@@ -13,7 +13,11 @@ const counting = 200;
 /** One kind of trouble: a tile with its count, and a card that is there only while it has something to say. */
 class Concern {
   constructor(title, about, tone, draw, seeAll) {
-    Object.assign(this, { title, tone, draw, seeAll, card: new Card(title, about) });
+    this.title = title;
+    this.tone = tone;
+    this.draw = draw;
+    this.seeAll = seeAll;
+    this.card = new Card(title, about);
     this.tile = button('', () => this.card.node.focus());
     this.#set('…', '', true);
   }
@@ -95,7 +99,7 @@ export function attentionPage({ site, signal }) {
 
   const watch = (load, ...parts) => {
     const each = act => value => {
-      parts.forEach((concern, i) => act(concern, value, i));
+      for (const [i, concern] of parts.entries()) act(concern, value, i);
       calm.hidden = !concerns.every(concern => concern.clear);
     };
     poll(signal, load, each((concern, lists, i) => concern.show(lists[i])), each((concern, error) => concern.fail(error)));
@@ -111,7 +115,7 @@ export function attentionPage({ site, signal }) {
   }, parked, aside);
   watch(async () => {
     const status = await get('v1/site', { site });
-    const away = (status.tractors ?? []).filter(t => !t.server).sort((a, b) => new Date(a.silent_since) - new Date(b.silent_since));
+    const away = (status.tractors ?? []).filter(t => !t.server).sort((a, b) => Date.parse(a.silent_since) - Date.parse(b.silent_since));
     const reported = (...fields) => ({ items: reporting(status, ...fields), total: Number(status.stalled?.[fields[0]] ?? 0) });
     return [
       { items: status.problems ?? [], shards: status.shards }, { items: away }, { items: failingActions(status) },

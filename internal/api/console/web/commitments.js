@@ -25,6 +25,7 @@ const isReported = c => c.wait?.cause === 'REPORTED';
 /** A settled commitment's times are dates, since nothing is still to come. */
 const timeOf = c => (c.settlement ? moment : relative);
 
+/** @param {Record<string, any>} terms */
 const terms = ({ after, earliest_start: earliest, latest_start: latest, starts_offline: offline } = {}, when) => [
   after && el('div', soft('after ', el('code', said(after)))),
   earliest && el('div', soft('earliest start ', when(earliest))),

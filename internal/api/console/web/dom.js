@@ -68,7 +68,7 @@ export const row = (id, ...cells) => el('tr', { id }, cells.map(cell => el('td',
 /** Each cell also gets its column's title, which a narrow screen shows beside it. */
 export function table(titles, rows) {
   const body = el('tbody', rows);
-  for (const { cells } of body.rows) [...cells].forEach((cell, i) => (cell.dataset.title = titles[i]));
+  for (const { cells } of body.rows) for (const cell of cells) cell.dataset.title = titles[cell.cellIndex];
   return el('table', el('thead', el('tr', titles.map(title => el('th', { scope: 'col' }, title)))), body);
 }
 

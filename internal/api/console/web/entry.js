@@ -30,6 +30,7 @@ const causeLine = ({ command, from, from_position: position, timer, set_at: setA
   ? line('message', 'from ', subjectLink(from), ` #${position}: `, said(command))
   : line('timer', said(timer), Number(setAt) ? ' fired on board: ' : ' fired: ', said(command));
 
+/** @param {Record<string, any>} parked */
 const parkedLines = ({ cause = {}, failure }) => [
   cause.from || cause.timer ? causeLine(cause) : line('request', said(cause.command)),
   line('parked', badge('failed', 'bad'), said(failure?.code), ': ', said(failure?.reason)),

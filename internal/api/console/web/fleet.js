@@ -81,7 +81,7 @@ export const tractorTable = tractors =>
     backlog(t))));
 
 /** Silent tractors come first, and then the largest backlogs. */
-const byNeed = (a, b) => Boolean(a.server) - Boolean(b.server) || (b.backlog_bytes ?? 0) - (a.backlog_bytes ?? 0);
+const byNeed = (a, b) => Number(Boolean(a.server)) - Number(Boolean(b.server)) || (b.backlog_bytes ?? 0) - (a.backlog_bytes ?? 0);
 
 export function fleetPage({ site, signal }) {
   const sites = new Card('Sites', '');
@@ -118,7 +118,7 @@ export function fleetPage({ site, signal }) {
     else redrawFleet = paged(tractors, pageOfFleet, some => (some.length ? tractorTable(some) : empty('No tractor has linked to this site. Start one with ', el('code', 'tessel edge'), '.')));
   }, error => {
     lost = error;
-    cards.forEach(card => card.fail(error));
+    for (const card of cards) card.fail(error);
   });
 
   return [heading('Fleet', 'Sites, servers, drains and sync backlog.'), cards.map(card => card.node)];

@@ -87,7 +87,8 @@ export class Journal {
   }
 
   async #follow(fromHead = false) {
-    const stream = (this.#stream = new AbortController());
+    const stream = new AbortController();
+    this.#stream = stream;
     const last = this.#saved.at(-1);
     const goesOn = !fromHead && last && this.#head - positionOf(last) <= shown;
     const cursor = goesOn ? { after: positionOf(last), after_hash: last.hash } : { after: Math.max(0, this.#head - shown), from_head: fromHead, any_history: true };
@@ -237,7 +238,7 @@ export class Journal {
     const rows = this.#visible().map(linked => this.#row(linked)).reverse();
     // A row that stays is not touched, so it keeps its selection and what is scrolled inside it.
     const body = this.#table.querySelector('tbody');
-    [...body.children].filter(node => !rows.includes(node)).forEach(node => node.remove());
+    for (const node of [...body.children].filter(node => !rows.includes(node))) node.remove();
     rows.forEach((node, i) => {
       if (body.children[i] !== node) body.insertBefore(node, body.children[i] ?? null);
     });

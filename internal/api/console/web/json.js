@@ -3,7 +3,7 @@
 /** Strings, which may be cut short, brackets, separators, and whatever else lies between. */
 export const tokens = text => text.match(/"[^"\\]*(?:\\.[^"\\]*)*"?|[[\]{}:,]|[^"[\]{}:,]+/g) ?? [];
 
-const nesting = token => (token === '{' || token === '[') - (token === '}' || token === ']');
+const nesting = token => Number(token === '{' || token === '[') - Number(token === '}' || token === ']');
 
 /** Parses one of the API's answers, which have no white space. Each field named data stays JSON text. */
 export function parseAnswer(text) {

@@ -10,15 +10,15 @@ import { subjectPage } from './subject.js';
 import { tokenPage } from './token.js';
 import { address, refreshTimes } from './words.js';
 
-const pages = new Map([
+const pages = new Map(/** @type {[string, (place: any) => unknown][]} */ ([
   ['', attentionPage], ['subjects', searchPage], ['subject', subjectPage], ['commitments', commitmentsPage], ['fleet', fleetPage],
   ['parked', parkedPage],
-]);
+]));
 const missingPage = () => heading('There is no such page', 'Choose one above.');
 
 const main = document.querySelector('main');
-const sites = document.getElementById('site');
-const find = document.getElementById('find');
+const sites = /** @type {HTMLSelectElement} */ (document.getElementById('site'));
+const find = /** @type {HTMLFormElement} */ (document.getElementById('find'));
 let leave = new AbortController();
 let searched = false;
 /** The subject of the tractor that serves this page, if one does. Only a tractor gives the page to a caller that it refuses. */
@@ -39,7 +39,8 @@ function go(page, query) {
 
 function arrive() {
   draw();
-  ((searched && main.querySelector('[aria-label=Results]')) || main).focus({ preventScroll: true });
+  const results = /** @type {HTMLElement} */ (main.querySelector('[aria-label=Results]'));
+  ((searched && results) || main).focus({ preventScroll: true });
   searched = false;
   scrollTo(0, 0);
 }
@@ -53,12 +54,17 @@ function draw() {
   main.replaceChildren();
   // What the page does not read would pass for a filter.
   const unread = new Set(Object.keys(query).filter(name => query[name] && name !== 'site'));
-  const watched = new Proxy(query, { get: (fields, name) => (unread.delete(name), fields[name]) });
+  const watched = new Proxy(query, {
+    get(fields, name) {
+      unread.delete(String(name));
+      return Reflect.get(fields, name);
+    },
+  });
   fill(main, (locked ? tokenPage : (pages.get(page) ?? missingPage))({ query: watched, site, onBoard, signal: leave.signal, go: next => go(page, next) }));
   if (unread.size > 0 && !locked && pages.has(page))
     main.querySelector('header').after(el('p.error', { role: 'alert' }, 'This page ignores these parts of its address: ', said([...unread].join(', ')), '.'));
   document.title = `${main.querySelector('h1').textContent} · Tessel`;
-  for (const tab of document.querySelectorAll('nav a')) {
+  for (const tab of document.querySelector('nav').querySelectorAll('a')) {
     tab.href = address(tab.dataset.page ?? '', { site });
     tab.ariaCurrent = tab.dataset.page === page ? 'page' : null;
   }
@@ -79,9 +85,10 @@ find.onsubmit = event => {
   find.reset();
 };
 addEventListener('keydown', event => {
-  if (event.key === '/' && !event.ctrlKey && !event.metaKey && !event.target.closest('input, textarea, select, dialog')) {
+  const typing = event.target instanceof Element && event.target.closest('input, textarea, select, dialog');
+  if (event.key === '/' && !event.ctrlKey && !event.metaKey && !typing) {
     event.preventDefault();
-    find.elements.name_contains.focus();
+    find.name_contains.focus();
   }
 });
 addEventListener('hashchange', arrive);

@@ -12,7 +12,7 @@ export function rest(ms) {
     const over = new AbortController();
     const wake = () => {
       over.abort();
-      resolve();
+      resolve(undefined);
     };
     setTimeout(wake, ms);
     for (const event of ['visibilitychange', 'changed']) document.addEventListener(event, wake, { signal: over.signal });

@@ -5,7 +5,10 @@ import { announce, badge, button, el, empty, heading, row, said, soft, table } f
 import { Card, changed, paged } from './panel.js';
 import { counted, duration, link, named, number, relative, subjectLink } from './words.js';
 
-/** What a parked item, or one in the inbox, is. */
+/**
+ * What a parked item, or one in the inbox, is.
+ * @param {Record<string, any>} parked
+ */
 function content({ item = {}, command, set_aside: setAside }) {
   if (setAside) return 'the whole subject';
   if (item.message) return ['message from ', subjectLink(item.message.from), ': ', named(item.message.command, item.message)];

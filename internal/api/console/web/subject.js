@@ -88,7 +88,7 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
   const journal = new Journal(id, signal, at);
   const hung = new Card('Its handler hangs', '');
   const extras = [hung, contradicted, parked, undelivered, waiting, rejected];
-  extras.forEach(card => card.setHidden(true));
+  for (const card of extras) card.setHidden(true);
   let rejectedCount, wasRetired;
   const findContradicted = token => list('v1/commitments', 'commitments', { subject: id, contradicted: true }, 50, token).then(page => {
     contradicted.setHidden(page.items.length === 0 && !token);
@@ -100,7 +100,7 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
 
   poll(signal, describer(id, onBoard), d => {
     who.show(d.subject ? identity(d) : empty('There is no such subject yet. It begins with the first request that is sent to it.'));
-    [state, owes, journal.card].forEach(card => card.setHidden(!d.subject));
+    for (const card of [state, owes, journal.card]) card.setHidden(!d.subject);
     owes.show(d.owes ? [commitmentTable(d.owes, { withSubject: false, mayRule: !d.offline }), cutShort(d.owes, d.owes_count)] : empty('No commitment is unsettled.'));
     parked.setHidden(!d.parked);
     parked.show(parkedTable(d.parked ?? [], { withSubject: false }), cutShort(d.parked, d.parked_count));
@@ -122,7 +122,7 @@ export function subjectPage({ query: { id = '', at }, signal, onBoard }) {
   }, error => {
     rejectedCount = NaN; // It is loaded again when the server is back.
     wasRetired ||= undefined;
-    [who, owes, parked, undelivered, waiting, rejected, journal].forEach(part => part.fail(error));
+    for (const part of [who, owes, parked, undelivered, waiting, rejected, journal]) part.fail(error);
   });
 
   poll(signal, stateReader(id, Boolean(onBoard)), s => state.show(s.lacking ? empty(said(s.lacking)) : stateFacts(s)), error => state.fail(error));

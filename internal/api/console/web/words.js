@@ -31,14 +31,14 @@ export function duration(ms) {
 }
 
 function fromNow(time) {
-  const ms = Date.now() - new Date(time);
+  const ms = Date.now() - new Date(time).getTime();
   return ms < 0 ? `in ${duration(-ms)}` : `${duration(ms)} ago`;
 }
 
 /** A time as a distance from now, which refreshTimes keeps true. */
 export const relative = time => time && el('time.relative', { dateTime: time, title: time }, fromNow(time));
 
-const isAhead = time => new Date(time) >= Date.now();
+const isAhead = time => new Date(time) >= new Date();
 
 /** A mark that refreshTimes shows once a deadline has passed. */
 export function overdueAfter(deadline) {
@@ -48,8 +48,9 @@ export function overdueAfter(deadline) {
 }
 
 export function refreshTimes() {
-  for (const mark of document.querySelectorAll('[data-after][hidden]')) mark.hidden = isAhead(mark.dataset.after);
-  for (const node of document.querySelectorAll('time.relative')) {
+  const marks = /** @type {NodeListOf<HTMLElement>} */ (document.querySelectorAll('[data-after][hidden]'));
+  for (const mark of marks) mark.hidden = isAhead(mark.dataset.after);
+  for (const node of /** @type {NodeListOf<HTMLTimeElement>} */ (document.querySelectorAll('time.relative'))) {
     const text = fromNow(node.dateTime);
     if (node.textContent !== text) node.textContent = text;
   }
@@ -71,6 +72,7 @@ const inOrder = json => tokens(json).map(token => (/[^\0-\x7f]/.test(token) ? sa
 /** Data that is not JSON comes as base64, though it may well be text. */
 function textOf(base64) {
   const text = new TextDecoder('utf-8', { ignoreBOM: true }).decode(Uint8Array.from(atob(base64), c => c.charCodeAt(0)));
+  // biome-ignore lint/suspicious/noControlCharactersInRegex: they are what marks data as binary
   return /[\0-\x08\x0e-\x1f\ufffd]/.test(text) ? `base64 ${base64}` : text;
 }
 
