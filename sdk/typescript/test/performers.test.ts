@@ -153,7 +153,7 @@ test('what a cut held of a post is not sent once it is given up', async (t) => {
   t.mock.timers.enable({ apis: ['setTimeout'] });
   const ended = new Promise<string | undefined>((resolve) =>
     crane.on('connection', (socket) => {
-      socket.once('data', () => setImmediate(() => t.mock.timers.tick(10_000)));
+      socket.once('data', () => setImmediate(() => t.mock.timers.tick(60_000)));
       socket.on('end', () => resolve('an orderly end')).on('error', ({ code }: NodeJS.ErrnoException) => resolve(code));
     }),
   );
