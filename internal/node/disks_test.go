@@ -126,9 +126,9 @@ func TestASiteComesBackFromAPowerCut(t *testing.T) {
 	})
 }
 
-func TestASiteOfFiveOrMoreComesBackFromAPowerCutWithOneServerMissing(t *testing.T) {
+func TestASiteOfSixOrMoreComesBackFromAPowerCutWithOneServerMissing(t *testing.T) {
 	longtest.Only(t)
-	for servers, missing := range map[int]int{5: 0, 7: 2} {
+	for servers, missing := range map[int]int{6: 0, 7: 2} {
 		t.Run(fmt.Sprintf("server %d of %d", missing+1, servers), func(t *testing.T) {
 			inSite(t, servers, func(_ *testing.T, s *nodetest.Site) {
 				load, all := s.StartLoad(24, 20*time.Millisecond), s.Servers()

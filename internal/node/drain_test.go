@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/host/builtin"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
@@ -262,7 +263,7 @@ func TestAPowerCutDuringTheRemovalOfADeadServerDoesNotWaitForIt(t *testing.T) {
 
 func TestAPowerCutWhileTwoOfFiveAreRemovedDoesNotWaitForTheDeadOne(t *testing.T) {
 	longtest.Only(t)
-	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+	inSiteOfFiveAt(t, version.Previous, nodetest.Shards, func(t *testing.T, s *nodetest.Site, _, _ []string) {
 		time.Sleep(time.Second)
 		s.Kill("s1")
 		time.Sleep(2 * time.Second)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/subject"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
@@ -22,10 +23,15 @@ const precious = "s/log/tractor"
 
 // inSiteOfFive gives a site of five, and the replicas (the leader first) and witnesses of one subject's shard.
 func inSiteOfFive(t *testing.T, shards int, test func(t *testing.T, s *nodetest.Site, replicas, witnesses []string)) {
+	inSiteOfFiveAt(t, version.Current, shards, test)
+}
+
+// inSiteOfFiveAt takes a format. Only before version.UsesSpares do four of five come back from a power cut.
+func inSiteOfFiveAt(t *testing.T, format uint32, shards int, test func(t *testing.T, s *nodetest.Site, replicas, witnesses []string)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 5)
-		s.Adjust = func(cfg *node.Config) { cfg.Shards = shards }
+		s.Adjust = func(cfg *node.Config) { cfg.Shards, cfg.FoundsAt = shards, format }
 		s.Found()
 		time.Sleep(20 * time.Second)
 		shard := s.AwaitHealth().Shards[subject.Shard(precious, shards)]

@@ -369,9 +369,9 @@ func TestOldDisksBesideAServerThatWasCutOffStopWhenTheyHearAServerThatTheyForgot
 // The old disks do without one founder, so the witnesses seal the control group. No operator has chosen their history.
 func TestASealDoesNotMakeOldDisksTheChosenHistory(t *testing.T) {
 	longtest.Only(t)
-	for _, away := range []string{"s1", "s2", "s3", "s4", "s5"} {
+	for _, away := range []string{"s1", "s2", "s3", "s4", "s5", "s6"} {
 		t.Run(away, func(t *testing.T) {
-			inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+			inSite(t, 6, func(t *testing.T, s *nodetest.Site) {
 				time.Sleep(time.Second)
 				old, later := forgetLater(t, s)
 				old = slices.DeleteFunc(old, func(name string) bool { return name == away })

@@ -50,16 +50,17 @@ func TestAServerThatNeverMetADeadReplicaOrADeadWitnessHoldsUpNoRepair(t *testing
 	})
 }
 
-// The power goes as soon as a status that has the fifth server is clean.
-func TestASiteThatHasGrownToFiveIsWellOnlyOnceItCanRestartWithoutAServer(t *testing.T) {
-	for dead := range 5 {
+// The power goes as soon as a status that has the new servers is clean.
+func TestASiteThatHasGrownToSixIsWellOnlyOnceItCanRestartWithoutAServer(t *testing.T) {
+	for dead := range 6 {
 		t.Run(fmt.Sprint("without s", dead+1), func(t *testing.T) {
 			inSite(t, 4, func(t *testing.T, s *nodetest.Site) {
-				s.Start("s5")
+				s.Start("s5", "s6")
 				admin := s.Client().Admin()
 				for end := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
 					status, err := admin.GetSite(t.Context(), new(tesselv1.GetSiteRequest))
-					if err == nil && len(status.Problems) == 0 && nodetest.Host(status, "s5").GetState() == tesselv1.ServerState_ACTIVE {
+					joined := func(name string) bool { return nodetest.Host(status, name).GetState() == tesselv1.ServerState_ACTIVE }
+					if err == nil && len(status.Problems) == 0 && joined("s5") && joined("s6") {
 						break
 					}
 					require.True(t, time.Now().Before(end), status)

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/client"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
@@ -240,7 +241,7 @@ func TestAfterAPowerCutThreeOfFiveNameTheTwoThatTheyWaitFor(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, _, witnesses []string) {
+			inSiteOfFiveAt(t, version.Previous, 1, func(t *testing.T, s *nodetest.Site, _, witnesses []string) {
 				s.Kill(witnesses...)
 				save(t, s.Client(), "before", precious)
 				restartAll(s)
@@ -269,7 +270,7 @@ func TestAPowerCutAtAnyMomentOfTwoRemovalsDoesNotWaitForTheDeadServer(t *testing
 	longtest.Only(t)
 	for after := time.Duration(0); after < 800*time.Millisecond; after += 100 * time.Millisecond {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
-			inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
+			inSiteOfFiveAt(t, version.Previous, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
 				s.Kill(replicas[1])
 				time.Sleep(2 * time.Second)
 				remove(t, s, replicas[1])
@@ -284,7 +285,7 @@ func TestAPowerCutAtAnyMomentOfTwoRemovalsDoesNotWaitForTheDeadServer(t *testing
 }
 
 func TestAShardWhoseWitnessesBothStandInComesBackFromAPowerCutWithFourServers(t *testing.T) {
-	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
+	inSiteOfFiveAt(t, version.Previous, 1, func(t *testing.T, s *nodetest.Site, replicas, _ []string) {
 		for _, name := range replicas[:2] {
 			s.Kill(name)
 			time.Sleep(2 * placement.RepairAfter)
@@ -297,7 +298,7 @@ func TestAShardWhoseWitnessesBothStandInComesBackFromAPowerCutWithFourServers(t 
 
 func TestAShardWhoseWitnessesBothStandInComesBackFromAPowerCutWithoutOneOfThem(t *testing.T) {
 	longtest.Only(t)
-	inSiteOfFive(t, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
+	inSiteOfFiveAt(t, version.Previous, 1, func(t *testing.T, s *nodetest.Site, replicas, witnesses []string) {
 		for _, name := range replicas[:2] {
 			s.Kill(name)
 			time.Sleep(2 * placement.RepairAfter)

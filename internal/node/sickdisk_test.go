@@ -248,7 +248,7 @@ func requireRefusedAtOnce(t *testing.T, s *nodetest.Site, server string) {
 func TestAWitnessWhoseDiskHangsKeepsNoShardDownAfterAPowerCut(t *testing.T) {
 	for name, busy := range map[string]bool{"busy": true, "idle": false} {
 		t.Run(name, func(t *testing.T) {
-			inSickSite(t, 5, func(t *testing.T, s *sickSite) {
+			inSickSite(t, 6, func(t *testing.T, s *sickSite) {
 				var ids []string
 				for i := range 30 {
 					ids = append(ids, fmt.Sprint("s/log/", i))

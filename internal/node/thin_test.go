@@ -2,12 +2,14 @@ package node_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
 	"github.com/tessel-freight/tessel/internal/platform/knownbug"
@@ -19,7 +21,6 @@ func TestAStepThatWasSavedDuringABriefStallOutlastsTwoOldDisks(t *testing.T) {
 }
 
 func TestAStepThatThreeServersSavedOutlastsAPowerCutAndTwoOldDisks(t *testing.T) {
-	knownbug.Expect(t, `expected: "saved"`)
 	forgetAStepOnThreeServers(t, true)
 }
 
@@ -48,6 +49,33 @@ func forgetAStepOnThreeServers(t *testing.T, powerCut bool) {
 		maps.Copy(s.Disks, old)
 		s.Start(replicas[:2]...)
 		requireStoppedOrWhole(t, s, saved)
+	})
+}
+
+func TestASiteOfFiveWaitsForAllAfterAPowerCutOrIsToldThatNothingIsLost(t *testing.T) {
+	inSite(t, 5, func(t *testing.T, s *nodetest.Site) {
+		load, all := savedLoad(s), s.Servers()
+		s.Kill(all...)
+		s.Start(all[1:]...)
+		awaitProblem(s, "a restarted replica waits for "+all[0])
+		_, err := s.Client().Admin().AbandonServers(t.Context(), &tesselv1.AbandonRequest{Servers: all[:1], Yes: true, NothingLost: true})
+		require.NoError(t, err)
+		save(t, s.Client(), "after", precious)
+		load.Verify()
+	})
+}
+
+// Three of six are away, and two of them are the shard's.
+func TestTheStatusSaysThatAShardCannotSaveWithoutASpare(t *testing.T) {
+	inSite(t, 6, func(t *testing.T, s *nodetest.Site) {
+		shard := shardOfPrecious(s.AwaitHealth())
+		others := slices.DeleteFunc(s.Servers(), func(name string) bool { return slices.Contains(shard.Replicas, name) })
+		s.Kill(others...)
+		awaitProblem(s, "nothing can be saved while")
+		_, err := trySend(t, s.Client(), precious, "on three", time.Second)
+		require.Error(t, err)
+		s.Start(others[0])
+		save(t, s.Client(), "on four", precious)
 	})
 }
 

@@ -36,3 +36,5 @@ These demanded what loses the step, and were changed:
 | `multiraft.TestSurvivorsGetASavedEntryFromTheWitnesses` | Two restarted replicas beside running witnesses must wait, and lose nothing when forced. |
 | `multiraft.TestForceIsRefusedUnlessItIsTheLastResort` | Its last step must wait for the dead witness. |
 | `node.TestABusyRackThatIsCutOffCostsOneWaitForAFourthServer` | It allows 300 ms, where it allowed 100 under another name. The engine's test of the shorter wait went with that code. |
+
+**Since version 7** what was left is closed by [a spare fourth copy](../a-spare-fourth-copy.md), and a site of five gives up 2.

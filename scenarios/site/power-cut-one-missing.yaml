@@ -1,7 +1,7 @@
-# A site of five loses power under load, and one server does not come back.
+# A site of six loses power under load, and one server does not come back.
 seed: 22
 duration: 70s
-fleet: {sites: 1, servers: 5, subjects: 33000}
+fleet: {sites: 1, servers: 6, subjects: 33000}
 groups:
   missing: {servers: 1}
 load:

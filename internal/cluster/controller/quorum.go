@@ -11,20 +11,32 @@ import (
 )
 
 // members are the servers that count when a group saves.
-type members struct{ voters, witnesses []uint64 }
+type members struct {
+	voters, witnesses []uint64
+	// spares are the rest of a site that has spares. A group with witnesses then needs four servers in all.
+	spares []uint64
+}
 
 // membersOf goes by the group's leader, since the map names a new replica long before it votes.
 // With no leader, any server that keeps a replica may be a voter.
 func membersOf(m *pb.SiteMap, view *membership.View, group uint32) members {
 	if report := view.Report(group); len(report.GetVoters()) > 0 {
-		return members{report.Voters, report.Witnesses}
+		g := members{voters: report.Voters, witnesses: report.Witnesses}
+		if len(g.witnesses) > 0 && placement.HasSpares(m) {
+			for i, server := range m.Servers {
+				if id := uint64(i + 1); server.State != tesselv1.ServerState_REMOVED && !slices.Contains(g.all(), id) {
+					g.spares = append(g.spares, id)
+				}
+			}
+		}
+		return g
 	}
 	return members{voters: slices.Concat(m.Groups[group].Want, m.Groups[group].Leaving)}
 }
 
 func (g members) all() []uint64 { return slices.Concat(g.voters, g.witnesses) }
 
-// saveWith reports whether the able servers are most of the voters and, with witnesses, three in all.
+// saveWith reports whether the able servers are most of the voters and, with witnesses, three in all, or four with a spare.
 func (g members) saveWith(able func(id uint64) bool) bool {
 	count := func(ids []uint64) (n int) {
 		for _, id := range ids {
@@ -34,7 +46,9 @@ func (g members) saveWith(able func(id uint64) bool) bool {
 		}
 		return n
 	}
-	return 2*count(g.voters) > len(g.voters) && (len(g.witnesses) == 0 || count(g.all()) >= placement.Copies)
+	own := count(g.all())
+	enough := own > placement.Copies || own == placement.Copies && (len(g.spares) == 0 || slices.ContainsFunc(g.spares, able))
+	return 2*count(g.voters) > len(g.voters) && (len(g.witnesses) == 0 || enough)
 }
 
 // lacksServers says whose absence keeps a group that has a leader from saving, or returns "".
@@ -43,10 +57,13 @@ func lacksServers(m *pb.SiteMap, view *membership.View, group uint32) string {
 	away := slices.DeleteFunc(distinctNames(m, servers.all()), func(name string) bool { return view.Heard[name].Presence != nil })
 	serves := func(id uint64) bool {
 		member, heard := view.Heard[m.Server(id).GetName()]
-		return heard && (slices.Contains(servers.voters, id) || len(slices.DeleteFunc(slices.Clone(away), member.Met)) < 2)
+		return heard && (!slices.Contains(servers.witnesses, id) || len(slices.DeleteFunc(slices.Clone(away), member.Met)) < 2)
 	}
 	if view.Report(group) == nil || servers.saveWith(serves) {
 		return ""
+	}
+	if !slices.ContainsFunc(servers.spares, serves) {
+		away = append(away, m.Names(servers.spares)...)
 	}
 	return "nothing can be saved while " + strings.Join(away, ", ") + " are away"
 }

@@ -39,7 +39,7 @@ func needs(m *pb.SiteMap, view *membership.View, id uint32, server uint64) bool 
 	}
 	staying := slices.DeleteFunc(slices.Clone(group.voters), func(other uint64) bool { return !stays(other) })
 	// A group with no leader may be waiting for any server, as its witness.
-	return report == nil || slices.Contains(group.all(), server) && !group.saveWith(stays) || mayHoldOnlyHistory(m, view, id, server, staying)
+	return report == nil || slices.Contains(slices.Concat(group.all(), group.spares), server) && !group.saveWith(stays) || mayHoldOnlyHistory(m, view, id, server, staying)
 }
 
 // weakBeside reports whether a server's group has another replica or witness that is not well, up to date and whole.

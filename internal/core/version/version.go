@@ -61,4 +61,6 @@ const (
 	GivesOpinions = 7
 	// StampsUptime is that servers tell each other their uptimes, by which one that was rolled back finds out.
 	StampsUptime = 7
+	// UsesSpares is that a step which only three of its shard's servers have is noted on a fourth.
+	UsesSpares = 7
 )

@@ -146,6 +146,8 @@ type Config struct {
 	Restored bool
 	// Servers, if set, lists every server of the site that may hold a replica. It must be cheap.
 	Servers func() []NodeID
+	// Spares, if set, says whether the site has any. It must be cheap.
+	Spares func() Spares
 	// Removed, if set, says that a server has left the site for good, though a group may still have it as a witness. It must be cheap.
 	Removed func(NodeID) bool
 	// Far, if set, says that a server should lead only if no other can. It must be cheap.

@@ -35,6 +35,8 @@ type options struct {
 	witnesses []NodeID
 	// site lists the servers that a replica may ask besides its group's.
 	site []NodeID
+	// usesSpares is as on a site that has finished its upgrade. It has some if it has over five servers.
+	usesSpares bool
 	// founding, if set, runs before the servers that it leaves stopped are started.
 	founding func(*cluster)
 	seed     uint64
@@ -94,6 +96,16 @@ func simulate(t *testing.T, o options, test func(*cluster)) {
 		cl.converge()
 		test(cl)
 	})
+}
+
+func (cl *cluster) spares() Spares {
+	switch {
+	case !cl.usesSpares:
+		return SparesUnknown
+	case len(cl.site) > 5:
+		return WithSpares
+	}
+	return NoSpares
 }
 
 func (cl *cluster) set(f func()) {
@@ -183,6 +195,7 @@ func (cl *cluster) open(id NodeID) *node {
 	n.engine, err = Open(Config{
 		ID: id, FS: n.hookedFS(), Dir: "/data/raft", Transport: n, LogBudget: cl.budget, CopyRate: cl.copyRate, Unused: n.unused,
 		Servers: func() []NodeID { return cl.site },
+		Spares:  cl.spares,
 		Log:     slog.New(slog.NewTextHandler(cl.t.Output(), nil)).With("node", id),
 		Fatal:   func(err error) { n.fatal <- err },
 	})

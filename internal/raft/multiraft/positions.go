@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 const (
 	// positionServers is enough that one is left if a server is away and two others forget.
 	positionServers = 4
-	// thinServers must do while two servers are away or late. It allows for one that forgets.
+	// thinServers must do while two servers are away or late, with a spare if the site has any (thin.go).
 	thinServers = 3
 	// noRun is in a note to a witness whose run does not count yet.
 	noRun = 1
@@ -33,8 +34,11 @@ type flushes struct {
 	toldOutsiders uint64
 	// noteWaits says that a note goes with the next round.
 	noteWaits bool
-	// thin says that thinServers are enough for now.
-	thin bool
+	// thin says that thinServers are enough for now, and needsSpare that they are only with one.
+	thin, needsSpare bool
+	// spares has the index that each has flushed, and toldSpares the last that any was told of.
+	spares     map[NodeID]uint64
+	toldSpares uint64
 }
 
 // witnessRecord is what a leader knows of one run of a witness.
@@ -56,7 +60,7 @@ func (g *Group) greetWitnesses() {
 
 // firstFlushes comes before a term's first entry is sent, so that entry is enough for the witnesses that were heard earlier.
 func (g *Group) firstFlushes() flushes {
-	f := flushes{acked: map[NodeID]uint64{}, witnesses: map[NodeID]witnessRecord{}}
+	f := flushes{acked: map[NodeID]uint64{}, witnesses: map[NodeID]witnessRecord{}, spares: map[NodeID]uint64{}}
 	for _, id := range g.members.witnesses {
 		if boot, heard := g.engine.boots[id]; heard {
 			f.witnesses[id] = witnessRecord{boot: boot}
@@ -87,6 +91,7 @@ func (g *Group) releaseAcks() {
 	if len(l.heldAcks) == 0 {
 		return
 	}
+	g.tellSpares(false)
 	secured := g.secured()
 	l.heldAcks = slices.DeleteFunc(l.heldAcks, func(m *raftpb.Message) bool {
 		// Raft commits no entry of an earlier term by counting its copies.
@@ -121,11 +126,14 @@ func (g *Group) inForce(yield func(members) bool) {
 
 // secured returns the last index that Raft may commit.
 func (g *Group) secured() uint64 {
-	count := positionServers
-	if g.leading.thin {
-		count = thinServers
+	last := max(g.onServers(positionServers), min(g.log.commit, g.flushed.index))
+	switch {
+	case g.leading.needsSpare:
+		return max(last, min(g.onServers(thinServers), g.withSpares()))
+	case g.leading.thin:
+		return max(last, g.onServers(thinServers))
 	}
-	return max(g.onServers(count), min(g.log.commit, g.flushed.index))
+	return last
 }
 
 // onServers returns the last index that this server has flushed and, under each membership with witnesses, so many in all.
@@ -136,17 +144,28 @@ func (g *Group) onServers(count int) uint64 {
 			continue
 		}
 		indexes := make([]uint64, 0, 8)
-		for _, id := range m.voters {
-			indexes = append(indexes, g.flushedOn(id))
-		}
-		for _, id := range m.witnesses {
-			if w := g.leading.witnesses[id]; w.firstHeard < g.onQuorum() {
-				indexes = append(indexes, w.index)
-			}
+		for _, index := range g.flushedUnder(m) {
+			indexes = append(indexes, index)
 		}
 		last = min(last, reachedBy(count, indexes))
 	}
 	return last
+}
+
+// flushedUnder yields how much each of a membership's servers has flushed, if its word counts.
+func (g *Group) flushedUnder(m members) iter.Seq2[NodeID, uint64] {
+	return func(yield func(NodeID, uint64) bool) {
+		for _, id := range m.voters {
+			if !yield(id, g.flushedOn(id)) {
+				return
+			}
+		}
+		for _, id := range m.witnesses {
+			if w := g.leading.witnesses[id]; w.firstHeard < g.onQuorum() && !yield(id, w.index) {
+				return
+			}
+		}
+	}
 }
 
 // onQuorum returns the last index that plain Raft would commit, or zero. Only
@@ -187,7 +206,19 @@ func (g *Group) pollServers(tick bool) {
 	g.tellOutsiders()
 	heard := len(g.members.voters) + len(g.members.witnesses) - g.countSilent(g.members.voters) - g.countSilent(g.members.witnesses)
 	l.thin = heard < positionServers || g.onServers(positionServers) < l.overdue
+	needed := l.needsSpare
+	l.needsSpare = l.thin && g.hasWitnesses() && g.engine.spares() == WithSpares
+	g.tellSpares(tick || !needed)
 	g.releaseAcks()
+}
+
+func (g *Group) hasWitnesses() bool {
+	for m := range g.inForce {
+		if len(m.witnesses) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // tellOutsiders has the site's other servers note how far a group without witnesses has come. No save waits for them,
@@ -218,7 +249,7 @@ func (g *Group) sendNotes(newest tail) {
 	g.sendNote(newest, witnesses...)
 }
 
-func (g *Group) sendNote(newest tail, witnesses ...NodeID) {
+func (g *Group) note(newest tail) report {
 	note := report{term: g.leadership.Term, tail: newest}
 	if index := g.onQuorum(); index > 0 {
 		note.end = point{g.leadership.Term, index}
@@ -228,6 +259,11 @@ func (g *Group) sendNote(newest tail, witnesses ...NodeID) {
 			}
 		}
 	}
+	return note
+}
+
+func (g *Group) sendNote(newest tail, witnesses ...NodeID) {
+	note := g.note(newest)
 	for _, id := range witnesses {
 		// The note names the witness's run once that counts, which shows that this leader was not deposed before the run began.
 		w, heard := g.leading.witnesses[id]
@@ -241,7 +277,9 @@ func (g *Group) sendNote(newest tail, witnesses ...NodeID) {
 }
 
 func (g *Group) onNoted(from NodeID, reply *report) {
-	g.engine.boots[from] = reply.nonce
+	if !reply.source {
+		g.engine.boots[from] = reply.nonce
+	}
 	if !g.leads() || reply.term < g.leadership.Term {
 		return
 	}
@@ -250,6 +288,13 @@ func (g *Group) onNoted(from NodeID, reply *report) {
 		return
 	}
 	l := &g.leading
+	if reply.source {
+		if reply.end.term == reply.term {
+			l.spares[from] = max(l.spares[from], reply.end.index)
+		}
+		g.releaseAcks()
+		return
+	}
 	w, known := l.witnesses[from]
 	if !known || w.boot != reply.nonce {
 		w = witnessRecord{boot: reply.nonce, firstHeard: g.log.lastIndex()}

@@ -11,11 +11,16 @@ import (
 
 func TestRandomFaultsWithWitnesses(t *testing.T) { randomFaultsWithWitnesses(t, 0, 12) }
 
-func randomFaultsWithWitnesses(t *testing.T, from, to uint64) {
+func TestRandomFaultsWithASpare(t *testing.T) { randomFaultsOn(t, withSpare, 0, 6) }
+
+func randomFaultsWithWitnesses(t *testing.T, from, to uint64) { randomFaultsOn(t, witnessed, from, to) }
+
+func randomFaultsOn(t *testing.T, site options, from, to uint64) {
 	for seed := from; seed < to; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			o := options{groups: 2 - int(seed%2), budget: 8 << 10 << (seed % 3 * 3), seed: seed, witnesses: witnessed.witnesses}
+			o := site
+			o.groups, o.budget, o.seed = 2-int(seed%2), 8<<10<<(seed%3*3), seed
 			simulate(t, o, func(cl *cluster) {
 				s := storm{cluster: cl, servers: cl.runningIDs(), random: rand.New(rand.NewPCG(seed, 3)), backups: map[NodeID][]image{}}
 				if seed%2 == 1 {
@@ -69,7 +74,7 @@ func (s *storm) requireComeback() {
 }
 
 func (s *storm) runWhileReshuffling() {
-	s.start(d)
+	s.start(except([]NodeID{d}, s.runningIDs()...)...)
 	s.servers = s.runningIDs()
 	s.runWhile(s.reshuffle)
 }

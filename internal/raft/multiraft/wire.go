@@ -63,7 +63,7 @@ type report struct {
 	// In a witness's answer, emptied says that its server holds nothing of any group.
 	emptied bool
 	lost    point
-	// source says that the group's history begins at end; see seed.go.
+	// source says that the group's history begins at end; see seed.go. In a note and its answer, it says that the witness is a spare.
 	source bool
 	// view is the newest committed membership that it knows of.
 	view members

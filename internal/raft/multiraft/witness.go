@@ -79,7 +79,9 @@ func (e *Engine) witness(m message) {
 		return
 	}
 	asked := m.report
-	if m.kind == kindNote && e.uninformed(asked.view, t.members) {
+	// A spare is none of the three servers that shut a replaced one out, so it need not have met anyone.
+	spare := m.kind == kindNote && asked.source
+	if m.kind == kindNote && !spare && e.uninformed(asked.view, t.members) {
 		return
 	}
 	if m.kind == kindNote && !e.hasRoomToNote(m, t) {
@@ -103,7 +105,7 @@ func (e *Engine) witness(m message) {
 	if m.kind == kindNote && e.refreshes(asked, t) {
 		e.refreshed[m.group] = true
 	}
-	reply := witnessReply{t.at, m.from, m.group, kindNoted, &report{nonce: e.boot, term: t.term, end: t.tail.reach(t.end)}}
+	reply := witnessReply{t.at, m.from, m.group, kindNoted, &report{nonce: e.boot, term: t.term, end: t.tail.reach(t.end), source: spare}}
 	if m.kind == kindSeal {
 		reply.kind, reply.report.nonce, reply.report.proposed = kindSealed, asked.nonce, []members{t.members}
 		reply.report.tail, reply.report.emptied = t.tail.past(t.end), e.blank()

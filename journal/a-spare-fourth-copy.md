@@ -1,0 +1,32 @@
+# A spare fourth copy
+
+**Problem.** While two of a group's five servers are late, a step is saved on three. If all then lose power, two of the three return on old disks and the third stays away, the four that answer know nothing of it.
+`node.TestAStepThatThreeServersSavedOutlastsAPowerCutAndTwoOldDisks` showed the position being used again. [The earlier fix](bugs/two-old-disks-lost-a-step-saved-during-a-stall.md) proved that five servers cannot have all of:
+saving on three, coming back on four, and allowing for two old disks.
+
+| Option | Loses the step | Cost |
+| --- | --- | --- |
+| As version 6 | Yes (`BUG_FOUR_OF_FIVE` in `spec/thin.pml`) | |
+| Always save on four of the five | No | Five servers in three rooms stop when a room burns. |
+| Always wait for all five after a power cut. It is the commit "Wait for the fifth server after a power cut too". | No | With one of twenty servers dead, a quarter of the shards wait for an operator. |
+| A spare if one is heard, and else three | Yes: a restart cannot know which it was. | |
+| **A spare always, on sites that can afford that. Other sites wait for all five.** | No | Below |
+
+**Design.** A site has spares if it has six servers, and four in any two rooms. ("Without any one room" was too little: a site of four rooms outlives two in turn.) There, while two of a group are late, its leader also sends the position to the two outsiders that have been quickest, and to all each 100 ms.
+One must flush it. After a power cut a replica then needs all five, or all but one server of the site. `spec/thin.pml` was written first, and finds the loss if either half is missing.
+
+I first counted a spare as one more witness. But a witness that has just started serves only once it has met all but one of the group, which it cannot while two are away. That rule keeps a replaced server from finding three, and a spare is none of the three, so it has a note of its own.
+My next version wanted a spare under every membership in force. But a leader soon proposes its only spare as a witness, and that change could then never be saved. So it counts any four servers under each.
+
+**Cost.**
+
+- None while at most one of a group is away. With two away a save takes a second round: one hop and one flush. The wait for the late ones is as long as before.
+- **A site of five no longer comes back from a power cut without a server.** It takes `server abandon --nothing-lost`, or a sixth server. That trades a common stop against a loss that needs six faults at once. I chose it because no default may lose a saved step.
+- On a larger site, a power cut that leaves two servers dead stops every group that has either. Before, it stopped those that had both.
+- A site of six with three dead stops the groups that would have saved on three.
+
+**Left.** Servers go by their own site maps. If a site gains or loses its spares just as two servers are cut off, a leader can save on three while the rest believe that it needs four. The rule would have to be in each group's membership to close that.
+Until an upgrade is finished, leaders use no spares and a power cut needs four of five, as in version 6.
+
+**Tests.** `multiraft.TestAnEntryThatThreeServersSavedOutlastsAPowerCutAndTwoOldDisks`, `multiraft.TestASiteWithASpareComesBackFromAPowerCutWithoutAnyOneServer` and `multiraft.TestRandomFaultsWithASpare`.
+Four tests of whole sites and one scenario demanded that five come back without one, and now have six servers. Five more, about power cuts during repairs of a site of five, and the engine's older tests, run by the rule of an unfinished site.
