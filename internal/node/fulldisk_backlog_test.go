@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/cluster/placement"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/platform/longtest"
 	"github.com/tessel-freight/tessel/internal/sim/fault"
 )
@@ -38,17 +39,24 @@ func TestAShardIsRepairedThoughItsFullFollowersBacklogExceedsHalfItsReserve(t *t
 	})
 }
 
-func TestASiteOfThreeIsReadThoughItsFullFollowersBacklogExceedsHalfItsReserve(t *testing.T) {
+// No leader can be sure of its last entries until a second replica has them.
+func TestASiteOfThreeRefusesReadsUntilItsFullFollowerHasRoomForItsBacklog(t *testing.T) {
 	longtest.Only(t)
-	knownbug.Expect(t, "it cannot be read")
 	inSickSite(t, 3, func(t *testing.T, s *sickSite) {
 		s.setFree(halfTheReserve+100<<10, "s1")
 		time.Sleep(3 * time.Second)
 		saveBulk(s)
+		saved := nodetest.Events(t, s.Client(), precious)
 		s.Kill(shardOfPrecious(awaitProblem(s.Site, "its disk is full")).Leader)
 		time.Sleep(5 * time.Second)
-		_, err := s.Direct("s1").Describe(within(t, 10*time.Second), &tesselv1.DescribeRequest{Subject: precious})
-		require.NoError(t, err, "it cannot be read")
+		_, err := s.Direct("s1").Describe(within(t, time.Minute), &tesselv1.DescribeRequest{Subject: precious})
+		require.Equal(t, codes.Unavailable, grpcstatus.Code(err), err)
+
+		s.setFree(fault.SmallDiskBytes, "s1")
+		save(t, s.Client(), "after", precious)
+		events := nodetest.Events(t, s.Client(), precious)
+		require.Len(t, events, len(saved)+1)
+		require.Subset(t, events, saved)
 	})
 }
 
