@@ -47,6 +47,7 @@ func (g *groups) compareReplicas() {
 		Voters: g.otherVoters, Silent: n.mesh.Silent,
 		Found:    func(found map[uint32]string) { n.roster.Announce(func(p *pb.Presence) { p.Findings = found }) },
 		Outvoted: dissent, Disputed: g.setDispute, Confirmed: g.confirmCopy, Majority: g.noteMajority,
+		Decided: g.announceVerdict, Verdict: g.savedVerdict,
 		Agreed: g.shards.Agreed, Weighed: g.shards.Weighed, Unconfirmed: g.shards.Hurry,
 	})
 	g.rememberCopies()

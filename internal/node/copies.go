@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-freight/tessel/internal/cluster/recovery"
 	"github.com/tessel-freight/tessel/internal/core/pb"
+	"github.com/tessel-freight/tessel/internal/core/version"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
 )
 
@@ -74,6 +75,21 @@ func (g *groups) noteMajority(shard uint32, index uint64) {
 		m.digests.Store(0)
 	}
 }
+
+// announceVerdict has the control group save one, which then outlasts this server's restart.
+func (g *groups) announceVerdict(shard uint32, index uint64) {
+	if g.node.maps.Map().Active() < version.SavesVerdicts {
+		return
+	}
+	g.node.roster.Announce(func(p *pb.Presence) {
+		if p.Verdicts == nil {
+			p.Verdicts = map[uint32]uint64{}
+		}
+		p.Verdicts[shard] = index
+	})
+}
+
+func (g *groups) savedVerdict(shard uint32) uint64 { return g.node.maps.Map().Groups[shard].VerdictAt }
 
 func (g *groups) lastMajority(shard uint32) uint64 {
 	m := &g.majorities[shard]

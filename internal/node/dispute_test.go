@@ -321,3 +321,18 @@ func TestALeaderSoonJoinsADisputeWhoseSliceItMissed(t *testing.T) {
 		}
 	})
 }
+
+// No replica's own disk is asked: one that restarts at once has not saved it.
+func TestTheSiteKeepsAVerdictThatAReplicaHasMissed(t *testing.T) {
+	inSite(t, 3, func(t *testing.T, s *nodetest.Site) {
+		time.Sleep(20 * time.Second)
+		require.Zero(t, s.Running["s1"].SavedVerdict(0), "all three have agreed")
+		s.Kill("s3")
+		missedAfter := s.Running["s1"].Applied(0)
+		time.Sleep(20 * time.Second)
+		s.Kill("s1", "s2")
+		s.Start("s1", "s2", "s3")
+		s.AwaitHealth()
+		require.Greater(t, s.Running["s3"].SavedVerdict(0), missedAfter)
+	})
+}

@@ -33,3 +33,6 @@ func (p *Process) BeginDispute(shard uint32, dispute *pb.Dispute) {
 
 // InDispute reports whether this server's replica is in one.
 func (p *Process) InDispute(shard uint32) bool { return p.life.Load().groups.dispute(shard) != nil }
+
+// SavedVerdict is as in this server's site map.
+func (p *Process) SavedVerdict(shard uint32) uint64 { return p.life.Load().groups.savedVerdict(shard) }

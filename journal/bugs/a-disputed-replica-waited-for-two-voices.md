@@ -10,8 +10,11 @@
 
 **Cost.** A small write for each shard that goes down to one voice.
 
-**Left.** If that voice runs version 5, or restarts before it has saved the index, the server's folder must still be emptied.
-The digests are then just those of a wrong rival that never heard of the dispute, and of its copy. To take that copy would discard the only sound replica, so I see no fix.
-`consistency.TestADisputedReplicaTakesACopyThoughTheVoiceThatIsLeftRunsVersion5` is expected to fail.
+**What that left.** If the voice restarted before it had saved the index, the digests were just those of a wrong rival that never heard of the dispute, and of its copy. I saw no fix, since I looked only at the three replicas.
+
+**Second fix.** The control group saves the verdict in the site map. Two voices announce one when it ends their own dispute, or when the third is silent: its rival may never have heard of the dispute.
+To save every majority would make a map for each shard every 10 s while a server is dead. So each absence gets two, since the absent one may have digested the first.
+That costs up to two maps for each of a dead server's shards, spread over the next 30 s. No failover waits for a map. Until an upgrade is finished only the first fix applies.
+`consistency.TestADisputedReplicaTakesACopyOnTheSitesVerdictThoughTheVoiceThatIsLeftHasForgottenIt` and `node.TestTheSiteKeepsAVerdictThatAReplicaHasMissed` cover the two halves.
 
 **Tests.** `consistency.TestADisputedReplicaTakesACopyThoughOneOfThoseThatDecidedWasCopiedSince` failed without the fix.

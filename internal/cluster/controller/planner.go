@@ -91,6 +91,8 @@ func (r *Replica) run(ctx context.Context) {
 				r.setRoomRule(ctx, current, &tesselv1.SetRoomRuleRequest{Relaxed: false})
 			} else if next := placement.Plan(current, survey); next != nil {
 				r.propose(ctx, next)
+			} else if next := withVerdicts(current, r.Roster.View()); next != nil {
+				r.propose(ctx, next)
 			}
 		}
 	}

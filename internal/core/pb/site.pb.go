@@ -472,7 +472,9 @@ type Placement struct {
 	// The server of `want` that does not yet fetch what the one that it stands in for has, since that may come back.
 	Waits uint64 `protobuf:"varint,161,opt,name=waits,proto3" json:"waits,omitempty"`
 	// How often the group had been forced to go on, when its leader last reported. The placement says nothing of a replica with more.
-	Forcings      uint64 `protobuf:"varint,340,opt,name=forcings,proto3" json:"forcings,omitempty"`
+	Forcings uint64 `protobuf:"varint,340,opt,name=forcings,proto3" json:"forcings,omitempty"`
+	// An index at which two voices agreed without the third, which may be in a dispute that they decided.
+	VerdictAt     uint64 `protobuf:"varint,341,opt,name=verdict_at,json=verdictAt,proto3" json:"verdict_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,13 @@ func (x *Placement) GetWaits() uint64 {
 func (x *Placement) GetForcings() uint64 {
 	if x != nil {
 		return x.Forcings
+	}
+	return 0
+}
+
+func (x *Placement) GetVerdictAt() uint64 {
+	if x != nil {
+		return x.VerdictAt
 	}
 	return 0
 }
@@ -926,7 +935,7 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\tabandoned\x18\" \x01(\bB\b\xf8\xf3(\x06\x80\xf4(\x01R\tabandoned\"4\n" +
 	"\x06Tokens\x12\x16\n" +
 	"\x06latest\x18\x01 \x01(\x04R\x06latest\x12\x12\n" +
-	"\x04used\x18\x02 \x01(\x06R\x04used\"\xce\x01\n" +
+	"\x04used\x18\x02 \x01(\x06R\x04used\"\xf4\x01\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04want\x18\x01 \x03(\x04R\x04want\x12\x18\n" +
 	"\aleaving\x18\x02 \x03(\x04R\aleaving\x12\x16\n" +
@@ -934,7 +943,9 @@ const file_tessel_cluster_site_proto_rawDesc = "" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x121\n" +
 	"\aformers\x18\xa0\x01 \x03(\v2\x16.tessel.cluster.FormerR\aformers\x12\x15\n" +
 	"\x05waits\x18\xa1\x01 \x01(\x04R\x05waits\x12\x1b\n" +
-	"\bforcings\x18\xd4\x02 \x01(\x04R\bforcings\"O\n" +
+	"\bforcings\x18\xd4\x02 \x01(\x04R\bforcings\x12$\n" +
+	"\n" +
+	"verdict_at\x18\xd5\x02 \x01(\x04B\x04\xf8\xf3(\aR\tverdictAt\"O\n" +
 	"\x06Former\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\x04R\x06server\x12\x19\n" +
 	"\bstand_in\x18\x02 \x01(\x04R\astandIn\x12\x12\n" +

@@ -148,6 +148,7 @@ func (m *Placement) CloneVT() *Placement {
 	r.Since = m.Since
 	r.Waits = m.Waits
 	r.Forcings = m.Forcings
+	r.VerdictAt = m.VerdictAt
 	if rhs := m.Want; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -704,6 +705,13 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VerdictAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerdictAt))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Forcings != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Forcings))
@@ -1314,6 +1322,9 @@ func (m *Placement) SizeVT() (n int) {
 	}
 	if m.Forcings != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Forcings))
+	}
+	if m.VerdictAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VerdictAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2741,6 +2752,25 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Forcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerdictAt", wireType)
+			}
+			m.VerdictAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VerdictAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5018,6 +5048,25 @@ func (m *Placement) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Forcings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 341:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerdictAt", wireType)
+			}
+			m.VerdictAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VerdictAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -63,4 +63,6 @@ const (
 	StampsUptime = 7
 	// UsesSpares is that a step which only three of its shard's servers have is noted on a fourth.
 	UsesSpares = 7
+	// SavesVerdicts is that the site map says when a shard's replicas last decided without one of them.
+	SavesVerdicts = 7
 )

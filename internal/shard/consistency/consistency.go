@@ -14,6 +14,9 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
 
+// verdictsPerAbsence allows for a voter that fell silent just after it had digested the first.
+const verdictsPerAbsence = 2
+
 // keptDigests is how many of each replica's digests are kept for one that lags.
 const keptDigests = 8
 
@@ -36,6 +39,9 @@ type Config struct {
 	Confirmed func(shard uint32)
 	// Majority gives what this server's next digests are to have as MajorityAt.
 	Majority func(shard uint32, index uint64)
+	// Decided gives such an index for the site to save, since another replica may have missed the verdict. Verdict returns the last that it saved.
+	Decided func(shard uint32, index uint64)
+	Verdict func(shard uint32) uint64
 	// Found gives all that is amiss and cannot be mended, by shard, whenever that changes.
 	Found func(map[uint32]string)
 }
@@ -59,6 +65,8 @@ type docket struct {
 	lap       uint64
 
 	dispute *pb.Dispute
+	// verdicts has the indexes that it has called decided since all three last agreed.
+	verdicts []uint64
 	// broken is what a digest in brokenLap said of a chain.
 	broken    string
 	brokenLap uint64
@@ -120,7 +128,7 @@ func (j *Jury) Copying(shard uint32, index uint64) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	d := j.docket(shard)
-	if d.dispute != nil && !d.decidedElsewhere() {
+	if d.dispute != nil && !d.decidedElsewhere(j.cfg.Verdict(shard)) {
 		return false
 	}
 	j.setDispute(shard, nil)
@@ -130,7 +138,7 @@ func (j *Jury) Copying(shard uint32, index uint64) bool {
 
 // decidedElsewhere reports whether two other voices have agreed since this server's last digest, with no dispute.
 // Then this replica is not the only sound one, and it may be too far behind to digest the slice again.
-func (d *docket) decidedElsewhere() bool {
+func (d *docket) decidedElsewhere(savedVerdict uint64) bool {
 	for _, kept := range d.theirs {
 		last := kept[len(kept)-1]
 		h := hearing{theirs: d.alongside(last)}
@@ -140,7 +148,7 @@ func (d *docket) decidedElsewhere() bool {
 		case h.count(independent) > 1:
 			agreedAt = last.Index
 		case independent(last): // The other has taken a copy since, which cannot become a voice without this one.
-			agreedAt = last.MajorityAt
+			agreedAt = max(last.MajorityAt, savedVerdict)
 		}
 		if agreedAt > max(d.own.GetIndex(), d.dispute.GetIndex()) {
 			return true
@@ -170,6 +178,7 @@ func (j *Jury) Running(server string, boot uint64) {
 		j.boots[server] = boot
 		for _, d := range j.shards {
 			delete(d.theirs, server)
+			d.verdicts = nil
 		}
 	}
 }
@@ -225,8 +234,9 @@ func (j *Jury) judge(d *docket) {
 	if n := d.own.Narrower; n != nil {
 		h.older = d.alongside(&pb.Digest{Index: d.own.Index, Format: n.Format})
 	}
-	if d.dispute != nil {
-		d.agreedSince = 0 // Its slice is out of turn.
+	disputed := d.dispute != nil
+	if disputed {
+		d.agreedSince, d.verdicts = 0, nil // Its slice is out of turn.
 	}
 	switch {
 	case h.outvoted():
@@ -241,13 +251,24 @@ func (j *Jury) judge(d *docket) {
 	j.weigh(d, h)
 	if d.dispute == nil && independent(d.own) && h.count(func(o *pb.Digest) bool { return seconds(o, d.own) && independent(o) }) > 0 {
 		j.cfg.Majority(shard, d.own.Index)
+		if disputed || slices.ContainsFunc(voters, j.cfg.Silent) {
+			j.announceVerdict(d)
+		}
 	}
 	if h.unanimous() && !d.unanimous {
-		d.unanimous = true
+		d.unanimous, d.verdicts = true, nil
 		j.countAgreement(d)
 	}
 	if d.unanimous && (d.own.Copied || h.count((*pb.Digest).GetCopied) > 0) {
 		j.cfg.Unconfirmed(shard)
+	}
+}
+
+// announceVerdict does so only a few times, since each makes a new site map.
+func (j *Jury) announceVerdict(d *docket) {
+	if len(d.verdicts) < verdictsPerAbsence && !slices.Contains(d.verdicts, d.own.Index) {
+		d.verdicts = append(d.verdicts, d.own.Index)
+		j.cfg.Decided(d.own.Shard, d.own.Index)
 	}
 }
 

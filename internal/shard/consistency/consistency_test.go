@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
-	"github.com/tessel-freight/tessel/internal/platform/knownbug"
 	"github.com/tessel-freight/tessel/internal/shard/consistency"
 )
 
@@ -16,7 +15,8 @@ type court struct {
 	*consistency.Jury
 	voters, silent               []string
 	outvoted, vouched, confirmed bool
-	majorityAt                   uint64
+	majorityAt, savedVerdict     uint64
+	verdicts                     []uint64
 	stopped                      bool
 	dispute                      *pb.Dispute
 	found                        map[uint32]string
@@ -30,6 +30,8 @@ func newCourt() *court {
 		Outvoted:    func(uint32) { c.outvoted = true },
 		Disputed:    func(_ uint32, dispute *pb.Dispute) { c.dispute = dispute },
 		Majority:    func(_ uint32, index uint64) { c.majorityAt = index },
+		Decided:     func(_ uint32, index uint64) { c.verdicts = append(c.verdicts, index) },
+		Verdict:     func(uint32) uint64 { return c.savedVerdict },
 		Agreed:      func(uint32, uint64) {},
 		Weighed:     func(_ uint32, vouched bool) { c.vouched = vouched },
 		Unconfirmed: func(uint32) {},
@@ -280,11 +282,33 @@ func TestADisputedReplicaTakesACopyThoughOneOfThoseThatDecidedWasCopiedSince(t *
 	}
 }
 
-func TestADisputedReplicaTakesACopyThoughTheVoiceThatIsLeftRunsVersion5(t *testing.T) {
-	knownbug.Expect(t, "it refuses the copy")
+func TestADisputedReplicaTakesACopyOnTheSitesVerdictThoughTheVoiceThatIsLeftHasForgottenIt(t *testing.T) {
+	for savedVerdict, taken := range map[uint64]bool{0: false, 7: false, 8: true} {
+		c := newCourt()
+		c.savedVerdict = savedVerdict
+		c.Resume(0, &pb.Dispute{Slice: rows, Rivals: []string{"a"}, Index: 7})
+		c.Theirs("a", &pb.Digest{Sum: 1, Index: 20})
+		c.Theirs("b", &pb.Digest{Sum: 1, Index: 20, Copied: true})
+		require.Equal(t, taken, c.Copying(0, 21), savedVerdict)
+	}
+}
+
+func TestTwoVoicesAnnounceAVerdictOnlyWhenTheThirdMayHaveMissedIt(t *testing.T) {
 	c := newCourt()
-	c.Resume(0, &pb.Dispute{Slice: rows, Rivals: []string{"a"}, Index: 7})
-	c.Theirs("a", &pb.Digest{Sum: 1, Index: 20})
-	c.Theirs("b", &pb.Digest{Sum: 1, Index: 20, Copied: true})
-	require.True(t, c.Copying(0, 21), "it refuses the copy")
+	c.hear(1, trail, sum(1), sum(1), sum(1))
+	c.hear(2, trail, sum(1), sum(1), nil)
+	require.Empty(t, c.verdicts, "the third is heard")
+	c.silent = []string{"b"}
+	c.hear(3, trail, sum(1), copied, nil)
+	require.Empty(t, c.verdicts, "a copy is no voice")
+	for index := range uint64(4) {
+		c.hear(4+index, trail, sum(1), sum(1), nil)
+	}
+	require.Equal(t, []uint64{4, 5}, c.verdicts)
+
+	c.silent, c.verdicts = nil, nil
+	c.hear(8, rows, sum(1), nil, sum(2))
+	require.NotNil(t, c.dispute)
+	c.hear(9, rows, sum(1), sum(1), nil)
+	require.Equal(t, []uint64{9}, c.verdicts)
 }
