@@ -17,6 +17,7 @@ Why each design was chosen: the problem, the options with their numbers, and wha
 - [Sick disks](sick-disks.md): stalled, full and damaged disks.
 - [Unreadable files](unreadable-files.md): which errors are damage, and which end the process.
 - [A spare fourth copy](a-spare-fourth-copy.md): why five servers wait for all after a power cut, and six do not.
+- [Copied folders](copied-folders.md): telling a copy of a server's files from a power cut.
 - [Second opinions](second-opinions.md): which of a leader's answers another replica confirms, and what confirming all would cost.
 - [Replicas in dispute](a-tie-stops-its-shard.md): why a tie stops its shard.
 - [Urgent copies](urgent-copies.md): the rate of copies for a shard that has only one.

@@ -12,7 +12,7 @@ So the shard now stops, and `server abandon` says what is lost.
 **Left.** Steps of the last 10 ms, and those that were saved while the fourth server was away.
 
 On a site of three no fix is possible. Two servers must save while the third is down, and all three must come back from a power cut. If both disks then return as they were when the third went down,
-every byte on the site is what a power cut at that moment would have left. `node.TestASiteOfThreeNoticesThatTwoOldDisksLostAStep` is expected to fail.
+every byte on the site is what a power cut at that moment would have left. That holds of images. [Copies of files](../copied-folders.md) can be told apart.
 Only a record outside the site could tell the two apart. The caller has one, but need never return. An archive is optional, and would have to be written before each answer and read before each restart.
 
 **Test.** `node.TestAFourthServerNoticesThatTwoOldDisksLostAStep`.

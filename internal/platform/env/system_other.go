@@ -18,4 +18,6 @@ func machine() string { return rand.Text() }
 
 func hardware() string { return "" }
 
+func origin(string) string { return "" }
+
 func quiet(conn net.Conn) net.Conn { return conn }

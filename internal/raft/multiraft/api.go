@@ -142,6 +142,8 @@ type Config struct {
 	// Unused says that this server has never run a replica, on this disk or another. Without
 	// it, a replica that finds no log takes that for a loss.
 	Unused bool
+	// Copied says that the disk is known to be a copy. Until they have caught up, its replicas and witnesses then vouch for as little as emptied ones.
+	Copied bool
 	// Restored says that this is the first run since the machines were given a Seed. Any later one may be on a copy of the disk.
 	Restored bool
 	// Servers, if set, lists every server of the site that may hold a replica. It must be cheap.

@@ -178,15 +178,20 @@ func (g *Group) those(ids []NodeID, answers map[NodeID]*report, picks func(*repo
 	})
 }
 
+// emptied reports whether this replica has reason to think that it forgot.
+func (g *Group) emptied() bool {
+	return g.log.emptied || g.engine.config.Copied && g.restart.recovering
+}
+
 // unvouched lists the voters that have lost their logs, if this is one, and they may have been the only ones to know of an entry.
 func (g *Group) unvouched() []NodeID {
 	r := &g.restart
-	if !g.log.emptied || g.untouchedSeed() {
+	if !g.emptied() || g.untouchedSeed() {
 		return nil
 	}
 	for _, m := range g.possibleMembers() {
 		emptied := g.those(m.voters, r.answers, func(r *report) bool { return r.emptied })
-		vouching := g.those(except(m.witnesses, g.self), r.attested, func(r *report) bool { return r.end != point{} })
+		vouching := g.those(except(m.witnesses, g.self), r.attested, func(r *report) bool { return r.end != point{} && !r.emptied })
 		vouched := len(emptied) < thinServers && len(m.witnesses) > 0 && len(vouching) == len(m.witnesses)
 		if m.isVoter(g.self) && m.isQuorum(emptied) && !vouched {
 			return emptied

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tessel-freight/tessel/internal/platform/env"
@@ -36,6 +37,9 @@ const (
 	segmentsPerBudget = 32
 	maxSegmentSize    = 16 << 20
 )
+
+// BusiestFile returns the path of a file in Config.Dir that Open makes anew, and that changes with each flush.
+func BusiestFile(fs vfs.FS, dir string) string { return fs.PathJoin(dir, logFolder, wal.ReachName) }
 
 // store keeps every group's log in the shared write-ahead log.
 type store struct {

@@ -60,7 +60,7 @@ type report struct {
 	// recovering, in a witness's answer, says that no leader has brought this run of it up to date.
 	recovering bool
 	// emptied and lost are its log's, but lost is zero once the log has come that far again.
-	// In a witness's answer, emptied says that its server holds nothing of any group.
+	// In a witness's answer, emptied says that its server holds nothing of any group, or only a copy.
 	emptied bool
 	lost    point
 	// source says that the group's history begins at end; see seed.go. In a note and its answer, it says that the witness is a spare.

@@ -18,7 +18,8 @@ import (
 // It never says more than is flushed, so it is true whenever it gets to the disk. The files
 // are flushed before the newest is used, and the position before a batch counts as flushed.
 const (
-	reachName    = "reach"
+	// ReachName is that file's name.
+	ReachName    = "reach"
 	flushedBytes = 12
 	reachBytes   = flushedBytes + 36
 )
@@ -48,7 +49,7 @@ func encodeFiles(previous, newest extent) []byte {
 
 // readReach returns nil if there is no such file.
 func (f folder) readReach() (*reach, error) {
-	file, err := f.fs.Open(f.path(reachName))
+	file, err := f.fs.Open(f.path(ReachName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -60,7 +61,7 @@ func (f folder) readReach() (*reach, error) {
 		return nil, err
 	}
 	if len(data) != reachBytes || !intact(data[:flushedBytes]) || !intact(data[flushedBytes:]) {
-		return nil, fmt.Errorf("%w: %s is unsound", ErrDamaged, f.path(reachName))
+		return nil, fmt.Errorf("%w: %s is unsound", ErrDamaged, f.path(ReachName))
 	}
 	extentAt := func(at int) extent { return extent{order.Uint64(data[at:]), int64(order.Uint64(data[at+8:]))} }
 	return &reach{Position(order.Uint64(data)), extentAt(flushedBytes), extentAt(flushedBytes + 16)}, nil
@@ -77,10 +78,10 @@ func (f folder) openReach(r reach) (*reachFile, error) {
 	}
 	_, err = file.WriteAt(append(summed(uint64(r.flushed)), encodeFiles(r.previous, r.newest)...), 0)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = f.rename(f.path(spareName), f.path(reachName))
+		err = f.rename(f.path(spareName), f.path(ReachName))
 	}
 	if err == nil {
-		file, err = f.fs.OpenReadWrite(f.path(reachName), vfs.WriteCategoryUnspecified)
+		file, err = f.fs.OpenReadWrite(f.path(ReachName), vfs.WriteCategoryUnspecified)
 	}
 	if err != nil {
 		return nil, err

@@ -116,7 +116,7 @@ func (r *recovery) checkEnd() error {
 	case err != nil:
 		return err
 	case known == nil && r.needsReach:
-		return fmt.Errorf("%w: %s is missing", ErrDamaged, r.path(reachName))
+		return fmt.Errorf("%w: %s is missing", ErrDamaged, r.path(ReachName))
 	case known == nil:
 		return nil
 	case r.end < known.flushed:
