@@ -26,7 +26,7 @@ func (g *groups) offerBackups() {
 	cfg := &g.node.cfg
 	g.backups = backup.New(backup.Config{
 		Cluster: cfg.Cluster, Site: cfg.Site, Shards: cfg.Shards, Map: g.node.maps.Map, Roster: g.node.roster, Replicas: g.shards,
-		ReadSegment: g.readSegment, Archive: g.archive(), Clock: g.node.clock, Log: cfg.Log,
+		ReadSegment: g.readSegment, Archive: g.archive(), WentBack: g.node.maps.WentBack, Clock: g.node.clock, Log: cfg.Log,
 		Dial: func(ctx context.Context, server string) (io.ReadWriteCloser, error) {
 			return g.transport().connect(ctx, server, forBackup)
 		},

@@ -36,11 +36,19 @@ func (k *Keeper) checkHistory(ctx context.Context, m *pb.SiteMap, view *membersh
 	strangers = slices.AppendSeq(strangers, maps.Values(k.hearsay))
 	k.mu.Unlock()
 	for _, stranger := range strangers {
+		if stranger.WentBack != "" {
+			return k.halt(ctx, stranger, stranger.WentBack)
+		}
 		if why := k.whyGiveWay(m, stranger.Name, stranger.Presence); why != "" {
 			return k.halt(ctx, stranger, stranger.Name+why)
 		}
 	}
 	return nil
+}
+
+// WentBack halts every server that is heard, since something outside the site knows of steps that it has lost.
+func (k *Keeper) WentBack(evidence string) {
+	k.hearOfStranger(k.cfg.Roster.Name(), pb.Encode(&pb.Stranger{WentBack: evidence}))
 }
 
 // whyGiveWay returns "" if this server need not.

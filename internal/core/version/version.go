@@ -65,6 +65,6 @@ const (
 	UsesSpares = 7
 	// SavesVerdicts is that the site map says when a shard's replicas last decided without one of them.
 	SavesVerdicts = 7
-	// NotesOrigins is that a data folder can tell that it is a copy.
+	// NotesOrigins is that a data folder can tell that it is a copy, and a site that it is behind its backup.
 	NotesOrigins = 7
 )

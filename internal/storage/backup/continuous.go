@@ -123,6 +123,9 @@ func (s *Service) keepSeries(ctx context.Context) {
 	for ; err != nil && syncx.Sleep(ctx, time.Second); progress, err = s.lastProgress(ctx) {
 		s.note(time.Time{}, err)
 	}
+	if s.haltsIfBehind(ctx, progress) {
+		return
+	}
 	// Copying a large live state may take longer than a server leads. If that progress is lost, the copy only begins again.
 	next, _ := s.catalog().load(ctx, unfinished(s.Map().GetSiteId()))
 	if next.GetBeganUnixMs() <= progress.GetBeganUnixMs() {

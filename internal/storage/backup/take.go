@@ -46,6 +46,8 @@ type Config struct {
 	ReadSegment func(context.Context, segment.Info) ([]byte, error)
 	// Archive is nil if the site has none.
 	Archive archive.Store
+	// WentBack halts the site. It must not block.
+	WentBack func(evidence string)
 	Clock   env.Clock
 	Log     *slog.Logger
 }
