@@ -91,6 +91,8 @@ type Presence struct {
 	SetAside []string `protobuf:"bytes,32,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// What the comparison of replicas has found and not mended, by shard.
 	Findings map[uint32]string `protobuf:"bytes,33,rep,name=findings,proto3" json:"findings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By shard, for Placement.verdict_at.
+	Verdicts map[uint32]uint64 `protobuf:"bytes,38,rep,name=verdicts,proto3" json:"verdicts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The latest lifetime that it knows of each other server, unless that was replaced.
 	Boots map[string]uint64 `protobuf:"bytes,34,rep,name=boots,proto3" json:"boots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Those of them that it knows only from its disk, and has not heard in this lifetime.
@@ -413,6 +415,13 @@ func (x *Presence) GetSetAside() []string {
 func (x *Presence) GetFindings() map[uint32]string {
 	if x != nil {
 		return x.Findings
+	}
+	return nil
+}
+
+func (x *Presence) GetVerdicts() map[uint32]uint64 {
+	if x != nil {
+		return x.Verdicts
 	}
 	return nil
 }
@@ -1305,9 +1314,11 @@ func (x *Rescue) GetNothingLost() bool {
 
 // Stranger is a server of another history, or of another site of the same name. One that it halts tells the rest of its own.
 type Stranger struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Presence      *Presence              `protobuf:"bytes,2,opt,name=presence,proto3" json:"presence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Presence *Presence              `protobuf:"bytes,2,opt,name=presence,proto3" json:"presence,omitempty"`
+	// In place of those: what shows that the disks of the whole site have gone back.
+	WentBack      string `protobuf:"bytes,3,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1354,6 +1365,13 @@ func (x *Stranger) GetPresence() *Presence {
 		return x.Presence
 	}
 	return nil
+}
+
+func (x *Stranger) GetWentBack() string {
+	if x != nil {
+		return x.WentBack
+	}
+	return ""
 }
 
 // Abandonments has the rising times at which operators forced a site's groups to go on.
@@ -1675,7 +1693,7 @@ var File_tessel_cluster_peer_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\xff\x16\n" +
+	"\x19tessel/cluster/peer.proto\x12\x0etessel.cluster\x1a\x1ctessel/cluster/command.proto\x1a\x1ctessel/cluster/history.proto\x1a\x1etessel/cluster/key_rules.proto\x1a\x1atessel/cluster/query.proto\x1a\x19tessel/cluster/site.proto\x1a\x15tessel/v1/admin.proto\x1a\x14tessel/v1/code.proto\x1a\x17tessel/v1/journal.proto\x1a\x17tessel/v1/request.proto\x1a\x15tessel/v1/since.proto\"\x8a\x18\n" +
 	"\bPresence\x12*\n" +
 	"\x05class\x18\x01 \x01(\x0e2\x14.tessel.v1.HostClassR\x05class\x12\x1f\n" +
 	"\vapi_address\x18\x02 \x01(\tR\n" +
@@ -1718,7 +1736,8 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\fflush_lag_ms\x18\x1f \x01(\rR\n" +
 	"flushLagMs\x12\x1b\n" +
 	"\tset_aside\x18  \x03(\tR\bsetAside\x12B\n" +
-	"\bfindings\x18! \x03(\v2&.tessel.cluster.Presence.FindingsEntryR\bfindings\x129\n" +
+	"\bfindings\x18! \x03(\v2&.tessel.cluster.Presence.FindingsEntryR\bfindings\x12L\n" +
+	"\bverdicts\x18& \x03(\v2&.tessel.cluster.Presence.VerdictsEntryB\b\xf8\xf3(\a\x80\xf4(\x01R\bverdicts\x129\n" +
 	"\x05boots\x18\" \x03(\v2#.tessel.cluster.Presence.BootsEntryR\x05boots\x12\x1f\n" +
 	"\x05unmet\x18\xb0\x04 \x03(\tB\b\xf8\xf3(\x06\x80\xf4(\x01R\x05unmet\x12%\n" +
 	"\x0ereplaced_boots\x18# \x03(\x06R\rreplacedBoots\x12\x1e\n" +
@@ -1760,7 +1779,10 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1b.tessel.cluster.GroupReportR\x05value:\x028\x01\x1a;\n" +
 	"\rFindingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a8\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
+	"\rVerdictsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a8\n" +
 	"\n" +
 	"BootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1825,10 +1847,11 @@ const file_tessel_cluster_peer_proto_rawDesc = "" +
 	"takes_turn\x18\a \x01(\bR\ttakesTurn\x12\x1b\n" +
 	"\tends_turn\x18\b \x01(\bR\bendsTurn\x12'\n" +
 	"\fnothing_lost\x18\t \x01(\bB\x04\xf8\xf3(\x05R\vnothingLostJ\x04\b\n" +
-	"\x10\v\"Z\n" +
+	"\x10\v\"}\n" +
 	"\bStranger\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
-	"\bpresence\x18\x02 \x01(\v2\x18.tessel.cluster.PresenceR\bpresence:\x04\xf8\xf3(\x05\"'\n" +
+	"\bpresence\x18\x02 \x01(\v2\x18.tessel.cluster.PresenceR\bpresence\x12!\n" +
+	"\twent_back\x18\x03 \x01(\tB\x04\xf8\xf3(\aR\bwentBack:\x04\xf8\xf3(\x05\"'\n" +
 	"\fAbandonments\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x03(\x03R\x06unixMs\"\xc6\x01\n" +
 	"\fRescueReport\x12\x14\n" +
@@ -1875,7 +1898,7 @@ func file_tessel_cluster_peer_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_peer_proto_rawDescData
 }
 
-var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tessel_cluster_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tessel_cluster_peer_proto_goTypes = []any{
 	(*Presence)(nil),               // 0: tessel.cluster.Presence
 	(*WorkerCommands)(nil),         // 1: tessel.cluster.WorkerCommands
@@ -1897,69 +1920,71 @@ var file_tessel_cluster_peer_proto_goTypes = []any{
 	nil,                            // 17: tessel.cluster.Presence.UpgradesEntry
 	nil,                            // 18: tessel.cluster.Presence.GroupsEntry
 	nil,                            // 19: tessel.cluster.Presence.FindingsEntry
-	nil,                            // 20: tessel.cluster.Presence.BootsEntry
-	nil,                            // 21: tessel.cluster.Presence.TargetsEntry
-	nil,                            // 22: tessel.cluster.Presence.KeyHomesEntry
-	nil,                            // 23: tessel.cluster.Lifetimes.LatestEntry
-	nil,                            // 24: tessel.cluster.Lifetimes.RivalsEntry
-	(tesselv1.HostClass)(0),        // 25: tessel.v1.HostClass
-	(*tesselv1.HostStatus)(nil),    // 26: tessel.v1.HostStatus
-	(*Lineage)(nil),                // 27: tessel.cluster.Lineage
-	(*KeyRules)(nil),               // 28: tessel.cluster.KeyRules
-	(*tesselv1.Code)(nil),          // 29: tessel.v1.Code
-	(*HistoryReport)(nil),          // 30: tessel.cluster.HistoryReport
-	(*tesselv1.Unreadable)(nil),    // 31: tessel.v1.Unreadable
-	(*tesselv1.ArchiveStatus)(nil), // 32: tessel.v1.ArchiveStatus
-	(*Query)(nil),                  // 33: tessel.cluster.Query
-	(*Result)(nil),                 // 34: tessel.cluster.Result
-	(*Answer)(nil),                 // 35: tessel.cluster.Answer
-	(*tesselv1.SendRequest)(nil),   // 36: tessel.v1.SendRequest
-	(*tesselv1.Receipt)(nil),       // 37: tessel.v1.Receipt
-	(*tesselv1.ShardLoss)(nil),     // 38: tessel.v1.ShardLoss
-	(*GroupReport)(nil),            // 39: tessel.cluster.GroupReport
+	nil,                            // 20: tessel.cluster.Presence.VerdictsEntry
+	nil,                            // 21: tessel.cluster.Presence.BootsEntry
+	nil,                            // 22: tessel.cluster.Presence.TargetsEntry
+	nil,                            // 23: tessel.cluster.Presence.KeyHomesEntry
+	nil,                            // 24: tessel.cluster.Lifetimes.LatestEntry
+	nil,                            // 25: tessel.cluster.Lifetimes.RivalsEntry
+	(tesselv1.HostClass)(0),        // 26: tessel.v1.HostClass
+	(*tesselv1.HostStatus)(nil),    // 27: tessel.v1.HostStatus
+	(*Lineage)(nil),                // 28: tessel.cluster.Lineage
+	(*KeyRules)(nil),               // 29: tessel.cluster.KeyRules
+	(*tesselv1.Code)(nil),          // 30: tessel.v1.Code
+	(*HistoryReport)(nil),          // 31: tessel.cluster.HistoryReport
+	(*tesselv1.Unreadable)(nil),    // 32: tessel.v1.Unreadable
+	(*tesselv1.ArchiveStatus)(nil), // 33: tessel.v1.ArchiveStatus
+	(*Query)(nil),                  // 34: tessel.cluster.Query
+	(*Result)(nil),                 // 35: tessel.cluster.Result
+	(*Answer)(nil),                 // 36: tessel.cluster.Answer
+	(*tesselv1.SendRequest)(nil),   // 37: tessel.v1.SendRequest
+	(*tesselv1.Receipt)(nil),       // 38: tessel.v1.Receipt
+	(*tesselv1.ShardLoss)(nil),     // 39: tessel.v1.ShardLoss
+	(*GroupReport)(nil),            // 40: tessel.cluster.GroupReport
 }
 var file_tessel_cluster_peer_proto_depIdxs = []int32{
-	25, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
+	26, // 0: tessel.cluster.Presence.class:type_name -> tessel.v1.HostClass
 	16, // 1: tessel.cluster.Presence.leads:type_name -> tessel.cluster.Presence.LeadsEntry
 	17, // 2: tessel.cluster.Presence.upgrades:type_name -> tessel.cluster.Presence.UpgradesEntry
 	18, // 3: tessel.cluster.Presence.groups:type_name -> tessel.cluster.Presence.GroupsEntry
-	26, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
+	27, // 4: tessel.cluster.Presence.status:type_name -> tessel.v1.HostStatus
 	19, // 5: tessel.cluster.Presence.findings:type_name -> tessel.cluster.Presence.FindingsEntry
-	20, // 6: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
-	27, // 7: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
-	12, // 8: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
-	21, // 9: tessel.cluster.Presence.targets:type_name -> tessel.cluster.Presence.TargetsEntry
-	22, // 10: tessel.cluster.Presence.key_homes:type_name -> tessel.cluster.Presence.KeyHomesEntry
-	28, // 11: tessel.cluster.Presence.key_rules:type_name -> tessel.cluster.KeyRules
-	29, // 12: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
-	30, // 13: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
-	31, // 14: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
-	32, // 15: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
-	1,  // 16: tessel.cluster.Presence.worker_commands:type_name -> tessel.cluster.WorkerCommands
-	2,  // 17: tessel.cluster.Presence.expiry:type_name -> tessel.cluster.Expiry
-	6,  // 18: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
-	33, // 19: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
-	5,  // 20: tessel.cluster.Ask.piece:type_name -> tessel.cluster.StatePiece
-	6,  // 21: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
-	34, // 22: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
-	35, // 23: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
-	5,  // 24: tessel.cluster.Reply.piece:type_name -> tessel.cluster.StatePiece
-	6,  // 25: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
-	36, // 26: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
-	6,  // 27: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
-	37, // 28: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
-	12, // 29: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
-	0,  // 30: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
-	38, // 31: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
-	23, // 32: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
-	24, // 33: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
-	3,  // 34: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
-	39, // 35: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	20, // 6: tessel.cluster.Presence.verdicts:type_name -> tessel.cluster.Presence.VerdictsEntry
+	21, // 7: tessel.cluster.Presence.boots:type_name -> tessel.cluster.Presence.BootsEntry
+	28, // 8: tessel.cluster.Presence.lineage:type_name -> tessel.cluster.Lineage
+	12, // 9: tessel.cluster.Presence.abandonments:type_name -> tessel.cluster.Abandonments
+	22, // 10: tessel.cluster.Presence.targets:type_name -> tessel.cluster.Presence.TargetsEntry
+	23, // 11: tessel.cluster.Presence.key_homes:type_name -> tessel.cluster.Presence.KeyHomesEntry
+	29, // 12: tessel.cluster.Presence.key_rules:type_name -> tessel.cluster.KeyRules
+	30, // 13: tessel.cluster.Presence.code:type_name -> tessel.v1.Code
+	31, // 14: tessel.cluster.Presence.history:type_name -> tessel.cluster.HistoryReport
+	32, // 15: tessel.cluster.Presence.unreadable:type_name -> tessel.v1.Unreadable
+	33, // 16: tessel.cluster.Presence.archive:type_name -> tessel.v1.ArchiveStatus
+	1,  // 17: tessel.cluster.Presence.worker_commands:type_name -> tessel.cluster.WorkerCommands
+	2,  // 18: tessel.cluster.Presence.expiry:type_name -> tessel.cluster.Expiry
+	6,  // 19: tessel.cluster.Ask.ticket:type_name -> tessel.cluster.Ticket
+	34, // 20: tessel.cluster.Ask.query:type_name -> tessel.cluster.Query
+	5,  // 21: tessel.cluster.Ask.piece:type_name -> tessel.cluster.StatePiece
+	6,  // 22: tessel.cluster.Reply.ticket:type_name -> tessel.cluster.Ticket
+	35, // 23: tessel.cluster.Reply.results:type_name -> tessel.cluster.Result
+	36, // 24: tessel.cluster.Reply.answer:type_name -> tessel.cluster.Answer
+	5,  // 25: tessel.cluster.Reply.piece:type_name -> tessel.cluster.StatePiece
+	6,  // 26: tessel.cluster.Forward.ticket:type_name -> tessel.cluster.Ticket
+	37, // 27: tessel.cluster.Forward.request:type_name -> tessel.v1.SendRequest
+	6,  // 28: tessel.cluster.Return.ticket:type_name -> tessel.cluster.Ticket
+	38, // 29: tessel.cluster.Return.receipt:type_name -> tessel.v1.Receipt
+	12, // 30: tessel.cluster.Rescue.abandonments:type_name -> tessel.cluster.Abandonments
+	0,  // 31: tessel.cluster.Stranger.presence:type_name -> tessel.cluster.Presence
+	39, // 32: tessel.cluster.RescueReport.groups:type_name -> tessel.v1.ShardLoss
+	24, // 33: tessel.cluster.Lifetimes.latest:type_name -> tessel.cluster.Lifetimes.LatestEntry
+	25, // 34: tessel.cluster.Lifetimes.rivals:type_name -> tessel.cluster.Lifetimes.RivalsEntry
+	3,  // 35: tessel.cluster.Presence.UpgradesEntry.value:type_name -> tessel.cluster.ShardUpgrade
+	40, // 36: tessel.cluster.Presence.GroupsEntry.value:type_name -> tessel.cluster.GroupReport
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_peer_proto_init() }
@@ -1978,7 +2003,7 @@ func file_tessel_cluster_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_peer_proto_rawDesc), len(file_tessel_cluster_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
