@@ -154,7 +154,7 @@ func routeAround(t *testing.T, servers int, limp limp) {
 func TestAServerThatLosesPacketsMayBeFencedAndLosesNothing(t *testing.T) {
 	for try := range 3 {
 		t.Run(fmt.Sprint(try), func(t *testing.T) {
-			inSickSite(t, 3, func(t *testing.T, s *sickSite) {
+			inSickSite(t, 3, func(_ *testing.T, s *sickSite) {
 				s.stall(time.Millisecond, s.Servers()...)
 				checked, faults := s.StartLoad(24, 20*time.Millisecond), syncx.NewGroup()
 				defer faults.Stop()

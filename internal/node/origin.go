@@ -33,7 +33,8 @@ func (g *groups) isCopy() (bool, error) {
 
 // noteOrigin waits until the folder is closed to version 6, which would open the log and leave the note behind.
 func (g *groups) noteOrigin(ctx context.Context) {
-	n, copied := g.node, false
+	n := g.node
+	var copied bool
 	select {
 	case copied = <-g.logOpened:
 	case <-ctx.Done():

@@ -155,7 +155,7 @@ func TestASiteOfThreeTakesTwoOldImagesForAPowerCut(t *testing.T) {
 }
 
 func TestOneCopiedFolderAtATimeNeedsNoOperator(t *testing.T) {
-	inSiteWithOrigins(t, 3, func(t *testing.T, s *nodetest.Site, copies origins) {
+	inSiteWithOrigins(t, 3, func(_ *testing.T, s *nodetest.Site, copies origins) {
 		load, all := s.StartLoad(12, 100*time.Millisecond), s.Servers()
 		for _, name := range all {
 			s.Kill(name)

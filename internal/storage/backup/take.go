@@ -48,8 +48,8 @@ type Config struct {
 	Archive archive.Store
 	// WentBack halts the site. It must not block.
 	WentBack func(evidence string)
-	Clock   env.Clock
-	Log     *slog.Logger
+	Clock    env.Clock
+	Log      *slog.Logger
 }
 
 // Service takes backups, and gives this server's shards to those that others take.
