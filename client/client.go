@@ -54,6 +54,8 @@ type Client struct {
 	eras map[string]uint64
 	// abandoned has the time of its last abandonment in the same way.
 	abandoned map[string]int64
+	// lastAbandonment has the latest that any routes have told, by the id of their site.
+	lastAbandonment map[uint64]int64
 	// home is the site of the first server that spoke.
 	home string
 	// changed is closed and replaced when a link becomes usable or stops being so.
@@ -85,14 +87,15 @@ type Client struct {
 // more sites. It connects in the background, so no server need be up yet.
 func New(addresses []string, options ...Option) (*Client, error) {
 	c := &Client{
-		settings:    settings{maxInFlight: defaultMaxInFlight},
-		rescheduled: syncx.NewBell(),
-		leaders:     map[string][]*link{},
-		eras:        map[string]uint64{},
-		abandoned:   map[string]int64{},
-		changed:     make(chan struct{}),
-		awakeAt:     time.Now(),
-		agenda:      newAgenda(time.Now()),
+		settings:        settings{maxInFlight: defaultMaxInFlight},
+		rescheduled:     syncx.NewBell(),
+		leaders:         map[string][]*link{},
+		eras:            map[string]uint64{},
+		abandoned:       map[string]int64{},
+		lastAbandonment: map[uint64]int64{},
+		changed:         make(chan struct{}),
+		awakeAt:         time.Now(),
+		agenda:          newAgenda(time.Now()),
 	}
 	for _, option := range options {
 		option(&c.settings)

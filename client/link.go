@@ -42,6 +42,8 @@ type link struct {
 	version uint32
 	// era is the latest that any link has told for the same site. A survivor of an earlier site may still answer.
 	era uint64
+	// shunned says that its server may have been abandoned.
+	shunned bool
 	// lively is nil before that, and ends when the server falls silent.
 	lively  context.Context
 	silence context.CancelFunc
@@ -75,7 +77,9 @@ type link struct {
 	withdrawn map[uint64]*call
 }
 
-func (l *link) usable() bool { return l != nil && l.lively != nil && l.lively.Err() == nil }
+func (l *link) usable() bool {
+	return l != nil && l.lively != nil && l.lively.Err() == nil && !l.shunned
+}
 
 // full reports whether its server has asked for no more requests yet, or enough are on their way.
 func (l *link) full() bool { return l.sendLimit != 0 && l.lastTag >= l.sendLimit || l.outflow.full() }

@@ -78,7 +78,7 @@ func (c *Client) checkSilence(l *link) {
 	case l.quiet >= silentTicks && l.usable():
 		l.silence()
 		c.linksChanged()
-	case l.quiet == 0 && l.routes != nil && !l.usable():
+	case l.quiet == 0 && l.routes != nil && !l.usable() && !l.shunned:
 		l.revive()
 		c.linksChanged()
 	}

@@ -101,6 +101,7 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 	heard[r.cfg.Name] = Member{Link: Link{Name: r.cfg.Name, boot: r.cfg.Boot}, Presence: own}
 
 	view := newView(r.cfg.Site, r.cfg.Name, r.cfg.Shards, heard)
+	view.shunAbandoned(old, own.SiteId)
 	view.SilentSince = silentSince(old, heard, r.cfg.Clock.Now())
 	view.lost = losses(old, heard, r.cfg.Clock.Uptime())
 	if view.Format = max(view.Format, own.ActiveFormat); own.SiteId != 0 && old.Heard[r.cfg.Name].GetSiteId() != 0 {
@@ -108,7 +109,7 @@ func (r *Roster) Announce(change func(*pb.Presence)) {
 	}
 	view.Strangers, view.Routes.Cluster = strangers, r.cfg.Cluster
 	if own.SiteId != 0 {
-		view.Routes.SiteId, view.Routes.Era, view.Routes.AbandonedUnixMs = own.SiteId, own.Era+1, view.lastAbandonment()
+		view.Routes.SiteId, view.Routes.Era, view.Routes.AbandonedUnixMs = own.SiteId, own.Era+1, view.recovered.unixMS
 	}
 	if proto.Equal(view.Routes, old.Routes) {
 		view.Routes = old.Routes

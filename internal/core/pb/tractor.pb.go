@@ -345,6 +345,8 @@ type Down struct {
 	// Servers that the site has just begun to suspect. A tractor that uses one should take its other link.
 	Suspects []string         `protobuf:"bytes,101,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	Question *RequestQuestion `protobuf:"bytes,200,opt,name=question,proto3" json:"question,omitempty"`
+	// In the first message, and whenever it changes.
+	History *SiteHistory `protobuf:"bytes,430,opt,name=history,proto3" json:"history,omitempty"`
 	// The cluster's signed list of revoked credentials, once for each link and whenever it changes, unless it is empty.
 	Revocations   []byte `protobuf:"bytes,201,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -482,6 +484,13 @@ func (x *Down) GetSuspects() []string {
 func (x *Down) GetQuestion() *RequestQuestion {
 	if x != nil {
 		return x.Question
+	}
+	return nil
+}
+
+func (x *Down) GetHistory() *SiteHistory {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -1742,6 +1751,59 @@ func (x *MarkFile) GetWrittenSecondsAgo() uint32 {
 	return 0
 }
 
+// SiteHistory has these as in tessel.v1.Routes.
+type SiteHistory struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	SiteId          uint64                 `protobuf:"fixed64,1,opt,name=site_id,json=siteId,proto3" json:"site_id,omitempty"`
+	AbandonedUnixMs int64                  `protobuf:"varint,2,opt,name=abandoned_unix_ms,json=abandonedUnixMs,proto3" json:"abandoned_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SiteHistory) Reset() {
+	*x = SiteHistory{}
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteHistory) ProtoMessage() {}
+
+func (x *SiteHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_tessel_cluster_tractor_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteHistory.ProtoReflect.Descriptor instead.
+func (*SiteHistory) Descriptor() ([]byte, []int) {
+	return file_tessel_cluster_tractor_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SiteHistory) GetSiteId() uint64 {
+	if x != nil {
+		return x.SiteId
+	}
+	return 0
+}
+
+func (x *SiteHistory) GetAbandonedUnixMs() int64 {
+	if x != nil {
+		return x.AbandonedUnixMs
+	}
+	return 0
+}
+
 var File_tessel_cluster_tractor_proto protoreflect.FileDescriptor
 
 const file_tessel_cluster_tractor_proto_rawDesc = "" +
@@ -1771,7 +1833,7 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x04send\x18\x03 \x01(\v2\x16.tessel.v1.SendRequestH\x00R\x04send\x12\x19\n" +
 	"\bheard_ms\x18\n" +
 	" \x01(\x04R\aheardMsB\x06\n" +
-	"\x04call\"\xc4\x04\n" +
+	"\x04call\"\x86\x05\n" +
 	"\x04Down\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.tessel.cluster.ResultR\x06result\x12.\n" +
@@ -1787,7 +1849,8 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x06server\x18d \x01(\tR\x06server\x12\x1c\n" +
 	"\x04room\x18f \x01(\tB\b\xf8\xf3(\x05\x80\xf4(\x01R\x04room\x12\x1a\n" +
 	"\bsuspects\x18e \x03(\tR\bsuspects\x12<\n" +
-	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\x12+\n" +
+	"\bquestion\x18\xc8\x01 \x01(\v2\x1f.tessel.cluster.RequestQuestionR\bquestion\x12@\n" +
+	"\ahistory\x18\xae\x03 \x01(\v2\x1b.tessel.cluster.SiteHistoryB\b\xf8\xf3(\a\x80\xf4(\x01R\ahistory\x12+\n" +
 	"\vrevocations\x18\xc9\x01 \x01(\fB\b\xf8\xf3(\x06\x80\xf4(\x01R\vrevocations\"\x7f\n" +
 	"\bTimeWord\x12\x19\n" +
 	"\basked_ms\x18\x01 \x01(\x04R\aaskedMs\x12&\n" +
@@ -1896,7 +1959,10 @@ const file_tessel_cluster_tractor_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05marks\x18\x02 \x01(\rR\x05marks\x12*\n" +
 	"\x11begun_seconds_ago\x18\x03 \x01(\rR\x0fbegunSecondsAgo\x12.\n" +
-	"\x13written_seconds_ago\x18\x04 \x01(\rR\x11writtenSecondsAgoB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
+	"\x13written_seconds_ago\x18\x04 \x01(\rR\x11writtenSecondsAgo\"X\n" +
+	"\vSiteHistory\x12\x17\n" +
+	"\asite_id\x18\x01 \x01(\x06R\x06siteId\x12*\n" +
+	"\x11abandoned_unix_ms\x18\x02 \x01(\x03R\x0fabandonedUnixMs:\x04\xf8\xf3(\aB3Z1github.com/tessel-freight/tessel/internal/core/pbb\x06proto3"
 
 var (
 	file_tessel_cluster_tractor_proto_rawDescOnce sync.Once
@@ -1910,7 +1976,7 @@ func file_tessel_cluster_tractor_proto_rawDescGZIP() []byte {
 	return file_tessel_cluster_tractor_proto_rawDescData
 }
 
-var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tessel_cluster_tractor_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Up)(nil),                   // 0: tessel.cluster.Up
 	(*RequestQuestion)(nil),      // 1: tessel.cluster.RequestQuestion
@@ -1930,66 +1996,68 @@ var file_tessel_cluster_tractor_proto_goTypes = []any{
 	(*Waits)(nil),                // 15: tessel.cluster.Waits
 	(*Replay)(nil),               // 16: tessel.cluster.Replay
 	(*MarkFile)(nil),             // 17: tessel.cluster.MarkFile
-	nil,                          // 18: tessel.cluster.Deaths.ByInputEntry
-	nil,                          // 19: tessel.cluster.Waits.UntilUnixSecondsEntry
-	(*Command)(nil),              // 20: tessel.cluster.Command
-	(*Query)(nil),                // 21: tessel.cluster.Query
-	(*tesselv1.SendRequest)(nil), // 22: tessel.v1.SendRequest
-	(*Result)(nil),               // 23: tessel.cluster.Result
-	(*Answer)(nil),               // 24: tessel.cluster.Answer
-	(*tesselv1.Receipt)(nil),     // 25: tessel.v1.Receipt
-	(*tesselv1.Refusal)(nil),     // 26: tessel.v1.Refusal
-	(*tesselv1.Code)(nil),        // 27: tessel.v1.Code
-	(*tesselv1.Breaker)(nil),     // 28: tessel.v1.Breaker
-	(*tesselv1.Snapshot)(nil),    // 29: tessel.v1.Snapshot
-	(*tesselv1.Report)(nil),      // 30: tessel.v1.Report
-	(*Base)(nil),                 // 31: tessel.cluster.Base
-	(*Remembered)(nil),           // 32: tessel.cluster.Remembered
-	(*tesselv1.InboxItem)(nil),   // 33: tessel.v1.InboxItem
-	(*tesselv1.Commitment)(nil),  // 34: tessel.v1.Commitment
-	(*tesselv1.RequestID)(nil),   // 35: tessel.v1.RequestID
+	(*SiteHistory)(nil),          // 18: tessel.cluster.SiteHistory
+	nil,                          // 19: tessel.cluster.Deaths.ByInputEntry
+	nil,                          // 20: tessel.cluster.Waits.UntilUnixSecondsEntry
+	(*Command)(nil),              // 21: tessel.cluster.Command
+	(*Query)(nil),                // 22: tessel.cluster.Query
+	(*tesselv1.SendRequest)(nil), // 23: tessel.v1.SendRequest
+	(*Result)(nil),               // 24: tessel.cluster.Result
+	(*Answer)(nil),               // 25: tessel.cluster.Answer
+	(*tesselv1.Receipt)(nil),     // 26: tessel.v1.Receipt
+	(*tesselv1.Refusal)(nil),     // 27: tessel.v1.Refusal
+	(*tesselv1.Code)(nil),        // 28: tessel.v1.Code
+	(*tesselv1.Breaker)(nil),     // 29: tessel.v1.Breaker
+	(*tesselv1.Snapshot)(nil),    // 30: tessel.v1.Snapshot
+	(*tesselv1.Report)(nil),      // 31: tessel.v1.Report
+	(*Base)(nil),                 // 32: tessel.cluster.Base
+	(*Remembered)(nil),           // 33: tessel.cluster.Remembered
+	(*tesselv1.InboxItem)(nil),   // 34: tessel.v1.InboxItem
+	(*tesselv1.Commitment)(nil),  // 35: tessel.v1.Commitment
+	(*tesselv1.RequestID)(nil),   // 36: tessel.v1.RequestID
 }
 var file_tessel_cluster_tractor_proto_depIdxs = []int32{
 	5,  // 0: tessel.cluster.Up.link:type_name -> tessel.cluster.TractorLink
 	1,  // 1: tessel.cluster.Up.answered:type_name -> tessel.cluster.RequestQuestion
-	20, // 2: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
-	21, // 3: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
-	22, // 4: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
-	23, // 5: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
-	24, // 6: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
-	25, // 7: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
-	26, // 8: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
+	21, // 2: tessel.cluster.Call.command:type_name -> tessel.cluster.Command
+	22, // 3: tessel.cluster.Call.query:type_name -> tessel.cluster.Query
+	23, // 4: tessel.cluster.Call.send:type_name -> tessel.v1.SendRequest
+	24, // 5: tessel.cluster.Down.result:type_name -> tessel.cluster.Result
+	25, // 6: tessel.cluster.Down.answer:type_name -> tessel.cluster.Answer
+	26, // 7: tessel.cluster.Down.receipt:type_name -> tessel.v1.Receipt
+	27, // 8: tessel.cluster.Down.refusal:type_name -> tessel.v1.Refusal
 	4,  // 9: tessel.cluster.Down.time:type_name -> tessel.cluster.TimeWord
 	1,  // 10: tessel.cluster.Down.question:type_name -> tessel.cluster.RequestQuestion
-	27, // 11: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
-	28, // 12: tessel.cluster.TractorLink.failing:type_name -> tessel.v1.Breaker
-	5,  // 13: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
-	5,  // 14: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
-	8,  // 15: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
-	9,  // 16: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
-	29, // 17: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
-	30, // 18: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
-	10, // 19: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
-	31, // 20: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
-	11, // 21: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
-	12, // 22: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
-	32, // 23: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
-	32, // 24: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
-	33, // 25: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
-	34, // 26: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
-	12, // 27: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
-	31, // 28: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
-	10, // 29: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
-	17, // 30: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
-	35, // 31: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
-	18, // 32: tessel.cluster.Deaths.by_input:type_name -> tessel.cluster.Deaths.ByInputEntry
-	19, // 33: tessel.cluster.Waits.until_unix_seconds:type_name -> tessel.cluster.Waits.UntilUnixSecondsEntry
-	29, // 34: tessel.cluster.Replay.snapshot:type_name -> tessel.v1.Snapshot
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	18, // 11: tessel.cluster.Down.history:type_name -> tessel.cluster.SiteHistory
+	28, // 12: tessel.cluster.TractorLink.code:type_name -> tessel.v1.Code
+	29, // 13: tessel.cluster.TractorLink.failing:type_name -> tessel.v1.Breaker
+	5,  // 14: tessel.cluster.TractorLinks.links:type_name -> tessel.cluster.TractorLink
+	5,  // 15: tessel.cluster.TractorLinks.silent:type_name -> tessel.cluster.TractorLink
+	8,  // 16: tessel.cluster.Spooled.records:type_name -> tessel.cluster.SpoolRecord
+	9,  // 17: tessel.cluster.SpoolRecord.step:type_name -> tessel.cluster.SpooledStep
+	30, // 18: tessel.cluster.SpoolRecord.snapshot:type_name -> tessel.v1.Snapshot
+	31, // 19: tessel.cluster.SpoolRecord.report:type_name -> tessel.v1.Report
+	10, // 20: tessel.cluster.SpoolRecord.stock:type_name -> tessel.cluster.Stock
+	32, // 21: tessel.cluster.SpoolRecord.base:type_name -> tessel.cluster.Base
+	11, // 22: tessel.cluster.SpoolRecord.loss:type_name -> tessel.cluster.Loss
+	12, // 23: tessel.cluster.SpoolRecord.progress:type_name -> tessel.cluster.Progress
+	33, // 24: tessel.cluster.SpoolRecord.spared:type_name -> tessel.cluster.Remembered
+	33, // 25: tessel.cluster.SpoolRecord.contested:type_name -> tessel.cluster.Remembered
+	34, // 26: tessel.cluster.Stock.items:type_name -> tessel.v1.InboxItem
+	35, // 27: tessel.cluster.Stock.settled:type_name -> tessel.v1.Commitment
+	12, // 28: tessel.cluster.Checkpoint.progress:type_name -> tessel.cluster.Progress
+	32, // 29: tessel.cluster.Checkpoint.base:type_name -> tessel.cluster.Base
+	10, // 30: tessel.cluster.Checkpoint.stock:type_name -> tessel.cluster.Stock
+	17, // 31: tessel.cluster.Checkpoint.marks:type_name -> tessel.cluster.MarkFile
+	36, // 32: tessel.cluster.Checkpoint.queued:type_name -> tessel.v1.RequestID
+	19, // 33: tessel.cluster.Deaths.by_input:type_name -> tessel.cluster.Deaths.ByInputEntry
+	20, // 34: tessel.cluster.Waits.until_unix_seconds:type_name -> tessel.cluster.Waits.UntilUnixSecondsEntry
+	30, // 35: tessel.cluster.Replay.snapshot:type_name -> tessel.v1.Snapshot
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_tractor_proto_init() }
@@ -2023,7 +2091,7 @@ func file_tessel_cluster_tractor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tessel_cluster_tractor_proto_rawDesc), len(file_tessel_cluster_tractor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

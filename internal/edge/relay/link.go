@@ -49,6 +49,8 @@ type link struct {
 	refused refusals
 	// askedMS is that of a heartbeat which has yet to be told the time, or 0.
 	askedMS uint64
+	// told is the last that the tractor was sent.
+	told *pb.SiteHistory
 	// spoke says that something was sent since the last beat, or a call began.
 	spoke bool
 	// questions holds those that the tractor has yet to answer, by their numbers.
@@ -219,6 +221,10 @@ func (l *link) piece(joiner *uplink.Joiner, up *pb.Up) error {
 func (l *link) send(down *pb.Down) {
 	l.mu.Lock()
 	l.spoke, down.UptimeMs = true, limits.Reading(l.heardAt)
+	if now := l.Roster.View().Routes; now.SiteId != l.told.GetSiteId() || now.AbandonedUnixMs != l.told.GetAbandonedUnixMs() {
+		l.told = &pb.SiteHistory{SiteId: now.SiteId, AbandonedUnixMs: now.AbandonedUnixMs}
+		down.History = l.told
+	}
 	if l.askedMS != 0 {
 		down.Time, l.askedMS = &pb.TimeWord{AskedMs: l.askedMS}, 0
 		down.Time.ReachedUnixMs, down.Time.UnreachedUnixMs = env.BoundsOf(l.Clock).UnixMilli()

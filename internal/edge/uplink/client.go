@@ -80,6 +80,8 @@ type Client struct {
 	stalls, promptTicks int
 	// gapTicks counts the ticks since the last session ended, or since the start.
 	gapTicks int
+	// history has the latest abandonment that any server has told of.
+	history *pb.SiteHistory
 	// leader is where the server in use says that the tractor would be better off. No link is given up for it before the tick seekAt.
 	leader string
 	seekAt int

@@ -30,6 +30,8 @@ type link struct {
 	server string
 	// version is what the link speaks, from the server's first word on.
 	version uint32
+	// history is the last that its server has told.
+	history *pb.SiteHistory
 	// lively says that the server has spoken and has not fallen silent since.
 	lively, everLively bool
 	// introduced says that the server has been told the tractor's code.
@@ -124,6 +126,10 @@ func (l *link) run() error {
 				log.Error("a server refuses this tractor", "server", l.address, "reason", refused)
 			}
 			return refused
+		}
+		if err := l.checkHistory(down); err != nil {
+			log.Warn("this tractor refuses a server", "server", l.address, "reason", err)
+			return err
 		}
 		l.receive(down)
 	}
