@@ -82,6 +82,35 @@ func TestKeysArePutBackPastALostSegment(t *testing.T) {
 	})
 }
 
+func TestAWriteOffEndsARecheckThatALostSegmentHoldsUp(t *testing.T) {
+	upgrade := nodetest.WriteFormat(t, 5)
+	onKeyedSiteAlone(t, false, func(t *testing.T, s *keyedSite) {
+		s.client = s.Unfinished().Found().Client()
+		s.useKeyAndSeal("s/log/a", 0)
+		s.useKeyAndSeal("s/log/b", 1)
+		lost := "/data/segments/" + s.files("s1", isFirst)[0].Name()
+		servers := s.forgetKeys()
+		for _, server := range servers {
+			require.NoError(t, s.Disks[server].Remove(lost))
+		}
+		upgrade()
+		s.Start(servers...)
+		time.Sleep(time.Minute)
+		waiting := s.Loss().Waiting
+		require.Len(t, waiting, 1)
+		require.True(t, waiting[0].GetRecheck())
+
+		require.Len(t, s.WriteOff("key-0").WrittenOff, 1)
+		time.Sleep(5 * time.Second)
+		s.Kill(servers...)
+		s.Start(servers...)
+		time.Sleep(time.Minute)
+		require.Empty(t, s.Loss().Waiting)
+		s.client = s.Client()
+		s.requireClaims(0, 2, cancelled)
+	})
+}
+
 func TestTheFinishPutsBackKeysThatVersionFiveLeftOut(t *testing.T) {
 	upgrade := nodetest.WriteFormat(t, 5)
 	onKeyedSiteAlone(t, true, func(_ *testing.T, s *keyedSite) {
