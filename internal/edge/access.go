@@ -48,7 +48,8 @@ func keepSecret[T any](data *datadir.Folder, name string, log *slog.Logger, pars
 	if file, err = create(); err != nil {
 		return secret, err
 	}
-	if err := data.WriteSecret(name, file); err != nil {
+	// A write to a vfs.File may change its bytes.
+	if err := data.WriteSecret(name, bytes.Clone(file)); err != nil {
 		return secret, fmt.Errorf("writing %s: %w", data.Path(name), err)
 	}
 	return parse(file)
