@@ -32,6 +32,7 @@ Three things must then change: `lineage.of` gives it the provenance of an empty 
 | How a finding reaches the kind's other subjects | A generation, in a row of every shard | Each host's memory: the long subject is on another host, or wakes next week. A list of bad builds: it misses a subject that slept through the build before. Distrusting all that this build did not replay: each sleeper that woke would then set off a replay of everything at every later deploy. |
 | When to compare | In the load, within a budget, and otherwise later | Always first: a short journal may lie in 500 archived segments, and a failover loads thousands at once. Always later: the first answers after every such deploy would be wrong. |
 | Standbys | Restore another build's snapshot, and compare at the takeover | Refusing it would make each takeover of a rolling deploy cold. |
+| An app's long journal, after a change to its own modules | Replay it all, as version 6 did | Comparing its end, which was built first ("Compare another build's snapshot with a replay"). It restores in a millisecond, but misses a changed helper that only old entries call, which version 6 caught. The right answer wins, so such a restore may take over 2 s. |
 | A full replay | A reader's, while the subject goes on | A command that voids all snapshots. A new `Version` does that already. |
 
 A load's first comparisons are within its budget, so a change that most subjects show is found before any of them answers.
@@ -56,11 +57,15 @@ A cold load and its first step, on a real shard in memory, with a small state an
 | 60,000 | 0.2 to 0.3 ms | 0.6 to 1.1 ms |
 
 That is paid until the subject's next snapshot. A step pays one comparison of pointers. A cold load reads one more row, and a host asks one shard every 2 s for each kind.
+On real processes, two workers with a TypeScript app and 100 busy subjects of about 300 entries were restarted in turn, once for each case, on a loaded machine.
+The slowest request took 33 and 120 ms with the same build, 88 and 155 ms with a new one, and 111 ms with a changed fee in a package. No answer mixed the two fees.
+With the app on three servers, none took over 51 ms. Those rebuilt their standbys from their logs, so they compared nothing, and the status named no change.
+
 Hashing an app of 1,700 files and 145 MB takes 100 to 150 ms at its host's start, with a warm cache.
 
 ## What stays
 
-- A change that shows only in older entries of long journals, in a kind with no short journal that shows it. `tessel subject replay` finds it. For TypeScript this is less than version 6 caught, if the change is in a function that an `apply` calls.
+- A change that shows only in older entries of long journals, in a kind with no short journal that shows it. `tessel subject replay` finds it.
 - Steps that are decided between a load that could not compare and the finding, or in the 2 s that a finding takes to reach another host.
 - An `Upgrade` of a long journal's snapshot is the application's word. A short one's is compared, and replayed if it differs, with no finding against the kind.
 - `Kind.Load` takes a long journal's snapshot on the site's word.

@@ -1,7 +1,6 @@
 package edge_test
 
 import (
-	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -12,12 +11,19 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/kind"
 	"github.com/tessel-freight/tessel/internal/edge"
 	"github.com/tessel-freight/tessel/internal/node/nodetest"
+	"github.com/tessel-freight/tessel/internal/platform/longtest"
 )
 
 func TestAnOfflineTractorWithANewBuildGoesOnAndChecksOnceLinked(t *testing.T) {
-	const lifts = 600
-	for _, fee := range []int{10, 12} {
-		t.Run(fmt.Sprint(fee), func(t *testing.T) {
+	for name, c := range map[string]struct{ before, fee int }{
+		"unchanged": {600, 10}, "changed": {600, 12}, "changed, with a long journal": {kind.ShortJournal + 600, 12},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if c.before > kind.ShortJournal {
+				longtest.Only(t)
+			}
+			const lifts = 600
+			fee, want := c.fee, c.fee*(c.before+lifts)
 			inYard(t, 16, func(t *testing.T, y *yard) {
 				tr := y.park("t1")
 				tr.subject = "yard/account/t1"
@@ -36,7 +42,7 @@ func TestAnOfflineTractorWithANewBuildGoesOnAndChecksOnceLinked(t *testing.T) {
 				}
 				start(nodetest.Tariff{Build: 1, Fee: 10})
 				tr.awaitHolding()
-				for range lifts {
+				for range c.before {
 					send("lift")
 				}
 				tr.goOffline()
@@ -44,7 +50,7 @@ func TestAnOfflineTractorWithANewBuildGoesOnAndChecksOnceLinked(t *testing.T) {
 					tr.kill()
 					began := time.Now()
 					start(nodetest.Tariff{Build: 2, Fee: fee})
-					require.GreaterOrEqual(t, send("owed"), 10*lifts)
+					require.GreaterOrEqual(t, send("owed"), 10*c.before)
 					require.Less(t, time.Since(began), 2*time.Second)
 					for range lifts / 2 {
 						send("lift")
@@ -52,12 +58,12 @@ func TestAnOfflineTractorWithANewBuildGoesOnAndChecksOnceLinked(t *testing.T) {
 				}
 				tr.heal()
 				time.Sleep(20 * time.Second)
-				require.Equal(t, 2*fee*lifts, send("owed"))
+				require.Equal(t, want, send("owed"))
 
 				tr.goOffline()
 				tr.kill()
 				start(nodetest.Tariff{Build: 2, Fee: fee})
-				require.Equal(t, 2*fee*lifts, send("owed"))
+				require.Equal(t, want, send("owed"))
 			})
 		})
 	}

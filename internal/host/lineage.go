@@ -24,7 +24,7 @@ type lineage struct {
 	build      uint64
 	onBoard    bool
 	sameState  func(a, b []byte) bool
-	otherApply func(snapshot []byte) bool
+	otherApply func(*tesselv1.Snapshot) bool
 
 	mu    sync.Mutex
 	known atomic.Pointer[pb.KindChanges]
@@ -79,12 +79,15 @@ func (l *lineage) learn(news *pb.KindChanges) (known *pb.KindChanges) {
 	return known
 }
 
-// noteDifference records that a replay has not led to a state. If this build vouched for that, its word for any other is void too.
+// noteDifference records that a replay has not led to a state. If this build had replayed that itself, its word for any other is void too.
 func (l *lineage) noteDifference(id string, state *tesselv1.Provenance, now time.Time) {
 	change := &pb.KindChange{Generation: state.GetGeneration() + 1, Finder: l.build, Other: state.GetBuild(), Subject: id, UnixMs: now.UnixMilli()}
 	news := &pb.KindChanges{Kind: l.kind, Generation: change.Generation, Changes: []*pb.KindChange{change}}
 	if change.Other == l.build {
-		change.Other, news.Floor = 0, change.Generation
+		change.Other = 0
+		if state.Replayed {
+			news.Floor = change.Generation
+		}
 	}
 	l.learn(news)
 	l.unspread.Store(true)
@@ -100,7 +103,7 @@ func (l *lineage) of(snapshot *tesselv1.Snapshot) *tesselv1.Provenance {
 	case made.GetBuild() == l.build:
 		return l.renewed(made)
 	default:
-		outdated := kind.Outdated(l.known.Load(), made, l.build) || l.otherApply != nil && l.otherApply(snapshot.Data)
+		outdated := kind.Outdated(l.known.Load(), made, l.build) || l.otherApply != nil && l.otherApply(snapshot)
 		return &tesselv1.Provenance{Generation: made.GetGeneration(), Outdated: outdated}
 	}
 }

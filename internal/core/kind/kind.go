@@ -159,8 +159,8 @@ type Hosted struct {
 	Maker uint64
 	// SameState compares two snapshots' data, of the present version, that differ in their bytes. It is nil if those decide.
 	SameState func(a, b []byte) bool
-	// OtherApply reports whether a snapshot's data itself shows that its events were applied by other code. It may be nil.
-	OtherApply func(snapshot []byte) bool
+	// OtherApply reports whether another build's snapshot is to be passed over with no comparison, by what its data says. It may be nil.
+	OtherApply func(*tesselv1.Snapshot) bool
 	// ForReaders builds the copies of states that readers get, and lets steps go first. It is nil if Kind will do.
 	ForReaders Kind
 	// CopiesState says that each event takes time in proportion to the whole state.

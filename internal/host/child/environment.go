@@ -7,7 +7,7 @@ import (
 
 // usualVariables tell a program about its machine, and hold no secret.
 var usualVariables = []string{
-	"PATH", "PWD", "HOME", "USER", "TMPDIR", "TZ", "LANG", "LC_*", "LD_LIBRARY_PATH", "SSL_CERT_FILE", "SSL_CERT_DIR",
+	"PATH", "PWD", "HOME", "USER", "TMPDIR", "TZ", "TERM", "LANG", "LC_*", "LD_LIBRARY_PATH", "SSL_CERT_FILE", "SSL_CERT_DIR",
 	"NODE_ENV", "NODE_OPTIONS", "NODE_PATH", "NODE_EXTRA_CA_CERTS",
 }
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
@@ -16,10 +17,11 @@ var trailerMark = []byte{0}
 
 // outline has hashes of what a kind's description says of its state. They show some changes with no replay.
 type outline struct {
+	Build   string `json:"build"`
 	Initial string `json:"initial,omitempty"`
 	// Events is keyed by name.
 	Events map[string]string `json:"events,omitempty"`
-	// Kind stands for both in a snapshot of version 6.
+	// Kind stands for the last two in a snapshot of version 6.
 	Kind string `json:"kind,omitempty"`
 }
 
@@ -29,8 +31,8 @@ func hashOf(value any, bytes int) string {
 	return hex.EncodeToString(hash.Sum(nil)[:bytes])
 }
 
-func outlineOf(d kindDefinition) outline {
-	o := outline{Initial: hashOf(d.Initial, 8), Events: map[string]string{}, Kind: hashOf([]any{d.Initial, d.Events}, 8)}
+func outlineOf(build string, d kindDefinition) outline {
+	o := outline{Build: build, Initial: hashOf(d.Initial, 8), Events: map[string]string{}, Kind: hashOf([]any{d.Initial, d.Events}, 8)}
 	for _, e := range d.Events {
 		for _, name := range e.names() {
 			o.Events[name] = hashOf([]any{e.Version, e.Upgrades, e.Code}, 4)
@@ -72,8 +74,12 @@ func (k *childKind) Restore(version uint32, data []byte) (kind.State, error) {
 }
 
 // otherApply reports whether an event that a snapshot's maker knew has changed since. A new event changes no earlier state.
-func (k *childKind) otherApply(snapshot []byte) bool {
-	_, made := readSnapshot(snapshot)
+// Of a long journal only the end would be compared, so there any change to the app's own modules counts.
+func (k *childKind) otherApply(snapshot *tesselv1.Snapshot) bool {
+	_, made := readSnapshot(snapshot.Data)
+	if snapshot.Position > kind.ShortJournal && made.Build != k.outline.Build {
+		return true
+	}
 	for name, hash := range made.Events {
 		if now, known := k.outline.Events[name]; known && now != hash {
 			return true

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/core/kind"
 )
 
@@ -35,10 +36,14 @@ func TestASnapshotOfOtherCodeIsPassedOver(t *testing.T) {
 	require.NoError(t, err)
 	passesOver := func(next kind.Hosted) bool {
 		_, err := next.Kind.Restore(1, data)
-		return err != nil || next.Maker != first.Maker && next.OtherApply(data)
+		return err != nil || next.Maker != first.Maker && next.OtherApply(&tesselv1.Snapshot{Position: 300, Data: data})
 	}
 	require.Equal(t, first.Maker, release(t, "a", unchanged).Maker)
 	require.False(t, passesOver(release(t, "a", unchanged)))
+
+	long := &tesselv1.Snapshot{Position: kind.ShortJournal + 1, Data: data}
+	require.False(t, release(t, "a", unchanged).OtherApply(long), "only a package has changed")
+	require.True(t, release(t, "b", unchanged).OtherApply(long), "a function that an apply calls may have changed")
 
 	for name, next := range map[string]kind.Hosted{
 		"another build": release(t, "b", unchanged),
