@@ -17,9 +17,12 @@ With neither, only the process that made the call may. The guesses are gone: the
 
 A commitment with a chosen key, or a long one, also records the system when it is opened. A restore can lose its release, and a check can still cancel it.
 
-**Lookups** believe `closed` only if each commitment with that key calls the lookup's system. They read those after the answer, from every shard, since no index leads from a sealed key to its holder. A key that nobody has claimed yet is closed only where it was asked about.
+**Lookups** believe `closed` only if each commitment with that key calls the lookup's system. They read those after the answer, from every shard, since no index leads from a sealed key to its holder. My first version took a deduplicated system's `closed` at any age, from a lookup and for a commitment whose release a restore had lost. Both now go by the window too.
+A key that nobody has claimed yet is closed only where it was asked about.
 
 **Repeats end.** A deduplicated action must declare how long its system remembers keys, and its first release records a lower bound of the time. Repeats, and belief in `closed`, end at half of the window, by an upper bound. Half needs no second setting for timeouts and clocks. There is no default: any would be a guess at another's table.
+
+**An unfinished upgrade.** At first a release of format 6 recorded nothing of a performer. A seeded day finished its upgrade during a doubt, which then stayed for good. Such a release now has a hash of the id or address in the half of `sent_to` that is for checks, as an odd number, which a server of version 6 takes for a tractor's and passes over. A tractor of version 6 believes no `closed` of it.
 
 **Cost.** A commitment grew from 288 to 312 bytes in memory, which is the size class of 320. Putting the id's hash into `sent_to` would have spared 16 of them, but would show an operator no name, and the time would not have fitted anyway.
 Version 6 kept no released commitment of a target in memory, since `unwrittenRecord.copyFrom` lacked `sent_to`. It has all four fields now, and a test says so.
@@ -31,6 +34,6 @@ Version 6 kept no released commitment of a target in memory, since `unwrittenRec
 | A tractor | The same code as a server's; `kind.TestALoopbackAddressIsAnotherSystemOnEachMachine` |
 | A restore or an abandonment | The tests of `backup` and the seeded days, with one system. None changes the system across a loss. |
 | Another site | `membership.TestAGuestWhosePerformerCallsAnotherSystemTakesOnlyOtherKinds` |
-| An unfinished upgrade | Releases of format 6 record what version 6 did: `kind.TestATargetKnowsTheAddressThatVersion6Recorded` |
+| An unfinished upgrade | `node.TestADoubtThatOutlastsTheFinishIsEndedAtItsOwnSystem`, `kind.TestATargetKnowsTheAddressThatVersion6Recorded` |
 | TypeScript | The SDK's `system.test.ts`. Its host is the same. |
 | Retiring, parked handlers, a full inbox, sealed history | A settled commitment needs no system. A lookup that cannot read a sealed one waits. |

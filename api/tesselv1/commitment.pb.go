@@ -1365,7 +1365,7 @@ type CommitmentChange struct {
 	SentTo uint64 `protobuf:"fixed64,76,opt,name=sent_to,json=sentTo,proto3" json:"sent_to,omitempty"`
 	// With the same: as in Commitment.
 	System string `protobuf:"bytes,77,opt,name=system,proto3" json:"system,omitempty"`
-	// With release: as in Commitment.
+	// With the same: as in Commitment.
 	FirstCallUnixMs int64 `protobuf:"varint,78,opt,name=first_call_unix_ms,json=firstCallUnixMs,proto3" json:"first_call_unix_ms,omitempty"`
 	// With a tractor's hand_back, or its accept that has no token: the position of the release that it is about.
 	ReleasedAt uint64 `protobuf:"varint,700,opt,name=released_at,json=releasedAt,proto3" json:"released_at,omitempty"`

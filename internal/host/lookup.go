@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
-// weighLookup lets a lookup find a key closed only at the system that the key's commitments call. It leaves any other result as it is.
+// weighLookup lets a lookup find a key closed only at the system that the key's commitments call, and while that remembers them. It leaves any other result as it is.
 // It reads them after the answer, so that it misses none whose call came first.
 func (h *Host) weighLookup(ctx context.Context, lookup *tesselv1.Commitment, system *kind.System, result kind.Result) kind.Result {
 	if lookup.Promise.LooksUp == "" || result.Ending != kind.Done || h.Format() < commitment.NamesSystems {
@@ -26,15 +27,26 @@ func (h *Host) weighLookup(ctx context.Context, lookup *tesselv1.Commitment, sys
 		return kind.Result{Reason: refusal.Clip("the key is closed, but its commitments cannot be read: " + err.Error())}
 	}
 	for _, c := range claimants {
-		switch why := h.elsewhere(c, system); {
-		case why == "", c.State == tesselv1.CommitmentState_CANCELLED:
+		switch why := cmp.Or(h.elsewhere(c, system), h.forgottenOf(c)); {
 		case c.State == tesselv1.CommitmentState_FULFILLED:
 			return kind.KeyUsed(c.Settlement.GetData())
-		default:
+		case why != "" && c.State != tesselv1.CommitmentState_CANCELLED:
 			result = kind.Result{Reason: refusal.Clip("the key is closed, which proves nothing of " + c.Subject + ": " + why)}
 		}
 	}
 	return result
+}
+
+// forgottenOf is forgotten for a commitment of any kind. The window of one that this host lacks is not known.
+func (h *Host) forgottenOf(c *tesselv1.Commitment) string {
+	if c.Release == nil && c.EchoMs == 0 {
+		return ""
+	}
+	id, _ := subject.Parse(c.Subject)
+	if k := h.kinds[id.Kind]; k != nil && k.actions[c.Promise.Action] != nil {
+		return h.forgotten(c, &k.actions[c.Promise.Action].system)
+	}
+	return h.forgotten(c, new(kind.System))
 }
 
 // claimants asks every shard, since any subject may have chosen a key.

@@ -19,26 +19,26 @@ import (
 // Why a commitment stays in doubt.
 const (
 	unknownSystem = "nothing says which system the call went to; give its performer a System or an Address, so that later calls record that"
-	otherAddress  = "the call went to another address, or had another check_url or none; if a target's system is the same, name its url of that time in moved_from"
+	otherAddress  = "the call went to another system or address, or had another check_url or none; if a target's system is the same, name its url of that time in moved_from"
 	unknownAge    = "it is not known how long ago the key was first sent, so the outside system may have forgotten it"
 	pastWindow    = "half of the time for which the outside system remembers a key has passed since the first call"
 )
 
 // Address implements decide.Host.
-func (a *incarnation) Address(c *tesselv1.Promise, change *commitment.Change) {
-	action, format := a.kind.actions[c.Action], a.Format()
+func (a *incarnation) Address(promise *tesselv1.Promise, change *commitment.Change) {
+	action, format := a.kind.actions[promise.Action], a.Format()
 	if action == nil {
 		return
 	}
 	system := &action.system
-	if c.Repeat != tesselv1.Repeat_HARMLESS {
-		change.SentTo = uint64(system.Check.Mark(format))<<32 | uint64(system.Call.Mark(format))
+	if promise.Repeat != tesselv1.Repeat_HARMLESS {
+		change.SentTo = system.SentTo(format)
 	}
 	if format < commitment.NamesSystems {
 		return
 	}
 	change.System = system.Name
-	if c.Repeat == tesselv1.Repeat_DEDUPLICATED && change.GetRelease() {
+	if promise.Repeat == tesselv1.Repeat_DEDUPLICATED {
 		change.FirstCallUnixMs, _ = env.BoundsOf(a.table.host.clock).UnixMilli()
 	}
 }
@@ -60,9 +60,9 @@ func (h *Host) elsewhere(c *tesselv1.Commitment, system *kind.System) string {
 		return fmt.Sprintf("the call went to the system %q, and this host names none", c.System)
 	case c.System != "":
 		return rivalOf(c, system)
-	case sent == 0 && h.Format() >= commitment.NamesSystems:
+	case c.SentTo == 0 && h.Format() >= commitment.NamesSystems:
 		return unknownSystem
-	case sent == 0, system.Call.Has(sent), system.Former.Has(sent):
+	case c.SentTo == 0, system.NamedAt6(c.SentTo), system.Call.Has(sent), system.Former.Has(sent):
 		return ""
 	default:
 		return otherAddress
@@ -73,7 +73,7 @@ func (h *Host) elsewhere(c *tesselv1.Commitment, system *kind.System) string {
 func (a *incarnation) whyNoRepeat(c *tesselv1.Commitment, action *action) string {
 	h := a.table.host
 	// Whatever a performer calls, it is the same for as long as its process lives.
-	if why := h.elsewhere(c, &action.system); why != "" && (why != unknownSystem || c.Release.GetRun() != a.run) {
+	if why := h.elsewhere(c, &action.system); why != "" && (why != unknownSystem || c.Release == nil || c.Release.Run != a.run) {
 		return why
 	}
 	return h.forgotten(c, &action.system)
@@ -112,7 +112,7 @@ func (at *attempt) lateRepeat() error {
 // checkedElsewhere takes it that a system which has moved has taken its check along.
 func checkedElsewhere(c *tesselv1.Commitment, system *kind.System) bool {
 	sent, check := uint32(c.SentTo), uint32(c.SentTo>>32)
-	byAddress := c.System == "" && sent != 0 && system.Check != kind.Address{}
+	byAddress := c.System == "" && sent != 0 && !system.NamedAt6(c.SentTo) && system.Check != kind.Address{}
 	return byAddress && !system.Former.Has(sent) && !system.Check.Has(check) && !system.Former.Has(check)
 }
 
@@ -122,8 +122,8 @@ func (a *incarnation) weighCheck(c *tesselv1.Commitment, action *action, result 
 		return &result
 	}
 	why := a.whyNoRepeat(c, action)
-	if why == unknownAge && (c.Release == nil || action.system.Window == 0) {
-		why = "" // No call of it is known, or the action no longer relies on a memory that ends.
+	if why == unknownAge && action.system.Window == 0 {
+		why = "" // The action no longer relies on a memory that ends.
 	}
 	if why == "" && checkedElsewhere(c, &action.system) {
 		why = otherAddress

@@ -174,6 +174,28 @@ func TestALookupFromAnotherSiteIsRefused(t *testing.T) {
 	})
 }
 
+func TestALookupCallsNoKeyClosedThatItsSystemMayHaveForgotten(t *testing.T) {
+	t.Parallel()
+	for answer, used := range map[error]int32{nil: 1, errSilence: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			b, s := newBilling(), nodetest.NewSite(t, nodetest.NewNetwork(1), "s", 3)
+			b.charge.Deduplicated(4 * time.Second)
+			forgetful := b.bank("bank", "", nil)
+			kinds := b.hosted(t, b.bank("bank", "", answer), forgetful)
+			s.Adjust = func(cfg *node.Config) { cfg.Kinds, cfg.Shards = kinds, 1 }
+			c := s.Found().Client()
+			_, _, err := b.bill.Send(t.Context(), c, "s/bill/a", invoice)
+			require.NoError(t, err)
+			time.Sleep(5 * time.Second)
+			_, _, err = b.ask.Send(t.Context(), c, "s/bill/b", "")
+			require.NoError(t, err)
+			time.Sleep(5 * time.Second)
+			require.Zero(t, b.closed.Load(), "a used key was called closed")
+			require.Equal(t, used, b.used.Load())
+		})
+	}
+}
+
 func TestALookupAtAnotherSystemCallsNoUsedKeyClosed(t *testing.T) {
 	t.Parallel()
 	for answer, used := range map[error]int32{nil: 1, errSilence: 0} {

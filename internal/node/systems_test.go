@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -72,7 +73,7 @@ type booking struct {
 }
 
 // book takes a pointer to the performer, which a restart binds anew.
-func book(t *testing.T, window time.Duration, performer *tessel.Performer[int]) booking {
+func book(t *testing.T, window time.Duration, performer *tessel.Performer[int], adjust ...func(*node.Config)) booking {
 	k := tessel.Define[int]("account")
 	action := tessel.Action[int, int](k, "book", nil)
 	if window > 0 {
@@ -87,6 +88,9 @@ func book(t *testing.T, window time.Duration, performer *tessel.Performer[int]) 
 		bound, err := k.Bind(action.With(*performer))
 		require.NoError(t, err)
 		cfg.Kinds, cfg.Shards = []kind.Hosted{bound.Hosted()}, 1
+		for _, step := range adjust {
+			step(cfg)
+		}
 	}
 	receipt, err := s.Found().Client().Send(t.Context(), &tesselv1.SendRequest{Subject: "s/account/a", Command: "pay", Data: []byte("{}")})
 	require.NoError(t, err)
@@ -126,6 +130,26 @@ func TestAfterARestartOnlyThePerformersOwnSystemClosesItsKey(t *testing.T) {
 				c := b.after(2 * time.Minute)
 				require.Equal(t, test.same, c.State == tesselv1.CommitmentState_FULFILLED, "%s: %v", name, c)
 				require.Equal(t, test.same, c.LastFailure == "", name)
+			})
+		}
+	}
+}
+
+func TestADoubtThatOutlastsTheFinishIsEndedAtItsOwnSystem(t *testing.T) {
+	t.Parallel()
+	for _, p := range []tessel.Performer[int]{{System: "ledger"}, {Address: "ledger"}} {
+		for next, want := range map[string]tesselv1.CommitmentState{"ledger": tesselv1.CommitmentState_FULFILLED, "books": tesselv1.CommitmentState_IN_DOUBT} {
+			synctest.Test(t, func(t *testing.T) {
+				l, p := &ledger{deaf: true}, p
+				p.Do, p.Check = l.book, l.check
+				b := book(t, 0, &p, func(cfg *node.Config) { cfg.FoundsAt = 6 })
+				_, err := b.Client().Admin().FinishUpgrade(t.Context(), &tesselv1.FinishUpgradeRequest{})
+				require.NoError(t, err)
+				b.Kill("s1", "s2", "s3")
+				p.System, p.Address = strings.Replace(p.System, "ledger", next, 1), strings.Replace(p.Address, "ledger", next, 1)
+				l.mend()
+				b.Start("s1", "s2", "s3")
+				require.Equal(t, want, b.after(15*time.Second).State)
 			})
 		}
 	}

@@ -228,6 +228,7 @@ func begin(c *tesselv1.Commitment, owner string, change *Change, entry *tesselv1
 		Reopened:        entry.EchoMs > 0,
 		SentTo:          change.SentTo,
 		System:          change.System,
+		FirstCallUnixMs: change.FirstCallUnixMs,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-freight/tessel/internal/core/chain"
+	"github.com/tessel-freight/tessel/internal/core/commitment"
 	"github.com/tessel-freight/tessel/internal/core/limits"
 	"github.com/tessel-freight/tessel/internal/core/subject"
 )
@@ -23,6 +24,28 @@ type System struct {
 
 // EachSite as a KeyHome says that each site's chosen keys are its own.
 const EachSite = "each"
+
+// SentTo is what a release of a format records of the system's addresses: that of its calls in the lower half, and that of its checks in the upper.
+// Format 6 has no field for a name, and version 6 knows no performer's address. So either goes in the upper half as an odd number, which its servers pass over.
+func (s System) SentTo(format uint32) uint64 {
+	call, check := s.Call.Mark(format), s.Check.Mark(format)
+	switch {
+	case format >= commitment.NamesSystems:
+	case s.Name != "":
+		check = s.nameMark() | 1
+	case call == 0 && s.Known():
+		check = s.Call.mark | 1
+	}
+	return uint64(check)<<32 | uint64(call)
+}
+
+// NamedAt6 reports whether a release of format 6 recorded this system in that way.
+func (s System) NamedAt6(sentTo uint64) bool {
+	check := uint32(sentTo >> 32)
+	return s.Name != "" && check == s.nameMark()|1 || uint32(sentTo) == 0 && s.Call.Has(check)
+}
+
+func (s System) nameMark() uint32 { return markOf(s.Place()) }
 
 // KeyNames are those under which hosts compare the KeyHome of a kind's action.
 func (s System) KeyNames(kind, action string) []string {

@@ -11,7 +11,7 @@ func Waiting(format uint32) []string {
 
 var gainsOf7 = []string{
 	// Outside systems and calls.
-	"A release records its system. Until then a performer's doubt or lookup can be checked at another, and targets are known only by their URLs.",
+	"A release that names no system ends no doubt elsewhere, and a lookup heeds its key's system. Until then either can be checked at another.",
 	"A deduplicated action's repeats end within the time for which its system remembers keys. Until then they go on.",
 
 	// Rulings and tractors.

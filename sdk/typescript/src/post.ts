@@ -15,6 +15,7 @@ export interface PostOptions {
   acceptedIsDone?: boolean;
 }
 
+const defaultTimeoutMs = 60_000;
 /** A longer timer would fire at once. */
 const longestMs = 2 ** 31 - 1;
 
@@ -27,7 +28,7 @@ export async function post(call: Call<unknown>, url: string | URL, options: Post
   const expected = call.system ? new Expected(call.system, url) : undefined;
   if (expected && !expected.justStated) await confirm(expected, call, url, options);
   const { exchange, body } = prepare(call, url, options);
-  const { timeoutMs = 60_000 } = options;
+  const { timeoutMs = defaultTimeoutMs } = options;
   const giveUpOn = (what: string) =>
     setTimeout(() => exchange.end(new Error(`no ${what} within ${timeoutMs} ms`)), Math.min(timeoutMs, longestMs));
   let timer = giveUpOn('connection');
@@ -62,7 +63,7 @@ export async function post(call: Call<unknown>, url: string | URL, options: Post
   }
 }
 
-async function confirm(expected: Expected, call: Call<unknown>, url: string | URL, { headers, timeoutMs = 10_000 }: PostOptions) {
+async function confirm(expected: Expected, call: Call<unknown>, url: string | URL, { headers, timeoutMs = defaultTimeoutMs }: PostOptions) {
   let exchange: Exchange | undefined;
   const limit = AbortSignal.any([call.signal, AbortSignal.timeout(Math.min(timeoutMs, longestMs))]);
   const abort = () => exchange?.end(limit.reason);
