@@ -37,11 +37,10 @@ Headers remain for two cases. A redirect is known by the `Referer` that the clie
 HTTP/2's `REFUSED_STREAM` and `GOAWAY` are safe to resend after, but look like any reset, so they now give a doubt.
 
 **Left.** A request with another context, and a library's retry after an answer, cannot be seen. A redirect from HTTPS to HTTP of a request with no key and no body is followed.
-The tests stall a handshake, and not TCP's own connecting.
 
 ## Statuses and passwords
 
 A 4xx still means that nothing was done, since doubting it would put a backlog in doubt behind any proxy. A target that breaks that rule lists the status in `doubt_on`.
 A password in an `http://` URL is refused beyond loopback. Old cranes may have no TLS at all, so `insecure_password` remains.
 
-**Tests.** `conformance.TestNoCallIsSentTwiceAndOneThatSentNothingIsNotInDoubt` runs 20 mishaps against seven ways to send. `tessel.TestASideRequestLeavesTheActionGuarded`, `host.TestACallThatIsCancelledWhileItConnectsIsNotSent`.
+**Tests.** `conformance.TestNoCallIsSentTwiceAndOneThatSentNothingIsNotInDoubt` runs 22 mishaps against seven ways to send. `tessel.TestASideRequestLeavesTheActionGuarded`, `host.TestACallThatIsCancelledWhileItConnectsIsNotSent`.

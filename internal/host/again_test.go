@@ -204,15 +204,30 @@ func (d slowDialler) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result
 	return d.crane.Do(ctx, c)
 }
 
+// briefDialler connects within its lease.
+type briefDialler struct{ *crane }
+
+func (d briefDialler) Do(ctx context.Context, c *tesselv1.Commitment) kind.Result {
+	if time.Sleep(lease / 2); kind.CheckLease(ctx) != nil {
+		return kind.Result{Ending: kind.NotSent}
+	}
+	return d.crane.Do(ctx, c)
+}
+
 func TestACallThatIsCancelledWhileItConnectsIsNotSent(t *testing.T) {
-	run(t, func(t *testing.T, s *site) {
-		a := s.start("a", func(c *host.Config) { c.Kinds[0].Performers["lift"] = slowDialler{s.crane} })
-		id := a.owe()
-		synctest.Wait()
-		a.save(box, script{Cancels: []string{id}})
-		pass(time.Minute)
-		requireSettled(t, s, id, cancelled, tesselv1.Basis_UNSTARTED, 0)
-	})
+	for _, name := range []string{"within its lease", "after its lease"} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, s *site) {
+				dialler := map[string]kind.Performer{"within its lease": briefDialler{s.crane}, "after its lease": slowDialler{s.crane}}[name]
+				a := s.start("a", func(c *host.Config) { c.Kinds[0].Performers["lift"] = dialler })
+				id := a.owe()
+				synctest.Wait()
+				a.save(box, script{Cancels: []string{id}})
+				pass(time.Minute)
+				requireSettled(t, s, id, cancelled, tesselv1.Basis_UNSTARTED, 0)
+			})
+		})
+	}
 }
 
 func TestAPerformerThatWasSlowToConnectSendsOnlyWithALease(t *testing.T) {

@@ -1,4 +1,6 @@
-//go:build long
+// Only on Linux can the environment name Go's authorities, and a full backlog stall a connection.
+
+//go:build long && linux
 
 package conformance
 
@@ -13,10 +15,10 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -29,6 +31,8 @@ import (
 
 // mishap is what befalls a call over TLS, in either version of HTTP.
 type mishap struct {
+	// No connection is made until stalls has returned.
+	stalls func(*scene)
 	// greets comes before the handshake, and reports whether that goes on. Without a listener, the connection is refused.
 	greets     func(*scene) bool
 	noListener bool
@@ -58,25 +62,27 @@ const (
 )
 
 var mishaps = map[string]mishap{
-	"none":                     {answers: giving(200), want: kind.Done},
-	"a refused connection":     {noListener: true, want: kind.NotSent},
-	"a refused handshake":      {greets: func(*scene) bool { return false }, want: kind.NotSent},
-	"an endless handshake":     {greets: func(s *scene) bool { return s.wait(patience) }, timeout: briefly, want: kind.NotSent},
-	"a cancel in a handshake":  {greets: func(s *scene) bool { s.cancelled.Store(true); return true }, want: kind.NotSent},
-	"a stop in a handshake":    {greets: func(s *scene) bool { s.stopHost(); return s.wait(patience) }, want: kind.NotSent},
-	"a cancel after the call":  {answers: func(s *scene, r replier) { s.cancelled.Store(true); r.give(200) }, want: kind.Done},
-	"a stop after the call":    {answers: func(s *scene, _ replier) { s.stopHost(); s.wait(patience) }},
-	"no answer":                {answers: func(s *scene, _ replier) { s.wait(patience) }, timeout: roomy},
-	"a reset":                  {answers: resetting(http2.ErrCodeInternal)},
-	"a reset for the protocol": {answers: resetting(http2.ErrCodeProtocol)},
-	"a reset as a refusal":     {answers: resetting(http2.ErrCodeRefusedStream)},
-	"a reset after a 100":      {answers: func(_ *scene, r replier) { r.give(100); r.reset(http2.ErrCodeProtocol) }},
-	"a 301":                    {answers: giving(301)},
-	"a 302":                    {answers: giving(302)},
-	"a 303":                    {answers: giving(303)},
-	"a 307":                    {answers: giving(307), want: kind.NotSent},
-	"a 308":                    {answers: giving(308), want: kind.NotSent},
-	"a 503":                    {answers: giving(503)},
+	"none":                      {answers: giving(200), want: kind.Done},
+	"a refused connection":      {noListener: true, want: kind.NotSent},
+	"an endless connecting":     {stalls: func(s *scene) { s.wait(patience) }, timeout: briefly, want: kind.NotSent},
+	"a cancel while connecting": {stalls: func(s *scene) { s.wait(briefly / 2); s.cancelled.Store(true) }, want: kind.NotSent},
+	"a refused handshake":       {greets: func(*scene) bool { return false }, want: kind.NotSent},
+	"an endless handshake":      {greets: func(s *scene) bool { return s.wait(patience) }, timeout: briefly, want: kind.NotSent},
+	"a cancel in a handshake":   {greets: func(s *scene) bool { s.cancelled.Store(true); return true }, want: kind.NotSent},
+	"a stop in a handshake":     {greets: func(s *scene) bool { s.stopHost(); return s.wait(patience) }, want: kind.NotSent},
+	"a cancel after the call":   {answers: func(s *scene, r replier) { s.cancelled.Store(true); r.give(200) }, want: kind.Done},
+	"a stop after the call":     {answers: func(s *scene, _ replier) { s.stopHost(); s.wait(patience) }},
+	"no answer":                 {answers: func(s *scene, _ replier) { s.wait(patience) }, timeout: roomy},
+	"a reset":                   {answers: resetting(http2.ErrCodeInternal)},
+	"a reset for the protocol":  {answers: resetting(http2.ErrCodeProtocol)},
+	"a reset as a refusal":      {answers: resetting(http2.ErrCodeRefusedStream)},
+	"a reset after a 100":       {answers: func(_ *scene, r replier) { r.give(100); r.reset(http2.ErrCodeProtocol) }},
+	"a 301":                     {answers: giving(301)},
+	"a 302":                     {answers: giving(302)},
+	"a 303":                     {answers: giving(303)},
+	"a 307":                     {answers: giving(307), want: kind.NotSent},
+	"a 308":                     {answers: giving(308), want: kind.NotSent},
+	"a 503":                     {answers: giving(503)},
 	"a slow handshake and a slow answer": {
 		greets:  func(s *scene) bool { return s.wait(mostOfRoomy) },
 		answers: func(s *scene, r replier) { s.wait(mostOfRoomy); r.give(200) },
@@ -85,9 +91,6 @@ var mishaps = map[string]mishap{
 }
 
 func TestNoCallIsSentTwiceAndOneThatSentNothingIsNotInDoubt(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only there can the environment name Go's authorities")
-	}
 	t.Parallel()
 	posters := startPosters(t)
 	var waiting sync.WaitGroup // Those with a timeout mostly wait, and must not compete with the rest for a core.
@@ -174,6 +177,9 @@ func (s *scene) listen(t *testing.T) (url string) {
 		t.Cleanup(func() { _ = held.Close() })
 		address = held.LocalAddr().String()
 	}
+	if s.stalls != nil {
+		fillBacklog(t, listener.(*net.TCPListener))
+	}
 	target, end := context.WithCancel(t.Context())
 	var serving sync.WaitGroup
 	s.target, s.stop = target, func() {
@@ -183,11 +189,24 @@ func (s *scene) listen(t *testing.T) (url string) {
 		serving.Wait()
 	}
 	serving.Go(func() {
+		if s.stalls != nil {
+			s.stalls(s)
+		}
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			serving.Go(func() { s.serve(conn.(*net.TCPConn)) })
 		}
 	})
 	return fmt.Sprintf("https://%s/move?timeout=%d", address, cmp.Or(s.timeout, patience).Milliseconds())
+}
+
+func fillBacklog(t *testing.T, listener *net.TCPListener) {
+	socket, err := listener.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, socket.Control(func(fd uintptr) { err = syscall.Listen(int(fd), 0) }))
+	require.NoError(t, err)
+	filler, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = filler.Close() })
 }
 
 func (s *scene) serve(socket *net.TCPConn) {

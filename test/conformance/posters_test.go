@@ -11,6 +11,7 @@ import (
 	"io"
 	"log"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -80,6 +81,7 @@ func goPerformer(t *testing.T, do doFunc) kind.Performer {
 
 func (p poster) withClient(t *testing.T, timeout time.Duration) doFunc {
 	base := &http.Transport{ForceAttemptHTTP2: p.http2, TLSHandshakeTimeout: timeout, ResponseHeaderTimeout: timeout, TLSClientConfig: new(tls.Config)}
+	base.DialContext = (&net.Dialer{Timeout: timeout}).DialContext
 	t.Cleanup(base.CloseIdleConnections)
 	client := &http.Client{Transport: tessel.Transport(base)}
 	if p.bare {
