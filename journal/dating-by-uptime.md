@@ -22,7 +22,16 @@ An upload carries the uptime at which it is sent, so the shard dates each step b
 - The file of the time no longer has the wall clock's last error, which only the belief used.
 
 **Cost.** After any reboot in a lane, and not only a long one, requests that name a time are refused until the link. A timer that an outcome's handler sets meanwhile may fire early by the time off.
-An undated entry has about 17 bytes more. A server's step pays two comparisons.
+An undated entry has about 17 bytes more. A server's step pays a few comparisons, and larger structs.
+`host.BenchmarkKeptCommitment` was timed for this, overtaken rulings and named releases together. A commitment allocates about 50 bytes more of 5,100, in as many allocations.
+
+| Microseconds for a commitment | Before | After |
+| --- | --- | --- |
+| 32 idle cores, 3 s, in which the faster run also warms up over more commitments | 13.7, 14.3, 15.2 | 16.1, 16.1, 16.9 |
+| 32 idle cores, 600,000 commitments | 15.7, 16.1, 16.4 | 14.8, 17.1, 17.9 |
+| One shared core, 600,000 | 15.0, 16.9, 17.5, 19.7 | 15.0, 15.5, 15.8, 17.0 |
+
+The runs disagree, so a cost of some percent is not ruled out.
 
 **Left.** `report_by` shows the early date, since rulings name an acceptance by it. A deadline that was set from an undated `d.Now()` is judged as the date that it is, so quick work may be flagged.
 
@@ -31,5 +40,6 @@ An undated entry has about 17 bytes more. A server's step pays two comparisons.
 | Any wall clock | `TestAfterARebootInALaneTheTimeLeavesOutTheStopWhateverTheClockSays` |
 | A cancel, a halt, and a second reboot | `TestALateCommitmentThatIsCancelledAfterARebootInALaneIsFlagged`, `TestWorkThatEndsAfterARebootInALaneIsFlaggedIfItMayBeLate` |
 | A takeover, a dock, and work that is timed on board | `TestWordOfWorkAfterARebootInALaneCountsFromWhenItWasGiven`, `TestWordOfWorkOnBoardAfterALongStopHasItsWholeSpan` |
-| An unfinished upgrade, or a restore to before the finish | None of its own. Nothing is marked until the tractor has heard of the finish, and only an upload with marks has the new field. |
+| An unfinished upgrade | `TestATractorHearsOfAFinishAtOnceAndRemembersItOffline` |
+| A restore to before the finish | None of its own. Only an upload with marks has the new field, and it is listed like any newer step. |
 | A failover | None of its own. The date is worked out from the batch's time, so replicas agree. |
