@@ -77,7 +77,7 @@ func (c *siteClock) hear(word timeWord, asked time.Duration) {
 	}
 }
 
-// hearOneClock is hear for a server that gives no bounds: it is of version 4, or has too few others to compare its clock with.
+// hearOneClock is hear for a server that gives no bounds: it has too few others to compare its clock with.
 func (c *siteClock) hearOneClock(said time.Time, asked time.Duration) {
 	last := c.last.Load()
 	now := last.asOf(c.Uptime())

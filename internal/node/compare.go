@@ -11,7 +11,6 @@ import (
 	"github.com/tessel-freight/tessel/internal/cluster/membership"
 	"github.com/tessel-freight/tessel/internal/core/pb"
 	"github.com/tessel-freight/tessel/internal/platform/syncx"
-	"github.com/tessel-freight/tessel/internal/shard"
 	"github.com/tessel-freight/tessel/internal/shard/consistency"
 )
 
@@ -20,9 +19,6 @@ const rebuildSpread = 3 * time.Second
 
 // rebuildNotice comes first, so that the status can say why the server is about to restart.
 const rebuildNotice = time.Second
-
-// stopsForDisputes is the first version whose leaders do. A replica in one campaigns against an older leader every deposeEvery.
-const stopsForDisputes, deposeEvery = 5, 200 * time.Millisecond
 
 // dissentFile lists the shards in which this server was outvoted. It is there until the store has been set aside.
 const dissentFile = "outvoted"
@@ -51,7 +47,6 @@ func (g *groups) compareReplicas() {
 		Agreed: g.shards.Agreed, Weighed: g.shards.Weighed, Unconfirmed: g.shards.Hurry,
 	})
 	g.rememberCopies()
-	n.spawn(g.deposeHeedlessLeaders)
 	for _, shard := range g.rememberVerdicts() {
 		dissent(shard)
 	}
@@ -114,7 +109,6 @@ func (g *groups) otherVoters(shard uint32) (others []string, votes bool) {
 }
 
 func (g *groups) digested(digest *pb.Digest, slice *pb.Slice, lap uint64) {
-	digest = g.asDigestedBy(g.node.cfg.Name, digest) // See Config.SaysVersion.
 	shard := digest.Shard
 	digest.Copied, digest.Outvoted, digest.Dispute = g.copied[shard].Load(), g.outvoted(shard), g.dispute(shard)
 	digest.MajorityAt = g.lastMajority(shard)
@@ -123,20 +117,9 @@ func (g *groups) digested(digest *pb.Digest, slice *pb.Slice, lap uint64) {
 	servers = append(servers, g.otherReplicas(shard)...)
 	slices.Sort(servers)
 	for _, server := range slices.Compact(servers) {
-		g.node.mesh.Send(server, membership.DigestChannel, pb.Encode(g.asDigestedBy(server, digest)))
+		g.node.mesh.Send(server, membership.DigestChannel, pb.Encode(digest))
 	}
 	g.jury.Own(digest, slice, lap)
-}
-
-// asDigestedBy leaves out what a server's release passes over. That could otherwise join a dispute, and never hear it end.
-func (g *groups) asDigestedBy(server string, digest *pb.Digest) *pb.Digest {
-	member, heard := g.node.roster.View().Heard[server]
-	if digest.Narrower == nil || !heard || member.GetCode().GetVersion() >= shard.DigestsWholeKeys {
-		return digest
-	}
-	older := digest.CloneVT()
-	older.Format, older.Sum, older.Narrower = digest.Narrower.Format, digest.Narrower.Sum, nil
-	return older
 }
 
 // rebuildWhenSpared gives up the whole store, once each of its shards has two other sound copies.
@@ -186,30 +169,4 @@ func (g *groups) spared() bool {
 		}
 	}
 	return true
-}
-
-// deposeHeedlessLeaders takes each disputed shard from a leader whose release would go on with it.
-func (g *groups) deposeHeedlessLeaders(ctx context.Context) {
-	for syncx.Sleep(ctx, deposeEvery) {
-		view, changed := g.node.roster.Watch()
-		disputes := false
-		for shard := range uint32(len(g.disputes)) {
-			if g.dispute(shard) == nil {
-				continue
-			}
-			disputes = true
-			if group := g.Raft(shard); group != nil {
-				leader := group.Status().Leader
-				if member, heard := view.Heard[g.transport().name(leader)]; heard && member.GetCode().GetVersion() < stopsForDisputes {
-					group.Depose(leader)
-				}
-			}
-		}
-		if !disputes {
-			select {
-			case <-ctx.Done():
-			case <-changed:
-			}
-		}
-	}
 }

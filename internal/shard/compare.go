@@ -14,7 +14,7 @@ import (
 // DigestFormat must rise whenever one log may give other rows, or other digests of them.
 const DigestFormat = 8
 
-// wholeKeys is added to the format of a digest that covers whole generations of keys. Version 5 passes over that, and so must not be compared.
+// wholeKeys is added to the format of a digest that covers whole generations of keys.
 const wholeKeys = 1 << 16
 
 // What a slice takes in, of rows and again of entries. The last one may take it over the bytes.
@@ -106,7 +106,6 @@ func (v *view) journalAfter(subject string) *pb.Stretch {
 // beginning asks for the trail alone. Replicas that have applied the same log give the same digest.
 func Digest(tables Reader, slice *pb.Slice) (*pb.Digest, error) {
 	d := digester{sum: xxhash.New()}
-	var narrower *pb.Digest
 	err := guard(func() {
 		d.view = newView(tables)
 		if d.lookUp(trailTable.key()); slice.GetFrom() == nil {
@@ -121,7 +120,6 @@ func Digest(tables Reader, slice *pb.Slice) (*pb.Digest, error) {
 		for _, stretch := range slice.Stretches {
 			d.reread(stretch, sealed)
 		}
-		narrower = d.digest(DigestFormat, nil)
 		for _, start := range d.generations {
 			d.scanUnder(start, func(rest, value []byte) bool {
 				d.add(rest, value)
@@ -130,9 +128,13 @@ func Digest(tables Reader, slice *pb.Slice) (*pb.Digest, error) {
 		}
 	})
 	if d.generations != nil {
-		return d.digest(DigestFormat|wholeKeys, narrower), err
+		return d.digest(DigestFormat | wholeKeys), err
 	}
-	return d.digest(DigestFormat, nil), err
+	return d.digest(DigestFormat), err
+}
+
+func startsGeneration(key []byte) bool {
+	return len(key) == MaxGroupBytes && table(key[0]) == generationTable
 }
 
 type digester struct {
@@ -143,8 +145,8 @@ type digester struct {
 	generations []rowKey
 }
 
-func (d *digester) digest(format uint32, narrower *pb.Digest) *pb.Digest {
-	return &pb.Digest{Format: format, Sum: d.sum.Sum64(), Broken: d.broken, Narrower: narrower}
+func (d *digester) digest(format uint32) *pb.Digest {
+	return &pb.Digest{Format: format, Sum: d.sum.Sum64(), Broken: d.broken}
 }
 
 func (d *digester) add(fields ...[]byte) {

@@ -33,9 +33,9 @@ const (
 	RemindChannel
 	// ProbeChannel carries the round trips by which servers compare their speed, and their reports.
 	ProbeChannel
-	// StrangerChannel carries what has halted a server. It is from version 5.
+	// StrangerChannel carries what has halted a server.
 	StrangerChannel
-	// StateChannel carries a read of a subject's state to a host that has its kind. It is from version 5.
+	// StateChannel carries a read of a subject's state to a host that has its kind.
 	StateChannel
 	StateAnswerChannel
 	// RevocationsChannel carries the signed list of revoked credentials. It is from version 6.

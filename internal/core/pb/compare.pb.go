@@ -249,8 +249,6 @@ type Digest struct {
 	// The other two have found the replica to differ, so nobody need heed it.
 	Outvoted bool     `protobuf:"varint,7,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
 	Dispute  *Dispute `protobuf:"bytes,8,opt,name=dispute,proto3" json:"dispute,omitempty"`
-	// The format and sum that version 5 gives, if that passes over part of the slice.
-	Narrower *Digest `protobuf:"bytes,9,opt,name=narrower,proto3" json:"narrower,omitempty"`
 	// The last index at which the replica was one of two voices that agreed, and were in no dispute.
 	MajorityAt    uint64 `protobuf:"varint,10,opt,name=majority_at,json=majorityAt,proto3" json:"majority_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -339,13 +337,6 @@ func (x *Digest) GetOutvoted() bool {
 func (x *Digest) GetDispute() *Dispute {
 	if x != nil {
 		return x.Dispute
-	}
-	return nil
-}
-
-func (x *Digest) GetNarrower() *Digest {
-	if x != nil {
-		return x.Narrower
 	}
 	return nil
 }
@@ -504,7 +495,7 @@ const file_tessel_cluster_compare_proto_rawDesc = "" +
 	"\aStretch\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\"\xca\x02\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"\x96\x02\n" +
 	"\x06Digest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -513,11 +504,11 @@ const file_tessel_cluster_compare_proto_rawDesc = "" +
 	"\x06broken\x18\x05 \x01(\tR\x06broken\x12\x16\n" +
 	"\x06copied\x18\x06 \x01(\bR\x06copied\x12 \n" +
 	"\boutvoted\x18\a \x01(\bB\x04\xf8\xf3(\x05R\boutvoted\x127\n" +
-	"\adispute\x18\b \x01(\v2\x17.tessel.cluster.DisputeB\x04\xf8\xf3(\x05R\adispute\x128\n" +
-	"\bnarrower\x18\t \x01(\v2\x16.tessel.cluster.DigestB\x04\xf8\xf3(\x06R\bnarrower\x12%\n" +
+	"\adispute\x18\b \x01(\v2\x17.tessel.cluster.DisputeB\x04\xf8\xf3(\x05R\adispute\x12%\n" +
 	"\vmajority_at\x18\n" +
 	" \x01(\x04B\x04\xf8\xf3(\x06R\n" +
-	"majorityAt\"p\n" +
+	"majorityAtJ\x04\b\t\x10\n" +
+	"\"p\n" +
 	"\aDispute\x12+\n" +
 	"\x05slice\x18\x01 \x01(\v2\x15.tessel.cluster.SliceR\x05slice\x12\x16\n" +
 	"\x06rivals\x18\x02 \x03(\tR\x06rivals\x12\x1a\n" +
@@ -559,21 +550,20 @@ var file_tessel_cluster_compare_proto_goTypes = []any{
 	nil,              // 7: tessel.cluster.ShardSet.MajoritiesEntry
 }
 var file_tessel_cluster_compare_proto_depIdxs = []int32{
-	1,  // 0: tessel.cluster.Slice.from:type_name -> tessel.cluster.Bookmark
-	1,  // 1: tessel.cluster.Slice.to:type_name -> tessel.cluster.Bookmark
-	2,  // 2: tessel.cluster.Slice.stretches:type_name -> tessel.cluster.Stretch
-	2,  // 3: tessel.cluster.Bookmark.journal:type_name -> tessel.cluster.Stretch
-	4,  // 4: tessel.cluster.Digest.dispute:type_name -> tessel.cluster.Dispute
-	3,  // 5: tessel.cluster.Digest.narrower:type_name -> tessel.cluster.Digest
-	0,  // 6: tessel.cluster.Dispute.slice:type_name -> tessel.cluster.Slice
-	6,  // 7: tessel.cluster.ShardSet.disputes:type_name -> tessel.cluster.ShardSet.DisputesEntry
-	7,  // 8: tessel.cluster.ShardSet.majorities:type_name -> tessel.cluster.ShardSet.MajoritiesEntry
-	4,  // 9: tessel.cluster.ShardSet.DisputesEntry.value:type_name -> tessel.cluster.Dispute
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1, // 0: tessel.cluster.Slice.from:type_name -> tessel.cluster.Bookmark
+	1, // 1: tessel.cluster.Slice.to:type_name -> tessel.cluster.Bookmark
+	2, // 2: tessel.cluster.Slice.stretches:type_name -> tessel.cluster.Stretch
+	2, // 3: tessel.cluster.Bookmark.journal:type_name -> tessel.cluster.Stretch
+	4, // 4: tessel.cluster.Digest.dispute:type_name -> tessel.cluster.Dispute
+	0, // 5: tessel.cluster.Dispute.slice:type_name -> tessel.cluster.Slice
+	6, // 6: tessel.cluster.ShardSet.disputes:type_name -> tessel.cluster.ShardSet.DisputesEntry
+	7, // 7: tessel.cluster.ShardSet.majorities:type_name -> tessel.cluster.ShardSet.MajoritiesEntry
+	4, // 8: tessel.cluster.ShardSet.DisputesEntry.value:type_name -> tessel.cluster.Dispute
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tessel_cluster_compare_proto_init() }

@@ -112,7 +112,6 @@ func (m *Digest) CloneVT() *Digest {
 	r.Copied = m.Copied
 	r.Outvoted = m.Outvoted
 	r.Dispute = m.Dispute.CloneVT()
-	r.Narrower = m.Narrower.CloneVT()
 	r.MajorityAt = m.MajorityAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -416,16 +415,6 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MajorityAt))
 		i--
 		dAtA[i] = 0x50
-	}
-	if m.Narrower != nil {
-		size, err := m.Narrower.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x4a
 	}
 	if m.Dispute != nil {
 		size, err := m.Dispute.MarshalToSizedBufferVT(dAtA[:i])
@@ -740,10 +729,6 @@ func (m *Digest) SizeVT() (n int) {
 	}
 	if m.Dispute != nil {
 		l = m.Dispute.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Narrower != nil {
-		l = m.Narrower.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MajorityAt != 0 {
@@ -1505,42 +1490,6 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 				m.Dispute = &Dispute{}
 			}
 			if err := m.Dispute.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Narrower", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Narrower == nil {
-				m.Narrower = &Digest{}
-			}
-			if err := m.Narrower.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2759,42 +2708,6 @@ func (m *Digest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Dispute = &Dispute{}
 			}
 			if err := m.Dispute.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Narrower", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Narrower == nil {
-				m.Narrower = &Digest{}
-			}
-			if err := m.Narrower.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

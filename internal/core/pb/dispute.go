@@ -2,7 +2,7 @@ package pb
 
 import "strings"
 
-// DisputeFinding begins the finding of a replica that is in a dispute, since version 5. Other servers go by it.
+// DisputeFinding begins the finding of a replica that is in a dispute. Other servers go by it.
 const DisputeFinding = "its replica is in dispute with that on "
 
 // InDispute reports whether a server says that its replica of a shard is in one.

@@ -231,9 +231,6 @@ func (j *Jury) judge(d *docket) {
 		return
 	}
 	h := hearing{slice: d.slice, own: d.own, theirs: d.alongside(d.own), voters: voters}
-	if n := d.own.Narrower; n != nil {
-		h.older = d.alongside(&pb.Digest{Index: d.own.Index, Format: n.Format})
-	}
 	disputed := d.dispute != nil
 	if disputed {
 		d.agreedSince, d.verdicts = 0, nil // Its slice is out of turn.

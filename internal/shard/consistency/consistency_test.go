@@ -243,25 +243,6 @@ func TestADisputedReplicaTakesACopyOnlyOnceTwoOtherVoicesHaveGoneOn(t *testing.T
 	}
 }
 
-func TestAnOlderReleaseConfirmsACopyByWhatItDigests(t *testing.T) {
-	for older, confirmed := range map[uint64]bool{1: true, 2: false} {
-		c := newCourt()
-		for lap := uint64(1); lap <= 3; lap++ {
-			c.Own(&pb.Digest{Index: lap, Format: 9, Sum: 5, Copied: true, Narrower: sum(1)}, rows, lap)
-			c.Theirs("a", &pb.Digest{Index: lap, Format: 9, Sum: 5, Narrower: sum(1)})
-			c.Theirs("b", &pb.Digest{Index: lap, Sum: older})
-		}
-		require.Equal(t, confirmed, c.confirmed)
-	}
-}
-
-func TestAnOlderReleaseIsNoVoiceOnWhatItPassesOver(t *testing.T) {
-	c := newCourt()
-	c.hear(1, rows, &pb.Digest{Format: 9, Sum: 5, Narrower: sum(1)}, &pb.Digest{Format: 9, Sum: 6, Narrower: sum(1)}, sum(1))
-	require.False(t, c.vouched)
-	require.Equal(t, []string{"a"}, c.dispute.GetRivals())
-}
-
 func TestADisputedReplicaTakesACopyThoughOneOfThoseThatDecidedWasCopiedSince(t *testing.T) {
 	for name, want := range map[string]struct {
 		index uint64

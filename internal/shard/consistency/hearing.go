@@ -14,8 +14,6 @@ type hearing struct {
 	slice  *pb.Slice
 	own    *pb.Digest
 	theirs map[string]*pb.Digest
-	// older has those of a release that digests only part of the slice. They are no voices, but may leave it unanimous.
-	older map[string]*pb.Digest
 	// voters are the shard's other voters.
 	voters []string
 }
@@ -59,9 +57,6 @@ func (h hearing) outvoted() bool {
 
 func (h hearing) unanimous() bool {
 	dissents := func(voter string) bool {
-		if d := h.older[voter]; d != nil {
-			return !agree(h.own.Narrower, d)
-		}
 		return h.theirs[voter] == nil || !agree(h.own, h.theirs[voter])
 	}
 	return len(h.voters) > 1 && !slices.ContainsFunc(h.voters, dissents)

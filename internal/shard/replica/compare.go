@@ -27,8 +27,6 @@ type comparison struct {
 	bookmark atomic.Pointer[pb.Bookmark]
 	// due is the slice that the leader is about to propose.
 	due atomic.Pointer[pb.Slice]
-	// asked, if set, is compared in place of the slice in dispute.
-	asked atomic.Pointer[pb.Slice]
 	// slicedAt is the uptime at which this replica last met a slice in the log.
 	slicedAt atomic.Int64
 	// busy is full while a digest is made.
