@@ -99,6 +99,9 @@ func TestDevRevivesServersAndKeepsData(t *testing.T) {
 	_, err = net.Dial("tcp", first)
 	require.Error(t, err, "a server outlived dev")
 
+	original := data
+	data = t.TempDir() // A copy needs no further step here.
+	require.NoError(t, os.CopyFS(data, os.DirFS(original)))
 	_, servers = start()
 	require.Contains(t, run(t, 0, "subject", "journal", subject, "--server", servers, "--timeout", "1m"), "event kept")
 }

@@ -116,7 +116,7 @@ func (c *Cluster) start(ctx context.Context, options Options) (err error) {
 			return err
 		}
 	}
-	if err := c.FoundIfEmpty(); err != nil {
+	if err := errors.Join(c.FoundIfEmpty(), c.acceptCopies()); err != nil {
 		return err
 	}
 	for _, s := range c.Servers {
@@ -135,6 +135,16 @@ func (c *Cluster) FoundIfEmpty() error {
 		}
 	}
 	return datadir.GiveWord(vfs.Default, c.Servers[0].dataDir)
+}
+
+// acceptCopies gives the operator's word that a folder which was copied is the one to go on from.
+func (c *Cluster) acceptCopies() error {
+	for _, s := range c.Servers {
+		if err := os.Remove(filepath.Join(s.dataDir, datadir.OriginFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) makeDir(dir string) (err error) {
