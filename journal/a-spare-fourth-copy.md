@@ -20,7 +20,7 @@ My next version wanted a spare under every membership in force. But a leader soo
 
 **Cost.**
 
-- None while at most one of a group is away. With two away a save takes a second round: one hop and one flush. The wait for the late ones is as long as before.
+- None while at most one of a group is away. With two away a save takes a second round: one hop and one flush. When a busy rack of nine servers is cut off, on simulated time, subjects are away for 201.5 to 203.2 ms, against 200.9 to 202.3 without spares (five runs each of `node.TestABusyRackThatIsCutOffCostsOneWaitForAFourthServer`). It was not timed on real machines.
 - **A site of five no longer comes back from a power cut without a server.** It takes `server abandon --nothing-lost`, or a sixth server. That trades a common stop against a loss that needs six faults at once. I chose it because no default may lose a saved step.
 - On a larger site, a power cut that leaves two servers dead stops every group that has either. Before, it stopped those that had both.
 - A site of six with three dead stops the groups that would have saved on three.
