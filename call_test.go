@@ -62,6 +62,7 @@ func TestBadRequestsNeverLeave(t *testing.T) {
 		"x":           nil,
 		"a/other/x":   nil,
 		"a/counter/1": {tessel.RequestID("")},
+		"a/counter/t": {tessel.FirstSent(time.Time{})},
 		"a/counter/2": {tessel.Queue(0)},
 		"a/counter/3": {tessel.Queue(25 * time.Hour)},
 	} {

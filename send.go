@@ -29,6 +29,17 @@ func RequestID(id string) SendOption {
 	}
 }
 
+// FirstSent says when the request was first sent under its RequestID. Keep that time with the id, and give the same in every attempt.
+// For 24 hours after a restore or an abandonment, an id that is no UUIDv7 or ULID is refused without it.
+func FirstSent(at time.Time) SendOption {
+	return func(r *tesselv1.SendRequest) error {
+		if r.FirstSentUnixMs = at.UnixMilli(); r.FirstSentUnixMs <= 0 {
+			return fmt.Errorf("a request cannot have been first sent at %v", at)
+		}
+		return nil
+	}
+}
+
 // Queue lets the request wait in the subject's inbox if it cannot be handled
 // now. It expires unhandled after the span, which is rounded up to seconds.
 func Queue(span time.Duration) SendOption {

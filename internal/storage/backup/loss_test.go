@@ -97,8 +97,7 @@ func TestAnUndatedRetryDoesNotRunAgainAfterALoss(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, first.Position, again.Position)
 
-		dated := y.lifting("dated", tessel.RequestID("lift-3"))
-		dated.FirstSentUnixMs = time.Now().UnixMilli()
+		dated := y.lifting("dated", tessel.RequestID("lift-3"), tessel.FirstSent(time.Now()))
 		for _, request := range []*tesselv1.SendRequest{dated, y.lifting("uuid", tessel.RequestID(lane.NewDated(time.Now()))), y.lifting("unnamed")} {
 			_, err := y.client.Send(t.Context(), request)
 			require.NoError(t, err)
