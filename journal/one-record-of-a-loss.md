@@ -47,6 +47,13 @@ A backup of version 6 is restored in format 6, and that is just when the record 
 
 **Cost.** One reading of the clock for each batch of requests, and one for each shard in it. After an abandonment, each step of a made id bears its date, 7 bytes. A caller whose clock is over 5 s ahead now waits or is refused, which version 6 let pass.
 
+`tessel bench --local --server-cores 4 --warmup 3s --seed 2711 --concurrency 16384 --duration 10s --action process --keys` on 32 cores, in turns, in thousands of commitments a second. The medians of the quieter set differ by 1.4%, which is within its spread.
+
+| | Before | After |
+| --- | --- | --- |
+| A first set, on a host that kept the cores waiting | 35.6, 45.6, 45.4 | 31.6, 48.7, 36.6 |
+| A second | 52.1, 55.7, 59.1, 60.6, 61.9, 61.4 | 39.1, 58.7, 59.3, 58.3, 61.0, 61.9 |
+
 ## Lost files
 
 Passing over a lost segment unasked [was tried](bugs/messages-that-abandoned-disks-took.md), and turned a wait into a loss. Now the duty that meets one lists the stretch, which it finds by doubling and halving, and goes on only once that very stretch is written off.
