@@ -26,6 +26,8 @@ A key that nobody has claimed yet is closed only where it was asked about.
 
 **Cost.** A commitment grew from 288 to 312 bytes in memory, which is the size class of 320. Putting the id's hash into `sent_to` would have spared 16 of them, but would show an operator no name, and the time would not have fitted anyway.
 Version 6 kept no released commitment of a target in memory, since `unwrittenRecord.copyFrom` lacked `sent_to`. It has all four fields now, and a test says so.
+Three alternating runs of `tessel bench --local --action process --concurrency 1024 --subjects 20000`, with everything on three cores of a busy machine, took 124, 112 and 106 µs of CPU for a commitment before, and 112, 104 and 105 after.
+That shows no loss, and is too noisy to show a gain. Chosen keys and HTTP were not timed.
 
 | Beside | Test, or why none |
 | --- | --- |

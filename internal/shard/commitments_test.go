@@ -232,8 +232,8 @@ func TestFoldKeepsEveryFieldAndItsInput(t *testing.T) {
 	c := commitment.Fold(nil, job, keyed("c", "k"), at)
 	require.Equal(t, "site/k/k", c.IdempotencyKey)
 	require.Equal(t, "site/c/d", commitment.Fold(nil, job, plain("d"), at).IdempotencyKey)
-	c.SuspectKeys = 1                         // No change sets it.
-	c.System, c.FirstCallUnixMs = "cranes", 3 // No release of an echo does.
+	c.SuspectKeys, c.CancelWithdrawn = 1, true // No change sets them.
+	c.System, c.FirstCallUnixMs = "cranes", 3  // No release of an echo does.
 	unhandled := st.Settle("c", fulfilled, byRuling)
 	unhandled.HandlerFailure, unhandled.OverduePutOff, unhandled.NotBefore = "it panicked", true, timestamppb.Now()
 	release := longRelease()
