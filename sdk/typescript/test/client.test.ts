@@ -45,7 +45,7 @@ for (const code of ['offline', 'forbidden']) {
 }
 
 test("a date that the client gives to a caller's id is marked as its own", async (t) => {
-  const server = await serve(t, answer(409, { code: 'needs_date', reason: 'no' }), saved, saved, saved);
+  const server = await serve(t, answer(409, { code: 'needs_date', reason: 'no', retry_after_ms: 0 }), saved, saved, saved);
   const client = new Client({ servers: [server.address] });
   const error = await client.send(add, 'yard/sum/a', 1, { requestId: 'r' }).catch((e) => e);
   assert.ok(error instanceof OutcomeUnknown);
