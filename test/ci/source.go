@@ -19,8 +19,8 @@ var (
 	// testFunction matches a whole function, as gofmt lays it out.
 	testFunction = regexp.MustCompile(`(?ms)^func ((?:Test|Fuzz|Example)\w*)\((?:\w+ \*testing\.[TF])?\) \{(?:[^\n]*\}$|.*?^\}$)`)
 	hasLongTests = regexp.MustCompile(`(?m)^//go:build.*\blong\b|longtest\.Only`)
-	// realTime matches the packages with real processes or sockets, whose tests have deadlines in real time.
-	realTime = regexp.MustCompile(`^\./(test|cmd|client|edge|examples|server|worker|internal/(cli|host/(builtin|child|sender)|storage/archive/s3))(/|$)`)
+	// realTime matches the packages with real processes or sockets, whose tests have deadlines in real time, and those that tune Go's runtime.
+	realTime = regexp.MustCompile(`^\./(test|cmd|client|edge|examples|server|worker|internal/(cli|host/(builtin|child|sender)|platform/(gctune|threads)|storage/archive/s3))(/|$)`)
 )
 
 // output runs a command, and gives the lines that it prints.
