@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -53,6 +54,8 @@ type Target struct {
 	CancelOn []int
 	// DoubtOn lists statuses that the target may give though it has acted.
 	DoubtOn []int
+	// Dial, if set, makes the connections of calls in place of the machine's network.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Repeat says whether a call may be sent again after an unknown outcome.
 	Repeat tesselv1.Repeat
 	// StartsOffline is as for a Go action, and overrides Repeat.
@@ -76,11 +79,15 @@ type caller struct {
 }
 
 func newCaller(target Target) *caller {
-	return &caller{
+	c := &caller{
 		target: target,
 		calls:  sender.New(target.URL, sender.Options{Timeout: target.Timeout, Reuse: target.ReuseConnections, System: target.System}),
 		checks: sender.New(target.CheckURL, sender.Options{Timeout: target.Timeout, System: target.System}),
 	}
+	if target.Dial != nil {
+		c.calls.Dial = target.Dial
+	}
+	return c
 }
 
 func (c *caller) request(owed *tesselv1.Commitment, body []byte) sender.Request {

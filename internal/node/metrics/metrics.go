@@ -33,6 +33,8 @@ type Server struct {
 	Unreadable func() int64
 	// ClaimsPutOff counts the reads of sealed keys that claims needed, and that failed.
 	ClaimsPutOff func() uint64
+	// Written counts the rows and the journal entries that the server's replicas have written.
+	Written func() (rows, entries uint64)
 	// Expiry is the first end of a credential in the site. It has no holder without TLS.
 	Expiry func() (holder string, ends time.Time)
 	Status func(context.Context) *tesselv1.SiteStatus
@@ -59,6 +61,9 @@ func (s Server) Collect(metrics chan<- prometheus.Metric) {
 	defer cancel()
 	out, stats, status := sink(metrics), s.Host(), s.Status(ctx)
 	out.counter("steps_total", "Steps that this server's subjects saved.", stats.StepsSaved)
+	rows, entries := s.Written()
+	out.counter("rows_written_total", "Rows that this server's replicas have set or deleted.", rows)
+	out.counter("entries_written_total", "Journal entries that this server's replicas have appended.", entries)
 	out.counter("fenced_writes_total", "Steps refused because their epoch had ended.", stats.FencedWrites)
 	out.counter("loads_total", "Subjects restored from a snapshot and a tail.", stats.Loads)
 	out.counter("warm_loads_total", "The loads that started from a standby.", stats.WarmLoads)

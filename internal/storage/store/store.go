@@ -354,3 +354,6 @@ func (s *Store) failure() error {
 	<-s.ended.Done()
 	return context.Cause(s.ended)
 }
+
+// Written counts the rows and the journal entries that the replicas have written since the store was opened.
+func (s *Store) Written() (rows, entries uint64) { return s.pool.Written() }

@@ -3,6 +3,7 @@ package memtable
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tessel-freight/tessel/internal/platform/hashmap"
 	"github.com/tessel-freight/tessel/internal/platform/prefetch"
@@ -21,7 +22,12 @@ type Pool struct {
 	blocks  sync.Pool
 	writes  scratch.Pool[write]
 	indexes hashmap.Pool[tip]
+
+	rows, entries atomic.Uint64
 }
+
+// Written counts the rows that the pool's tables have set or deleted, and the journal entries that they have taken.
+func (p *Pool) Written() (rows, entries uint64) { return p.rows.Load(), p.entries.Load() }
 
 func (p *Pool) get(size int) []byte {
 	if size > blockBytes {

@@ -114,13 +114,19 @@ func add[K string | []byte](t *Table, s *series, key K, hashed hashmap.Print, va
 func (t *Table) settle() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	var entries uint64
 	for i := range t.arrivals {
 		a := &t.arrivals[i]
+		if a.series == t.entries {
+			entries++
+		}
 		isNew := a.series.add(a.key, a.write, t.pool)
 		if t.bytes += writeBytes; isNew {
 			t.bytes += a.series.newest.BytesPerKey()
 		}
 	}
+	t.pool.rows.Add(uint64(len(t.arrivals)) - entries)
+	t.pool.entries.Add(entries)
 	t.arrivals = t.arrivals[:0]
 }
 
