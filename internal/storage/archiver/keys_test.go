@@ -271,11 +271,15 @@ func TestUsedKeysOutlastAnAbandonment(t *testing.T) {
 
 func TestKeysAreSealedOnlyOnceAnUpgradeIsFinished(t *testing.T) {
 	longtest.Only(t)
-	onKeyedSite(t, false, func(t *testing.T, s *keyedSite) {
+	upgrade := nodetest.WriteFormat(t, 4)
+	onKeyedSiteAlone(t, false, func(t *testing.T, s *keyedSite) {
 		s.Unfinished().Found()
 		s.useKeys()
 		require.Empty(t, s.files("s1", segment.Info.OfKeys))
-		s.Finish()
+		servers := s.Servers()
+		s.Kill(servers...)
+		upgrade()
+		s.Start(servers...)
 		s.awaitFiles(isRows, 1, usedKeys)
 		s.requireKeysKept(1000)
 	})
