@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tessel-freight/tessel/internal/core/pb"
 )
@@ -46,6 +47,9 @@ func RuleOnLoss(format uint32, ruling *pb.LossRuling) *pb.Command {
 	return nil
 }
 
+// firstLossMark is in 1987. Sites' ids are random, and one that passes for a mark can only make a loss seem longer.
+const firstLossMark = 1 << 41
+
 // markedLoss is the record of a shard that has no row for it.
 func (v *view) markedLoss() *pb.LossRow {
 	restored, abandoned := v.restoration(), v.abandonment()
@@ -53,18 +57,27 @@ func (v *view) markedLoss() *pb.LossRow {
 	if row.UnixMs == 0 {
 		return nil
 	}
-	has := func(m lossMark, unixMS int64) bool {
-		_, found := v.get(markKey(m.of(unixMS)))
-		return found
+	began := map[int64]int64{abandoned.GetUnixMs(): abandoned.GetSinceUnixMs()}
+	for _, r := range slices.Concat(restored.GetEarlier(), []*pb.Restoration{restored}) {
+		began[int64(r.GetEpochFloor())] = r.GetTakenUnixMs()
 	}
-	row.AllowsUndated = has(undatedAllowed, row.UnixMs)
-	for _, loss := range [][2]int64{{int64(restored.GetEpochFloor()), restored.GetTakenUnixMs()}, {abandoned.GetUnixMs(), abandoned.GetSinceUnixMs()}} {
-		unixMS, since := loss[0], loss[1]
-		open := unixMS != 0 && has(lossOpened, unixMS) && !has(lossClosed, unixMS) && !has(lossClosed, row.UnixMs)
-		if row.Open = row.Open || open; open || unixMS == row.UnixMs {
-			row.SinceUnixMs = min(cmp.Or(row.SinceUnixMs, since), since)
+	var closed int64
+	row.SinceUnixMs = began[row.UnixMs]
+	v.scan(markKey(firstLossMark), markKey(uint64(row.UnixMs+1)<<2), func(key, _ []byte) bool {
+		mark := decodeNumber(key[len(key)-numberBytes:])
+		switch unixMS := int64(mark >> 2); lossMark(mark & 3) {
+		case lossOpened:
+			// Only the last abandonment has a row. The steps that an earlier one lost came after the last closing.
+			row.Open, row.SinceUnixMs = true, min(row.SinceUnixMs, cmp.Or(began[unixMS], closed))
+		case lossClosed:
+			if row.Open, closed = false, unixMS; unixMS != row.UnixMs {
+				row.SinceUnixMs = began[row.UnixMs]
+			}
+		case undatedAllowed:
+			row.AllowsUndated = unixMS == row.UnixMs
 		}
-	}
+		return true
+	})
 	return row
 }
 

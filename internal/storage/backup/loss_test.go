@@ -242,3 +242,24 @@ func TestAnImportedKeyStaysUsedThoughItsHolderGivesItUp(t *testing.T) {
 		y.awaitState("good", fulfilled)
 	})
 }
+
+func TestASecondLossCoversAFirstThatIsOpen(t *testing.T) {
+	afterEachLoss(t, func(t *testing.T, y *yard, lose func(func())) {
+		lose(func() {})
+		first := y.Loss()
+		time.Sleep(time.Minute)
+		lose(func() {})
+		second := y.Loss()
+		require.Greater(t, second.UnixMs, first.UnixMs)
+		require.LessOrEqual(t, second.SinceUnixMs, first.SinceUnixMs)
+
+		y.CloseLoss()
+		time.Sleep(time.Minute)
+		lose(func() {})
+		third := y.Loss()
+		require.GreaterOrEqual(t, third.SinceUnixMs, second.UnixMs, "one that was closed needs no cover")
+		lose(func() {})
+		require.GreaterOrEqual(t, y.Loss().SinceUnixMs, second.UnixMs)
+		require.LessOrEqual(t, y.Loss().SinceUnixMs, third.SinceUnixMs)
+	})
+}
