@@ -444,6 +444,7 @@ type CloseLossRequest struct {
 	// Go on for good without the files in Loss.waiting. If they hold keys, the operator's word must cover every key that was ever used.
 	WriteOff bool `protobuf:"varint,7,opt,name=write_off,json=writeOff,proto3" json:"write_off,omitempty"`
 	// Only write off, since more keys are to come than one call takes. It needs neither keys nor no_keys_missing.
+	// Claims in a shard whose keys are written off then wait for a call without it.
 	StaysOpen     bool `protobuf:"varint,8,opt,name=stays_open,json=staysOpen,proto3" json:"stays_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -607,7 +608,7 @@ func (x *AllowUndatedRequest) GetReason() string {
 type ImportKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	// Up to 1,000, each as the application chose it or as an outside system sees it: SITE/k/KEY. Those that the runtime made are skipped.
+	// Up to 1,000, each as the application chose it or as an outside system sees it: SITE/k/KEY, percent-encoded or not. Those that the runtime made are skipped.
 	Keys []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The site whose name those keys begin with, if they were used at another.
 	FromSite      string `protobuf:"bytes,3,opt,name=from_site,json=fromSite,proto3" json:"from_site,omitempty"`

@@ -1,30 +1,23 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/tessel-freight/tessel/api/tesselv1"
 	"github.com/tessel-freight/tessel/internal/api/paging"
 	"github.com/tessel-freight/tessel/internal/cli/render"
 	"github.com/tessel-freight/tessel/internal/core/limits"
-	"github.com/tessel-freight/tessel/internal/core/subject"
 )
 
 // lossTimeout is added to --timeout, since a shard may have to ask the archive.
 const lossTimeout = time.Minute
-
-const keysFileHelp = "The file has one key on each line, as the application chose it or as the outside system sees it: SITE/k/KEY. Keys that the runtime made are skipped."
 
 func lossCommand() *cobra.Command {
 	return group("loss", "After a restore or an abandonment, see what waits for your word, and give it", showLossCommand(), closeLossCommand(), allowUndatedCommand())
@@ -169,36 +162,4 @@ func (r *remote) importKeys(ctx context.Context, all *tesselv1.ImportKeysRequest
 		sum.Used, sum.Skipped = sum.Used+page.Used, sum.Skipped+page.Skipped
 	}
 	return sum, nil
-}
-
-// readKeys checks every line before any key is imported. A key of some site may be in quotes, as a target with quote_key is sent it.
-func (r *remote) readKeys(ctx context.Context, path, site string) (keys []string, _ error) {
-	in, name, err := openInput(ctx, path, r.in)
-	if err != nil {
-		return nil, err
-	}
-	defer in.Close()
-	lines := bufio.NewScanner(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
-	for number := 1; lines.Scan(); number++ {
-		text := strings.TrimSpace(lines.Text())
-		if bare, err := strconv.Unquote(text); err == nil && text[0] == '"' {
-			text = bare
-		}
-		if text == "" {
-			continue
-		}
-		if key, chosen := subject.ChosenKey(site, text); chosen {
-			if err := subject.CheckName("the key", key); err != nil {
-				return nil, fmt.Errorf("%s, line %d: %w", name, number, err)
-			}
-		}
-		keys = append(keys, text)
-	}
-	if err := lines.Err(); err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	if len(keys) == 0 {
-		return nil, fmt.Errorf("%s has no keys", name)
-	}
-	return keys, nil
 }

@@ -86,6 +86,8 @@ func (rc *recovery) ruleOnLoss(ruling *pb.LossRuling) *tesselv1.Refusal {
 		if row.Open {
 			row.Open, row.OnBoard, row.ClosedBy, row.ClosedReason = false, nil, ruling.By, ruling.Reason
 		}
+	case *pb.LossRuling_Open:
+		row.Open, row.ClosedBy, row.ClosedReason = true, "", ""
 	case *pb.LossRuling_AllowUndated:
 		row.AllowsUndated = true
 	case *pb.LossRuling_WriteOff:

@@ -41,7 +41,7 @@ func (a admin) CloseLoss(ctx context.Context, req *tesselv1.CloseLossRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	keys, refused := keysByShard(at, at.Name, req.Keys)
+	keys, _, refused := keysByShard(at, at.Name, req.Keys)
 	if refused = cmp.Or(refused, parts.joined(at).CheckClosable()); refused != nil {
 		return nil, refused
 	}
@@ -81,15 +81,14 @@ func (a admin) ImportKeys(ctx context.Context, req *tesselv1.ImportKeysRequest) 
 	if refused != nil {
 		return nil, refused
 	}
-	keys, refused := keysByShard(at, cmp.Or(req.FromSite, at.Name), req.Keys)
+	keys, skipped, refused := keysByShard(at, cmp.Or(req.FromSite, at.Name), req.Keys)
 	if refused != nil {
 		return nil, refused
 	}
 	if err := importKeys(ctx, at, keys); err != nil {
 		return nil, err
 	}
-	used := len(slices.Concat(keys...))
-	return &tesselv1.ImportKeysResponse{Used: uint32(used), Skipped: uint32(len(req.Keys) - used)}, nil
+	return &tesselv1.ImportKeysResponse{Used: uint32(len(req.Keys) - skipped), Skipped: uint32(skipped)}, nil
 }
 
 // lossDecision is an operator's word on a loss.
@@ -122,7 +121,7 @@ func (a admin) lossToRuleOn(ctx context.Context, req lossDecision) (*Site, shard
 func (parts shardLosses) rule(ctx context.Context, at *Site, req lossDecision, ruling *pb.LossRuling) (shardLosses, error) {
 	return askLoss(ctx, at, func(id uint32) *pb.AskLoss {
 		ask := &pb.AskLoss{ListsWaiting: ruling.GetWriteOff() == nil}
-		if parts[id].UnixMs != 0 || ruling.GetWriteOff() != nil {
+		if parts[id].UnixMs != 0 || len(parts[id].OpenShards) > 0 || ruling.GetWriteOff() != nil {
 			ask.Ruling = &pb.LossRuling{UnixMs: parts[id].UnixMs, By: req.GetBy(), Reason: req.GetReason(), Ruling: ruling.Ruling}
 		}
 		return ask
@@ -169,23 +168,25 @@ func (parts shardLosses) joined(at *Site) *tesselv1.Loss {
 }
 
 // keysByShard takes keys as they were chosen, or as an outside system has them from some site.
-func keysByShard(at *Site, from string, given []string) ([][]string, *tesselv1.Refusal) {
+func keysByShard(at *Site, from string, given []string) (keys [][]string, skipped int, _ *tesselv1.Refusal) {
 	if len(given) > limits.ImportedKeys {
-		return nil, refusal.New(refusal.TooLarge, "there are %d keys; the limit is %d a call, so give the others to ImportKeys first", len(given), limits.ImportedKeys)
+		return nil, 0, refusal.New(refusal.TooLarge, "there are %d keys; the limit is %d a call, so give the others to ImportKeys first", len(given), limits.ImportedKeys)
 	}
-	keys := make([][]string, at.Shards)
+	keys = make([][]string, at.Shards)
 	for _, text := range given {
-		key, chosen := subject.ChosenKey(from, text)
-		if !chosen {
-			continue
+		meant, err := subject.KeysMeant(from, text)
+		if err != nil {
+			return nil, 0, refusal.New(refusal.Invalid, "%v", err)
 		}
-		if refused := checkName("a key", key); refused != nil {
-			return nil, refusal.New(refusal.Invalid, "%.100q: %s", text, refused.Reason)
+		if len(meant) == 0 {
+			skipped++
 		}
-		id := subject.Shard(key, at.Shards)
-		keys[id] = append(keys[id], key)
+		for _, key := range meant {
+			id := subject.Shard(key, at.Shards)
+			keys[id] = append(keys[id], key)
+		}
 	}
-	return keys, nil
+	return keys, skipped, nil
 }
 
 func importKeys(ctx context.Context, at *Site, keys [][]string) error {

@@ -141,6 +141,7 @@ type LossRuling struct {
 	//	*LossRuling_AllowUndated
 	//	*LossRuling_WriteOff
 	//	*LossRuling_Keys
+	//	*LossRuling_Open
 	Ruling        isLossRuling_Ruling `protobuf_oneof:"ruling"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -240,6 +241,15 @@ func (x *LossRuling) GetKeys() *ImportedKeys {
 	return nil
 }
 
+func (x *LossRuling) GetOpen() bool {
+	if x != nil {
+		if x, ok := x.Ruling.(*LossRuling_Open); ok {
+			return x.Open
+		}
+	}
+	return false
+}
+
 type isLossRuling_Ruling interface {
 	isLossRuling_Ruling()
 }
@@ -262,6 +272,11 @@ type LossRuling_Keys struct {
 	Keys *ImportedKeys `protobuf:"bytes,7,opt,name=keys,proto3,oneof"`
 }
 
+type LossRuling_Open struct {
+	// The leader's own, before it writes off files of keys: claims wait until those keys are imported, and the record is closed.
+	Open bool `protobuf:"varint,8,opt,name=open,proto3,oneof"`
+}
+
 func (*LossRuling_Close) isLossRuling_Ruling() {}
 
 func (*LossRuling_AllowUndated) isLossRuling_Ruling() {}
@@ -269,6 +284,8 @@ func (*LossRuling_AllowUndated) isLossRuling_Ruling() {}
 func (*LossRuling_WriteOff) isLossRuling_Ruling() {}
 
 func (*LossRuling_Keys) isLossRuling_Ruling() {}
+
+func (*LossRuling_Open) isLossRuling_Ruling() {}
 
 type WriteOff struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -427,7 +444,7 @@ const file_tessel_cluster_loss_proto_rawDesc = "" +
 	"\tclosed_by\x18\x06 \x01(\tR\bclosedBy\x12#\n" +
 	"\rclosed_reason\x18\a \x01(\tR\fclosedReason\x125\n" +
 	"\vwritten_off\x18\b \x03(\v2\x14.tessel.v1.LostFilesR\n" +
-	"writtenOff:\x04\xf8\xf3(\a\"\x89\x02\n" +
+	"writtenOff:\x04\xf8\xf3(\a\"\x9f\x02\n" +
 	"\n" +
 	"LossRuling\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x0e\n" +
@@ -436,7 +453,8 @@ const file_tessel_cluster_loss_proto_rawDesc = "" +
 	"\x05close\x18\x04 \x01(\bH\x00R\x05close\x12%\n" +
 	"\rallow_undated\x18\x05 \x01(\bH\x00R\fallowUndated\x127\n" +
 	"\twrite_off\x18\x06 \x01(\v2\x18.tessel.cluster.WriteOffH\x00R\bwriteOff\x122\n" +
-	"\x04keys\x18\a \x01(\v2\x1c.tessel.cluster.ImportedKeysH\x00R\x04keys:\x04\xf8\xf3(\aB\b\n" +
+	"\x04keys\x18\a \x01(\v2\x1c.tessel.cluster.ImportedKeysH\x00R\x04keys\x12\x14\n" +
+	"\x04open\x18\b \x01(\bH\x00R\x04open:\x04\xf8\xf3(\aB\b\n" +
 	"\x06ruling\":\n" +
 	"\bWriteOff\x12(\n" +
 	"\x04lost\x18\x01 \x03(\v2\x14.tessel.v1.LostFilesR\x04lost:\x04\xf8\xf3(\a\"(\n" +
@@ -490,6 +508,7 @@ func file_tessel_cluster_loss_proto_init() {
 		(*LossRuling_AllowUndated)(nil),
 		(*LossRuling_WriteOff)(nil),
 		(*LossRuling_Keys)(nil),
+		(*LossRuling_Open)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

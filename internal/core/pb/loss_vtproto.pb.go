@@ -117,6 +117,15 @@ func (m *LossRuling_Keys) CloneVT() isLossRuling_Ruling {
 	return r
 }
 
+func (m *LossRuling_Open) CloneVT() isLossRuling_Ruling {
+	if m == nil {
+		return (*LossRuling_Open)(nil)
+	}
+	r := new(LossRuling_Open)
+	r.Open = m.Open
+	return r
+}
+
 func (m *WriteOff) CloneVT() *WriteOff {
 	if m == nil {
 		return (*WriteOff)(nil)
@@ -434,6 +443,23 @@ func (m *LossRuling_Keys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *LossRuling_Open) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LossRuling_Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.Open {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x40
+	return len(dAtA) - i, nil
+}
 func (m *WriteOff) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -702,6 +728,15 @@ func (m *LossRuling_Keys) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *LossRuling_Open) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
 	return n
 }
 func (m *WriteOff) SizeVT() (n int) {
@@ -1262,6 +1297,27 @@ func (m *LossRuling) UnmarshalVT(dAtA []byte) error {
 				m.Ruling = &LossRuling_Keys{Keys: v}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Open", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Ruling = &LossRuling_Open{Open: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2090,6 +2146,27 @@ func (m *LossRuling) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Ruling = &LossRuling_Keys{Keys: v}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Open", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Ruling = &LossRuling_Open{Open: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -113,8 +113,14 @@ func (c *courier) writeOff(ctx context.Context, ruling *pb.LossRuling) ([]*tesse
 	if len(list) == 0 {
 		return nil, nil
 	}
-	if !shard.RecordsLosses(c.tenure.format.Load()) && list[len(list)-1].GetKeysFile() != "" {
-		return nil, refusal.AwaitsFinish("writing off files of keys", version.RecordsLosses)
+	if list[len(list)-1].GetKeysFile() != "" {
+		if !shard.RecordsLosses(c.tenure.format.Load()) {
+			return nil, refusal.AwaitsFinish("writing off files of keys", version.RecordsLosses)
+		}
+		// Their keys look free until they are imported. This is an entry of its own, so that claims on their way come before the write-off.
+		if err := c.recordRuling(ctx, &pb.LossRuling{UnixMs: ruling.UnixMs, By: ruling.By, Reason: ruling.Reason, Ruling: &pb.LossRuling_Open{Open: true}}); err != nil {
+			return nil, err
+		}
 	}
 	ruling = ruling.CloneVT()
 	ruling.GetWriteOff().Lost = list

@@ -74,3 +74,34 @@ func TestKeysWhoseRowsAreWrittenOffStayUsedByTheirDigests(t *testing.T) {
 		s.requireClaims(usedKeys, usedKeys+keysInRound, fulfilled)
 	})
 }
+
+func TestNoKeyIsGrantedBetweenAWriteOffAndTheImportOfItsKeys(t *testing.T) {
+	longtest.Only(t)
+	onKeyedSite(t, false, func(t *testing.T, s *keyedSite) {
+		s.Found()
+		s.useKeys()
+		servers := s.Servers()
+		s.Kill(servers...)
+		for _, server := range servers {
+			for _, info := range s.files(server, segment.Info.OfKeys) {
+				require.NoError(t, s.Disks[server].Remove("/data/segments/"+info.Name()))
+			}
+		}
+		s.Start(servers...)
+		used, err := s.claim(0)
+		require.NoError(t, err)
+		unused, err := s.claim(usedKeys)
+		require.NoError(t, err)
+		require.Equal(t, tesselv1.CommitmentState_OPEN, s.await(used))
+
+		// As the command does with a long file.
+		loss, err := s.client.Admin().CloseLoss(t.Context(), &tesselv1.CloseLossRequest{By: "ops", Reason: "all copies are gone", WriteOff: true, StaysOpen: true})
+		require.NoError(t, err)
+		require.NotEmpty(t, loss.WrittenOff)
+		require.Equal(t, tesselv1.CommitmentState_OPEN, s.await(used))
+
+		require.Empty(t, s.WriteOff("key-0").OpenShards)
+		require.Equal(t, cancelled, s.await(used))
+		require.Equal(t, fulfilled, s.await(unused))
+	})
+}
